@@ -1,1 +1,47 @@
-//! What clients and servers agree on.
+//! What clients and servers agree on: ids, records, messages and the erasure code.
+//!
+//! Nothing here touches a socket, a clock or a disk. Start with [`record`], which says what an inode
+//! is, then [`message`], which says how it is locked and changed.
+
+pub mod code;
+pub mod error;
+pub mod head;
+pub mod id;
+pub mod item;
+pub mod machine;
+pub mod message;
+pub mod op;
+pub mod query;
+pub mod record;
+pub mod runs;
+pub mod time;
+pub mod wire;
+
+pub use error::{Error, Result};
+pub use id::{BootId, ClientId, GrantId, InodeId, OpId, ServerId, SetId, Stamp, TenureId, VolumeId};
+pub use time::{Clock, Instant, WallTime};
+
+/// Servers in a set, and cells in a stripe.
+pub const SET_SIZE: usize = 6;
+/// Cells that hold a stripe's plain bytes. Any this many cells give the stripe back.
+pub const DATA_CELLS: usize = 4;
+/// Servers that must hold a record before it is saved.
+pub const WRITE_QUORUM: usize = 5;
+/// Servers that must agree before anything is read.
+pub const READ_QUORUM: usize = 4;
+/// Servers of a set that may have lost synced data and not yet been repaired.
+pub const FORGETFUL_MAX: usize = 1;
+
+/// Bytes in a cell.
+pub const CELL: usize = 1024;
+/// Bytes of a file in a stripe.
+pub const STRIPE: usize = CELL * DATA_CELLS;
+/// The most bytes that one read or write may move. It is atomic.
+pub const IO_BYTES_MAX: usize = 1 << 20;
+/// The largest size of a file.
+pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+
+// Two write quorums share enough cells to decode.
+const _: () = assert!(2 * WRITE_QUORUM - SET_SIZE >= DATA_CELLS);
+// Two read quorums share a server that has forgotten nothing.
+const _: () = assert!(2 * READ_QUORUM - SET_SIZE > FORGETFUL_MAX);

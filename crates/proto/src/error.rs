@@ -1,0 +1,56 @@
+//! Why an operation did not succeed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{InodeId, ServerId, SetId};
+
+/// The result of an operation on a volume.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// After any error but [`Error::Unknown`], the operation has changed nothing and never will.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Error {
+    #[error("no such name")]
+    NotFound,
+    #[error("the name is taken")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("the argument is not valid")]
+    Invalid,
+    #[error("not permitted for this kind of file")]
+    NotPermitted,
+    #[error("the file has too many links")]
+    TooManyLinks,
+    #[error("the file would be too large")]
+    FileTooLarge,
+    #[error("the value is too large")]
+    ValueTooLarge,
+    #[error("no such extended attribute")]
+    NoXattr,
+    #[error("inode {0} has been deleted")]
+    Gone(InodeId),
+    #[error("the file lock on inode {0} was lost while this client was out of touch; lock it again")]
+    FileLockLost(InodeId),
+    #[error("set {0} is full; delete files or add a set")]
+    Full(SetId),
+    #[error("set {set} is read-only: a change needs 5 of its 6 servers, and {down:?} do not answer")]
+    ReadOnly { set: SetId, down: Vec<ServerId> },
+    #[error("set {set} is out of reach: a read needs 4 of its 6 servers, and {down:?} do not answer")]
+    Unreachable { set: SetId, down: Vec<ServerId> },
+    #[error("too few servers agree on inode {inode} ({down:?} do not answer); see `sixfold status`")]
+    Undecided { inode: InodeId, down: Vec<ServerId> },
+    #[error("a change to inode {inode} was cut short, and is whole or absent ({down:?} do not answer)")]
+    Unknown { inode: InodeId, down: Vec<ServerId> },
+    #[error("server {0} does not answer")]
+    Silent(ServerId),
+    #[error("server {server} turned this client away: {reason}")]
+    Rejected { server: ServerId, reason: String },
+}

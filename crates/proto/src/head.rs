@@ -1,0 +1,191 @@
+//! An inode's head: the small state that every record and every grant carries whole.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::item::{Entry, Name};
+use crate::{ClientId, InodeId, OpId, WallTime};
+
+/// Everything about an inode but its items and stripes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Whether the inode exists, and its attributes if so.
+    pub life: Life,
+    /// Receipts of operations up to this time may have been thrown away.
+    pub floor: WallTime,
+    /// Transactions begun up to this time can no longer commit here.
+    pub fence: WallTime,
+    /// Edits that wait on a commit at another inode.
+    pub intents: Vec<Intent>,
+    /// Transactions that committed here, and may still have intents elsewhere.
+    pub commits: Vec<Commit>,
+    /// The locks that programs hold through `flock` and `fcntl`.
+    pub file_locks: Vec<FileLock>,
+}
+
+impl Head {
+    /// The head of an inode that has no records. Two inodes exist from the start.
+    pub fn initial(inode: InodeId) -> Self {
+        let life = match inode {
+            InodeId::ROOT => Life::Alive(Attrs::new(Kind::Directory, 0o755, WallTime(0))),
+            InodeId::VOLUME => Life::Alive(Attrs::new(Kind::File, 0, WallTime(0))),
+            _ => Life::Unborn,
+        };
+        Self { life, ..Self::default() }
+    }
+
+    /// Whether a client that died now would leave something here for the servers to tidy.
+    pub fn has_chores(&self) -> bool {
+        let settled = matches!(&self.life, Life::Alive(attrs) if attrs.links > 0);
+        !(settled && self.intents.is_empty() && self.commits.is_empty() && self.file_locks.is_empty())
+    }
+}
+
+/// An inode passes through these once, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Life {
+    /// Not created yet.
+    #[default]
+    Unborn,
+    /// In use. With no links left, it lives until nobody has it open.
+    Alive(Attrs),
+    /// Deleted. It has no items or stripes.
+    Gone,
+}
+
+/// What `stat` shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attrs {
+    /// The type of file.
+    pub kind: Kind,
+    /// Permission, set-id and sticky bits.
+    pub mode: u16,
+    /// The owner.
+    pub uid: u32,
+    /// The group.
+    pub gid: u32,
+    /// Names that lead here, counting `.` and `..`.
+    pub links: u32,
+    /// Bytes in a file or a symlink's target; entries in a directory.
+    pub size: u64,
+    /// No more stripes than this hold data. The rest are holes.
+    pub stripes: u64,
+    /// The device that a device file stands for.
+    pub device: u32,
+    /// The directory above a directory.
+    pub parent: InodeId,
+    /// Set at birth and on request, never by a read.
+    pub atime: WallTime,
+    /// When the contents last changed.
+    pub mtime: WallTime,
+    /// When anything last changed.
+    pub ctime: WallTime,
+}
+
+impl Attrs {
+    /// An empty file of root's with one name, born at `time`.
+    pub fn new(kind: Kind, mode: u16, time: WallTime) -> Self {
+        Self {
+            kind,
+            mode,
+            uid: 0,
+            gid: 0,
+            links: if kind == Kind::Directory { 2 } else { 1 },
+            size: 0,
+            stripes: 0,
+            device: 0,
+            parent: InodeId::ROOT,
+            atime: time,
+            mtime: time,
+            ctime: time,
+        }
+    }
+}
+
+/// The types of file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are POSIX's")]
+pub enum Kind {
+    File,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharDevice,
+    BlockDevice,
+}
+
+/// One inode's part in a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Points a name elsewhere, provided that it points where the transaction thought.
+    Name {
+        /// The name in this directory.
+        name: Name,
+        /// What it must lead to now.
+        from: Option<Entry>,
+        /// What it will lead to.
+        to: Option<Entry>,
+    },
+    /// Creates the inode.
+    Birth {
+        /// Its first attributes.
+        attrs: Attrs,
+        /// Where it points, if it is a symlink.
+        target: Bytes,
+    },
+    /// Counts one more name.
+    Link,
+    /// Counts one name fewer. A directory must be empty.
+    Unlink,
+    /// Gives a directory a new parent.
+    Parent(InodeId),
+    /// Changes nothing, and keeps other directory moves out meanwhile.
+    Guard,
+}
+
+/// Edits that have been checked and are kept possible, but happen only if their transaction commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    /// The transaction.
+    pub tx: OpId,
+    /// The inode whose head decides it.
+    pub decider: InodeId,
+    /// What is to happen here.
+    pub edits: Vec<Edit>,
+}
+
+/// The proof that a transaction committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The transaction.
+    pub tx: OpId,
+    /// The inodes on which it laid intents.
+    pub others: Vec<InodeId>,
+}
+
+/// An advisory lock, held by a program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLock {
+    /// Who holds it.
+    pub owner: FileLockOwner,
+    /// The bytes that it covers. A `flock` covers `0..u64::MAX`.
+    pub bytes: Range<u64>,
+    /// Whether it keeps readers' locks out too.
+    pub exclusive: bool,
+    /// The holder's process id on its own machine.
+    pub pid: u32,
+}
+
+/// Locks with the same owner replace each other. Others may conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileLockOwner {
+    /// The machine.
+    pub client: ClientId,
+    /// The process or open file there.
+    pub token: u64,
+    /// `flock` and `fcntl` locks do not see each other.
+    pub flock: bool,
+}

@@ -1,0 +1,223 @@
+//! What a client and a server say to each other.
+//!
+//! A **session** is one connection. Messages on it arrive in order or it ends, and whatever was
+//! granted in it means nothing in the next.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::head::Head;
+use crate::item::{Key, Page};
+use crate::query::{Answer, Query};
+use crate::record::{Extent, Fragment, Record, Standing};
+use crate::{BootId, ClientId, GrantId, InodeId, Instant, OpId, ServerId, Stamp, TenureId, VolumeId};
+
+/// From a client to a server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Opens a session. It comes first, and is answered by [`Reply::Welcome`] or [`Reply::Rejected`].
+    Hello(Hello),
+    /// Asks for a new lease, counted from this time on the client's clock.
+    Ping(Instant),
+    /// Ends the session, and gives up everything that it holds.
+    Goodbye,
+    /// Changes the list of inodes that this client has open.
+    Pin {
+        /// Now open.
+        add: Vec<InodeId>,
+        /// Now closed.
+        remove: Vec<InodeId>,
+    },
+    /// Concerns one inode's lock or records.
+    Inode(InodeId, InodeRequest),
+    /// A question that needs no lock, with a number for its answer.
+    Query(u64, Query),
+}
+
+/// Who is calling, and whom it expects.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The volume that the client wants.
+    pub volume: VolumeId,
+    /// The server that it believes this to be.
+    pub server: ServerId,
+    /// The client.
+    pub client: ClientId,
+    /// Counts its sessions. A later one shows that it has given up the earlier ones.
+    pub serial: u64,
+    /// How long it will trust its locks after each ping.
+    pub lease: Duration,
+    /// The server that the client runs in, if it does.
+    pub host: Option<ServerId>,
+    /// What operators call it.
+    pub name: String,
+}
+
+/// From a client to a server, about one inode.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum InodeRequest {
+    /// Joins the queue for the lock, in place of any earlier request in this session.
+    Lock(Lock),
+    /// Gives a grant back for the sake of an older ticket, and stays in the queue.
+    Yield(GrantId),
+    /// Gives up the grant, or the place in the queue.
+    Release {
+        /// Answer with [`InodeReply::Released`].
+        confirm: bool,
+    },
+    /// Begins a takeover: asks for a promise to refuse earlier epochs, and for the pending records.
+    Prepare {
+        /// The grant that must still stand.
+        grant: GrantId,
+        /// The epoch of the takeover.
+        epoch: u32,
+    },
+    /// Adds a record.
+    Append {
+        /// This server's share.
+        record: Arc<Record>,
+        /// The newest stamp known to be saved.
+        saved: Stamp,
+    },
+    /// Tells of a saved stamp when there is no record to carry the news.
+    Saved(Stamp),
+    /// Reads from the version `at`.
+    Fetch {
+        /// A number for the answer.
+        serial: u64,
+        /// The version.
+        at: Stamp,
+        /// The part.
+        want: Want,
+    },
+}
+
+/// A request for an inode's lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lock {
+    /// The tenure that would begin.
+    pub tenure: TenureId,
+    /// Every server serves the oldest ticket first.
+    pub ticket: OpId,
+    /// Whether others may hold it too.
+    pub mode: Mode,
+}
+
+/// The two kinds of lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Mode {
+    /// For reading.
+    Shared,
+    /// For writing.
+    Exclusive,
+}
+
+/// A part of an inode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// The first [`Page`] of these items.
+    Items(Range<Key>),
+    /// This server's cells of these stripes, of which there are at most [`Want::STRIPES_MAX`].
+    Cells(Range<u64>),
+    /// The first few extents from this stripe on.
+    Extents(u64),
+}
+
+impl Want {
+    /// The most stripes in one fetch.
+    pub const STRIPES_MAX: u64 = 512;
+}
+
+/// The answer to a [`Want`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Data {
+    /// Items.
+    Items(Page),
+    /// Cells.
+    Cells(Fragment),
+    /// Extents in order, complete up to the given stripe, which is `u64::MAX` after the last.
+    Extents(Vec<Extent>, u64),
+}
+
+/// From a server to a client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The session is open.
+    Welcome(BootId),
+    /// The session is refused, for this reason.
+    Rejected(String),
+    /// Every grant of this session that has not been revoked still stands.
+    Pong {
+        /// The time in the ping.
+        sent: Instant,
+        /// The server's own steady clock.
+        clock: Instant,
+    },
+    /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
+    Space(Space),
+    /// Concerns one inode's lock or records.
+    Inode(InodeId, InodeReply),
+    /// Answers the query with this number.
+    Answer(u64, Answer),
+}
+
+/// The room on one server's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    /// Its size.
+    pub total_bytes: u64,
+    /// What is left for new data. At 0, only a reserve for takeovers and deletions remains.
+    pub free_bytes: u64,
+}
+
+/// From a server to a client, about one inode. A server reports only what it has synced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum InodeReply {
+    /// The lock is the client's, as far as this server is concerned.
+    Granted(TenureId, Box<Grant>),
+    /// The server has caught up since it gave this grant.
+    CaughtUp(Box<Grant>),
+    /// This ticket waits for a grant that the client holds.
+    Recall(GrantId, OpId),
+    /// The grant is void: the lease ran out while another client waited.
+    Revoked(GrantId),
+    /// The release has been carried out.
+    Released,
+    /// The promise for a takeover's epoch.
+    Promised(GrantId, Box<Promise>),
+    /// This record, and all before it, are synced here.
+    Accepted(Stamp),
+    /// Answers the fetch with this number; `None` if the server does not have that version.
+    Fetched(u64, Option<Data>),
+}
+
+/// One server's grant of a lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Its name.
+    pub id: GrantId,
+    /// The server started less than a lease ago, so a reader that it has forgotten may still exist.
+    pub young: bool,
+    /// The state of the server's copy.
+    pub standing: Standing,
+    /// The head at `standing.last`.
+    pub head: Head,
+    /// The oldest ticket that waits for this grant already.
+    pub waiter: Option<OpId>,
+}
+
+/// What one server tells a takeover.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Promise {
+    /// The run of the server that is speaking.
+    pub boot: BootId,
+    /// The newest stamp that it knows to be saved.
+    pub saved: Stamp,
+    /// The head at that stamp.
+    pub head: Head,
+    /// Its pending records, in order.
+    pub pending: Vec<Arc<Record>>,
+}

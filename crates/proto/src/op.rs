@@ -1,0 +1,167 @@
+//! Operations on one inode. Whoever holds its lock runs them, each atomically and at most once.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::head::{Attrs, Commit, Edit, FileLock, FileLockOwner, Head, Intent};
+use crate::item::{Entry, Name};
+use crate::{ClientId, OpId, WallTime};
+
+/// An operation on one inode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// One that changes nothing, and needs only a shared lock.
+    Look(Look),
+    /// One that may change the inode.
+    Update(Update),
+}
+
+/// Operations that change nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Look {
+    /// Gives [`Outcome::Attrs`].
+    Stat,
+    /// Gives [`Outcome::Head`], intents and all.
+    Head,
+    /// Gives these bytes of a file, as far as they exist.
+    Read(Range<u64>),
+    /// Gives the [`Outcome::Entry`] for a name.
+    Lookup(Name),
+    /// Gives some of the [`Outcome::Entries`] after a position.
+    List(u64),
+    /// Gives the bytes of a symlink's target.
+    Target,
+    /// Gives the bytes of an extended attribute.
+    Xattr(Name),
+    /// Gives the [`Outcome::Names`] of the extended attributes.
+    Xattrs,
+    /// Gives the [`Outcome::Conflict`] that taking this file lock would meet, if any.
+    TestFileLock(FileLock),
+}
+
+/// Operations that may change an inode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Update {
+    /// Writes bytes, and gives the [`Outcome::Number`] of the offset at which they start.
+    Write {
+        /// Where, or `None` to append.
+        offset: Option<u64>,
+        /// What.
+        data: Bytes,
+        /// The writer believes that it holds a file lock here, and must be stopped if it does not.
+        locked: bool,
+    },
+    /// Changes attributes, and gives the new ones.
+    SetAttrs(SetAttrs),
+    /// Makes room in a file.
+    Allocate(Allocate),
+    /// Sets or removes an extended attribute.
+    SetXattr {
+        /// Which.
+        name: Name,
+        /// Its new value, if any.
+        value: Option<Bytes>,
+        /// Whether it must exist beforehand, or must not.
+        exists: Option<bool>,
+    },
+    /// Takes a file lock, or gives the [`Outcome::Conflict`] that prevents it.
+    TakeFileLock(FileLock),
+    /// Frees some of an owner's file locks, and gives the [`Outcome::Number`] that its client keeps.
+    FreeFileLock(FileLockOwner, Range<u64>),
+    /// Frees every file lock of a client that has gone.
+    Evict(ClientId),
+    /// Checks a transaction's edits here, and keeps them possible.
+    Intend(Intent),
+    /// Checks and makes a transaction's last edits. This alone decides it.
+    Commit(Commit, Vec<Edit>),
+    /// Gives [`Outcome::Committed`], and if the transaction has not committed, sees that it never will.
+    Decide(OpId),
+    /// Carries out a transaction's intent if it committed, or else drops it.
+    Resolve(OpId, bool),
+    /// Drops the commits of transactions that have no intents left.
+    Forget(Vec<OpId>),
+    /// Gives the [`Outcome::Number`] of a block of inode numbers that nobody else will use.
+    Reserve,
+    /// Deletes an inode that has no names.
+    Reap,
+    /// Throws away old receipts.
+    Prune,
+    /// Changes nothing, but goes through a takeover, which clears away whatever a dead holder left.
+    Settle,
+}
+
+/// The attributes to change. With none, only the ctime moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "see `Attrs`")]
+pub struct SetAttrs {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+}
+
+/// A new time for a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SetTime {
+    /// The moment of the change.
+    Now,
+    /// A given time.
+    To(WallTime),
+}
+
+/// What `fallocate` asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allocate {
+    /// The bytes concerned.
+    pub bytes: Range<u64>,
+    /// Turn them into zeros.
+    pub zero: bool,
+    /// Do not grow the file to cover them.
+    pub keep_size: bool,
+}
+
+/// What came of an operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It was done.
+    Done,
+    /// See the operation.
+    Number(u64),
+    /// See the operation.
+    Bytes(Bytes),
+    /// The inode's attributes.
+    Attrs(Attrs),
+    /// The inode's head.
+    Head(Box<Head>),
+    /// What a name leads to, if anything.
+    Entry(Option<Entry>),
+    /// The next entries of a directory. None means that it has ended.
+    Entries(Vec<Listed>),
+    /// Names of extended attributes.
+    Names(Vec<Name>),
+    /// A file lock that is in the way.
+    Conflict(FileLock),
+    /// Whether a transaction committed.
+    Committed(bool),
+    /// Nothing was done, because a name no longer leads where the transaction thought.
+    Outdated,
+    /// Nothing was done, because transactions up to this time have been fenced off.
+    Fenced(WallTime),
+    /// Nothing was done, because this intent has been in the way for too long.
+    Blocked(Box<Intent>),
+}
+
+/// One line of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Listing from here gives the entries after this one. Always above 2, and below 2^63.
+    pub position: u64,
+    /// The name.
+    pub name: Name,
+    /// What it leads to.
+    pub entry: Entry,
+}

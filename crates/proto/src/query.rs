@@ -1,0 +1,92 @@
+//! Questions that need no lock. Servers ask them of each other to heal, and operators to see.
+
+use serde::{Deserialize, Serialize};
+
+use crate::head::Head;
+use crate::message::{Data, Space, Want};
+use crate::record::Standing;
+use crate::{ClientId, InodeId, Stamp};
+
+/// Inodes fall into this many buckets, so that two servers can find where they differ.
+pub const BUCKETS: usize = 4096;
+
+/// The bucket of an inode.
+pub fn bucket_of(inode: InodeId) -> u16 {
+    (inode.scatter() >> 32) as u16 % BUCKETS as u16
+}
+
+/// A question to one server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    /// How is it?
+    Health,
+    /// Start to compare everything with the other servers. Gives the number of that sweep.
+    Sweep,
+    /// The buckets in which its digests differ from these.
+    Compare(Vec<u64>),
+    /// Every inode that it has in these buckets.
+    Inventory(Vec<u16>),
+    /// What it knows of these inodes.
+    Inspect(Vec<InodeId>),
+    /// Part of its newest saved version of an inode, which must be no older than the stamp.
+    Copy(InodeId, Stamp, Want),
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// To [`Query::Health`].
+    Health(Health),
+    /// To [`Query::Sweep`].
+    Sweep(u64),
+    /// To [`Query::Compare`]: the buckets that differ.
+    Buckets(Vec<u16>),
+    /// To [`Query::Inventory`].
+    Inventory(Vec<(InodeId, Standing)>),
+    /// To [`Query::Inspect`], in the order asked.
+    Inspected(Vec<Inspected>),
+    /// To [`Query::Copy`]: the version that was read, and the data.
+    Copied(Stamp, Data),
+    /// The server cannot answer that now.
+    Unable,
+}
+
+/// What one server knows of one inode.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inspected {
+    /// The state of its copy. All zeros if it has none.
+    pub standing: Standing,
+    /// The head at `standing.saved`.
+    pub head: Head,
+    /// The clients that have it open; `None` if the server has not been up long enough to know.
+    pub pinned_by: Option<Vec<ClientId>>,
+}
+
+/// How one server is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    /// It started less than a lease ago. A set with three such servers holds writes back.
+    pub young: bool,
+    /// The number of the last sweep that it finished since it started; 0 if none. It then held
+    /// everything that was acknowledged before that sweep began.
+    pub swept: u64,
+    /// Inodes on which it knows that it is behind or damaged.
+    pub behind: u64,
+    /// Inodes that it has repaired since it started.
+    pub repaired_inodes: u64,
+    /// Bytes that it has copied for them.
+    pub repaired_bytes: u64,
+    /// Inodes that it stores.
+    pub inodes: u64,
+    /// Clients connected to it.
+    pub sessions: u64,
+    /// The room on its disk.
+    pub space: Space,
+}
+
+impl Health {
+    /// Whether the server has caught up, as far as it knows.
+    pub fn is_level(&self) -> bool {
+        self.swept > 0 && self.behind == 0
+    }
+}

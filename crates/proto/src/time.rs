@@ -1,0 +1,44 @@
+//! Two kinds of time. Leases use only the kind that cannot jump.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The longest that a client may trust its locks after asking a server whether they still stand.
+pub const LEASE_MAX: Duration = Duration::from_secs(3);
+
+/// How long a silent client keeps its unlinked files and its file locks.
+pub const PIN_LEASE: Duration = Duration::from_secs(6);
+
+/// Nanoseconds on one machine's steady clock, which runs through suspend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Instant(pub u64);
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, later: Duration) -> Self {
+        Self(self.0.saturating_add(later.as_nanos() as u64))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Nanoseconds since 1970. It may jump, and machines may disagree on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WallTime(pub i128);
+
+/// A machine's clocks, real or simulated.
+pub trait Clock: Send + Sync {
+    /// The steady clock.
+    fn now(&self) -> Instant;
+    /// The time of day.
+    fn wall(&self) -> WallTime;
+}

@@ -1,0 +1,35 @@
+//! How values become bytes, on the wire and on disk.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The version of the messages. Both ends of a connection state it first, and must agree.
+pub const VERSION: u32 = 1;
+
+/// The most bytes in one message. A barrier or a promise can carry several large records.
+pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
+
+/// Bytes that are not a value of the expected type.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(postcard::Error);
+
+/// Appends `value` to `buffer`.
+pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("our types always encode");
+}
+
+/// `value` as bytes.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    encode_into(value, &mut buffer);
+    buffer
+}
+
+/// The value that is exactly these bytes.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(bytes).map_err(Malformed)? {
+        (value, []) => Ok(value),
+        _ => Err(Malformed(postcard::Error::DeserializeBadEncoding)),
+    }
+}

@@ -1,0 +1,16 @@
+//! Runs clients and servers on real sockets, clocks and threads.
+//!
+//! A [`Volume`] says where the servers are. A [`Runtime`] drives any
+//! [`Machine`](sixfold_proto::machine::Machine) over TCP.
+
+mod frame;
+mod links;
+mod runtime;
+mod stream;
+mod system;
+mod volume;
+
+pub use links::listen;
+pub use runtime::Runtime;
+pub use system::{SystemClock, random};
+pub use volume::{Volume, VolumeError};

@@ -1,0 +1,80 @@
+//! What the operating system gives a node: time, chance and file descriptors.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
+};
+use sixfold_proto::{Clock, Instant, WallTime};
+
+const SECOND: u64 = 1_000_000_000;
+
+/// This machine's clocks. The steady one counts through suspend, so a lease ends while a laptop sleeps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn now(&self) -> Instant {
+        Instant(nanoseconds(ClockId::Boottime) as u64)
+    }
+
+    fn wall(&self) -> WallTime {
+        WallTime(nanoseconds(ClockId::Realtime))
+    }
+}
+
+fn nanoseconds(clock: ClockId) -> i128 {
+    let time = clock_gettime(clock);
+    i128::from(time.tv_sec) * i128::from(SECOND) + i128::from(time.tv_nsec)
+}
+
+/// Wakes the polling thread at a time that any thread can bring forward without waking it now.
+pub(crate) struct Alarm {
+    timer: OwnedFd,
+    due: Option<Instant>,
+}
+
+impl Alarm {
+    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+        let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self { timer, due: None })
+    }
+
+    /// Rings at `time` or before. It is never put back: ringing early costs less than setting it often.
+    pub(crate) fn ring_by(&mut self, time: Instant) {
+        if self.due.is_some_and(|due| due <= time) {
+            return;
+        }
+        self.due = Some(time);
+        let time = time.0.max(1); // Zero would switch the timer off.
+        let setting = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value: Timespec { tv_sec: (time / SECOND) as _, tv_nsec: (time % SECOND) as _ },
+        };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting).expect("the time is valid");
+    }
+
+    pub(crate) fn handle_ring(&mut self) {
+        self.due = None;
+    }
+}
+
+/// A number from the kernel's generator, for ids that must never repeat.
+pub fn random() -> u64 {
+    getrandom::u64().expect("Linux always has random numbers")
+}
+
+/// Lifts the limit on open files as far as allowed: the usual 1,024 is less than a socket for each client.
+pub(crate) fn raise_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

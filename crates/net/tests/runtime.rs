@@ -1,0 +1,165 @@
+//! The runtime on real sockets, with a machine that does only what each test tells it to.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+use sixfold_net::{Runtime, SystemClock, Volume, listen};
+use sixfold_proto::machine::{Action, Event, LinkId, Machine};
+use sixfold_proto::message::{Reply, Request};
+use sixfold_proto::{Clock, Instant, ServerId};
+
+const SERVER: ServerId = ServerId(0);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+struct Puppet {
+    events: Sender<Event>,
+    /// Actions, and when they are due.
+    orders: Vec<(Instant, Action)>,
+}
+
+impl Machine for Puppet {
+    fn handle(&mut self, event: Event) {
+        let _ = self.events.send(event);
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        let now = SystemClock.now();
+        actions.extend(self.orders.extract_if(.., |(due, _)| *due <= now).map(|(_, action)| action));
+        self.orders.iter().map(|(due, _)| *due).min().unwrap_or(Instant(u64::MAX))
+    }
+}
+
+struct Node {
+    runtime: Runtime<Puppet>,
+    events: Receiver<Event>,
+}
+
+impl Node {
+    fn start(server_address: &str, listener: Option<TcpListener>) -> Self {
+        let others = (1..6).map(|port| format!("127.0.0.1:{port}"));
+        let volume = Volume::new(vec![[server_address.into()].into_iter().chain(others).collect()]).unwrap();
+        let (sender, events) = channel();
+        let puppet = Puppet { events: sender, orders: Vec::new() };
+        Self { runtime: Runtime::start(puppet, &volume, listener).unwrap(), events }
+    }
+
+    fn server() -> (Self, String) {
+        let (listener, address) = port();
+        (Self::start(&address, Some(listener)), address)
+    }
+
+    fn client(address: &str) -> Self {
+        let client = Self::start(address, None);
+        client.act([Action::Connect(SERVER), Action::Send(SERVER, Request::Goodbye)]);
+        client
+    }
+
+    fn act(&self, actions: impl IntoIterator<Item = Action>) {
+        self.runtime.with(|puppet| puppet.orders.extend(actions.into_iter().map(|next| (Instant(0), next))));
+    }
+
+    fn next(&self) -> Event {
+        self.events.recv_timeout(PATIENCE).expect("an event")
+    }
+
+    fn next_caller(&self) -> LinkId {
+        match self.next() {
+            Event::Request(link, Request::Goodbye) => link,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn next_fault(&self) -> String {
+        assert!(matches!(self.next(), Event::Lost(SERVER)));
+        self.runtime.fault(SERVER).unwrap()
+    }
+}
+
+fn port() -> (TcpListener, String) {
+    let listener = listen("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+fn text(length: usize) -> Reply {
+    Reply::Rejected("x".repeat(length))
+}
+
+#[test]
+fn messages_of_every_size_arrive_whole_and_in_order() {
+    let (server, address) = Node::server();
+    let client = Node::client(&address);
+    let link = server.next_caller();
+    let lengths = || (0..2000).chain([20 << 20, 1, 1 << 20, 1 << 20, 0]);
+    server.act(lengths().map(|length| Action::Reply(link, text(length))));
+    for length in lengths() {
+        assert!(matches!(client.next(), Event::Reply(SERVER, reply) if reply == text(length)), "{length}");
+    }
+}
+
+#[test]
+fn last_words_arrive_before_the_close() {
+    let (server, address) = Node::server();
+    let client = Node::client(&address);
+    let link = server.next_caller();
+    server.act([Action::Reply(link, text(5)), Action::Close(link)]);
+    assert!(matches!(client.next(), Event::Reply(SERVER, Reply::Rejected(_))));
+    assert!(client.next_fault().contains("closed"));
+}
+
+#[test]
+fn a_timer_set_from_another_thread_fires() {
+    let (server, address) = Node::server();
+    let client = Node::client(&address);
+    let link = server.next_caller();
+    let due = SystemClock.now() + Duration::from_millis(20);
+    client.runtime.with(|puppet| puppet.orders.push((due, Action::Disconnect(SERVER))));
+    assert!(matches!(server.next(), Event::Closed(closed) if closed == link));
+    assert!(SystemClock.now() >= due);
+}
+
+#[test]
+fn a_host_name_is_looked_up_while_messages_wait() {
+    let (server, address) = Node::server();
+    // The resolver reads this as 127.0.0.1, and unlike "localhost" it has no second address.
+    let _client = Node::client(&address.replace("127.0.0.1", "127.1"));
+    server.next_caller();
+}
+
+#[test]
+fn a_refused_call_is_lost_with_its_cause() {
+    assert!(Node::client("127.0.0.1:9").next_fault().contains("refused"));
+}
+
+#[test]
+fn another_version_is_refused_by_name() {
+    let (listener, address) = port();
+    let client = Node::client(&address);
+    let (mut socket, _) = listener.accept().unwrap();
+    socket.write_all(b"sixfold\n\xff\0\0\0").unwrap();
+    assert!(client.next_fault().contains("version 255"));
+}
+
+#[test]
+fn a_stranger_loses_only_its_own_connection() {
+    let (server, address) = Node::server();
+    let client = Node::client(&address);
+    let link = server.next_caller();
+    let mut stranger = TcpStream::connect(&address).unwrap();
+    stranger.set_read_timeout(Some(PATIENCE)).unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(stranger.read_to_end(&mut Vec::new()).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    client.act([Action::Send(SERVER, Request::Goodbye)]);
+    assert_eq!(server.next_caller(), link);
+}
+
+#[test]
+fn a_peer_that_stops_reading_is_dropped() {
+    let (_never_accepted, address) = port();
+    let client = Node::client(&address);
+    let pin = Request::Pin { add: vec![sixfold_proto::InodeId(u64::MAX); 100_000], remove: Vec::new() };
+    (0..100).for_each(|_| client.act([Action::Send(SERVER, pin.clone())]));
+    assert!(client.next_fault().contains("unread"));
+}

@@ -57,8 +57,7 @@ pub(crate) struct Links {
     faults: FxHashMap<ServerId, String>,
     readable: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
-    /// Links that have ended, of which the machine has yet to hear.
-    ended: VecDeque<Event>,
+    ended: Vec<Event>,
 }
 
 impl Links {
@@ -77,7 +76,7 @@ impl Links {
             faults: FxHashMap::default(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),
-            ended: VecDeque::new(),
+            ended: Vec::new(),
         })
     }
 
@@ -165,9 +164,13 @@ impl Links {
         self.unflushed = unflushed;
     }
 
-    /// The next link that has ended by itself.
-    pub(crate) fn poll_ended(&mut self) -> Option<Event> {
-        self.ended.pop_front()
+    /// Whether a link has ended by itself, and the machine has yet to hear.
+    pub(crate) fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
+    pub(crate) fn drain_ended(&mut self) -> impl Iterator<Item = Event> {
+        self.ended.drain(..)
     }
 
     /// Shrinks quiet buffers, drops mute callers, and accepts any that a lack of descriptors held up.
@@ -180,13 +183,6 @@ impl Links {
         }
         mute.into_iter().for_each(|id| self.fail(id, &Fault::Mute));
         self.accept();
-    }
-
-    /// Drops every link, and says nothing of it to the machine.
-    pub(crate) fn clear(&mut self) {
-        self.links.clear();
-        self.servers.clear();
-        self.ended.clear();
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
@@ -257,7 +253,7 @@ impl Links {
                 if self.faults.insert(server, cause.clone()).as_ref() != Some(&cause) {
                     tracing::warn!(%server, cause, "no connection to server");
                 }
-                self.ended.push_back(Event::Lost(server));
+                self.ended.push(Event::Lost(server));
             }
             Peer::Client(address) => {
                 match fault {

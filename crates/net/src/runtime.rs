@@ -79,13 +79,13 @@ impl<M: Machine + 'static> Runtime<M> {
         result
     }
 
-    /// Like [`with`](Self::with), but first drops every connection, as if the process had restarted.
-    pub fn restart<R>(&self, renew: impl FnOnce(&mut M) -> R) -> R {
-        let mut node = self.lock();
-        node.links.clear();
-        let result = renew(&mut node.machine);
-        node.run();
-        result
+    /// Closes every connection and drops the machine. Waits for the other clones to be dropped first.
+    pub fn stop(self) {
+        let mut node = self.0;
+        while let Err(shared) = Arc::try_unwrap(node) {
+            node = shared;
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Waits until the kernel has taken every queued message, or for `patience`.
@@ -146,17 +146,12 @@ impl<M: Machine + 'static> Node<M> {
 
     fn run(&mut self) {
         let mut actions = std::mem::take(&mut self.actions);
-        let mut ended = self.links.poll_ended();
         loop {
-            while let Some(event) = ended {
-                self.machine.handle(event);
-                ended = self.links.poll_ended();
-            }
+            self.links.drain_ended().for_each(|event| self.machine.handle(event));
             let wake_at = self.machine.run(&mut actions);
             actions.drain(..).for_each(|action| self.act(action));
             self.links.flush();
-            ended = self.links.poll_ended();
-            if ended.is_none() {
+            if !self.links.has_ended() {
                 self.actions = actions;
                 return self.alarm.ring_by(wake_at.min(self.tidy_at));
             }

@@ -12,8 +12,6 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use sixfold_proto::{SET_SIZE, ServerId, SetId, VolumeId};
 
-use crate::random;
-
 /// A volume's name, and the address of each of its servers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Volume {
@@ -51,9 +49,26 @@ struct Text {
 }
 
 impl Volume {
-    /// A new volume, on servers at these addresses. Each is `HOST:PORT`, and each set has six.
-    pub fn new(sets: Vec<Vec<String>>) -> Result<Self, VolumeError> {
-        Self::checked(VolumeId(random()), sets)
+    /// A volume on servers at these addresses. Each is `HOST:PORT`, and each set has six.
+    pub fn new(id: VolumeId, sets: Vec<Vec<String>>) -> Result<Self, VolumeError> {
+        if !(1..=SetId::COUNT_MAX).contains(&sets.len()) {
+            return Err(VolumeError::SetCount(sets.len()));
+        }
+        if let Some(set) = sets.iter().position(|set| set.len() != SET_SIZE) {
+            return Err(VolumeError::SetSize { set, servers: sets[set].len() });
+        }
+        let addresses = sets.concat();
+        let mut seen = HashSet::new();
+        for address in &addresses {
+            let (host, port) = address.rsplit_once(':').unwrap_or_default();
+            if host.is_empty() || !port.parse::<u16>().is_ok_and(|port| port > 0) {
+                return Err(VolumeError::Address(address.clone()));
+            }
+            if !seen.insert(address) {
+                return Err(VolumeError::SharedAddress(address.clone()));
+            }
+        }
+        Ok(Self { id, addresses })
     }
 
     /// Reads a volume file.
@@ -93,30 +108,9 @@ impl Volume {
     fn parse(text: &str) -> Result<Self, VolumeError> {
         let Text { id, sets } = toml::from_str(text)?;
         match u64::from_str_radix(&id, 16) {
-            Ok(number) if id.len() == 16 => Self::checked(VolumeId(number), sets),
+            Ok(number) if id.len() == 16 => Self::new(VolumeId(number), sets),
             _ => Err(VolumeError::Id(id)),
         }
-    }
-
-    fn checked(id: VolumeId, sets: Vec<Vec<String>>) -> Result<Self, VolumeError> {
-        if !(1..=SetId::COUNT_MAX).contains(&sets.len()) {
-            return Err(VolumeError::SetCount(sets.len()));
-        }
-        if let Some(set) = sets.iter().position(|set| set.len() != SET_SIZE) {
-            return Err(VolumeError::SetSize { set, servers: sets[set].len() });
-        }
-        let addresses = sets.concat();
-        let mut seen = HashSet::new();
-        for address in &addresses {
-            let (host, port) = address.rsplit_once(':').unwrap_or_default();
-            if host.is_empty() || !port.parse::<u16>().is_ok_and(|port| port > 0) {
-                return Err(VolumeError::Address(address.clone()));
-            }
-            if !seen.insert(address) {
-                return Err(VolumeError::SharedAddress(address.clone()));
-            }
-        }
-        Ok(Self { id, addresses })
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use sixfold_net::{Runtime, SystemClock, Volume, listen};
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Reply, Request};
-use sixfold_proto::{Clock, Instant, ServerId};
+use sixfold_proto::{Clock, InodeId, Instant, ServerId, VolumeId};
 
 const SERVER: ServerId = ServerId(0);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -39,7 +39,9 @@ struct Node {
 impl Node {
     fn start(server_address: &str, listener: Option<TcpListener>) -> Self {
         let others = (1..6).map(|port| format!("127.0.0.1:{port}"));
-        let volume = Volume::new(vec![[server_address.into()].into_iter().chain(others).collect()]).unwrap();
+        let volume =
+            Volume::new(VolumeId(1), vec![[server_address.into()].into_iter().chain(others).collect()])
+                .unwrap();
         let (sender, events) = channel();
         let puppet = Puppet { events: sender, orders: Vec::new() };
         Self { runtime: Runtime::start(puppet, &volume, listener).unwrap(), events }
@@ -159,7 +161,7 @@ fn a_stranger_loses_only_its_own_connection() {
 fn a_peer_that_stops_reading_is_dropped() {
     let (_never_accepted, address) = port();
     let client = Node::client(&address);
-    let pin = Request::Pin { add: vec![sixfold_proto::InodeId(u64::MAX); 100_000], remove: Vec::new() };
+    let pin = Request::Pin { add: vec![InodeId(u64::MAX); 100_000], remove: Vec::new() };
     (0..100).for_each(|_| client.act([Action::Send(SERVER, pin.clone())]));
     assert!(client.next_fault().contains("unread"));
 }

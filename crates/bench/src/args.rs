@@ -1,0 +1,193 @@
+//! The command line. Results are compared across versions, so a default here must never change.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::{ValueEnum, value_parser};
+use serde::Serialize;
+
+/// What to run, and where.
+#[derive(Clone, Debug, clap::Args, Serialize)]
+pub struct Args {
+    /// The load to apply.
+    pub workload: Workload,
+    /// Mounts of one volume, one for each client. If there are too few, clients share them.
+    #[arg(value_name = "MOUNT")]
+    #[serde(skip)]
+    pub mounts: Vec<PathBuf>,
+    /// How long to apply the load.
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    pub seconds: u64,
+    /// Decides the keys, sizes and arrival times. The data is fresh in every run.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Print the report as JSON.
+    #[arg(long)]
+    #[serde(skip)]
+    pub json: bool,
+
+    /// Writing clients [manifest, log, floor: 40; frames: 8].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub writers: Option<u32>,
+    /// Reading clients [manifest, log: 3; frames: 8].
+    #[arg(long, value_parser = value_parser!(u32).range(0..=100_000))]
+    pub readers: Option<u32>,
+    /// Clients [rename, peak: one for each given mount, or else 40 and 600; smallfiles: 1].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub clients: Option<u32>,
+    /// Operations a second over all writers or clients, in an open loop [peak: 150 a client; others:
+    /// as fast as they can].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000_000))]
+    pub rate: Option<u32>,
+    /// Hot files, over which the writers and readers are spread (manifest, log).
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=100_000))]
+    pub files: u32,
+    /// Add a client that tries to keep the first hot file to itself (manifest, log).
+    #[arg(long)]
+    pub greedy: Option<Greedy>,
+    /// The share of a hot file's writers that open and close it for each write (manifest, log, peak).
+    #[arg(long, value_name = "PERCENT", default_value_t = 25, value_parser = value_parser!(u32).range(0..=100))]
+    pub reopening: u32,
+
+    /// Run part I of N, counted from 0. Start the same command on N machines; part 0 prints the total.
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    #[serde(skip)]
+    pub part: Part,
+    /// A name, not yet in use, by which the parts of one run find each other on the volume.
+    #[arg(long)]
+    pub run_name: Option<String>,
+    /// Leave the run's directory on the volume.
+    #[arg(long)]
+    #[serde(skip)]
+    pub keep: bool,
+    /// Fail the run when calls have hung for this long.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=100_000))]
+    pub patience: u64,
+    /// Accept a read that shows part of a write still under way, as local file systems give.
+    #[arg(long)]
+    pub allow_torn_reads: bool,
+}
+
+/// A kind of load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Workload {
+    /// One client, on files that nobody else touches.
+    Lone,
+    /// Many clients overwrite rows of one file, while a few read it.
+    Manifest,
+    /// Many clients append lines to one file, while a few follow it.
+    Log,
+    /// Many clients move files between busy directories.
+    Rename,
+    /// Some clients write large files, and others read them.
+    Frames,
+    /// The whole studio at once, in an open loop with bursts.
+    Peak,
+    /// Unpack, list and remove a tree of small files.
+    Smallfiles,
+    /// The physical limit: the same durable write, with only sockets and fdatasync. MOUNT is a
+    /// directory on the local disk to measure [default: /var/tmp].
+    Floor,
+}
+
+/// How a greedy client behaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Greedy {
+    /// 64 threads make small writes as fast as they can.
+    Threads,
+    /// One thread makes large writes as fast as it can.
+    Stream,
+}
+
+/// One machine's share of a run. Clients are dealt to the parts in turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    pub(crate) index: u32,
+    pub(crate) count: u32,
+}
+
+impl Args {
+    /// How many mounts this machine needs so that each of its clients has its own. `floor` needs none.
+    pub fn mounts_needed(&self) -> usize {
+        if self.workload == Workload::Floor { 0 } else { self.part.share(0..self.clients()).count() }
+    }
+
+    /// Clients over all parts.
+    pub(crate) fn clients(&self) -> u32 {
+        let given = (self.mounts.len() as u32).checked_mul(self.part.count).filter(|&given| given > 0);
+        match self.workload {
+            Workload::Lone => self.part.count,
+            Workload::Manifest | Workload::Log => {
+                self.writers() + self.readers() + u32::from(self.greedy.is_some())
+            }
+            Workload::Frames => self.writers() + self.readers(),
+            Workload::Rename => self.clients.or(given).unwrap_or(40),
+            Workload::Peak => self.clients.or(given).unwrap_or(600),
+            Workload::Smallfiles => self.clients.unwrap_or(1),
+            Workload::Floor => self.writers(),
+        }
+    }
+
+    pub(crate) fn writers(&self) -> u32 {
+        self.writers.unwrap_or(if self.workload == Workload::Frames { 8 } else { 40 })
+    }
+
+    pub(crate) fn readers(&self) -> u32 {
+        self.readers.unwrap_or(if self.workload == Workload::Frames { 8 } else { 3 })
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        Duration::from_secs(self.patience)
+    }
+}
+
+impl Part {
+    pub(crate) fn has(self, client: u32) -> bool {
+        client % self.count == self.index
+    }
+
+    /// Those of `clients` that run in this part.
+    pub(crate) fn share(self, clients: std::ops::Range<u32>) -> impl Iterator<Item = u32> + Clone {
+        clients.filter(move |&client| self.has(client))
+    }
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.split_once('/')
+            .and_then(|(index, count)| Some(Self { index: index.parse().ok()?, count: count.parse().ok()? }))
+            .filter(|part| part.index < part.count)
+            .ok_or("expected I/N with I below N, such as 0/4")
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use clap::{Args as _, Command, FromArgMatches};
+
+    use super::*;
+
+    pub(crate) fn parse(line: &str) -> Args {
+        let command = Args::augment_args(Command::new("bench")).no_binary_name(true);
+        Args::from_arg_matches(&command.get_matches_from(line.split(' '))).unwrap()
+    }
+
+    #[test]
+    fn each_client_of_this_part_needs_a_mount() {
+        for (line, mounts) in [
+            ("lone", 1),
+            ("manifest", 43),
+            ("log --writers 5 --greedy stream", 9),
+            ("peak", 600),
+            ("peak --clients 10 --part 2/4", 2),
+            ("floor", 0),
+        ] {
+            assert_eq!(parse(line).mounts_needed(), mounts, "{line}");
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Everything that was measured, in a form that can be sent to part 0 and added up there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use super::machine::CpuTime;
+use crate::Args;
+use crate::kind::Kind;
+use crate::programs::Done;
+
+/// Keeps every latency to within 1%.
+const SIGNIFICANT_DIGITS: u8 = 2;
+
+pub(super) struct Sample {
+    pub(super) done: Done,
+    pub(super) latency: Duration,
+    /// It ended before time was up.
+    pub(super) served: bool,
+    /// It belongs to an open loop.
+    pub(super) scheduled: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub(crate) headline: Vec<Kind>,
+    pub(crate) kinds: BTreeMap<Kind, Count>,
+    /// One entry for each second, and a last one for what was unfinished when time was up.
+    pub(crate) timeline: Vec<Interval>,
+    /// For each program that competes, how many headline operations it was served.
+    pub(crate) scores: Vec<Option<u64>>,
+    pub(crate) scheduled: u64,
+    pub(crate) scheduled_and_served: u64,
+    pub(crate) cpu: CpuTime,
+    pub(crate) mounts: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Count {
+    pub(crate) served: u64,
+    pub(crate) bytes: u64,
+    pub(crate) latencies: Latencies,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Interval {
+    pub(crate) served: u64,
+    pub(crate) headline: Count,
+}
+
+/// In nanoseconds.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub(crate) struct Latencies(Histogram<u64>);
+
+impl Tally {
+    pub(super) fn new(args: &Args, competing: impl Iterator<Item = bool>) -> Self {
+        Self {
+            headline: Kind::headline(args.workload).to_vec(),
+            scores: competing.map(|competes| competes.then_some(0)).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Takes each program's samples, in the order of the programs.
+    pub(super) fn add_second(&mut self, programs: impl Iterator<Item = Vec<Sample>>) {
+        let mut interval = Interval::default();
+        for (samples, score) in programs.zip(&mut self.scores) {
+            for sample in samples {
+                let served = u64::from(sample.served);
+                self.kinds.entry(sample.done.kind).or_default().record(&sample);
+                self.scheduled += u64::from(sample.scheduled);
+                self.scheduled_and_served += u64::from(sample.scheduled) * served;
+                interval.served += served;
+                if self.headline.contains(&sample.done.kind) {
+                    interval.headline.record(&sample);
+                    *score = score.map(|score| score + served);
+                }
+            }
+        }
+        self.timeline.push(interval);
+    }
+
+    pub(super) fn add(&mut self, other: Self) {
+        for (kind, count) in &other.kinds {
+            self.kinds.entry(*kind).or_default().add(count);
+        }
+        for (ours, theirs) in self.timeline.iter_mut().zip(&other.timeline) {
+            ours.served += theirs.served;
+            ours.headline.add(&theirs.headline);
+        }
+        self.scores.extend(other.scores);
+        self.scheduled += other.scheduled;
+        self.scheduled_and_served += other.scheduled_and_served;
+        self.cpu.machine_seconds += other.cpu.machine_seconds;
+        self.cpu.generator_seconds += other.cpu.generator_seconds;
+        self.mounts += other.mounts;
+    }
+
+    pub(crate) fn total(&self, wanted: impl Fn(&Kind) -> bool) -> Count {
+        let mut total = Count::default();
+        self.kinds.iter().filter(|(kind, _)| wanted(kind)).for_each(|(_, count)| total.add(count));
+        total
+    }
+}
+
+impl Count {
+    fn record(&mut self, sample: &Sample) {
+        self.latencies.record(sample.latency.as_nanos() as u64, 1);
+        if sample.served {
+            self.served += 1;
+            self.bytes += sample.done.bytes;
+        }
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.served += other.served;
+        self.bytes += other.bytes;
+        self.latencies.0 += &other.latencies.0;
+    }
+}
+
+impl Latencies {
+    fn record(&mut self, nanoseconds: u64, times: u64) {
+        self.0.record_n(nanoseconds, times).expect("the histogram grows to fit any value");
+    }
+
+    pub(crate) fn quantile_ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1e6
+    }
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Histogram::new(SIGNIFICANT_DIGITS).expect("the precision is valid"))
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Latencies {
+    fn from(buckets: Vec<(u64, u64)>) -> Self {
+        let mut latencies = Self::default();
+        buckets.into_iter().for_each(|(nanoseconds, times)| latencies.record(nanoseconds, times));
+        latencies
+    }
+}
+
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(Latencies(histogram): Latencies) -> Self {
+        histogram
+            .iter_recorded()
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+            .collect()
+    }
+}

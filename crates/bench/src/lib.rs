@@ -1,0 +1,30 @@
+//! A load generator for shared file systems. It makes only POSIX calls, so it runs on any mounts, and
+//! it checks every answer, so a fast but wrong file system gets no score.
+//!
+//! `programs` holds what a machine does with a file, together with the checks on it. `workloads` says
+//! which client runs which programs, and how fast. `harness` runs and times them.
+//! `docs/BENCHMARKS.md` describes all this for users.
+
+mod args;
+mod harness;
+mod kind;
+mod programs;
+mod report;
+mod site;
+mod workloads;
+
+use std::path::PathBuf;
+
+pub use args::{Args, Greedy, Part, Workload};
+pub use report::{Cpu, Figures, Report, Second};
+
+/// Runs a workload in a fresh directory of the volume that `mounts` show.
+///
+/// An error, a wrong answer or a call that hangs ends the run with `Err`. A thread that is stuck in
+/// such a call is left behind, so the caller should exit soon after.
+pub fn run(args: &Args, mounts: &[PathBuf]) -> anyhow::Result<Report> {
+    let site = site::Site::new(args, mounts)?;
+    let plan = workloads::plan(args, &site)?;
+    let tally = harness::run(args, &site, plan)?;
+    Ok(Report::new(args, &tally))
+}

@@ -1,0 +1,242 @@
+//! The result of a run in which every answer was right, as text and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::harness::tally::{Count, Interval, Tally};
+use crate::kind::Kind;
+use crate::{Args, Workload};
+
+/// What a run measured. Part 0 reports on all parts, and each other part on itself.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The command that was run.
+    pub args: Args,
+    /// The part that made this report.
+    pub part: u32,
+    /// How many parts the run had.
+    pub parts: u32,
+    /// Clients over all parts.
+    pub clients: u32,
+    /// The mounts that were used.
+    pub mounts: usize,
+    /// The operations by which this workload is scored.
+    pub headline: Figures,
+    /// Operations of every kind together.
+    pub all: Figures,
+    kinds: BTreeMap<Kind, Figures>,
+    /// The slowest writer's count over the mean, where several ran as fast as they could.
+    pub fairness: Option<f64>,
+    /// Operations a second that open loops asked for.
+    pub offered_per_second: Option<f64>,
+    /// The share of those that ended before time was up.
+    pub served_share: Option<f64>,
+    /// What the load cost.
+    pub cpu: Cpu,
+    /// One entry for each second, and a last one for what was unfinished when time was up.
+    pub timeline: Vec<Second>,
+}
+
+/// The rate and latency of some operations.
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    /// Operations that ended before time was up. The latencies also cover those that did not.
+    pub served: u64,
+    /// The same, a second.
+    pub per_second: f64,
+    /// The data that they read or wrote, in millions of bytes a second.
+    pub megabytes_per_second: f64,
+    /// The median latency.
+    pub p50_ms: f64,
+    /// The 99th percentile.
+    pub p99_ms: f64,
+    /// The 99.9th percentile.
+    pub p999_ms: f64,
+    /// The longest latency.
+    pub max_ms: f64,
+}
+
+/// Processor time on the machines that ran the load.
+#[derive(Clone, Debug, Serialize)]
+pub struct Cpu {
+    /// Cores kept busy by anything at all.
+    pub machine_cores: f64,
+    /// The same, in microseconds for each operation served.
+    pub machine_us_per_operation: f64,
+    /// The generator's share of that, with the kernel's work on its calls.
+    pub generator_us_per_operation: f64,
+}
+
+/// The operations that ended in one second of the run.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Second {
+    /// Operations of every kind.
+    pub served: u64,
+    /// Headline operations, which the latencies describe.
+    pub headline_served: u64,
+    /// The median latency.
+    pub p50_ms: f64,
+    /// The 99th percentile.
+    pub p99_ms: f64,
+    /// The longest latency.
+    pub max_ms: f64,
+}
+
+impl Report {
+    pub(crate) fn new(args: &Args, tally: &Tally) -> Self {
+        let seconds = args.seconds as f64;
+        let figures = |count: &Count| Figures::new(count, seconds);
+        let all = figures(&tally.total(|_| true));
+        let us_per_operation = |cpu_seconds: f64| cpu_seconds * 1e6 / all.served.max(1) as f64;
+        let scheduled = (tally.scheduled > 0).then_some(tally.scheduled as f64);
+        Self {
+            args: args.clone(),
+            part: args.part.index,
+            parts: args.part.count,
+            clients: args.clients(),
+            mounts: tally.mounts,
+            headline: figures(&tally.total(|kind| tally.headline.contains(kind))),
+            kinds: tally.kinds.iter().map(|(&kind, count)| (kind, figures(count))).collect(),
+            fairness: fairness(&tally.scores.iter().flatten().copied().collect::<Vec<_>>()),
+            offered_per_second: scheduled.map(|scheduled| scheduled / seconds),
+            served_share: scheduled.map(|scheduled| tally.scheduled_and_served as f64 / scheduled),
+            cpu: Cpu {
+                machine_cores: tally.cpu.machine_seconds / seconds,
+                machine_us_per_operation: us_per_operation(tally.cpu.machine_seconds),
+                generator_us_per_operation: us_per_operation(tally.cpu.generator_seconds),
+            },
+            timeline: tally.timeline.iter().map(Second::new).collect(),
+            all,
+        }
+    }
+
+    /// The whole report as one line of JSON.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a report holds only numbers and names")
+    }
+
+    /// The figures of one kind of operation, by its name in the report.
+    pub fn kind(&self, name: &str) -> Option<&Figures> {
+        self.kinds.iter().find(|(kind, _)| name_of(kind) == name).map(|(_, figures)| figures)
+    }
+
+    /// One line for scripts, of `key=value` words. Only the total begins with `RESULT`.
+    fn write_result(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Figures { per_second, p50_ms, p99_ms, p999_ms, max_ms, .. } = self.headline;
+        let label = if self.part == 0 { "RESULT" } else { "PART" };
+        write!(
+            out,
+            "{label} {} clients={} per_s={per_second:.1}",
+            name_of(&self.args.workload),
+            self.clients
+        )?;
+        write!(out, " p50_ms={p50_ms:.3} p99_ms={p99_ms:.3} p999_ms={p999_ms:.3} max_ms={max_ms:.3}")?;
+
+        let of = |kind, figure: fn(&Figures) -> f64| self.kinds.get(&kind).map(figure);
+        let particular = match self.args.workload {
+            Workload::Lone => vec![("reopen_p50_ms", of(Kind::OpenWriteClose, |kind| kind.p50_ms))],
+            Workload::Frames => vec![
+                ("written_mb_s", of(Kind::FrameWrite, |kind| kind.megabytes_per_second)),
+                ("read_mb_s", of(Kind::FrameRead, |kind| kind.megabytes_per_second)),
+            ],
+            Workload::Peak => vec![
+                ("total_per_s", Some(self.all.per_second)),
+                ("stat_p99_ms", of(Kind::Stat, |kind| kind.p99_ms)),
+                ("lookup_p99_ms", of(Kind::FailedLookup, |kind| kind.p99_ms)),
+            ],
+            Workload::Smallfiles => vec![
+                ("list_p50_ms", of(Kind::ListTree, |kind| kind.p50_ms)),
+                ("remove_p50_ms", of(Kind::RemoveTree, |kind| kind.p50_ms)),
+            ],
+            _ => vec![],
+        };
+        let general = [("fairness", self.fairness), ("served", self.served_share)];
+        for (key, value) in particular.into_iter().chain(general) {
+            value.map_or(Ok(()), |value| write!(out, " {key}={value:.3}"))?;
+        }
+        write!(out, " cpu_us_per_op={:.1}", self.cpu.machine_us_per_operation)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { args, clients, mounts, cpu, .. } = self;
+        let workload = name_of(&args.workload);
+        writeln!(
+            out,
+            "{workload}: {clients} clients, {mounts} mounts, {} s, seed {}",
+            args.seconds, args.seed
+        )?;
+        write!(out, "\n{:<17}", "operation")?;
+        for column in ["count", "per second", "MB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms"] {
+            write!(out, "{column:>11}")?;
+        }
+        for (kind, figures) in &self.kinds {
+            write!(out, "\n{:<17}{figures}", name_of(kind))?;
+        }
+        writeln!(out, "\n{:<17}{}\n", "all", self.all)?;
+
+        if let Some(fairness) = self.fairness {
+            writeln!(out, "The slowest writer did {fairness:.2} of the mean.")?;
+        }
+        if let (Some(offered), Some(share)) = (self.offered_per_second, self.served_share) {
+            writeln!(out, "Served {:.2}% of the {offered:.0} operations/s in open loops.", share * 100.0)?;
+        }
+        writeln!(
+            out,
+            "{:.1} cores were busy: {:.1} µs an operation, {:.1} µs of it in the generator.",
+            cpu.machine_cores, cpu.machine_us_per_operation, cpu.generator_us_per_operation
+        )?;
+        let exception = if args.allow_torn_reads { ", with torn reads allowed" } else { "" };
+        writeln!(out, "Every answer passed its check{exception}.")?;
+        self.write_result(out)
+    }
+}
+
+impl Figures {
+    fn new(count: &Count, seconds: f64) -> Self {
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| count.latencies.quantile_ms(quantile));
+        let per_second = count.served as f64 / seconds;
+        let megabytes_per_second = count.bytes as f64 / 1e6 / seconds;
+        Self { served: count.served, per_second, megabytes_per_second, p50_ms, p99_ms, p999_ms, max_ms }
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:>11}{:>11.1}{:>11.1}", self.served, self.per_second, self.megabytes_per_second)?;
+        [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms]
+            .iter()
+            .try_for_each(|ms| write!(out, "{ms:>11.3}"))
+    }
+}
+
+impl Second {
+    pub(crate) fn new(interval: &Interval) -> Self {
+        let Figures { served, p50_ms, p99_ms, max_ms, .. } = Figures::new(&interval.headline, 1.0);
+        Self { served: interval.served, headline_served: served, p50_ms, p99_ms, max_ms }
+    }
+}
+
+impl fmt::Display for Second {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { served, headline_served, p99_ms, max_ms, .. } = self;
+        write!(
+            out,
+            "{served:>8} operations; headline {headline_served}, p99 {p99_ms:.2} ms, max {max_ms:.2} ms"
+        )
+    }
+}
+
+fn fairness(scores: &[u64]) -> Option<f64> {
+    let (slowest, total) = (*scores.iter().min()?, scores.iter().sum::<u64>());
+    (scores.len() > 1 && total > 0).then(|| slowest as f64 * scores.len() as f64 / total as f64)
+}
+
+/// The name that a workload or a kind has in JSON, so that the text uses the same.
+fn name_of(value: &impl Serialize) -> String {
+    serde_json::json!(value).as_str().unwrap_or_default().to_owned()
+}

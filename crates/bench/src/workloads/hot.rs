@@ -1,0 +1,100 @@
+//! The cast of a hot file, and the `manifest` and `log` workloads, which are nothing else.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+use super::Planner;
+use crate::Greedy;
+use crate::harness::pace::Pace;
+use crate::kind::Kind;
+use crate::programs::hot::{Habit, HotFile, Spec};
+use crate::site::View;
+
+/// Paced, so that a quicker file system does not bring more readers upon itself.
+const READS_PER_SECOND: f64 = 100.0;
+const GREEDY_THREADS: u32 = 64;
+
+/// Who uses one hot file.
+pub(super) struct Cast {
+    pub(super) writers: Range<u32>,
+    pub(super) writing: Pace,
+    pub(super) watchers: Range<u32>,
+    pub(super) watching: Pace,
+}
+
+/// The `index`th of `count` shares of `clients`, as even as can be.
+pub(super) fn share(clients: Range<u32>, index: u32, count: u32) -> Range<u32> {
+    let edge =
+        |index: u32| clients.start + (clients.len() as u64 * u64::from(index) / u64::from(count)) as u32;
+    edge(index)..edge(index + 1)
+}
+
+impl Planner<'_> {
+    /// The clients are the writers, then the readers, then the greedy one.
+    pub(super) fn hot_files<F: HotFile>(&mut self, name: &str) -> Result<()> {
+        let (writers, files) = (self.args.writers(), self.args.files);
+        let readers = writers..writers + self.args.readers();
+        ensure!(files <= writers, "there are more hot files than writers");
+        for index in 0..files {
+            let cast = Cast {
+                writers: share(0..writers, index, files),
+                writing: Pace::share_of(self.args.rate, writers),
+                watchers: share(readers.clone(), index, files),
+                watching: Pace::steady(READS_PER_SECOND),
+            };
+            let file = self.hot_file::<F>(name, index, cast);
+            if let (0, Some(greedy), Some(view)) = (index, self.args.greedy, self.site.view(readers.end)) {
+                self.greedy(file, greedy, view);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn hot_file<F: HotFile>(&mut self, name: &str, index: u32, cast: Cast) -> Arc<F> {
+        let file = Arc::new(F::new(Spec {
+            path: PathBuf::from(format!("shows/shot-{index}/render/{name}")),
+            salt: self.site.salt(name).with(index),
+            part: self.site.part,
+            allow_torn_reads: self.args.allow_torn_reads,
+        }));
+        if let Some(View { root, .. }) = self.site.view(cast.writers.start) {
+            let file = file.clone();
+            self.plan.fixture(move || file.create(&root));
+        }
+        for View { client, root, .. } in self.site.views(cast.writers.clone()) {
+            // Spreads those that reopen evenly among the others.
+            let reopens = (client + 1) * self.args.reopening % 100 < self.args.reopening;
+            let (file, habit) = (file.clone(), if reopens { Habit::Reopens } else { Habit::KeepsOpen });
+            self.plan.program(F::WRITING, cast.writing, move || file.writer(root, client, habit));
+        }
+        for View { root, .. } in self.site.views(cast.watchers) {
+            let file = file.clone();
+            self.plan.program(F::WATCHING, cast.watching, move || file.watcher(root));
+        }
+        if let Some(view) = self.site.views(cast.writers).next() {
+            self.audit_hot_file(file.clone(), view);
+        }
+        file
+    }
+
+    fn audit_hot_file<F: HotFile>(&mut self, file: Arc<F>, writer: View) {
+        self.plan.audit(move || file.audit(writer.witness));
+    }
+
+    fn greedy<F: HotFile>(&mut self, file: Arc<F>, greedy: Greedy, view: View) {
+        let (threads, habit) = match greedy {
+            Greedy::Threads => (GREEDY_THREADS, Habit::KeepsOpen),
+            Greedy::Stream => (1, Habit::Streams),
+        };
+        // The greedy client is the last, so the numbers from its own upwards are free for its threads.
+        for author in view.client..view.client + threads {
+            let (file, root) = (file.clone(), view.root.clone());
+            self.plan
+                .program(&[(Kind::GreedyWrite, 1)], Pace::Closed, move || file.writer(root, author, habit));
+        }
+        self.audit_hot_file(file, view);
+    }
+}

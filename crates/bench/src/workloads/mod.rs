@@ -1,0 +1,111 @@
+//! Which client runs which programs, and how fast. Every part works out the same cast, and takes the
+//! clients that are its own.
+
+mod hot;
+mod peak;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+
+use crate::harness::Plan;
+use crate::harness::pace::Pace;
+use crate::programs::floor::{self, Floor};
+use crate::programs::frames::{self, Shelf};
+use crate::programs::log::Log;
+use crate::programs::manifest::Manifest;
+use crate::programs::own::{self, OwnFiles};
+use crate::programs::queues::{self, Mover, Queues};
+use crate::programs::tree::{self, Tree};
+use crate::site::{Site, View};
+use crate::{Args, Workload};
+
+const LONE_FILES: usize = 8;
+
+struct Planner<'a> {
+    args: &'a Args,
+    site: &'a Site,
+    plan: Plan,
+}
+
+pub(crate) fn plan(args: &Args, site: &Site) -> Result<Plan> {
+    let mut planner = Planner { args, site, plan: Plan::default() };
+    let (clients, writers) = (args.clients(), args.writers());
+    let pace = Pace::share_of(args.rate, clients);
+    match args.workload {
+        Workload::Lone => planner.own_files(0..clients, LONE_FILES, pace),
+        Workload::Manifest => planner.hot_files::<Manifest>("manifest")?,
+        Workload::Log => planner.hot_files::<Log>("log")?,
+        Workload::Rename => planner.queues(0, 0..clients, pace),
+        Workload::Frames => planner.frames(
+            (site.views(0..writers), Pace::share_of(args.rate, writers)),
+            (site.views(writers..clients), Pace::Closed),
+        ),
+        Workload::Peak => planner.peak(),
+        Workload::Smallfiles => planner.trees(0..clients),
+        Workload::Floor => planner.floor(pace)?,
+    }
+    Ok(planner.plan)
+}
+
+impl Planner<'_> {
+    fn own_files(&mut self, clients: Range<u32>, count: usize, pace: Pace) {
+        let salt = self.site.salt("own");
+        for view in self.site.views(clients) {
+            self.plan.program(own::MIX, pace, move || OwnFiles::new(view, salt, count));
+        }
+    }
+
+    fn queues(&mut self, group: u32, clients: Range<u32>, pace: Pace) {
+        let queues =
+            Arc::new(Queues::new(format!("farm-{group}").into(), self.site.salt("queues"), self.site.part));
+        if let Some(View { root, .. }) = self.site.view(clients.start) {
+            let queues = queues.clone();
+            self.plan.fixture(move || queues.create(&root));
+        }
+        for view in self.site.views(clients.clone()) {
+            let queues = queues.clone();
+            self.plan.program(queues::MIX, pace, move || Mover::new(queues, view));
+        }
+        if let Some(View { witness, .. }) = self.site.views(clients).next() {
+            self.plan.audit(move || queues.audit(&witness));
+        }
+    }
+
+    fn frames(
+        &mut self,
+        (writers, writing): (impl Iterator<Item = View>, Pace),
+        (readers, reading): (impl Iterator<Item = View>, Pace),
+    ) {
+        let (shelf, salt) = (Arc::new(Shelf::default()), self.site.salt("frames"));
+        for view in writers {
+            let shelf = shelf.clone();
+            self.plan.program(frames::WRITING, writing, move || frames::Writer::new(shelf, view, salt));
+        }
+        for view in readers {
+            let reader = frames::Reader::new(shelf.clone(), view);
+            self.plan.program(frames::READING, reading, move || Ok(reader));
+        }
+    }
+
+    fn trees(&mut self, clients: Range<u32>) {
+        for view in self.site.views(clients) {
+            let tree = Tree::new(view, self.site.salt("tree"));
+            self.plan.program(tree::MIX, Pace::Closed, move || Ok(tree));
+        }
+    }
+
+    fn floor(&mut self, pace: Pace) -> Result<()> {
+        ensure!(self.site.part.count == 1, "floor measures one machine, and cannot run in parts");
+        let (directory, count) = (self.site.roots()[0].join("servers"), self.args.writers());
+        let writers = Arc::new(Mutex::new(Vec::new()));
+        for _ in 0..count {
+            let writers = writers.clone();
+            self.plan.program(floor::MIX, pace, move || writers.lock().pop().context("too few connections"));
+        }
+        self.plan.fixture(move || Floor::start(&directory, count).map(|started| *writers.lock() = started));
+        Ok(())
+    }
+}

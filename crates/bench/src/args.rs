@@ -46,7 +46,7 @@ pub struct Args {
     /// Add a client that tries to keep the first hot file to itself (manifest, log).
     #[arg(long)]
     pub greedy: Option<Greedy>,
-    /// The share of a hot file's writers that open and close it for each write (manifest, log, peak).
+    /// The share of writes to a hot file for which it is opened and closed (manifest, log, peak).
     #[arg(long, value_name = "PERCENT", default_value_t = 25, value_parser = value_parser!(u32).range(0..=100))]
     pub reopening: u32,
 

@@ -22,12 +22,15 @@ impl CpuTime {
     pub(super) fn now() -> Result<Self> {
         let text = fs_err::read_to_string("/proc/stat")?;
         let ticks: Vec<f64> = text.split_whitespace().skip(1).map_while(|word| word.parse().ok()).collect();
-        let [user, nice, system, _idle, _waiting, interrupts, soft_interrupts] =
+        let [_user, _nice, _system, idle, waiting, _interrupts, _soft_interrupts, stolen] =
             *ticks.first_chunk().context("/proc/stat has an unknown form")?;
-        let own = clock_gettime(ClockId::ProcessCPUTime);
+        let cores = text.lines().skip(1).take_while(|line| line.starts_with("cpu")).count() as f64;
+        // The kernel times idleness exactly but only samples work, and so misses much of a load made of
+        // short wake-ups. Hence work is taken to be whatever is not idleness.
         Ok(Self {
-            machine_seconds: (user + nice + system + interrupts + soft_interrupts) / TICKS_PER_SECOND,
-            generator_seconds: own.tv_sec as f64 + own.tv_nsec as f64 / 1e9,
+            machine_seconds: cores * seconds(ClockId::Monotonic)
+                - (idle + waiting + stolen) / TICKS_PER_SECOND,
+            generator_seconds: seconds(ClockId::ProcessCPUTime),
         })
     }
 
@@ -37,6 +40,11 @@ impl CpuTime {
             generator_seconds: self.generator_seconds - earlier.generator_seconds,
         }
     }
+}
+
+fn seconds(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// 600 clients keep thousands of files open. If this is refused, the open that fails will say so.

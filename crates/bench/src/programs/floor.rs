@@ -12,7 +12,9 @@ use std::thread;
 use anyhow::Result;
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
+use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::content::Salt;
@@ -55,7 +57,7 @@ impl Floor {
 
 impl Program for Floor {
     fn operate(&mut self, kind: Kind, random: &mut SmallRng) -> Result<Done> {
-        let bytes = Salt(rand::Rng::random(random)).bytes(WRITE_BYTES);
+        let bytes = Salt(random.random()).bytes(WRITE_BYTES);
         match self {
             Self::Alone(set) => set.save(&bytes)?,
             Self::Combined(combiner) => {
@@ -133,6 +135,8 @@ fn serve(peers: &[TcpStream], mut save: impl FnMut(&[u8]) -> io::Result<()>) -> 
         if !senders.is_empty() {
             save(&batch)?;
         }
+        // Those answered last may miss the next batch, so they must not always be the same.
+        senders.shuffle(&mut rand::rng());
         senders.drain(..).try_for_each(|mut sender| sender.write_all(&ANSWER))?;
     }
     Ok(())

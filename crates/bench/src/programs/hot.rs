@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use fs_err::File;
+use rand::Rng;
+use rand::rngs::SmallRng;
 use rustix::fs::OFlags;
 
 use super::content::Salt;
@@ -26,9 +28,14 @@ pub(crate) struct Spec {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Habit {
-    KeepsOpen,
-    Reopens,
+    /// Small writes, for a share of which the file is opened and closed.
+    Ordinary { reopening_percent: u32 },
+    /// Large writes on an open file.
     Streams,
+}
+
+impl Habit {
+    pub(crate) const KEEPS_OPEN: Self = Self::Ordinary { reopening_percent: 0 };
 }
 
 /// What the clients of one part know about a hot file. It decides which answers are too old.
@@ -45,25 +52,29 @@ pub(crate) trait HotFile: Send + Sync + 'static {
     fn audit(self: Arc<Self>, root: PathBuf) -> Result<()>;
 }
 
-/// A writer's way to its file.
-pub(super) enum Handle {
-    Open(File),
-    Closed(PathBuf, OFlags),
+/// A writer's way to its file. Every writer mixes the two ways alike, so their counts can be compared.
+pub(super) struct Handle {
+    kept_open: Option<File>,
+    path: PathBuf,
+    flags: OFlags,
+    reopening_percent: u32,
 }
 
 impl Handle {
-    pub(super) fn new(path: PathBuf, flags: OFlags, habit: Habit) -> Result<Self> {
-        Ok(if habit == Habit::Reopens {
-            Self::Closed(path, flags)
-        } else {
-            Self::Open(files::open(&path, flags)?)
-        })
+    pub(super) fn new(spec: &Spec, root: &Path, flags: OFlags, habit: Habit) -> Result<Self> {
+        let path = root.join(&spec.path);
+        let reopening_percent =
+            if let Habit::Ordinary { reopening_percent } = habit { reopening_percent } else { 0 };
+        let kept_open = (reopening_percent < 100).then(|| files::open(&path, flags)).transpose()?;
+        Ok(Self { kept_open, path, flags, reopening_percent })
     }
 
-    pub(super) fn write(&self, offset: Option<usize>, bytes: &[u8]) -> Result<()> {
-        match self {
-            Self::Open(file) => files::write(file, offset, bytes),
-            Self::Closed(path, flags) => files::open_write_close(path, *flags, offset, bytes),
+    pub(super) fn write(&self, offset: Option<usize>, bytes: &[u8], random: &mut SmallRng) -> Result<()> {
+        match &self.kept_open {
+            Some(file) if !random.random_ratio(self.reopening_percent, 100) => {
+                files::write(file, offset, bytes)
+            }
+            _ => files::open_write_close(&self.path, self.flags, offset, bytes),
         }
     }
 }

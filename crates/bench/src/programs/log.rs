@@ -82,7 +82,7 @@ impl HotFile for Log {
     }
 
     fn writer(self: Arc<Self>, root: PathBuf, author: u32, habit: Habit) -> Result<impl Program + 'static> {
-        let handle = Handle::new(root.join(&self.spec.path), OFlags::APPEND, habit)?;
+        let handle = Handle::new(&self.spec, &root, OFlags::APPEND, habit)?;
         let acknowledged_lines = Arc::new(AtomicU32::new(0));
         self.acknowledged_lines.lock().push((author, acknowledged_lines.clone()));
         Ok(Writer { log: self, handle, habit, author, acknowledged_lines })
@@ -107,7 +107,7 @@ impl Program for Writer {
         let length = if self.habit == Habit::Streams { STREAM_BYTES } else { keys::size(random, LINE_BYTES) };
         let sequence = self.acknowledged_lines.load(SeqCst);
         let line = Record { author: self.author, sequence, length: length as u32 };
-        self.handle.write(None, &line.encode(self.log.spec.salt))?;
+        self.handle.write(None, &line.encode(self.log.spec.salt), random)?;
         self.acknowledged_lines.fetch_add(1, SeqCst);
         self.log.acknowledged_bytes.fetch_add(length, SeqCst);
         Ok(Done::moved(kind, length))
@@ -191,7 +191,7 @@ mod tests {
     fn look_after(kind: Kind, spoil: fn(&mut Vec<Vec<u8>>)) -> Result<()> {
         let scratch = Scratch::new();
         let (log, path) = scratch.hot_file::<Log>();
-        scratch.repeat(&mut log.clone().writer(scratch.root(), 7, Habit::KeepsOpen)?, Kind::HotAppend)?;
+        scratch.repeat(&mut log.clone().writer(scratch.root(), 7, Habit::KEEPS_OPEN)?, Kind::HotAppend)?;
         let bytes = fs::read(&path)?;
         let mut rest = bytes.as_slice();
         let mut lines =

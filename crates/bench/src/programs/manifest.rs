@@ -139,7 +139,7 @@ impl HotFile for Manifest {
     }
 
     fn writer(self: Arc<Self>, root: PathBuf, _author: u32, habit: Habit) -> Result<impl Program + 'static> {
-        let handle = Handle::new(root.join(&self.spec.path), OFlags::empty(), habit)?;
+        let handle = Handle::new(&self.spec, &root, OFlags::empty(), habit)?;
         Ok(Writer { manifest: self, handle, habit })
     }
 
@@ -159,7 +159,7 @@ impl Program for Writer {
         let index = if self.habit == Habit::Streams { WIDE_ROW } else { keys::scattered(random, SMALL_ROWS) };
         let row = &self.manifest.rows[index];
         let write = row.history.lock().begin();
-        self.handle.write(Some(row.place.start), &self.manifest.encode(index, write.sequence))?;
+        self.handle.write(Some(row.place.start), &self.manifest.encode(index, write.sequence), random)?;
         row.history.lock().acknowledge(write);
         Ok(Done::moved(kind, row.place.len()))
     }
@@ -185,7 +185,7 @@ mod tests {
     fn a_stale_row_is_caught() {
         let scratch = Scratch::new();
         let (manifest, path) = scratch.hot_file::<Manifest>();
-        let mut writer = manifest.clone().writer(scratch.root(), 0, Habit::Reopens).unwrap();
+        let mut writer = manifest.clone().writer(scratch.root(), 0, Habit::KEEPS_OPEN).unwrap();
         let mut watcher = manifest.clone().watcher(scratch.root()).unwrap();
         scratch.repeat(&mut writer, Kind::HotWrite).unwrap();
         let old = std::fs::read(&path).unwrap();

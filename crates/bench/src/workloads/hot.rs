@@ -65,9 +65,7 @@ impl Planner<'_> {
             self.plan.fixture(move || file.create(&root));
         }
         for View { client, root, .. } in self.site.views(cast.writers.clone()) {
-            // Spreads those that reopen evenly among the others.
-            let reopens = (client + 1) * self.args.reopening % 100 < self.args.reopening;
-            let (file, habit) = (file.clone(), if reopens { Habit::Reopens } else { Habit::KeepsOpen });
+            let (file, habit) = (file.clone(), Habit::Ordinary { reopening_percent: self.args.reopening });
             self.plan.program(F::WRITING, cast.writing, move || file.writer(root, client, habit));
         }
         for View { root, .. } in self.site.views(cast.watchers) {
@@ -86,7 +84,7 @@ impl Planner<'_> {
 
     fn greedy<F: HotFile>(&mut self, file: Arc<F>, greedy: Greedy, view: View) {
         let (threads, habit) = match greedy {
-            Greedy::Threads => (GREEDY_THREADS, Habit::KeepsOpen),
+            Greedy::Threads => (GREEDY_THREADS, Habit::KEEPS_OPEN),
             Greedy::Stream => (1, Habit::Streams),
         };
         // The greedy client is the last, so the numbers from its own upwards are free for its threads.

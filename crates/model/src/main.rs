@@ -1,0 +1,47 @@
+//! Searches the models at bounds that are too large for the tests. Give the start of a model's name
+//! to search only that one. `journal/model-check.md` says how long they take.
+
+use std::fmt::Debug;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use sixfold_model::leases::Leases;
+use sixfold_model::names::Names;
+use sixfold_model::records::Records;
+use sixfold_model::relay::Relay;
+use sixfold_model::search::{Counterexample, Model, search};
+
+fn main() -> ExitCode {
+    match search_all() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(counterexample) => {
+            eprint!("{counterexample:?}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn search_all() -> Result<(), Counterexample> {
+    run(Relay { combiners: 4, flaw: None })?;
+    run(Leases { restarts: 7, flaw: None })?;
+    for impatient in [false, true] {
+        run(Names { clients: 3, moves_only: false, impatient, flaw: None })?;
+    }
+    let rollback = Records { rollback: true, ..Records::default() };
+    run(Records { writes: 3, takeovers: 1, ..Records::default() })?;
+    run(Records { writes: 1, takeovers: 3, ..Records::default() })?;
+    run(Records { writes: 2, takeovers: 1, early_promises: 5, ..rollback })?;
+    run(Records { writes: 1, takeovers: 2, early_promises: 5, varied: true, ..rollback })?;
+    run(Records { writes: 2, takeovers: 1, varied: true, ..rollback })?;
+    run(Records { writes: 2, takeovers: 2, ..rollback })
+}
+
+fn run(model: impl Model + Debug) -> Result<(), Counterexample> {
+    let bounds = format!("{model:?}");
+    if std::env::args().nth(1).is_none_or(|wanted| bounds.to_lowercase().starts_with(&wanted)) {
+        println!("{bounds}");
+        let began = Instant::now();
+        println!("  holds in {} states, searched in {:.0?}", search(&model)?, began.elapsed());
+    }
+    Ok(())
+}

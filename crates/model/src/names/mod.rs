@@ -1,0 +1,258 @@
+//! Transactions on names: each is atomic, the tree stays a tree, and nobody deadlocks.
+//!
+//! Each client makes any one link, removal or rename. An operation on a single inode is one step, which
+//! the other models justify. A retry has a new id, and so is just another client.
+
+mod tree;
+
+use self::tree::{Call, Edits, INODES, Id, Plan, ROOT, Tree, VOLUME, first_tree, is_sound};
+use crate::search::{Model, Next, Promise, require};
+use crate::set::Set;
+
+/// What each inode holds, with its committed intents, is what the commits alone would have left.
+pub const ATOMIC: Promise = "a transaction happens everywhere or nowhere";
+/// After every commit.
+pub const SOUND_TREE: Promise = "there is no loop, orphan or wrong link count";
+
+/// The bounds of a search.
+#[derive(Clone, Copy, Debug)]
+pub struct Names {
+    /// How many clients there are, up to three.
+    pub clients: u8,
+    /// Whether they only move directories to new parents.
+    pub moves_only: bool,
+    /// Whether clients may crash, and anybody may ask a decider at any time. Without this, nothing
+    /// would break a deadlock.
+    pub impatient: bool,
+    /// A rule to break.
+    pub flaw: Option<Flaw>,
+}
+
+/// Ways to weaken the rules. Each breaks a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// Directory moves check their ancestors, but do not go in single file.
+    NoGuard,
+    /// The check of ancestors reads a parent that an intent is about to change.
+    AncestorsIgnoreIntents,
+    /// Removing a directory does not conflict with intents on its names.
+    RemovalIgnoresIntents,
+    /// A decider says "not committed" without raising its fence.
+    NoFence,
+    /// A commit is forgotten while intents remain.
+    ForgetEarly,
+    /// One client visits inodes in the opposite order.
+    NoOrder,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Stage {
+    #[default]
+    Unplanned,
+    /// It has laid this many intents.
+    Laying(u8),
+    /// It holds the guard, and has followed the new parent's ancestors this far.
+    Climbing(Id),
+    /// Its client has finished, or crashed.
+    Over,
+}
+
+/// A transaction. Its number is also its time, so clocks need not agree with the order of events.
+#[derive(Clone, Copy, Default, Hash)]
+struct Transaction {
+    plan: Plan,
+    stage: Stage,
+    /// The truth, which no rule may look at.
+    committed: bool,
+    /// Whether its decider still has the commit.
+    remembered: bool,
+    /// The inodes that have its intents.
+    intents: Set,
+    /// Whether somebody has been told that it did not commit, and that it did. They may act much later.
+    heard: [bool; 2],
+}
+
+/// The whole system.
+#[derive(Clone, Default, Hash)]
+pub struct State {
+    stored: Tree,
+    /// The tree as it would be if each commit took effect everywhere at once.
+    truth: Tree,
+    /// By inode, transactions numbered below this cannot commit there.
+    fences: [u8; INODES],
+    transactions: [Transaction; 3],
+}
+
+impl State {
+    fn intents(&self, inode: Id) -> impl Iterator<Item = (&Transaction, &Edits)> {
+        self.transactions
+            .iter()
+            .filter(move |it| it.intents.has(inode))
+            .map(move |it| (it, &it.plan[usize::from(inode)]))
+    }
+
+    fn abort(&mut self, number: usize) {
+        self.transactions[number].stage = Stage::Over;
+        self.transactions[number].heard[usize::from(false)] = true;
+    }
+
+    fn commit(&mut self, number: usize, decider: usize) {
+        let tx = &mut self.transactions[number];
+        (tx.stage, tx.committed, tx.remembered, tx.heard[usize::from(true)]) =
+            (Stage::Over, true, true, true);
+        tx.plan[decider].apply(&mut self.stored[decider]);
+        tx.plan.iter().zip(&mut self.truth).for_each(|(edits, inode)| edits.apply(inode));
+    }
+}
+
+impl Model for Names {
+    type State = State;
+
+    fn start(&self) -> State {
+        State { stored: first_tree(), truth: first_tree(), ..State::default() }
+    }
+
+    fn steps(&self, state: &State, next: &mut Next<State>) {
+        for number in 0..usize::from(self.clients) {
+            let stage = state.transactions[number].stage;
+            match stage {
+                Stage::Unplanned => self.plan_steps(state, number, next),
+                Stage::Laying(laid) => self.lay(state, number, laid, next),
+                Stage::Climbing(ancestor) => self.climb(state, number, ancestor, next),
+                Stage::Over => {}
+            }
+            if self.impatient && matches!(stage, Stage::Laying(1..) | Stage::Climbing(_)) {
+                next.step(format_args!("client {number} crashes"), |state| {
+                    state.transactions[number].stage = Stage::Over;
+                });
+            }
+            self.resolver_steps(state, number, next);
+        }
+    }
+
+    fn check(&self, state: &State) -> Result<(), Promise> {
+        let mut resolved = state.stored;
+        for (id, inode) in (0..).zip(&mut resolved) {
+            state.intents(id).filter(|(tx, _)| tx.committed).for_each(|(_, edits)| edits.apply(inode));
+        }
+        require(resolved == state.truth, ATOMIC)?;
+        require(is_sound(&state.truth), SOUND_TREE)
+    }
+
+    fn sort(&self, state: &mut State) {
+        // A transaction that has left no trace can do nothing more, whatever it was.
+        for tx in state.transactions.iter_mut().filter(|tx| tx.stage == Stage::Over && !tx.remembered) {
+            if tx.intents.count() == 0 {
+                *tx = Transaction { stage: Stage::Over, ..Transaction::default() };
+            }
+        }
+    }
+
+    fn is_finished(&self, state: &State) -> bool {
+        state.transactions.iter().all(|tx| tx.intents.count() == 0 && !tx.remembered)
+    }
+}
+
+impl Names {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    /// The inodes of a transaction, in order. The last is its decider.
+    fn route(&self, state: &State, number: usize) -> Vec<usize> {
+        let plan = &state.transactions[number].plan;
+        let mut route: Vec<usize> = (0..INODES).filter(|&inode| plan[inode] != Edits::default()).collect();
+        if number == 1 && self.has(Flaw::NoOrder) {
+            route[usize::from(plan[usize::from(VOLUME)].guard)..].reverse();
+        }
+        route
+    }
+
+    fn plan_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
+        for call in Call::all() {
+            let Some(plan) = call.plan(&state.truth) else { continue };
+            if plan[usize::from(VOLUME)].guard || !self.moves_only {
+                next.step(format_args!("client {number} plans {call:?}"), |state| {
+                    state.transactions[number] =
+                        Transaction { plan, stage: Stage::Laying(0), ..Transaction::default() };
+                });
+            }
+        }
+    }
+
+    fn conflict(&self, one: &Edits, other: &Edits) -> bool {
+        let overlap = one.overlap(other) && !(one.guard && self.has(Flaw::NoGuard));
+        overlap || (one.undercut(other) || other.undercut(one)) && !self.has(Flaw::RemovalIgnoresIntents)
+    }
+
+    /// Lays the next intent, or commits.
+    fn lay(&self, state: &State, number: usize, laid: u8, next: &mut Next<State>) {
+        let (route, plan) = (self.route(state, number), &state.transactions[number].plan);
+        let inode = route[usize::from(laid)];
+        let (edits, decides) = (&plan[inode], route.last() == Some(&inode));
+        if state.intents(inode as Id).any(|(_, other)| self.conflict(edits, other)) {
+            return;
+        }
+        if !edits.are_possible(&state.stored[inode]) || decides && number < usize::from(state.fences[inode]) {
+            next.step(format_args!("client {number} is refused at {inode}"), |state| state.abort(number));
+        } else if decides {
+            next.step(format_args!("client {number} commits at {inode}"), |state| {
+                state.commit(number, inode)
+            });
+        } else {
+            let new_parent = plan.iter().find_map(|edits| edits.parent).filter(|_| edits.guard);
+            next.step(format_args!("client {number} lays an intent on {inode}"), |state| {
+                let tx = &mut state.transactions[number];
+                tx.intents = tx.intents.with(inode as Id);
+                tx.stage = new_parent.map_or(Stage::Laying(laid + 1), Stage::Climbing);
+            });
+        }
+    }
+
+    /// Checks that one more ancestor of the new parent is not the directory that is moving.
+    fn climb(&self, state: &State, number: usize, ancestor: Id, next: &mut Next<State>) {
+        let moving = state.intents(ancestor).any(|(_, edits)| edits.parent.is_some());
+        if state.transactions[number].plan[usize::from(ancestor)].parent.is_some() {
+            next.step(format_args!("client {number} would make a loop"), |state| state.abort(number));
+        } else if !moving || self.has(Flaw::AncestorsIgnoreIntents) {
+            let parent = state.stored[usize::from(ancestor)].parent;
+            next.step(format_args!("client {number} finds {parent} above {ancestor}"), |state| {
+                let stage = if parent == ROOT { Stage::Laying(1) } else { Stage::Climbing(parent) };
+                state.transactions[number].stage = stage;
+            });
+        }
+    }
+
+    /// What the owner, a waiter or a server that is tidying up may do.
+    fn resolver_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
+        let tx = &state.transactions[number];
+        // Asking once the intents have gone could only raise a fence, which refuses and nothing more.
+        if self.impatient && tx.intents.count() > 0 && !tx.heard[usize::from(tx.remembered)] {
+            let decider = self.route(state, number).pop().expect("an intent comes from a plan");
+            next.step(format_args!("somebody asks {decider} about transaction {number}"), |state| {
+                state.transactions[number].heard[usize::from(tx.remembered)] = true;
+                if !self.has(Flaw::NoFence) {
+                    state.fences[decider] = state.fences[decider].max(number as u8 + 1);
+                }
+            });
+        }
+        for committed in [false, true].into_iter().filter(|&it| tx.heard[usize::from(it)]) {
+            for inode in tx.intents.iter() {
+                next.step(
+                    format_args!("transaction {number} is resolved as {committed} on {inode}"),
+                    |state| {
+                        state.transactions[number].intents = tx.intents.filter(|other| other != inode);
+                        if committed {
+                            tx.plan[usize::from(inode)].apply(&mut state.stored[usize::from(inode)]);
+                        }
+                    },
+                );
+            }
+        }
+        if tx.remembered && (tx.intents.count() == 0 || self.has(Flaw::ForgetEarly)) {
+            next.step(format_args!("commit {number} is forgotten"), |state| {
+                state.transactions[number].remembered = false;
+            });
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Records and takeover: what is saved stays saved, and what was read stands.
+//!
+//! This model has no lock table, and so allows more than any real one would. Anybody may write on top
+//! of any saved version at any time, however stale, and anybody may take over. That covers
+//! overlapping tenures, revoked grants and late ones. A client that dies just takes no more steps.
+//! Only the reader relies on its grants, in the way that [`leases`](crate::leases) justifies.
+
+pub mod state;
+pub mod takeover;
+
+use sixfold_proto::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+
+use self::state::{Disk, Id, Kind, Log, Record, Server, State};
+use crate::search::{Model, Next, Promise, require};
+use crate::set::Set;
+
+/// Saved records and decided barriers lie on one chain, which every takeover extends.
+pub const ONE_CHAIN: Promise = "what is saved or decided stays, in order";
+/// A reader misses no acknowledged write, and no takeover contradicts it.
+pub const READS_STAND: Promise = "what was read stays, and what was absent stays absent";
+/// Six servers can decide; so can five unless one restarted, and four that agree.
+pub const DECIDABLE: Promise = "a takeover waits only when it must";
+
+/// The bounds of a search.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Records {
+    /// How many ordinary records are made.
+    pub writes: usize,
+    /// Whether they may be bulk, and may leave one server out of their members.
+    pub varied: bool,
+    /// How many takeovers write a barrier. One more is tried, with every quorum, in every state.
+    pub takeovers: usize,
+    /// How many promises a slow takeover may get before the rest.
+    pub early_promises: usize,
+    /// Whether one server may restart, with any disk that it ever had.
+    pub rollback: bool,
+    /// A rule to break.
+    pub flaw: Option<Flaw>,
+}
+
+/// Ways to weaken the rules. Each breaks a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A write is acknowledged once it is on four servers.
+    SaveOnFour,
+    /// A server accepts a record under a grant that has ended.
+    NoFencing,
+    /// A server that learns a saved stamp drops a pending barrier from a later epoch.
+    LearningDropsBarrier,
+    /// A reader ignores the promises in its grants.
+    LevelIgnoresPromise,
+    /// A reader serves from any record that is last on four servers.
+    ReadUndecided,
+    /// A takeover allows for a lost disk even though no server has restarted.
+    TrustNobody,
+    /// A takeover keeps a record that two servers hold.
+    KeepOnTwo,
+    /// A takeover drops whatever it does not keep.
+    NeverWait,
+    /// A takeover believes a restarted server that says it never had a record.
+    TrustRestartedServer,
+    /// A takeover adopts the barrier with the lowest epoch.
+    AdoptOldestBarrier,
+    /// A server promises an epoch that it has promised before.
+    PromiseEpochTwice,
+    /// A takeover counts promises made under grants that arrived after it began.
+    PrepareLateGrants,
+}
+
+impl Model for Records {
+    type State = State;
+
+    fn start(&self) -> State {
+        let mut state = State::default();
+        state.log.push(Record { accepts: WRITE_QUORUM as u8, ..Record::default() });
+        state
+    }
+
+    fn steps(&self, state: &State, next: &mut Next<State>) {
+        self.write_steps(state, next);
+        self.takeover_steps(state, next);
+        self.read_steps(state, next);
+        for (number, server) in state.numbered() {
+            // A twin would only lead to the same states under other names.
+            if !state.servers[..usize::from(number)].contains(server) {
+                self.server_steps(state, number, server, next);
+            }
+        }
+    }
+
+    fn check(&self, state: &State) -> Result<(), Promise> {
+        let log = &state.log;
+        let decided: Set = log.ids().filter(|&id| self.is_decided(log, id)).collect();
+        let stands = |earlier: Id, later: Id| {
+            let writes_then = log[later].writes.filter(|id| log.stamp(id) <= log.stamp(earlier));
+            writes_then == log[earlier].writes && (earlier == later || log[earlier].seq < log[later].seq)
+        };
+        let mut tips = Set::default();
+        let restarted = state.servers.iter().any(|server| server.restarted);
+        for quorum in Set::quorums(READ_QUORUM) {
+            let lasts: Set = quorum.iter().map(|it| state.servers[usize::from(it)].disk.last).collect();
+            let enough = if restarted { SET_SIZE } else { WRITE_QUORUM };
+            match self.decide(state, &state.reports(quorum)) {
+                Some(verdict) => tips = tips.with(verdict.tip),
+                None => require(quorum.count() < enough && lasts.count() > 1, DECIDABLE)?,
+            }
+        }
+        for earlier in decided.iter() {
+            let later = decided.filter(|id| log.stamp(id) > log.stamp(earlier));
+            require(later.iter().chain(tips.iter()).all(|id| stands(earlier, id)), ONE_CHAIN)?;
+        }
+        let Some((shown, absent)) = state.read else { return Ok(()) };
+        let agrees = |tip| stands(shown, tip) && !absent.iter().any(|id| log[tip].writes.has(id));
+        require(tips.iter().all(agrees), READS_STAND)
+    }
+
+    fn sort(&self, state: &mut State) {
+        for server in &mut state.servers {
+            let Server { disk, open, .. } = *server;
+            server.open = open.filter(|id| Self::is_ahead(&state.log, id, disk));
+        }
+        state.servers.sort_unstable();
+    }
+}
+
+impl Records {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn is_saved(&self, log: &Log, id: Id) -> bool {
+        usize::from(log[id].accepts) >= WRITE_QUORUM - usize::from(self.has(Flaw::SaveOnFour))
+    }
+
+    fn is_decided(&self, log: &Log, id: Id) -> bool {
+        self.is_saved(log, id) || log.is_barrier(id) && usize::from(log[id].accepts) >= READ_QUORUM
+    }
+
+    /// Whether a disk has yet to pass a record by. Once it has, it can never accept it.
+    fn is_ahead(log: &Log, id: Id, disk: Disk) -> bool {
+        log[id].epoch >= disk.promised
+            && (log[id].epoch, log[id].seq) > (log[disk.saved].epoch, log[disk.saved].seq)
+    }
+
+    /// A write builds on a saved version, or is pipelined behind another write.
+    fn write_steps(&self, state: &State, next: &mut Next<State>) {
+        let (log, id) = (&state.log, state.log.next_id());
+        if log.ids().skip(1).filter(|&id| !log.is_barrier(id)).count() == self.writes {
+            return;
+        }
+        let (kinds, members_min): (&[_], _) =
+            if self.varied { (&[Kind::Small, Kind::Bulk], WRITE_QUORUM) } else { (&[Kind::Small], SET_SIZE) };
+        for prev in log.ids().filter(|&prev| self.is_saved(log, prev) || !log.is_barrier(prev)) {
+            let Record { epoch, seq, writes, .. } = log[prev];
+            for (&kind, members) in
+                kinds.iter().flat_map(|kind| Set::quorums(members_min).map(move |it| (kind, it)))
+            {
+                next.step(format_args!("{kind:?} record {id} on {prev} goes to {members:?}"), |state| {
+                    state.log.push(Record {
+                        epoch,
+                        seq: seq + 1,
+                        prev,
+                        kind,
+                        writes: writes.with(id),
+                        accepts: 0,
+                    });
+                    for number in members.iter() {
+                        let server = state.server(number);
+                        let run = &mut server.member[usize::from(server.restarted)];
+                        (*run, server.open) = (run.with(id), server.open.with(id));
+                    }
+                });
+            }
+        }
+    }
+
+    /// The usual case, on four servers. A fifth would only fence more. One read is enough, because it
+    /// changes nothing and can happen at any moment.
+    fn read_steps(&self, state: &State, next: &mut Next<State>) {
+        let log = &state.log;
+        for version in log.ids().filter(|_| state.read.is_none()) {
+            let usable =
+                self.is_saved(log, version) || log.is_barrier(version) || self.has(Flaw::ReadUndecided);
+            let absent: Set =
+                log.ids().filter(|&id| log[id].writes.has(id) && !log[version].writes.has(id)).collect();
+            let says_nothing_new = absent.count() == 0 && self.is_decided(log, version);
+            let level = state.servers_where(|server| {
+                let promised_later = server.disk.promised > log[version].epoch;
+                server.disk.last == version && (!promised_later || self.has(Flaw::LevelIgnoresPromise))
+            });
+            if !usable || says_nothing_new || level.count() < READ_QUORUM {
+                continue;
+            }
+            for quorum in Set::quorums(READ_QUORUM).filter(|it| it.count() == READ_QUORUM) {
+                if quorum.iter().all(|number| level.has(number)) {
+                    next.step(format_args!("a reader sees {version} on {quorum:?}"), |state| {
+                        state.read = Some((version, absent));
+                        quorum
+                            .iter()
+                            .filter(|_| !self.has(Flaw::NoFencing))
+                            .for_each(|it| state.server(it).fence());
+                    });
+                }
+            }
+        }
+    }
+
+    fn server_steps(&self, state: &State, number: u8, server: &Server, next: &mut Next<State>) {
+        let log = &state.log;
+        for id in log.ids() {
+            if let Some(disk) = Self::accept(log, id, server.disk).filter(|_| server.open.has(id)) {
+                next.step(format_args!("server {number} accepts {id}"), |state| {
+                    let server = state.server(number);
+                    (server.disk, server.open) = (disk, server.open.filter(|other| other != id));
+                    if !self.is_saved(log, id) {
+                        state.log.count_accept(id);
+                    }
+                });
+            }
+            if self.is_saved(log, id) && log.stamp(id) > log.stamp(server.disk.saved) {
+                next.step(format_args!("server {number} hears that {id} is saved"), |state| {
+                    state.server(number).disk = self.hear(log, id, server.disk);
+                });
+            }
+        }
+        if let Some(disk) = server.backup {
+            next.step(format_args!("server {number} restarts from its backup"), |state| {
+                let server = state.server(number);
+                (server.disk, server.backup, server.restarted) = (disk, None, true);
+                server.fence();
+            });
+        } else if self.rollback && state.servers.iter().all(|it| it.backup.is_none() && !it.restarted) {
+            next.step(format_args!("server {number} is backed up"), |state| {
+                state.server(number).backup = Some(server.disk);
+            });
+        }
+    }
+
+    fn accept(log: &Log, id: Id, disk: Disk) -> Option<Disk> {
+        let Record { epoch, prev, kind, .. } = log[id];
+        let fits =
+            if kind == Kind::Barrier { log.stamp(disk.saved) >= log.stamp(prev) } else { disk.last == prev };
+        // Nobody writes on a barrier before it is saved, and the record carries that news.
+        let saved = if kind != Kind::Barrier && log.is_barrier(prev) { prev } else { disk.saved };
+        (fits && Self::is_ahead(log, id, disk)).then_some(Disk { saved, last: id, promised: epoch })
+    }
+
+    /// Applies pending records up to a saved one, or else learns it or repairs to it.
+    fn hear(&self, log: &Log, id: Id, disk: Disk) -> Disk {
+        let later_barrier = log[disk.last].epoch > log[id].epoch && !self.has(Flaw::LearningDropsBarrier);
+        let last = if log.pending(disk).has(id) || later_barrier { disk.last } else { id };
+        Disk { saved: id, last, promised: disk.promised.max(log[id].epoch) }
+    }
+}

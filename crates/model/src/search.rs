@@ -1,0 +1,162 @@
+//! A breadth-first search of every state that a model can reach.
+//!
+//! States are remembered by a 64-bit fingerprint. Among 10^8 states, the chance that any two share
+//! one, so that a state is skipped, is about 1 in 4,000.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::iter::successors;
+
+use dashmap::{DashMap, Entry};
+use rayon::prelude::*;
+use rustc_hash::FxBuildHasher;
+
+/// A promise, in words.
+pub type Promise = &'static str;
+
+/// Broken by a state that is not finished and has no next step.
+pub const NO_DEADLOCK: Promise = "nobody waits for ever";
+
+/// A set of rules, with bounds that keep its states finite.
+pub trait Model: Sync {
+    /// Everything that the rules and the promises look at.
+    type State: Clone + Hash + Send + Sync;
+
+    /// Where every history begins.
+    fn start(&self) -> Self::State;
+
+    /// Offers everything that can happen next.
+    fn steps(&self, state: &Self::State, next: &mut Next<Self::State>);
+
+    /// Fails with a promise that this state breaks.
+    fn check(&self, state: &Self::State) -> Result<(), Promise>;
+
+    /// Sorts interchangeable parts, so that states which differ only in naming are searched once.
+    fn sort(&self, _state: &mut Self::State) {}
+
+    /// Whether a history may end here.
+    fn is_finished(&self, _state: &Self::State) -> bool {
+        true
+    }
+}
+
+/// Fails with `promise` unless it is `kept`.
+pub(crate) fn require(kept: bool, promise: Promise) -> Result<(), Promise> {
+    kept.then_some(()).ok_or(promise)
+}
+
+/// Receives the steps that lead from one state.
+pub struct Next<'a, State> {
+    from: &'a State,
+    visit: &'a mut dyn FnMut(fmt::Arguments, State),
+}
+
+impl<State: Clone> Next<'_, State> {
+    /// Offers one step: what to call it, and what it changes.
+    pub fn step(&mut self, name: fmt::Arguments, change: impl FnOnce(&mut State)) {
+        let mut state = self.from.clone();
+        change(&mut state);
+        (self.visit)(name, state);
+    }
+}
+
+/// A shortest history that breaks a promise.
+pub struct Counterexample {
+    /// The promise.
+    pub promise: Promise,
+    /// The names of its steps.
+    pub steps: Vec<String>,
+}
+
+impl fmt::Debug for Counterexample {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "broken: {}", self.promise)?;
+        self.steps.iter().try_for_each(|step| writeln!(f, "  {step}"))
+    }
+}
+
+/// Checks every reachable state, and counts them.
+pub fn search<M: Model>(model: &M) -> Result<usize, Counterexample> {
+    let search = Search { model, parents: DashMap::with_hasher_and_shard_amount(FxBuildHasher, 1024) };
+    let mut frontier = vec![model.start()];
+    search.parents.insert(search.fingerprint(&frontier[0]), START);
+    while !frontier.is_empty() {
+        let found: Result<Vec<_>, _> = frontier.par_iter().map(|state| search.expand(state)).collect();
+        frontier = match found {
+            Ok(found) => found.into_iter().flatten().collect(),
+            Err((promise, end)) => return Err(Counterexample { promise, steps: search.retrace(end) }),
+        };
+    }
+    Ok(search.parents.len())
+}
+
+/// Stands in for the parent of the first state.
+const START: u64 = 0;
+
+struct Search<'a, M> {
+    model: &'a M,
+    /// For each state seen, the one from which it was first reached.
+    parents: DashMap<u64, u64, FxBuildHasher>,
+}
+
+impl<M: Model> Search<'_, M> {
+    /// Checks a state, and returns the unseen ones that follow it.
+    fn expand(&self, state: &M::State) -> Result<Vec<M::State>, (Promise, u64)> {
+        let parent = self.fingerprint(state);
+        self.model.check(state).map_err(|promise| (promise, parent))?;
+        let (mut unseen, mut stuck) = (Vec::new(), true);
+        self.visit(state, |_, child| {
+            stuck = false;
+            if let Entry::Vacant(entry) = self.parents.entry(self.fingerprint(&child)) {
+                entry.insert(parent);
+                unseen.push(child);
+            }
+        });
+        if stuck && !self.model.is_finished(state) { Err((NO_DEADLOCK, parent)) } else { Ok(unseen) }
+    }
+
+    /// Replays the way to `end`, to learn the names of its steps.
+    fn retrace(&self, end: u64) -> Vec<String> {
+        let path: Vec<u64> = successors(Some(end), |child| self.parents.get(child).map(|it| *it)).collect();
+        let mut state = self.model.start();
+        let mut names = Vec::new();
+        for &wanted in path.iter().rev().skip(2) {
+            let mut taken = None;
+            self.visit(&state, |name, child| {
+                if taken.is_none() && self.fingerprint(&child) == wanted {
+                    taken = Some((name.to_string(), child));
+                }
+            });
+            let (name, child) = taken.expect("states that sort alike have steps that sort alike");
+            names.push(name);
+            state = child;
+        }
+        names
+    }
+
+    fn visit(&self, from: &M::State, mut visit: impl FnMut(fmt::Arguments, M::State)) {
+        self.model.steps(from, &mut Next { from, visit: &mut visit });
+    }
+
+    fn fingerprint(&self, state: &M::State) -> u64 {
+        let mut sorted = state.clone();
+        self.model.sort(&mut sorted);
+        let mut hasher = Fingerprinter(Vec::with_capacity(512));
+        sorted.hash(&mut hasher);
+        hasher.finish()
+    }
+}
+
+/// Gathers a state's many small fields, to hash them in one go.
+struct Fingerprinter(Vec<u8>);
+
+impl Hasher for Fingerprinter {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0)
+    }
+}

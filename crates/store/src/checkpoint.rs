@@ -1,0 +1,152 @@
+//! A checkpoint moves one layer to disk: first its cells, then all its rows in one atomic commit.
+//!
+//! It overwrites nothing, so until the commit the old table and the log still give the same state.
+//! The commit also says where replay starts from now on, which is all that trimming the log takes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sixfold_proto::item::Key;
+use sixfold_proto::query::bucket_of;
+use sixfold_proto::{InodeId, wire};
+
+use crate::disk::{BLOCK, Batch, FileName};
+use crate::error::Result;
+use crate::frame::Start;
+use crate::heap::Pack;
+use crate::layer::{Dead, Delta, Layer};
+use crate::replicas::Changed;
+use crate::row;
+use crate::span::{Place, Spans, merged};
+use crate::storage::Storage;
+
+/// What a restart needs to know of the last checkpoint.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    /// Where replay starts.
+    pub start: Start,
+    /// Entries up to this serial are in the table, although some reached the log after `start`.
+    pub serial: u64,
+    /// The table accounts for every address below this one, as live or as dead.
+    pub heap_end: u64,
+    /// Dead blocks that may not have been punched out yet.
+    pub freed: Vec<Range<u64>>,
+    pub inodes: u64,
+    /// The key at which the scrub goes on.
+    pub scrub_cursor: Vec<u8>,
+}
+
+pub(crate) struct Checkpoint {
+    pub layer: Arc<Layer>,
+    pub changed: Vec<Changed>,
+    /// Where the layer's cells go.
+    pub room: Range<u64>,
+    pub mark: Mark,
+    /// The length to which the finished log file is cut, if a burst has made it longer.
+    pub log_kept_bytes: u64,
+    /// Set by `run`: the blocks that this checkpoint freed, and the bytes of cells that it wrote.
+    pub freed: Vec<Range<u64>>,
+    pub written_bytes: u64,
+}
+
+impl Checkpoint {
+    /// All bulk cells below `mark.heap_end` must be synced. After an error it can be run again.
+    pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
+        let mut draft = Draft {
+            storage,
+            batch: Batch::new(),
+            pack: Pack::at(self.room.start),
+            dead: self.layer.dead.clone(),
+        };
+        self.changed.iter().for_each(|changed| draft.add_inode(changed));
+        for (&inode, delta) in &self.layer.deltas {
+            draft.add_items(inode, delta)?;
+            draft.add_spans(inode, delta)?;
+        }
+        draft.dead.push(draft.pack.addresses.end..self.room.end);
+        self.freed = draft.count_dead()?;
+        self.written_bytes = draft.pack.bytes();
+        let mark = Mark { freed: [&self.mark.freed[..], &self.freed].concat(), ..self.mark.clone() };
+        draft.set(row::mark(), Some(&mark));
+
+        draft.pack.write(storage)?;
+        storage.commit(draft.batch)?;
+        if let Err(error) = storage.disk.shorten(FileName::Log(!mark.start.file), self.log_kept_bytes) {
+            tracing::warn!(%error, "cannot shorten the log");
+        }
+        Ok(())
+    }
+}
+
+/// What a checkpoint is about to write.
+struct Draft<'a> {
+    storage: &'a Storage,
+    batch: Batch,
+    pack: Pack,
+    dead: Dead,
+}
+
+impl Draft<'_> {
+    fn set(&mut self, key: Vec<u8>, value: Option<impl Serialize>) {
+        self.batch.insert(key, value.map(|value| wire::encode(&value).into()));
+    }
+
+    fn add_inode(&mut self, &Changed { inode, ref state, bucket_digest }: &Changed) {
+        self.set(row::inode(inode), state.exists.then(|| (inode, state.without_bulk_cells())));
+        self.set(row::unsettled(inode), state.is_unsettled().then_some(inode));
+        self.set(row::digest(bucket_of(inode)), Some((bucket_of(inode), bucket_digest)));
+    }
+
+    fn add_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
+        if delta.cleared {
+            for old in self.storage.scan(row::items(inode, &Key::all())) {
+                self.batch.insert(old?.0.to_vec(), None);
+            }
+        }
+        self.batch.extend(delta.items.iter().map(|(key, value)| (row::item(inode, key), value.clone())));
+        Ok(())
+    }
+
+    fn add_spans(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
+        let cleared = delta.cleared.then_some(0..u64::MAX);
+        let covered = merged(delta.spans.iter().map(|span| span.stripes.clone()).chain(cleared).collect());
+        let mut spans = Spans::default();
+        for old in covered.into_iter().flat_map(|stripes| self.storage.spans(inode, stripes)) {
+            let old = old?;
+            self.batch.insert(row::span(inode, old.stripes.end), None);
+            if delta.cleared {
+                self.dead.extend(old.addresses());
+            } else {
+                spans.extend([old]);
+            }
+        }
+        for span in delta.spans.iter() {
+            spans.cover(self.pack.add(inode, span.clone()), &mut self.dead);
+        }
+        for span in spans.iter().filter(|span| span.place != Place::Hole) {
+            self.set(row::span(inode, span.stripes.end), Some(span));
+        }
+        Ok(())
+    }
+
+    /// Returns the blocks that are now wholly dead. Those that are partly dead keep a count in the table.
+    fn count_dead(&mut self) -> Result<Vec<Range<u64>>> {
+        let (mut freed, mut partly) = (Vec::new(), BTreeMap::<u64, u64>::new());
+        for Range { start, end } in merged(std::mem::take(&mut self.dead)) {
+            let whole_start = start.next_multiple_of(BLOCK).min(end);
+            let whole_end = (end / BLOCK * BLOCK).max(whole_start);
+            freed.push(whole_start..whole_end);
+            for edge in [start..whole_start, whole_end..end].into_iter().filter(|edge| !edge.is_empty()) {
+                *partly.entry(edge.start / BLOCK).or_default() += edge.end - edge.start;
+            }
+        }
+        for (block, bytes) in partly {
+            let bytes = bytes + self.storage.get::<u64>(&row::dead(block))?.unwrap_or(0);
+            self.set(row::dead(block), (bytes != BLOCK).then_some(bytes));
+            freed.extend((bytes == BLOCK).then(|| block * BLOCK..(block + 1) * BLOCK));
+        }
+        Ok(merged(freed))
+    }
+}

@@ -1,0 +1,127 @@
+//! What a store needs from a disk: a few flat files, and one ordered table.
+
+mod folder;
+mod lsm;
+mod memory;
+
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut, Range};
+use std::{fmt, io};
+
+use bytes::Bytes;
+use sixfold_proto::message::Space;
+
+pub use self::folder::FolderDisk;
+pub use self::memory::{MemoryDisk, Snapshot};
+use crate::error::Result;
+
+/// Reads, writes and punches are of whole blocks.
+pub(crate) const BLOCK: u64 = 4096;
+
+/// A store's files. One that does not exist behaves as an empty one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileName {
+    /// Whose store this is.
+    Identity,
+    /// Exists if the table was found damaged.
+    Damaged,
+    /// One of the log's two files.
+    Log(bool),
+    /// A copy of one, from when the log was last found damaged.
+    DamagedLog(bool),
+    /// A part of the heap.
+    Segment(u64),
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::Identity => write!(f, "identity"),
+            Self::Damaged => write!(f, "damaged"),
+            Self::Log(file) => write!(f, "log-{}", u8::from(file)),
+            Self::DamagedLog(file) => write!(f, "damaged-log-{}", u8::from(file)),
+            Self::Segment(number) => write!(f, "cells-{number:08}"),
+        }
+    }
+}
+
+/// Where a store keeps its bytes. Offsets, lengths and the addresses of buffers are multiples of 4 KiB.
+pub trait Disk: Send + Sync + 'static {
+    /// The files that exist.
+    fn files(&self) -> io::Result<Vec<FileName>>;
+    /// A file's length.
+    fn length(&self, file: FileName) -> io::Result<u64>;
+    /// Reads into a buffer of zeros. Holes, and what lies past the end, stay zeros.
+    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes and syncs. Only a failure of the write itself may say that the disk is full.
+    fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts a file that is longer than `length`.
+    fn shorten(&self, file: FileName, length: u64) -> io::Result<()>;
+    /// Frees parts of a file, and says whether it now holds nothing.
+    fn punch(&self, file: FileName, ranges: &[Range<u64>]) -> io::Result<bool>;
+    /// Deletes a file.
+    fn remove(&self, file: FileName) -> io::Result<()>;
+    /// Opens the table, or makes an empty one.
+    fn open_table(&self) -> Result<Box<dyn Table>>;
+    /// Moves all files and the closed table out of the way in one step, in place of any set aside before.
+    fn set_aside(&self) -> io::Result<()>;
+    /// Deletes what was set aside.
+    fn discard_aside(&self) -> io::Result<()>;
+    /// The size of the disk, and all that is free on it.
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// Rows to set, or to remove.
+pub type Batch = BTreeMap<Vec<u8>, Option<Bytes>>;
+/// Keys and values, in order.
+pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes)>> + 'a>;
+
+/// An ordered map. Damage gives [`Damaged`](crate::StoreError::Damaged), never a wrong or missing row.
+pub trait Table: Send + Sync {
+    /// One row's value.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
+    /// The rows in a range that is not empty.
+    fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_>;
+    /// Makes all of a batch durable, or none of it.
+    fn commit(&self, batch: Batch) -> Result<()>;
+    /// Does whatever keeps the table small and quick. It may run alongside a commit.
+    fn compact(&self) -> Result<()>;
+}
+
+/// A buffer of whole blocks that is aligned as direct I/O needs.
+pub(crate) struct Blocks {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl Blocks {
+    /// At least `length` zeros.
+    pub(crate) fn zeros(length: u64) -> Self {
+        let length = length.next_multiple_of(BLOCK) as usize;
+        let mut bytes = vec![0; length + BLOCK as usize];
+        let start = bytes.as_ptr().addr().wrapping_neg() % BLOCK as usize;
+        bytes.truncate(start + length);
+        Self { bytes, start }
+    }
+
+    /// The start of a file.
+    pub(crate) fn read(disk: &dyn Disk, file: FileName, length: u64) -> Result<Self> {
+        let mut blocks = Self::zeros(length);
+        disk.read(file, 0, &mut blocks).map_err(crate::StoreError::reading)?;
+        Ok(blocks)
+    }
+}
+
+impl Deref for Blocks {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+}
+
+impl DerefMut for Blocks {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.start..]
+    }
+}

@@ -1,0 +1,209 @@
+//! The real disk: a folder that one store has to itself.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
+use rustix::io::Errno;
+use sixfold_proto::message::Space;
+
+use super::lsm::LsmTable;
+use super::{BLOCK, Disk, FileName, Table};
+use crate::error::{Result, StoreError};
+
+/// All files are one level down, so that one rename sets them aside.
+const LIVE: &str = "sixfold-store";
+const ASIDE: &str = "sixfold-damaged";
+/// Smaller reads go through the page cache, because many clients may want the same small file.
+const DIRECT_READ_BYTES: usize = 64 << 10;
+
+/// A data folder, locked against other servers.
+pub struct FolderDisk {
+    path: PathBuf,
+    lock: File,
+    /// Cleared if the file system turns out to have no direct I/O.
+    direct: AtomicBool,
+    /// The files whose names are known to be synced.
+    named: Mutex<BTreeSet<FileName>>,
+}
+
+impl FolderDisk {
+    /// Locks a folder, which is made if need be. It must hold a store or nothing.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref().to_owned();
+        let lock = fs::create_dir_all(&path).and_then(|()| File::open(&path)).map_err(about(&path))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(StoreError::InUse(path)),
+            locked => locked.map_err(io::Error::from)?,
+        }
+        let disk = Self { path, lock, direct: AtomicBool::new(true), named: Mutex::default() };
+        for entry in fs::read_dir(&disk.path)? {
+            let entry = entry?;
+            if ![LIVE, ASIDE, "lost+found"].iter().any(|&name| entry.file_name() == name) {
+                return Err(StoreError::Unrelated(entry.path()));
+            }
+        }
+        disk.make_live().map_err(about(&disk.path))?;
+        Ok(disk)
+    }
+
+    fn make_live(&self) -> io::Result<()> {
+        fs::create_dir_all(self.live())?;
+        self.lock.sync_all()
+    }
+
+    fn live(&self) -> PathBuf {
+        self.path.join(LIVE)
+    }
+
+    fn path_of(&self, file: FileName) -> PathBuf {
+        self.live().join(file.to_string())
+    }
+
+    /// Each use opens its file anew. That costs microseconds, needs no cache of descriptors, and means
+    /// that no job can use up the report of an error that another job's sync should have seen.
+    fn open_file(&self, file: FileName, options: &mut OpenOptions, direct: bool) -> io::Result<File> {
+        if direct && self.direct.load(Ordering::Relaxed) {
+            match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(self.path_of(file)) {
+                Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                    self.direct.store(false, Ordering::Relaxed)
+                }
+                opened => return opened,
+            }
+        }
+        options.open(self.path_of(file))
+    }
+}
+
+impl Drop for FolderDisk {
+    fn drop(&mut self) {
+        // Closing is not enough while a child that is being spawned has a copy of the descriptor.
+        let _ = self.lock.unlock();
+    }
+}
+
+impl Disk for FolderDisk {
+    fn files(&self) -> io::Result<Vec<FileName>> {
+        use FileName::{Damaged, DamagedLog, Identity, Log, Segment};
+        let mut files = Vec::new();
+        for entry in fs::read_dir(self.live())? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            let number = name.rsplit('-').next().and_then(|digits| digits.parse().ok()).unwrap_or(0);
+            let candidates = [Segment(number), Identity, Damaged, Log(number == 1), DamagedLog(number == 1)];
+            files.extend(candidates.into_iter().find(|file| file.to_string() == name));
+        }
+        Ok(files)
+    }
+
+    fn length(&self, file: FileName) -> io::Result<u64> {
+        Ok(if_found(fs::metadata(self.path_of(file)))?.map_or(0, |metadata| metadata.len()))
+    }
+
+    fn read(&self, file: FileName, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let direct = buffer.len() >= DIRECT_READ_BYTES;
+        let Some(opened) = if_found(self.open_file(file, File::options().read(true), direct))? else {
+            return Ok(());
+        };
+        // Read-ahead could cache zeros from blocks that a direct write is just filling.
+        rustix::fs::fadvise(&opened, 0, None, Advice::Random)?;
+        while !buffer.is_empty() {
+            let count = opened.read_at(buffer, offset)?;
+            if count == 0 || !(count as u64).is_multiple_of(BLOCK) {
+                break;
+            }
+            (buffer, offset) = (&mut buffer[count..], offset + count as u64);
+        }
+        Ok(())
+    }
+
+    fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let described = |error| about(&self.path_of(file))(error);
+        let opened =
+            self.open_file(file, File::options().write(true).create(true), true).map_err(described)?;
+        opened.write_all_at(bytes, offset).map_err(described)?;
+        // After a failed sync nobody knows what the disk has, so it must not pass for a full disk.
+        let unsynced = |error| described(io::Error::other(format!("sync failed: {error}")));
+        opened.sync_data().map_err(unsynced)?;
+        if !self.named.lock().contains(&file) {
+            File::open(self.live())?.sync_all().map_err(unsynced)?;
+            self.named.lock().insert(file);
+        }
+        Ok(())
+    }
+
+    fn shorten(&self, file: FileName, length: u64) -> io::Result<()> {
+        if self.length(file)? > length {
+            File::options().write(true).open(self.path_of(file))?.set_len(length)?;
+        }
+        Ok(())
+    }
+
+    fn punch(&self, file: FileName, ranges: &[Range<u64>]) -> io::Result<bool> {
+        let Some(opened) = if_found(File::options().write(true).open(self.path_of(file)))? else {
+            return Ok(false);
+        };
+        for range in ranges {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            match rustix::fs::fallocate(&opened, flags, range.start, range.end - range.start) {
+                Err(Errno::OPNOTSUPP) => {
+                    tracing::warn!("this file system cannot punch holes, so deleted data keeps its space");
+                    break;
+                }
+                punched => punched?,
+            }
+        }
+        Ok(rustix::fs::seek(&opened, SeekFrom::Data(0)) == Err(Errno::NXIO))
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.named.lock().remove(&file);
+        if_found(fs::remove_file(self.path_of(file))).map(drop)
+    }
+
+    fn open_table(&self) -> Result<Box<dyn Table>> {
+        let table = LsmTable::open(&self.live().join("table"))?;
+        File::open(self.live())?.sync_all()?;
+        Ok(Box::new(table))
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        self.discard_aside()?;
+        fs::rename(self.live(), self.path.join(ASIDE))?;
+        self.named.lock().clear();
+        self.make_live()
+    }
+
+    fn discard_aside(&self) -> io::Result<()> {
+        let aside = self.path.join(ASIDE);
+        if if_found(fs::remove_dir_all(&aside))?.is_some() {
+            tracing::warn!(folder = %aside.display(), "deleted the damaged files that had been set aside");
+        }
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stats = rustix::fs::fstatvfs(&self.lock)?;
+        Ok(Space {
+            total_bytes: stats.f_blocks * stats.f_frsize,
+            free_bytes: stats.f_bavail * stats.f_frsize,
+        })
+    }
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Makes an error name its file.
+fn about(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,282 @@
+//! A disk in memory that fails on request, for tests and the simulator. A seed decides every fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use parking_lot::Mutex;
+use sixfold_proto::message::Space;
+
+use super::{BLOCK, Batch, Disk, FileName, Scan, Table};
+use crate::error::{Result, StoreError};
+
+const SECTOR: usize = 512;
+
+/// A simulated disk. Clones are the same disk.
+///
+/// A job writes and syncs in one go. To cut the power in the middle of some, call
+/// [`fail_syncs`](Self::fail_syncs), run them, and then call [`power_cut`](Self::power_cut). Drop the
+/// store and its other jobs before opening the disk again.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Drive>>);
+
+/// All that was on a [`MemoryDisk`] at one moment.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    /// Each file's blocks, by offset.
+    files: BTreeMap<FileName, BTreeMap<u64, Bytes>>,
+    rows: BTreeMap<Vec<u8>, Bytes>,
+    /// The rows that would fail their checksum.
+    bad_rows: BTreeSet<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct Drive {
+    contents: Snapshot,
+    /// What was in each block before a write that is not synced.
+    unsynced: BTreeMap<(FileName, u64), Option<Bytes>>,
+    /// A commit that failed, and may yet be found after a power cut.
+    uncommitted: Option<Batch>,
+    /// How many more syncs succeed, if not all.
+    syncs_left: Option<u32>,
+    capacity: Option<u64>,
+}
+
+impl MemoryDisk {
+    /// An empty disk of 1 TiB.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Sets the size of the disk. Writes that would pass it fail.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity = Some(bytes);
+    }
+
+    /// Makes all syncs fail from now on, or work again.
+    pub fn fail_syncs(&self, fail: bool) {
+        self.0.lock().syncs_left = fail.then_some(0);
+    }
+
+    /// Lets `count` more syncs succeed, and fails the rest.
+    pub fn fail_syncs_after(&self, count: u32) {
+        self.0.lock().syncs_left = Some(count);
+    }
+
+    /// Keeps, loses or tears each write that is not synced. Syncs work again afterwards.
+    pub fn power_cut(&self, seed: u64) {
+        let (drive, mut rng) = (&mut *self.0.lock(), Rng::with_seed(seed));
+        let lost_sectors_in_eight = [0, 1, 4, 8][rng.u8(..4) as usize];
+        for ((file, offset), old) in std::mem::take(&mut drive.unsynced) {
+            let Some(block) = drive.contents.files.get_mut(&file).and_then(|blocks| blocks.get_mut(&offset))
+            else {
+                continue;
+            };
+            let mut torn = old.map_or(vec![0; block.len()], Vec::from);
+            for (old, new) in torn.chunks_mut(SECTOR).zip(block.chunks(SECTOR)) {
+                if rng.u8(..8) >= lost_sectors_in_eight {
+                    old.copy_from_slice(new);
+                }
+            }
+            *block = torn.into();
+        }
+        if let Some(batch) = drive.uncommitted.take().filter(|_| rng.bool()) {
+            drive.contents.apply(batch);
+        }
+        drive.syncs_left = None;
+    }
+
+    /// Flips a bit in a quarter of the blocks or rows of each of the identity, the log, the heap and the
+    /// table that the seed picks.
+    pub fn flip_bits(&self, seed: u64) {
+        let mut rng = Rng::with_seed(seed);
+        let [identity, log, heap, table] = [(); 4].map(|()| rng.bool());
+        self.flip_bits_in(rng.u64(..), |file| match file {
+            FileName::Segment(_) => heap,
+            FileName::Identity => identity,
+            _ => log,
+        });
+        let contents = &mut self.0.lock().contents;
+        contents.bad_rows.extend(contents.rows.keys().filter(|_| table && rng.u8(..4) == 0).cloned());
+    }
+
+    /// Flips a bit in a quarter of the blocks of the chosen files.
+    pub fn flip_bits_in(&self, seed: u64, chosen: impl Fn(FileName) -> bool) {
+        let (contents, mut rng) = (&mut self.0.lock().contents, Rng::with_seed(seed));
+        let files = contents.files.iter_mut().filter(|(file, _)| chosen(**file));
+        for block in files.flat_map(|(_, blocks)| blocks.values_mut()) {
+            if rng.u8(..4) == 0
+                && let Some(last) = block.iter().rposition(|&byte| byte != 0)
+            {
+                let mut flipped = block.to_vec();
+                flipped[rng.u32(..=last as u32) as usize] ^= 1 << rng.u8(..8);
+                *block = flipped.into();
+            }
+        }
+    }
+
+    /// A copy of the disk. The default snapshot is an empty disk.
+    pub fn snapshot(&self) -> Snapshot {
+        self.0.lock().contents.clone()
+    }
+
+    /// Puts a copy back.
+    pub fn restore(&self, snapshot: &Snapshot) {
+        let drive = &mut *self.0.lock();
+        *drive = Drive { contents: snapshot.clone(), capacity: drive.capacity, ..Drive::default() };
+    }
+
+    /// The bytes that the chosen files take.
+    pub fn used_bytes(&self, chosen: impl Fn(FileName) -> bool) -> u64 {
+        self.0.lock().contents.file_bytes(chosen)
+    }
+}
+
+impl Snapshot {
+    fn file_bytes(&self, chosen: impl Fn(FileName) -> bool) -> u64 {
+        self.files
+            .iter()
+            .filter(|(file, _)| chosen(**file))
+            .map(|(_, blocks)| blocks.len() as u64 * BLOCK)
+            .sum()
+    }
+
+    fn apply(&mut self, batch: Batch) {
+        for (key, value) in batch {
+            self.bad_rows.remove(&key);
+            match value {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+    }
+
+    fn checked(&self, key: &[u8], value: &Bytes) -> Result<Bytes> {
+        if self.bad_rows.contains(key) {
+            return Err(StoreError::Damaged("a row fails its checksum".into()));
+        }
+        Ok(value.clone())
+    }
+}
+
+impl Drive {
+    fn space(&self) -> Space {
+        let total_bytes = self.capacity.unwrap_or(1 << 40);
+        Space { total_bytes, free_bytes: total_bytes.saturating_sub(self.contents.file_bytes(|_| true)) }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if let Some(left) = &mut self.syncs_left {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("sync failed"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn files(&self) -> io::Result<Vec<FileName>> {
+        Ok(self.0.lock().contents.files.keys().copied().collect())
+    }
+
+    fn length(&self, file: FileName) -> io::Result<u64> {
+        let drive = self.0.lock();
+        Ok(drive
+            .contents
+            .files
+            .get(&file)
+            .and_then(BTreeMap::last_key_value)
+            .map_or(0, |(last, _)| last + BLOCK))
+    }
+
+    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if let Some(blocks) = self.0.lock().contents.files.get(&file) {
+            for (at, block) in blocks.range(offset..offset + buffer.len() as u64) {
+                buffer[(at - offset) as usize..][..block.len()].copy_from_slice(block);
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let drive = &mut *self.0.lock();
+        let (mut room, offsets) = (drive.space().free_bytes / BLOCK, offset..offset + bytes.len() as u64);
+        let blocks = drive.contents.files.entry(file).or_default();
+        for (at, block) in offsets.clone().step_by(BLOCK as usize).zip(bytes.chunks(BLOCK as usize)) {
+            room = room.checked_sub(u64::from(!blocks.contains_key(&at))).ok_or(ErrorKind::StorageFull)?;
+            let old = blocks.insert(at, Bytes::copy_from_slice(block));
+            drive.unsynced.entry((file, at)).or_insert(old);
+        }
+        drive.sync()?;
+        drive.unsynced.retain(|(other, at), _| *other != file || !offsets.contains(at));
+        Ok(())
+    }
+
+    fn shorten(&self, file: FileName, length: u64) -> io::Result<()> {
+        self.punch(file, std::slice::from_ref(&(length..u64::MAX))).map(drop)
+    }
+
+    fn punch(&self, file: FileName, ranges: &[Range<u64>]) -> io::Result<bool> {
+        let mut drive = self.0.lock();
+        let Some(blocks) = drive.contents.files.get_mut(&file) else { return Ok(false) };
+        ranges.iter().for_each(|range| blocks.extract_if(range.clone(), |_, _| true).for_each(drop));
+        Ok(blocks.is_empty())
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.0.lock().contents.files.remove(&file);
+        Ok(())
+    }
+
+    fn open_table(&self) -> Result<Box<dyn Table>> {
+        Ok(Box::new(self.clone()))
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        self.restore(&Snapshot::default());
+        Ok(())
+    }
+
+    fn discard_aside(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        Ok(self.0.lock().space())
+    }
+}
+
+impl Table for MemoryDisk {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let contents = &self.0.lock().contents;
+        contents.rows.get(key).map(|value| contents.checked(key, value)).transpose()
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
+        let mut from = Bound::Included(keys.start);
+        Box::new(std::iter::from_fn(move || {
+            let contents = &self.0.lock().contents;
+            let (key, value) =
+                contents.rows.range::<Vec<u8>, _>((from.as_ref(), Bound::Excluded(&keys.end))).next()?;
+            from = Bound::Excluded(key.clone());
+            Some(contents.checked(key, value).map(|value| (key.clone().into(), value)))
+        }))
+    }
+
+    fn commit(&self, batch: Batch) -> Result<()> {
+        let drive = &mut *self.0.lock();
+        drive.uncommitted = None;
+        if let Err(error) = drive.sync() {
+            drive.uncommitted = Some(batch);
+            return Err(error.into());
+        }
+        drive.contents.apply(batch);
+        Ok(())
+    }
+
+    fn compact(&self) -> Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+//! What a server tells its store, and what it gets back.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_proto::head::Head;
+use sixfold_proto::item::Key;
+use sixfold_proto::record::{Fragment, Record, Standing};
+use sixfold_proto::runs::Cells;
+use sixfold_proto::{InodeId, Stamp};
+
+use crate::span::{Place, Span};
+
+/// One change to one replica. The server has checked that it is allowed.
+///
+/// An entry that brings a stamp also raises the promise to that stamp's epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// Makes a record pending. A barrier replaces all that was.
+    Accept(Arc<Record>),
+    /// Applies the pending records through this one. Nobody waits for it to be synced.
+    Saved(Stamp),
+    /// Drops what is pending and applies this saved record. A partial copy stays partial.
+    Learn(Arc<Record>),
+    /// Raises the promise.
+    Promise(u32),
+    /// Repair begins: drops what is pending and marks the copy partial.
+    Partial,
+    /// Overwrites items and cells, to repair a partial copy or mend a whole one. Stamps stay.
+    Patch(Patch),
+    /// Repair ends: the copy is this saved version, with nothing pending.
+    Whole(Stamp, Head),
+    /// Leaves no trace of the inode, not even its promise.
+    Erase,
+}
+
+/// Part of an inode, copied from other servers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Patch {
+    /// Items that are set, or removed.
+    pub items: BTreeMap<Key, Option<Bytes>>,
+    /// Stripes that become holes, before `fragment` is written.
+    pub holes: Vec<Range<u64>>,
+    /// Stripes that are written. One that has a version and no cell is stored as damaged.
+    pub fragment: Fragment,
+}
+
+/// This server's copy of an inode, but for its items and cells.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// Where it stands.
+    pub standing: Standing,
+    /// The head at `standing.saved`.
+    pub head: Head,
+    /// The records after that, in order.
+    pub pending: Vec<Arc<Record>>,
+}
+
+/// An entry as the log has it: in place of its bulk cells, where they went.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Logged {
+    /// Counts the entries since the store was opened.
+    pub serial: u64,
+    pub inode: InodeId,
+    pub entry: Entry,
+    pub bulk: Vec<Span>,
+}
+
+impl Entry {
+    /// The cells that the entry writes.
+    pub(crate) fn spans(&self) -> Vec<Span> {
+        match self {
+            Self::Accept(record) | Self::Learn(record) => record_spans(record).collect(),
+            Self::Patch(patch) => fragment_spans(&patch.fragment).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The entry without the cells of `bulk`.
+    pub(crate) fn without(&self, bulk: &[Span]) -> Self {
+        match self {
+            Self::Accept(record) => Self::Accept(record_without(record, bulk)),
+            Self::Learn(record) => Self::Learn(record_without(record, bulk)),
+            Self::Patch(patch) => {
+                let mut patch = patch.clone();
+                remove(&mut patch.fragment.cells, bulk);
+                Self::Patch(patch)
+            }
+            other => other.clone(),
+        }
+    }
+}
+
+pub(crate) fn record_spans(record: &Record) -> impl Iterator<Item = Span> {
+    record.change.runs.iter().map(|(first, cells)| Span::in_memory(first, record.stamp.seq, cells.clone()))
+}
+
+pub(crate) fn fragment_spans(fragment: &Fragment) -> impl Iterator<Item = Span> {
+    fragment.extents.iter().flat_map(|extent| {
+        let runs = fragment.cells.within(extent.stripes.clone());
+        runs.map(|(first, cells)| Span::in_memory(first, extent.version, cells))
+    })
+}
+
+/// The stripes to which a fragment gives a version, as if it had none of their cells.
+pub(crate) fn lost_spans(fragment: &Fragment) -> impl Iterator<Item = Span> {
+    let extents = fragment.extents.iter();
+    extents.map(|extent| Span {
+        stripes: extent.stripes.clone(),
+        version: extent.version,
+        place: Place::Lost,
+    })
+}
+
+pub(crate) fn record_without(record: &Arc<Record>, bulk: &[Span]) -> Arc<Record> {
+    let mut record = record.clone();
+    if !bulk.is_empty() {
+        remove(&mut Arc::make_mut(&mut record).change.runs, bulk);
+    }
+    record
+}
+
+fn remove(cells: &mut Cells, bulk: &[Span]) {
+    bulk.iter().for_each(|span| cells.remove(span.stripes.clone()));
+}

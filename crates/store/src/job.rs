@@ -1,0 +1,69 @@
+//! Everything that blocks on the disk, packed up to run on any thread.
+
+use std::sync::Arc;
+
+use crate::checkpoint::Checkpoint;
+use crate::error::Result;
+use crate::frame::Frame;
+use crate::heap::Pack;
+use crate::layer::Layer;
+use crate::reclaim::Punch;
+use crate::scrub::Step;
+use crate::storage::Storage;
+
+/// Blocking work for a store. Several may run at once and finish in any order.
+///
+/// At most five background jobs and two of bulk cells are out at a time, so with eight threads the log
+/// never waits for one.
+pub struct Job {
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) work: Work,
+}
+
+/// A job that has run, for [`Store::handle_done`](crate::Store::handle_done).
+pub struct Done {
+    pub(crate) work: Work,
+    pub(crate) result: Result<()>,
+}
+
+pub(crate) enum Work {
+    Frame(Frame),
+    Pack(Pack),
+    Checkpoint(Box<Checkpoint>),
+    /// Also frees the last checkpoint's layer, which would take the store's own thread milliseconds.
+    Compact(Option<Arc<Layer>>),
+    Punch(Punch),
+    Scrub(Step),
+    /// Deletes the files that were set aside, because the store needs their room.
+    Discard,
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(mut self) -> Done {
+        let result = self.work.run(&self.storage);
+        Done { work: self.work, result }
+    }
+
+    /// Whether this job is a group commit: short, and waited for.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.work, Work::Frame(_))
+    }
+}
+
+impl Work {
+    fn run(&mut self, storage: &Storage) -> Result<()> {
+        match self {
+            Self::Frame(frame) => Ok(frame.write(storage)?),
+            Self::Pack(pack) => Ok(pack.write(storage)?),
+            Self::Checkpoint(checkpoint) => checkpoint.run(storage),
+            Self::Compact(layer) => {
+                *layer = None;
+                storage.compact()
+            }
+            Self::Punch(punch) => Ok(punch.run(&*storage.disk)?),
+            Self::Scrub(step) => step.run(storage),
+            Self::Discard => Ok(storage.disk.discard_aside()?),
+        }
+    }
+}

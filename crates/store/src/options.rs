@@ -1,0 +1,63 @@
+//! Sizes and paces. None is part of the format, so all may change between runs.
+
+use std::time::Duration;
+
+/// How a store spends memory, disk and time.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// A checkpoint begins when one of the two log files has this much in it.
+    pub log_bytes: u64,
+    /// A log file grows by this many zeros at a time, so that most syncs have no metadata to flush.
+    pub log_growth_bytes: u64,
+    /// A checkpoint also begins when this many inodes have changed.
+    pub changed_inodes: usize,
+    /// And when nothing has been logged for this long.
+    pub idle: Duration,
+    /// And when the oldest change is this old, for only a checkpoint frees space.
+    pub age: Duration,
+    /// A run of this many cells is bulk: it goes straight to the heap, not through the log.
+    pub bulk_cells: u64,
+    /// About this many unchanged replicas are kept in memory.
+    pub cached_replicas: usize,
+    /// Room kept for takeovers, deletions and checkpoints; at most an eighth of the disk.
+    pub reserve_bytes: u64,
+    /// How fast the scrub reads.
+    pub scrub_bytes_per_second: u64,
+    /// The pause between two passes of the scrub.
+    pub scrub_rest: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            log_bytes: 16 << 20,
+            log_growth_bytes: 1 << 20,
+            changed_inodes: 8192,
+            idle: Duration::from_secs(2),
+            age: Duration::from_secs(30),
+            bulk_cells: 32,
+            cached_replicas: 16_384,
+            reserve_bytes: 1 << 30,
+            scrub_bytes_per_second: 16 << 20,
+            scrub_rest: Duration::from_secs(600),
+        }
+    }
+}
+
+impl Options {
+    /// Limits so small that a short test meets them all.
+    pub fn tiny() -> Self {
+        Self {
+            log_bytes: 48 << 10,
+            log_growth_bytes: 8 << 10,
+            changed_inodes: 16,
+            idle: Duration::from_millis(500),
+            age: Duration::from_secs(2),
+            bulk_cells: 4,
+            cached_replicas: 4,
+            reserve_bytes: 1 << 20,
+            scrub_bytes_per_second: 256 << 10,
+            scrub_rest: Duration::from_secs(5),
+        }
+    }
+}

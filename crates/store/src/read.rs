@@ -1,0 +1,102 @@
+//! Reading cells, on any thread. Each one is checked, and a bad one is left out and reported.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use sixfold_proto::record::{Extent, Fragment};
+use sixfold_proto::runs::Cells;
+use sixfold_proto::{CELL, InodeId};
+
+use crate::disk::BLOCK;
+use crate::heap;
+use crate::reclaim::Pin;
+use crate::span::{CHECKSUM, Place, STRIDE, Span, gaps, merged};
+use crate::storage::Storage;
+
+/// Some cells of one version of an inode, whatever is logged or freed before they are loaded.
+pub struct Read {
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) inode: InodeId,
+    /// In order, and without holes.
+    pub(crate) spans: Vec<Span>,
+    pub(crate) _pin: Pin,
+}
+
+impl Read {
+    /// Whether [`load`](Self::load) will block.
+    pub fn needs_disk(&self) -> bool {
+        self.spans.iter().any(|span| span.addresses().is_some())
+    }
+
+    /// Gets the cells. Damaged ones are left out.
+    pub fn load(self) -> Fragment {
+        Fragment { extents: extents(&self.spans), cells: load(&self.storage, self.inode, &self.spans) }
+    }
+}
+
+/// The versions of `spans`. They come out the same on every server, however each has stored them.
+pub(crate) fn extents(spans: &[Span]) -> Vec<Extent> {
+    let joined = spans.chunk_by(|a, b| a.stripes.end == b.stripes.start && a.version == b.version);
+    let extent = |run: &[Span]| Extent {
+        stripes: run[0].stripes.start..run[run.len() - 1].stripes.end,
+        version: run[0].version,
+    };
+    joined.map(extent).collect()
+}
+
+/// The good cells of `spans`, which must be in order.
+pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span]) -> Cells {
+    let blocks = |bytes: Range<u64>| bytes.start / BLOCK * BLOCK..bytes.end.next_multiple_of(BLOCK);
+    // Spans that were written by small appends are neighbours on disk, and take one read together.
+    let wanted = merged(spans.iter().filter_map(Span::addresses).map(blocks).collect());
+    let fetched: Vec<_> = wanted.into_iter().map(|range| (range.start, heap::read(storage, range))).collect();
+    let mut runs = Gather::default();
+    for span in spans {
+        if let Place::Memory(cells) = &span.place {
+            runs.cells.insert(span.stripes.start, cells.clone());
+        } else if let Some(Range { start, end }) = span.addresses() {
+            let (base, blocks) = &fetched[fetched.partition_point(|&(base, _)| base <= start) - 1];
+            let stored = &blocks[(start - base) as usize..(end - base) as usize];
+            runs.run.reserve(span.count() as usize * CELL);
+            for (slot, stripe) in stored.chunks(STRIDE).zip(span.stripes.clone()) {
+                let (sum, body) = slot.split_at(CHECKSUM);
+                if sum == heap::checksum(storage.seed, inode, stripe, span.version, body) {
+                    runs.push(stripe, body);
+                }
+            }
+        }
+    }
+    runs.flush();
+    for stripes in merged(spans.iter().map(|span| span.stripes.clone()).collect()) {
+        let good =
+            runs.cells.within(stripes.clone()).map(|(first, run)| first..first + (run.len() / CELL) as u64);
+        gaps(stripes, good).into_iter().for_each(|bad| storage.report_bad_cells(inode, bad));
+    }
+    runs.cells
+}
+
+/// Joins cells into runs as they come.
+#[derive(Default)]
+struct Gather {
+    cells: Cells,
+    first: u64,
+    run: Vec<u8>,
+}
+
+impl Gather {
+    fn push(&mut self, stripe: u64, body: &[u8]) {
+        if stripe != self.first + (self.run.len() / CELL) as u64 {
+            self.flush();
+            self.first = stripe;
+        }
+        let end = self.run.len() + CELL;
+        self.run.extend_from_slice(body);
+        self.run.resize(end, 0);
+    }
+
+    fn flush(&mut self) {
+        if !self.run.is_empty() {
+            self.cells.insert(self.first, std::mem::take(&mut self.run).into());
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Giving dead blocks back to the host file system.
+//!
+//! A block is punched out only after a checkpoint has made its death durable, and every read that began
+//! before that checkpoint finished is over.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::disk::{Disk, FileName};
+use crate::heap::{SEGMENT, segments};
+use crate::span::merged;
+
+/// While one lives, all blocks that were in use when it was made stay.
+pub(crate) type Pin = Arc<()>;
+
+#[derive(Default)]
+pub(crate) struct Reclaimer {
+    pin: Pin,
+    /// What each checkpoint freed, with the pin of the reads that began before it finished.
+    waiting: VecDeque<(Pin, Vec<Range<u64>>)>,
+    /// How many of those are being punched.
+    punching: usize,
+    /// Nothing below this address will ever be written.
+    heap_end: u64,
+}
+
+pub(crate) struct Punch {
+    blocks: Vec<Range<u64>>,
+    heap_end: u64,
+}
+
+impl Reclaimer {
+    pub(crate) fn pin(&self) -> Pin {
+        self.pin.clone()
+    }
+
+    pub(crate) fn handle_checkpoint(&mut self, freed: Vec<Range<u64>>, heap_end: u64) {
+        self.waiting.push_back((std::mem::take(&mut self.pin), freed));
+        self.heap_end = heap_end;
+    }
+
+    /// What a restart would have to punch.
+    pub(crate) fn backlog(&self) -> Vec<Range<u64>> {
+        self.blocks(self.waiting.len())
+    }
+
+    pub(crate) fn poll_punch(&mut self) -> Option<Punch> {
+        if self.punching > 0 {
+            return None;
+        }
+        self.punching = self.waiting.iter().take_while(|(pin, _)| Arc::strong_count(pin) == 1).count();
+        let blocks = self.blocks(self.punching);
+        if blocks.is_empty() {
+            self.handle_punched();
+            return None;
+        }
+        Some(Punch { blocks, heap_end: self.heap_end })
+    }
+
+    pub(crate) fn handle_punched(&mut self) {
+        self.waiting.drain(..std::mem::take(&mut self.punching));
+    }
+
+    fn blocks(&self, checkpoints: usize) -> Vec<Range<u64>> {
+        merged(self.waiting.iter().take(checkpoints).flat_map(|(_, freed)| freed.clone()).collect())
+    }
+}
+
+impl Punch {
+    pub(crate) fn run(&self, disk: &dyn Disk) -> io::Result<()> {
+        let pieces: Vec<_> = self.blocks.iter().cloned().flat_map(segments).collect();
+        for pieces in pieces.chunk_by(|a, b| a.0 == b.0) {
+            let file = pieces[0].0;
+            let is_empty =
+                disk.punch(file, &pieces.iter().map(|piece| piece.1.clone()).collect::<Vec<_>>())?;
+            if is_empty && file < FileName::Segment(self.heap_end / SEGMENT) {
+                disk.remove(file)?;
+            }
+        }
+        Ok(())
+    }
+}

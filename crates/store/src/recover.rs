@@ -1,0 +1,138 @@
+//! Opening a store: the table, then the log over it, then a checkpoint so that the log can start afresh.
+//!
+//! Damage never keeps a store from opening. The protocol allows for a server with an old or empty disk,
+//! so a damaged log ends where the damage is, and a damaged table means starting empty.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use sixfold_proto::InodeId;
+
+use crate::checkpoint::Mark;
+use crate::disk::{Disk, FileName};
+use crate::entry::Logged;
+use crate::error::{Result, StoreError};
+use crate::frame::{Found, Start};
+use crate::heap::SEGMENT;
+use crate::layer::Layer;
+use crate::replicas::Replicas;
+use crate::span::{Span, gaps, merged};
+use crate::state::State;
+use crate::storage::Storage;
+use crate::{Identity, Options, Store, read, row};
+
+/// A store's state as of the last good entry in its log.
+pub(crate) struct Recovered {
+    pub storage: Arc<Storage>,
+    pub replicas: Replicas,
+    /// What the log adds to the table.
+    pub layer: Layer,
+    /// The last checkpoint's.
+    pub mark: Mark,
+    pub log_start: Start,
+    pub log_lengths: [u64; 2],
+    pub heap_end: u64,
+}
+
+impl Store {
+    /// Opens the store on `disk`, or makes one if the disk is empty. This alone blocks on writes.
+    pub fn open(disk: impl Disk, identity: Identity, options: Options) -> Result<Self> {
+        let disk: Arc<dyn Disk> = Arc::new(disk);
+        let open = || Self::resume(Recovered::from(disk.clone(), identity, &options)?, options);
+        match open() {
+            Err(StoreError::Damaged(why)) => {
+                tracing::error!(why, "the store is damaged; setting its files aside and starting empty");
+                disk.set_aside()?;
+                open()
+            }
+            opened => opened,
+        }
+    }
+}
+
+impl Recovered {
+    fn from(disk: Arc<dyn Disk>, identity: Identity, options: &Options) -> Result<Self> {
+        let files = disk.files()?;
+        let is_new = files.iter().all(|&file| file == FileName::Identity);
+        let damaged = |why: &str| Err(StoreError::Damaged(why.into()));
+        match identity.is_on(&*disk)? {
+            false if is_new => identity.write(&*disk)?,
+            false => return damaged("its identity cannot be read"),
+            true if files.contains(&FileName::Damaged) => return damaged("found so while it last ran"),
+            true => {}
+        }
+        let storage = Arc::new(Storage::open(disk, identity.seed())?);
+        let mark = match storage.get::<Mark>(&row::mark())? {
+            Some(mark) => mark,
+            None if is_new => Mark::default(),
+            None => return damaged("the table is empty, and the log is not"),
+        };
+
+        let found = Found::read(&storage)?;
+        let replay = found.replay(mark.start)?;
+        if replay.cut_short {
+            tracing::error!("the log is damaged; going back to the last entry before the damage");
+            if let Err(error) = found.copy_aside(&*storage.disk) {
+                tracing::error!(%error, "cannot keep a copy of the damaged log");
+            }
+        }
+        let segments_end = files.iter().filter_map(|file| match file {
+            FileName::Segment(number) => Some((number + 1) * SEGMENT),
+            _ => None,
+        });
+        let mut recovered = Self {
+            replicas: Replicas::open(storage.clone(), mark.inodes, options.cached_replicas)?,
+            layer: Layer::default(),
+            heap_end: segments_end.fold(mark.heap_end, u64::max),
+            log_start: replay.next,
+            log_lengths: found.lengths(),
+            storage,
+            mark,
+        };
+        recovered.replay(&replay.entries)?;
+        for inode in recovered.replicas.unsettled.clone() {
+            recovered.load_pending_cells(inode)?;
+        }
+        Ok(recovered)
+    }
+
+    fn replay(&mut self, entries: &[&[u8]]) -> Result<()> {
+        let mut placed: Vec<Range<u64>> = Vec::new();
+        for bytes in entries {
+            let Logged { serial, inode, entry, bulk } = self.storage.decode(bytes)?;
+            if serial > self.mark.serial {
+                placed.extend(bulk.iter().filter_map(Span::addresses));
+                self.replicas.update(inode, |state| state.apply(inode, entry, bulk, &mut self.layer))?;
+            }
+        }
+        // Cells were written for entries that never reached the log, or by a checkpoint that did not finish.
+        let placed = merged(placed);
+        self.heap_end = self.heap_end.max(placed.last().map_or(0, |last| last.end.next_multiple_of(SEGMENT)));
+        self.layer.dead.extend(gaps(self.mark.heap_end..self.heap_end, placed.into_iter()));
+        Ok(())
+    }
+
+    /// Makes pending records whole again. One with a bad cell is forgotten along with those after it,
+    /// as if the disk were older, for a takeover must be able to rely on all of a record that it is shown.
+    fn load_pending_cells(&mut self, inode: InodeId) -> Result<()> {
+        if self.replicas.get(inode)?.bulk.iter().all(Vec::is_empty) {
+            return Ok(());
+        }
+        self.layer.deltas.entry(inode).or_default();
+        self.replicas.update(inode, |state: &mut State| {
+            let mut records = state.replica.pending.iter_mut().zip(&state.bulk);
+            let bad = records.position(|(record, bulk)| {
+                let cells = read::load(&self.storage, inode, bulk);
+                let runs = &mut Arc::make_mut(record).change.runs;
+                bulk.iter().flat_map(|span| cells.within(span.stripes.clone())).for_each(|(first, run)| {
+                    runs.insert(first, run);
+                });
+                cells.count() as u64 != bulk.iter().map(Span::count).sum::<u64>()
+            });
+            if let Some(count) = bad {
+                tracing::error!(%inode, "a pending record has damaged cells; forgetting it");
+                state.keep_pending(count, &mut self.layer.dead);
+            }
+        })
+    }
+}

@@ -1,0 +1,99 @@
+//! What a store shares with its jobs and reads: the disk, the table, and news of damage.
+//!
+//! Every use of the table comes through here, so that damage to it is always remembered on disk.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use sixfold_proto::{InodeId, wire};
+
+use crate::disk::{Batch, Disk, FileName, Table};
+use crate::error::{Result, StoreError};
+use crate::row;
+use crate::span::Span;
+
+/// Damage that finds no room among the reports is found again by the next read or scrub.
+const REPORTS_MAX: usize = 4096;
+
+pub(crate) struct Storage {
+    // Before `disk`, so that it is closed before the folder is unlocked.
+    table: Box<dyn Table>,
+    pub disk: Arc<dyn Disk>,
+    /// Stands for the volume and server in every checksum, so that no other store's bytes pass.
+    pub seed: u64,
+    pub bad_cells: Mutex<BadCells>,
+}
+
+#[derive(Default)]
+pub(crate) struct BadCells {
+    pub reports: VecDeque<(InodeId, Range<u64>)>,
+    pub count: u64,
+}
+
+impl Storage {
+    pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
+        Ok(Self { table: disk.open_table()?, disk, seed, bad_cells: Mutex::default() })
+    }
+
+    pub(crate) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.checked(self.table.get(key))?.map(|value| self.decode(&value)).transpose()
+    }
+
+    pub(crate) fn scan(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Result<(Bytes, Bytes)>> {
+        let rows = (!keys.is_empty()).then(|| self.table.scan(keys));
+        rows.into_iter().flatten().map(|row| self.checked(row))
+    }
+
+    pub(crate) fn values<T: DeserializeOwned>(
+        &self,
+        keys: Range<Vec<u8>>,
+    ) -> impl Iterator<Item = Result<T>> {
+        self.scan(keys).map(|row| self.decode(&row?.1))
+    }
+
+    /// The whole of each span in the table that has any of `stripes`.
+    pub(crate) fn spans(&self, inode: InodeId, stripes: Range<u64>) -> impl Iterator<Item = Result<Span>> {
+        let spans = self.values::<Span>(row::spans_from(inode, stripes.start));
+        spans.take_while(move |span| !matches!(span, Ok(span) if span.stripes.start >= stripes.end))
+    }
+
+    pub(crate) fn commit(&self, batch: Batch) -> Result<()> {
+        self.checked(self.table.commit(batch))
+    }
+
+    pub(crate) fn compact(&self) -> Result<()> {
+        self.checked(self.table.compact())
+    }
+
+    pub(crate) fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
+        wire::decode(bytes).map_err(|error| self.damaged(format!("a row of the table is a {error}")))
+    }
+
+    /// Leaves a note that makes the next [`Store::open`](crate::Store::open) start afresh.
+    pub(crate) fn damaged(&self, why: String) -> StoreError {
+        if let Err(error) = self.disk.write(FileName::Damaged, 0, &[]) {
+            tracing::error!(%error, "cannot note on disk that the store is damaged");
+        }
+        StoreError::Damaged(why)
+    }
+
+    pub(crate) fn report_bad_cells(&self, inode: InodeId, stripes: Range<u64>) {
+        let mut bad = self.bad_cells.lock();
+        bad.count = bad.count.saturating_add(stripes.end - stripes.start);
+        let report = (inode, stripes);
+        if bad.reports.len() < REPORTS_MAX && !bad.reports.contains(&report) {
+            bad.reports.push_back(report);
+        }
+    }
+
+    fn checked<T>(&self, result: Result<T>) -> Result<T> {
+        result.map_err(|error| match error {
+            StoreError::Damaged(why) => self.damaged(why),
+            other => other,
+        })
+    }
+}

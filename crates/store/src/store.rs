@@ -1,0 +1,211 @@
+//! The store as its server sees it. [`schedule`] decides which jobs it hands out.
+
+mod schedule;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use sixfold_proto::item::{Key, Page};
+use sixfold_proto::message::Space;
+use sixfold_proto::record::{Extent, Standing};
+use sixfold_proto::{InodeId, Stamp};
+
+use self::schedule::Schedule;
+use crate::entry::Logged;
+use crate::error::Result;
+use crate::heap::Heap;
+use crate::job::Work;
+use crate::layer::Layer;
+use crate::log::Log;
+use crate::reclaim::Reclaimer;
+use crate::recover::Recovered;
+use crate::replicas::Replicas;
+use crate::scrub::Scrubber;
+use crate::storage::Storage;
+use crate::view::View;
+use crate::{Entry, Options, Read, Replica, Ticket, read};
+
+/// A page of extents takes at most this many spans from each layer.
+const PAGE_SPANS: usize = 2048;
+/// The log may outgrow its size this many times over while a checkpoint is slow.
+const LAG_MAX: u64 = 16;
+
+/// One server's replicas, durable and checked.
+///
+/// After a batch of [`log`](Self::log), after [`tick`](Self::tick) and after
+/// [`handle_done`](Self::handle_done), drain [`poll_job`](Self::poll_job),
+/// [`poll_synced`](Self::poll_synced) and [`poll_damaged`](Self::poll_damaged). Every error is final.
+/// Methods may read the table, but none writes or syncs.
+pub struct Store {
+    storage: Arc<Storage>,
+    options: Options,
+    replicas: Replicas,
+    /// The changes since the last checkpoint began.
+    active: Layer,
+    /// Those that a checkpoint is writing.
+    frozen: Option<Arc<Layer>>,
+    log: Log,
+    heap: Heap,
+    reclaimer: Reclaimer,
+    scrubber: Scrubber,
+    schedule: Schedule,
+    ready: VecDeque<Work>,
+    /// The disk's room when last measured, less what has been written since.
+    space: Space,
+    stats: Stats,
+}
+
+/// What a store holds, and what it has done since it was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Inodes stored, tombstones included.
+    pub inodes: u64,
+    /// Entries logged.
+    pub entries: u64,
+    /// Group commits.
+    pub syncs: u64,
+    /// Inode rows written to the table.
+    pub table_writes: u64,
+    /// Checkpoints finished.
+    pub checkpoints: u64,
+    /// Bytes written to the log.
+    pub log_bytes: u64,
+    /// Bytes written to the heap.
+    pub heap_bytes: u64,
+    /// Times that a read or the scrub met a damaged cell.
+    pub damaged_cells: u64,
+}
+
+impl Store {
+    pub(crate) fn resume(recovered: Recovered, options: Options) -> Result<Self> {
+        let Recovered { storage, replicas, layer, mark, log_start, log_lengths, heap_end } = recovered;
+        let mut store = Self {
+            space: storage.disk.space()?,
+            storage,
+            options,
+            replicas,
+            active: layer,
+            frozen: None,
+            log: Log::new(log_start, log_lengths),
+            heap: Heap::new(heap_end),
+            reclaimer: Reclaimer::default(),
+            scrubber: Scrubber::new(mark.scrub_cursor),
+            schedule: Schedule::default(),
+            ready: VecDeque::new(),
+            stats: Stats::default(),
+        };
+        store.reclaimer.handle_checkpoint(mark.freed, mark.heap_end);
+        store.checkpoint_now()?;
+        store.stats = Stats::default();
+        Ok(store)
+    }
+
+    /// This server's copy of an inode, with all that has been logged, synced or not.
+    pub fn replica(&mut self, inode: InodeId) -> Result<&Replica> {
+        Ok(&self.replicas.get(inode)?.replica)
+    }
+
+    /// Applies an entry at once, and queues it to be synced.
+    pub fn log(&mut self, inode: InodeId, entry: Entry) -> Result<()> {
+        let bulk = entry.spans().into_iter().filter(|span| span.count() >= self.options.bulk_cells);
+        let bulk: Vec<_> = bulk.map(|span| self.heap.place(inode, span)).collect();
+        let logged = Logged { serial: self.log.serial + 1, inode, entry: entry.without(&bulk), bulk };
+        self.replicas
+            .update(inode, |state| state.apply(inode, entry, logged.bulk.clone(), &mut self.active))?;
+        self.log.append(&logged);
+        self.stats.entries += 1;
+        Ok(())
+    }
+
+    /// Stands for all that has been logged for an inode; `None` if that is synced already.
+    pub fn ticket(&self, inode: InodeId) -> Option<Ticket> {
+        self.log.ticket(inode)
+    }
+
+    /// Whether all that a ticket stands for would survive a power cut.
+    pub fn is_synced(&self, inode: InodeId, ticket: Ticket) -> bool {
+        self.log.is_synced(inode, ticket)
+    }
+
+    /// An inode of which more has been synced since it was last returned.
+    pub fn poll_synced(&mut self) -> Option<InodeId> {
+        self.log.poll_synced()
+    }
+
+    /// The first items in `keys`, at the saved version or a pending one; `None` if `at` is neither.
+    pub fn items(&mut self, inode: InodeId, at: Stamp, keys: Range<Key>) -> Result<Option<Page>> {
+        self.view(inode, at)?.map(|view| view.items(keys)).transpose()
+    }
+
+    /// The first extents from stripe `from` on, and the stripe up to which they are complete.
+    pub fn extents(&mut self, inode: InodeId, at: Stamp, from: u64) -> Result<Option<(Vec<Extent>, u64)>> {
+        let Some(view) = self.view(inode, at)? else { return Ok(None) };
+        let (spans, end) = view.spans(from..u64::MAX, PAGE_SPANS)?;
+        Ok(Some((read::extents(&spans), end)))
+    }
+
+    /// Prepares to read the cells of `stripes`.
+    pub fn cells(&mut self, inode: InodeId, at: Stamp, stripes: Range<u64>) -> Result<Option<Read>> {
+        let Some(view) = self.view(inode, at)? else { return Ok(None) };
+        let (spans, _) = view.spans(stripes, usize::MAX)?;
+        let spans = spans.into_iter().map(|span| self.heap.readable(span)).collect();
+        Ok(Some(Read { storage: self.storage.clone(), inode, spans, _pin: self.reclaimer.pin() }))
+    }
+
+    /// Cells that a read or the scrub found bad. They may have been overwritten since.
+    pub fn poll_damaged(&mut self) -> Option<(InodeId, Range<u64>)> {
+        self.storage.bad_cells.lock().reports.pop_front()
+    }
+
+    /// For each bucket, a digest of its [`inventory`](Self::inventory): last stamps and partial marks.
+    pub fn digests(&self) -> &[u64] {
+        &self.replicas.digests
+    }
+
+    /// The inodes of a bucket that have a record or are partial, and are not deleted.
+    pub fn inventory(&mut self, bucket: u16) -> Result<Vec<(InodeId, Standing)>> {
+        self.replicas.inventory(bucket)
+    }
+
+    /// In order, the inodes that have pending records, an unused promise or chores, or are partial.
+    pub fn unsettled(&self) -> impl Iterator<Item = InodeId> {
+        self.replicas.unsettled.iter().copied()
+    }
+
+    /// The room for new data, which leaves out the reserve.
+    pub fn space(&self) -> Space {
+        Space { free_bytes: self.unclaimed_bytes().saturating_sub(self.reserve_bytes()), ..self.space }
+    }
+
+    /// Whether anything at all may be logged. The last of the reserve is for the checkpoints that free space.
+    pub fn has_room(&self) -> bool {
+        self.unclaimed_bytes() > self.reserve_bytes() / 4
+            && self.log.bytes() < LAG_MAX * self.options.log_bytes
+    }
+
+    /// Counts, for operators and tests.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            inodes: self.replicas.count,
+            damaged_cells: self.storage.bad_cells.lock().count,
+            ..self.stats
+        }
+    }
+
+    fn view(&mut self, inode: InodeId, at: Stamp) -> Result<Option<View<'_>>> {
+        let layers = [self.frozen.as_deref(), Some(&self.active)];
+        let pending = self.replicas.get(inode)?.pending_through(at);
+        Ok(pending.map(|records| View::new(&self.storage, inode, layers, records)))
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        self.options.reserve_bytes.min(self.space.total_bytes / 8)
+    }
+
+    /// What will be free once all that has been logged is in its place.
+    fn unclaimed_bytes(&self) -> u64 {
+        let layers = self.active.heap_bytes + self.frozen.as_ref().map_or(0, |layer| layer.heap_bytes);
+        self.space.free_bytes.saturating_sub(layers + self.heap.unwritten_bytes)
+    }
+}

@@ -1,0 +1,129 @@
+//! One version of an inode's items and cells: the table, with the layers and pending records over it.
+//!
+//! A checkpoint may put its layer into the table at any moment. That changes nothing here, because a
+//! layer laid over itself is the same.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sixfold_proto::InodeId;
+use sixfold_proto::item::{Key, Page};
+use sixfold_proto::record::Record;
+
+use crate::error::Result;
+use crate::layer::{Delta, Layer};
+use crate::row;
+use crate::span::{Place, Span, Spans, gaps};
+use crate::storage::Storage;
+
+const PAGE_ITEMS: usize = 512;
+const PAGE_BYTES: usize = 256 << 10;
+
+pub(crate) struct View<'a> {
+    storage: &'a Storage,
+    inode: InodeId,
+    /// Oldest first.
+    layers: [Option<&'a Delta>; 2],
+    pending: Delta,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn new(
+        storage: &'a Storage,
+        inode: InodeId,
+        layers: [Option<&'a Layer>; 2],
+        records: &[Arc<Record>],
+    ) -> Self {
+        let mut pending = Delta::default();
+        records.iter().for_each(|record| pending.apply(record, Vec::new(), &mut Vec::new()));
+        Self { storage, inode, layers: layers.map(|layer| layer?.deltas.get(&inode)), pending }
+    }
+
+    /// The first items in `keys`. The page is empty only if there are none.
+    pub(crate) fn items(&self, mut keys: Range<Key>) -> Result<Page> {
+        while !keys.is_empty() {
+            let page = self.page(keys.clone())?;
+            if !page.items.is_empty() {
+                return Ok(page);
+            }
+            keys.start = page.end;
+        }
+        Ok(Page { items: Vec::new(), end: keys.end })
+    }
+
+    /// The spans in `stripes` that are not holes, and the stripe up to which that is all of them. It
+    /// stops early rather than take more than `limit` spans from one layer.
+    pub(crate) fn spans(&self, mut stripes: Range<u64>, limit: usize) -> Result<(Vec<Span>, u64)> {
+        let (deltas, shows_table) = self.deltas();
+        let mut spans = Spans::default();
+        for delta in deltas {
+            let mut newer = delta.spans.within(stripes.clone());
+            newer.by_ref().take(limit).for_each(|span| spans.cover(span, &mut Vec::new()));
+            stripes.end = newer.next().map_or(stripes.end, |span| span.stripes.start);
+        }
+        let open = gaps(stripes.clone(), spans.within(stripes.clone()).map(|span| span.stripes));
+        if shows_table && let (Some(first), Some(last)) = (open.first(), open.last()) {
+            let mut stored = Spans::default();
+            let mut rows = self.storage.spans(self.inode, first.start..last.end);
+            for span in rows.by_ref().take(limit) {
+                stored.extend([span?]);
+            }
+            if stored.iter().len() == limit {
+                stripes.end = rows.next().transpose()?.map_or(stripes.end, |span| span.stripes.start);
+            }
+            spans.extend(open.into_iter().flat_map(|gap| stored.within(gap)));
+        }
+        Ok((spans.within(stripes.clone()).filter(|span| span.place != Place::Hole).collect(), stripes.end))
+    }
+
+    fn page(&self, mut keys: Range<Key>) -> Result<Page> {
+        let (deltas, shows_table) = self.deltas();
+        let mut items = BTreeMap::new();
+        if shows_table {
+            let rows = self.storage.scan(row::items(self.inode, &keys));
+            let rows =
+                rows.map(|row| row.map(|(key, value)| (Key(key.slice(row::INODE_PREFIX..)), Some(value))));
+            take_page(rows, &mut items, &mut keys.end)?;
+        }
+        for delta in deltas {
+            let newer = delta.items.range(keys.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
+            take_page(newer, &mut items, &mut keys.end)?;
+        }
+        items.split_off(&keys.end);
+        let mut page = BTreeMap::new();
+        take_page(items.into_iter().filter(|(_, value)| value.is_some()).map(Ok), &mut page, &mut keys.end)?;
+        Ok(Page {
+            items: page.into_iter().filter_map(|(key, value)| Some((key, value?))).collect(),
+            end: keys.end,
+        })
+    }
+
+    /// The deltas that show, oldest first, and whether the table shows under them.
+    fn deltas(&self) -> (Vec<&Delta>, bool) {
+        let mut deltas: Vec<&Delta> = self.layers.into_iter().flatten().chain([&self.pending]).collect();
+        let cleared = deltas.iter().rposition(|delta| delta.cleared);
+        deltas.drain(..cleared.unwrap_or(0));
+        (deltas, cleared.is_none())
+    }
+}
+
+/// Moves at most a page from `items` to `page`. If there are more, `end` comes down to the first of them.
+fn take_page(
+    items: impl Iterator<Item = Result<(Key, Option<Bytes>)>>,
+    page: &mut BTreeMap<Key, Option<Bytes>>,
+    end: &mut Key,
+) -> Result<()> {
+    let mut bytes = 0;
+    for (count, item) in items.enumerate() {
+        let (key, value) = item?;
+        if count == PAGE_ITEMS || bytes >= PAGE_BYTES {
+            *end = key;
+            break;
+        }
+        bytes += key.0.len() + value.as_ref().map_or(0, Bytes::len);
+        page.insert(key, value);
+    }
+    Ok(())
+}

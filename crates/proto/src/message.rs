@@ -84,6 +84,8 @@ pub enum InodeRequest {
     },
     /// Tells of a saved stamp when there is no record to carry the news.
     Saved(Stamp),
+    /// Tells a laggard of a barrier that is decided on four others, so that it can be the fifth.
+    CatchUp(Stamp),
     /// Reads from the version `at`.
     Fetch {
         /// A number for the answer.
@@ -145,8 +147,9 @@ pub enum Data {
 /// From a server to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The session is open.
-    Welcome(BootId),
+    /// The session is open. A server that has just started holds this back for a lease, until no
+    /// client can still trust a grant that the server has forgotten.
+    Welcome,
     /// The session is refused, for this reason.
     Rejected(String),
     /// Every grant of this session that has not been revoked still stands.
@@ -199,8 +202,6 @@ pub enum InodeReply {
 pub struct Grant {
     /// Its name.
     pub id: GrantId,
-    /// The server started less than a lease ago, so a reader that it has forgotten may still exist.
-    pub young: bool,
     /// The state of the server's copy.
     pub standing: Standing,
     /// The head at `standing.last`.

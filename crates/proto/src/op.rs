@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::head::{Attrs, Commit, Edit, FileLock, FileLockOwner, Head, Intent};
+use crate::head::{Attrs, Commit, Edit, FileLock, FileLockOwner, Intent};
 use crate::item::{Entry, Name};
 use crate::{ClientId, OpId, WallTime};
 
@@ -14,8 +14,8 @@ use crate::{ClientId, OpId, WallTime};
 pub enum Op {
     /// One that changes nothing, and needs only a shared lock.
     Look(Look),
-    /// One that may change the inode.
-    Update(Update),
+    /// One that may change the inode. It fails unless each of these owners still has a file lock here.
+    Update(Update, Vec<FileLockOwner>),
 }
 
 /// Operations that change nothing.
@@ -23,8 +23,6 @@ pub enum Op {
 pub enum Look {
     /// Gives [`Outcome::Attrs`].
     Stat,
-    /// Gives [`Outcome::Head`], intents and all.
-    Head,
     /// Gives these bytes of a file, as far as they exist.
     Read(Range<u64>),
     /// Gives the [`Outcome::Entry`] for a name.
@@ -50,8 +48,6 @@ pub enum Update {
         offset: Option<u64>,
         /// What.
         data: Bytes,
-        /// The writer believes that it holds a file lock here, and must be stopped if it does not.
-        locked: bool,
     },
     /// Changes attributes, and gives the new ones.
     SetAttrs(SetAttrs),
@@ -68,7 +64,7 @@ pub enum Update {
     },
     /// Takes a file lock, or gives the [`Outcome::Conflict`] that prevents it.
     TakeFileLock(FileLock),
-    /// Frees some of an owner's file locks, and gives the [`Outcome::Number`] that its client keeps.
+    /// Frees some of an owner's file locks, and gives the [`Outcome::Number`] that it keeps.
     FreeFileLock(FileLockOwner, Range<u64>),
     /// Frees every file lock of a client that has gone.
     Evict(ClientId),
@@ -135,8 +131,6 @@ pub enum Outcome {
     Bytes(Bytes),
     /// The inode's attributes.
     Attrs(Attrs),
-    /// The inode's head.
-    Head(Box<Head>),
     /// What a name leads to, if anything.
     Entry(Option<Entry>),
     /// The next entries of a directory. None means that it has ended.

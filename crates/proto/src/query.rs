@@ -28,7 +28,7 @@ pub enum Query {
     Inventory(Vec<u16>),
     /// What it knows of these inodes.
     Inspect(Vec<InodeId>),
-    /// Part of its newest saved version of an inode, which must be no older than the stamp.
+    /// Part of an inode at a version that will never be dropped, or at a later one that is saved.
     Copy(InodeId, Stamp, Want),
 }
 
@@ -65,8 +65,6 @@ pub struct Inspected {
 /// How one server is.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Health {
-    /// It started less than a lease ago. A set with three such servers holds writes back.
-    pub young: bool,
     /// The number of the last sweep that it finished since it started; 0 if none. It then held
     /// everything that was acknowledged before that sweep began.
     pub swept: u64,

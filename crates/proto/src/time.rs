@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// The longest that a client may trust its locks after asking a server whether they still stand.
-pub const LEASE_MAX: Duration = Duration::from_secs(3);
+pub const LEASE_MAX: Duration = Duration::from_secs(2);
 
 /// How long a silent client keeps its unlinked files and its file locks.
 pub const PIN_LEASE: Duration = Duration::from_secs(6);

@@ -1,0 +1,145 @@
+//! Reading, writing and resizing. Past the end of a file, every stripe is a hole and every byte zero.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_proto::head::{Attrs, Kind};
+use sixfold_proto::message::Want;
+use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, SetTime};
+use sixfold_proto::runs::stripes_of;
+use sixfold_proto::{Error, FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE};
+
+use super::{Step, Stop, View, names, shown};
+
+const STRIPE_BYTES: u64 = STRIPE as u64;
+
+impl View<'_> {
+    pub(super) fn read(&mut self, bytes: Range<u64>) -> Step<Bytes> {
+        let end = bytes.end.min(self.file()?.size);
+        let bytes = bytes.start.min(end)..end;
+        if bytes.end - bytes.start > IO_BYTES_MAX as u64 {
+            return Err(Error::ValueTooLarge.into());
+        }
+        self.need([bytes.clone()])?;
+        Ok(self.cache.read(bytes))
+    }
+
+    pub(super) fn write(&mut self, offset: Option<u64>, data: &Bytes) -> Step<Outcome> {
+        let attrs = self.file()?;
+        let start = offset.unwrap_or(attrs.size);
+        let end = checked_size(start.saturating_add(data.len() as u64))?;
+        if data.len() > IO_BYTES_MAX {
+            return Err(Error::ValueTooLarge.into());
+        }
+        if !data.is_empty() {
+            self.check_room()?;
+            self.need(ragged_ends(start..end))?;
+            let written = self.overwrite(start, data.clone());
+            self.store_contents(Attrs { stripes: attrs.stripes + written, ..attrs }, attrs.size.max(end));
+        }
+        Ok(Outcome::Number(start))
+    }
+
+    pub(super) fn set_attrs(&mut self, set: &SetAttrs) -> Step<Outcome> {
+        // The answer shows the link count, which an intent may be about to change.
+        self.wait_for_intents(None, |edit| names::hides(edit, &Look::Stat))?;
+        let mut attrs = self.attrs()?;
+        if let Some(size) = set.size {
+            self.file()?;
+            self.zero(checked_size(size)?..u64::MAX, attrs.size)?;
+            attrs = self.store_contents(attrs, size);
+        }
+        let time = |time: SetTime| if let SetTime::To(time) = time { time } else { self.wall };
+        let attrs = self.store_attrs(Attrs {
+            mode: set.mode.map_or(attrs.mode, |mode| mode & 0o7777),
+            uid: set.uid.unwrap_or(attrs.uid),
+            gid: set.gid.unwrap_or(attrs.gid),
+            atime: set.atime.map_or(attrs.atime, time),
+            mtime: set.mtime.map_or(attrs.mtime, time),
+            ..attrs
+        });
+        Ok(Outcome::Attrs(shown(attrs)))
+    }
+
+    /// Space cannot be set aside, because an overwrite goes to fresh space anyway. The size does move.
+    pub(super) fn allocate(&mut self, allocate: &Allocate) -> Step<Outcome> {
+        let attrs = self.file()?;
+        let end = checked_size(allocate.bytes.end)?;
+        if allocate.zero {
+            self.zero(allocate.bytes.clone(), attrs.size)?;
+        } else {
+            self.check_room()?;
+        }
+        self.store_contents(attrs, if allocate.keep_size { attrs.size } else { attrs.size.max(end) });
+        Ok(Outcome::Done)
+    }
+
+    fn file(&self) -> Step<Attrs> {
+        let attrs = self.attrs()?;
+        match attrs.kind {
+            Kind::File => Ok(attrs),
+            Kind::Directory => Err(Error::IsDirectory.into()),
+            _ => Err(Error::Invalid.into()),
+        }
+    }
+
+    /// Holds the operation up unless all these bytes are in the cache.
+    fn need(&mut self, parts: impl IntoIterator<Item = Range<u64>>) -> Step<()> {
+        let wanted_before = self.wants.len();
+        for part in parts {
+            self.wants.extend(self.cache.gaps(stripes_of(part)).into_iter().map(Want::Cells));
+        }
+        if self.wants.len() == wanted_before { Ok(()) } else { Err(Stop::Missing) }
+    }
+
+    /// Writes bytes whose ragged ends are in the cache. Returns how many stripes that takes.
+    fn overwrite(&mut self, start: u64, data: Bytes) -> u64 {
+        let [before, after] = ragged_ends(start..start + data.len() as u64);
+        let whole: Bytes = if before.is_empty() && after.is_empty() {
+            data
+        } else {
+            [self.cache.read(before), data, self.cache.read(after)].concat().into()
+        };
+        let (first, count) = (start / STRIPE_BYTES, whole.len() / STRIPE);
+        self.draft().runs.insert(first, whole.clone());
+        self.cache.write_stripes(first, whole);
+        count as u64
+    }
+
+    /// Zeroes bytes of a file that is `size` long: whole stripes become holes.
+    fn zero(&mut self, bytes: Range<u64>, size: u64) -> Step<()> {
+        if bytes.start >= bytes.end.min(size) {
+            return Ok(());
+        }
+        let end = if bytes.end >= size { size.next_multiple_of(STRIPE_BYTES) } else { bytes.end };
+        let hole_start = bytes.start.next_multiple_of(STRIPE_BYTES).min(end);
+        let hole_end = (end - end % STRIPE_BYTES).max(hole_start);
+        let edges = [bytes.start..hole_start, hole_end..end];
+        self.need(edges.clone())?;
+        for edge in edges.into_iter().filter(|edge| !edge.is_empty()) {
+            self.overwrite(edge.start, vec![0; (edge.end - edge.start) as usize].into());
+        }
+        if hole_start < hole_end {
+            self.draft().punch(stripes_of(hole_start..hole_end));
+            self.cache.punch(stripes_of(hole_start..hole_end));
+        }
+        Ok(())
+    }
+
+    fn store_contents(&mut self, attrs: Attrs, size: u64) -> Attrs {
+        let stripes = attrs.stripes.min(stripes_of(0..size).end);
+        self.store_attrs(Attrs { size, stripes, mtime: self.wall, ..attrs })
+    }
+}
+
+/// The old bytes that share a stripe with each end of a write.
+fn ragged_ends(bytes: Range<u64>) -> [Range<u64>; 2] {
+    [
+        bytes.start - bytes.start % STRIPE_BYTES..bytes.start,
+        bytes.end..bytes.end.next_multiple_of(STRIPE_BYTES),
+    ]
+}
+
+fn checked_size(size: u64) -> Step<u64> {
+    if size <= FILE_BYTES_MAX { Ok(size) } else { Err(Error::FileTooLarge.into()) }
+}

@@ -1,0 +1,219 @@
+//! What each operation means.
+//!
+//! An operation runs against the cache and writes to the draft of the next record. It first gathers
+//! everything that it needs, and may be held up there; once it has changed anything it cannot fail.
+
+mod file;
+mod file_lock;
+mod names;
+mod receipt;
+mod xattr;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_proto::head::{Attrs, Edit, FileLockOwner, Head, Intent, Kind, Life};
+use sixfold_proto::item::{Family, Key};
+use sixfold_proto::message::Want;
+use sixfold_proto::op::{Look, Op, Outcome, Update};
+use sixfold_proto::record::Draft;
+use sixfold_proto::{Error, InodeId, Instant, OpId, Result, STRIPE, WallTime};
+
+pub(crate) use self::receipt::Caller;
+use crate::cache::Cache;
+use crate::call::Call;
+
+/// How long an intent may hold a call up before its transaction is taken for dead.
+const INTENT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Why an operation has not happened.
+pub(crate) enum Stop {
+    /// It never will.
+    Failed(Error),
+    /// It needs what is listed in [`View::wants`].
+    Missing,
+    /// It must wait for this transaction.
+    Blocked(Box<Intent>),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+type Step<T> = std::result::Result<T, Stop>;
+
+/// What came of trying a call.
+pub(crate) enum Tried {
+    /// This is its answer, once the draft and all before it are saved.
+    Done(Result<Outcome>),
+    /// A receipt gave the same answer as before.
+    Repeated(Result<Outcome>),
+    /// It must be tried again later.
+    Waiting,
+    /// It has no receipt, but is so old that one may have been pruned.
+    BelowFloor(WallTime),
+}
+
+/// An inode as one batch of operations sees it.
+pub(crate) struct View<'a> {
+    pub(crate) inode: InodeId,
+    pub(crate) now: Instant,
+    pub(crate) wall: WallTime,
+    /// There is no room for new data.
+    pub(crate) full: bool,
+    pub(crate) cache: &'a mut Cache,
+    /// What the batch has changed, if anything. Its head is filled in when it is sent.
+    pub(crate) draft: Option<Draft>,
+    /// What must be fetched before the waiting operations can run.
+    pub(crate) wants: Vec<Want>,
+}
+
+impl View<'_> {
+    pub(crate) fn run(&mut self, call: &mut Call, caller: Caller) -> Tried {
+        let keeps_receipt = call.update().is_some_and(receipt::is_needed);
+        if keeps_receipt && let Some(tried) = self.consult_receipt(call, caller) {
+            return tried;
+        }
+        if self.inode.is_directory() && !call.is_update() && call.earlier.is_none() {
+            call.earlier = Some(self.cache.head.intents.iter().map(|intent| intent.tx).collect());
+        }
+        let step = match &call.op {
+            Op::Look(look) => self.look(look, call.earlier.as_deref()),
+            Op::Update(update, owners) => self.update(update, owners),
+        };
+        let blocked = call.blocked.take();
+        let result = match step {
+            Ok(outcome) => Ok(outcome),
+            Err(Stop::Failed(error)) => Err(error),
+            Err(Stop::Missing) => return Tried::Waiting,
+            Err(Stop::Blocked(intent)) => {
+                let since = blocked.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
+                if self.now - since < INTENT_PATIENCE {
+                    call.blocked = Some((intent.tx, since));
+                    return Tried::Waiting;
+                }
+                Ok(Outcome::Blocked(intent))
+            }
+        };
+        if keeps_receipt {
+            self.leave_receipt(call, caller, &result);
+        }
+        Tried::Done(result)
+    }
+
+    fn look(&mut self, look: &Look, earlier: Option<&[OpId]>) -> Step<Outcome> {
+        self.wait_for_intents(earlier, |edit| names::hides(edit, look))?;
+        let attrs = self.attrs()?;
+        Ok(match look {
+            Look::Stat => Outcome::Attrs(shown(attrs)),
+            Look::Read(bytes) => Outcome::Bytes(self.read(bytes.clone())?),
+            Look::Lookup(name) => Outcome::Entry(self.entry(name)?),
+            Look::List(after) => Outcome::Entries(self.list(*after)?),
+            Look::Target => Outcome::Bytes(self.item(&Family::Target.key(&[]))?.ok_or(Error::Invalid)?),
+            Look::Xattr(name) => Outcome::Bytes(self.item(&Family::Xattr.key(name))?.ok_or(Error::NoXattr)?),
+            Look::Xattrs => Outcome::Names(self.xattr_names()?),
+            Look::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
+        })
+    }
+
+    fn update(&mut self, update: &Update, owners: &[FileLockOwner]) -> Step<Outcome> {
+        self.check_file_locks(owners)?;
+        match update {
+            Update::Write { offset, data } => self.write(*offset, data),
+            Update::SetAttrs(set) => self.set_attrs(set),
+            Update::Allocate(allocate) => self.allocate(allocate),
+            Update::SetXattr { name, value, exists } => self.set_xattr(name, value.clone(), *exists),
+            Update::TakeFileLock(lock) => self.take_file_lock(lock),
+            Update::FreeFileLock(owner, bytes) => Ok(self.free_file_lock(*owner, bytes)),
+            Update::Evict(client) => Ok(self.evict(*client)),
+            Update::Intend(intent) => self.intend(intent),
+            Update::Commit(commit, edits) => self.commit(commit, edits),
+            Update::Decide(tx) => Ok(self.decide(*tx)),
+            Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
+            Update::Forget(txs) => Ok(self.forget(txs)),
+            Update::Reserve => self.reserve(),
+            Update::Reap => Ok(self.reap()),
+            Update::Prune => self.prune(),
+            Update::Settle => Ok(Outcome::Done),
+        }
+    }
+
+    /// Holds the operation up behind the first intent with an edit that is `in_the_way`.
+    fn wait_for_intents(&self, among: Option<&[OpId]>, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
+        let blocks = |intent: &&Intent| {
+            intent.edits.iter().any(&in_the_way) && among.is_none_or(|txs| txs.contains(&intent.tx))
+        };
+        let blocker = self.cache.head.intents.iter().find(blocks);
+        blocker.map_or(Ok(()), |intent| Err(Stop::Blocked(Box::new(intent.clone()))))
+    }
+
+    fn attrs(&self) -> Step<Attrs> {
+        if let Life::Alive(attrs) = self.cache.head.life {
+            return Ok(attrs);
+        }
+        self.wait_for_intents(None, |_| true)?;
+        Err(Error::Gone(self.inode).into())
+    }
+
+    fn check_room(&self) -> Step<()> {
+        if self.full { Err(Error::Full(self.inode.set()).into()) } else { Ok(()) }
+    }
+
+    fn item(&mut self, key: &Key) -> Step<Option<Bytes>> {
+        self.item_among(key, key.clone()..key.next())
+    }
+
+    /// Like `item`, but a miss fetches all of `keys`, because the neighbours will be wanted too.
+    fn item_among(&mut self, key: &Key, keys: Range<Key>) -> Step<Option<Bytes>> {
+        if let Some(value) = self.cache.item(key) {
+            return Ok(value.cloned());
+        }
+        let start = self.cache.items(&keys).1.unwrap_or(key.clone());
+        self.wants.push(Want::Items(start..keys.end));
+        Err(Stop::Missing)
+    }
+
+    /// The first `limit` items among `keys`, or all if there are fewer.
+    fn items(&mut self, keys: Range<Key>, limit: usize) -> Step<Vec<(Key, Bytes)>> {
+        let (known, unknown) = self.cache.items(&keys);
+        let items: Vec<_> = known.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect();
+        match unknown {
+            Some(start) if items.len() < limit => {
+                self.wants.push(Want::Items(start..keys.end));
+                Err(Stop::Missing)
+            }
+            _ => Ok(items),
+        }
+    }
+
+    /// The draft, which from now on must be sent.
+    fn draft(&mut self) -> &mut Draft {
+        self.draft.get_or_insert_default()
+    }
+
+    fn head_mut(&mut self) -> &mut Head {
+        self.draft();
+        &mut self.cache.head
+    }
+
+    /// Stores new attributes, which moves the ctime.
+    fn store_attrs(&mut self, attrs: Attrs) -> Attrs {
+        let attrs = Attrs { ctime: self.wall, ..attrs };
+        self.head_mut().life = Life::Alive(attrs);
+        attrs
+    }
+
+    fn store_item(&mut self, key: Key, value: Option<Bytes>) {
+        self.draft().items.insert(key.clone(), value.clone());
+        self.cache.write_item(key, value);
+    }
+}
+
+/// Attributes as programs see them. A directory's count of entries lags behind its unresolved
+/// intents, so it shows a fixed size.
+pub(crate) fn shown(attrs: Attrs) -> Attrs {
+    if attrs.kind == Kind::Directory { Attrs { size: STRIPE as u64, ..attrs } } else { attrs }
+}

@@ -1,0 +1,196 @@
+//! Directories, and one inode's part in a transaction.
+//!
+//! An edit is checked when its intent is laid, and from then on the intent holds off everything that
+//! could make the check untrue. So carrying it out needs no data and cannot fail.
+
+use sixfold_proto::head::{Attrs, Commit, Edit, Head, Intent, Kind, Life};
+use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
+use sixfold_proto::op::{Listed, Look, Outcome};
+use sixfold_proto::{Error, OpId, wire};
+
+use super::{Step, View};
+
+/// A directory up to this size is fetched whole, so that every failed lookup in it is free.
+const SMALL_DIRECTORY: u64 = 500;
+const LISTED_MAX: usize = 256;
+const LINKS_MAX: u32 = 65_000;
+
+/// Whether a look must know if this edit happens.
+pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
+    match (look, edit) {
+        (Look::Lookup(wanted), Edit::Name { name, .. }) => wanted == name,
+        (Look::List(_), Edit::Name { .. }) => true,
+        (Look::Stat, Edit::Name { from, to, .. }) => subdirectories(from) != subdirectories(to),
+        (Look::Stat, _) => true,
+        _ => false,
+    }
+}
+
+fn conflict(a: &Edit, b: &Edit) -> bool {
+    match (a, b) {
+        (Edit::Name { name: a, .. }, Edit::Name { name: b, .. }) => a == b,
+        (Edit::Name { .. }, Edit::Parent(_)) | (Edit::Parent(_), Edit::Name { .. }) => false,
+        _ => true,
+    }
+}
+
+fn subdirectories(entry: &Option<Entry>) -> u32 {
+    entry.is_some_and(|entry| entry.kind == Kind::Directory).into()
+}
+
+impl View<'_> {
+    pub(super) fn entry(&mut self, name: &Name) -> Step<Option<Entry>> {
+        if name.len() > NAME_BYTES_MAX {
+            return Err(Error::NameTooLong.into());
+        }
+        let key = Key::entry(name);
+        let value = match self.directory()?.size {
+            ..=SMALL_DIRECTORY => self.item_among(&key, Family::Entry.keys())?,
+            _ => self.item(&key)?,
+        };
+        Ok(value.and_then(|value| wire::decode(&value).ok()))
+    }
+
+    pub(super) fn list(&mut self, after: u64) -> Step<Vec<Listed>> {
+        self.directory()?;
+        let listed = |(key, value): (Key, bytes::Bytes)| {
+            let (position, name) = key.as_entry()?;
+            Some(Listed { position, name, entry: wire::decode(&value).ok()? })
+        };
+        Ok(self.items(Key::entries_after(after), LISTED_MAX)?.into_iter().filter_map(listed).collect())
+    }
+
+    pub(super) fn intend(&mut self, intent: &Intent) -> Step<Outcome> {
+        if !self.check(&intent.edits)? {
+            return Ok(Outcome::Outdated);
+        }
+        // A directory's times move now, so that a stat need not wait for every change of a name.
+        self.touch_directory(&intent.edits);
+        self.head_mut().intents.push(intent.clone());
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn commit(&mut self, commit: &Commit, edits: &[Edit]) -> Step<Outcome> {
+        if commit.tx.time <= self.cache.head.fence {
+            return Ok(Outcome::Fenced(self.cache.head.fence));
+        }
+        if !self.check(edits)? {
+            return Ok(Outcome::Outdated);
+        }
+        self.touch_directory(edits);
+        edits.iter().for_each(|edit| self.make(edit));
+        if !commit.others.is_empty() {
+            self.head_mut().commits.push(commit.clone());
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn decide(&mut self, tx: OpId) -> Outcome {
+        let head = &self.cache.head;
+        let committed = head.commits.iter().any(|commit| commit.tx == tx);
+        if !committed && head.fence < tx.time && matches!(head.life, Life::Alive(_)) {
+            self.head_mut().fence = tx.time;
+        }
+        Outcome::Committed(committed)
+    }
+
+    pub(super) fn resolve(&mut self, tx: OpId, committed: bool) -> Outcome {
+        if let Some(index) = self.cache.head.intents.iter().position(|intent| intent.tx == tx) {
+            let intent = self.head_mut().intents.remove(index);
+            if committed {
+                intent.edits.iter().for_each(|edit| self.make(edit));
+            } else if self.cache.head.life == Life::Unborn {
+                self.reap();
+            }
+        }
+        Outcome::Done
+    }
+
+    pub(super) fn forget(&mut self, txs: &[OpId]) -> Outcome {
+        if self.cache.head.commits.iter().any(|commit| txs.contains(&commit.tx)) {
+            self.head_mut().commits.retain(|commit| !txs.contains(&commit.tx));
+        }
+        Outcome::Done
+    }
+
+    /// The volume inode counts the blocks that it has handed out in its size.
+    pub(super) fn reserve(&mut self) -> Step<Outcome> {
+        let attrs = self.attrs()?;
+        Ok(Outcome::Number(self.store_attrs(Attrs { size: attrs.size + 1, ..attrs }).size))
+    }
+
+    pub(super) fn reap(&mut self) -> Outcome {
+        let head = &self.cache.head;
+        let nameless = matches!(head.life, Life::Unborn | Life::Alive(Attrs { links: 0, .. }));
+        if nameless && head.intents.is_empty() && head.commits.is_empty() {
+            *self.head_mut() = Head { life: Life::Gone, ..Head::default() };
+        }
+        Outcome::Done
+    }
+
+    fn directory(&self) -> Step<Attrs> {
+        let attrs = self.attrs()?;
+        if attrs.kind == Kind::Directory { Ok(attrs) } else { Err(Error::NotDirectory.into()) }
+    }
+
+    /// Whether the names lead where the edits expect. Any other obstacle is an error.
+    fn check(&mut self, edits: &[Edit]) -> Step<bool> {
+        self.wait_for_intents(None, |laid| edits.iter().any(|edit| conflict(laid, edit)))?;
+        for edit in edits {
+            if let Edit::Birth { .. } = edit {
+                self.check_room()?;
+                if self.cache.head.life != Life::Unborn {
+                    return Err(Error::Gone(self.inode).into());
+                }
+                continue;
+            }
+            let attrs = self.attrs()?;
+            let is_directory = attrs.kind == Kind::Directory;
+            match edit {
+                _ if attrs.links == 0 => return Err(Error::NotFound.into()),
+                Edit::Name { name, from, .. } if self.entry(name)? != *from => return Ok(false),
+                Edit::Link if is_directory => return Err(Error::NotPermitted.into()),
+                Edit::Link if attrs.links >= LINKS_MAX => return Err(Error::TooManyLinks.into()),
+                Edit::Unlink if is_directory && attrs.size > 0 => return Err(Error::NotEmpty.into()),
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+
+    fn touch_directory(&mut self, edits: &[Edit]) {
+        if let Life::Alive(attrs) = self.cache.head.life
+            && edits.iter().any(|edit| matches!(edit, Edit::Name { .. }))
+        {
+            self.store_attrs(Attrs { mtime: self.wall, ..attrs });
+        }
+    }
+
+    fn make(&mut self, edit: &Edit) {
+        match (edit, self.cache.head.life.clone()) {
+            (Edit::Birth { attrs, target }, _) => {
+                self.head_mut().life = Life::Alive(*attrs);
+                if attrs.kind == Kind::Symlink {
+                    self.store_item(Family::Target.key(&[]), Some(target.clone()));
+                }
+            }
+            (Edit::Name { name, from, to }, Life::Alive(mut attrs)) => {
+                attrs.size = attrs.size + u64::from(to.is_some()) - u64::from(from.is_some());
+                attrs.links = attrs.links + subdirectories(to) - subdirectories(from);
+                self.head_mut().life = Life::Alive(attrs);
+                self.store_item(Key::entry(name), to.map(|entry| wire::encode(&entry).into()));
+            }
+            (Edit::Link, Life::Alive(attrs)) => {
+                _ = self.store_attrs(Attrs { links: attrs.links + 1, ..attrs })
+            }
+            (Edit::Unlink, Life::Alive(attrs)) => {
+                let links = if attrs.kind == Kind::Directory { 0 } else { attrs.links - 1 };
+                self.store_attrs(Attrs { links, ..attrs });
+            }
+            (Edit::Parent(parent), Life::Alive(attrs)) => {
+                _ = self.store_attrs(Attrs { parent: *parent, ..attrs })
+            }
+            (Edit::Guard, _) | (_, Life::Unborn | Life::Gone) => {}
+        }
+    }
+}

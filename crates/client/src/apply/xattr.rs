@@ -1,0 +1,43 @@
+//! Extended attributes.
+
+use bytes::Bytes;
+use sixfold_proto::Error;
+use sixfold_proto::item::{Family, NAME_BYTES_MAX, Name, XATTR_BYTES_MAX};
+use sixfold_proto::op::Outcome;
+
+use super::{Step, View};
+
+/// Keeps the list of an inode's names within the 64 KiB that Linux will return.
+const XATTRS_MAX: usize = 255;
+
+impl View<'_> {
+    pub(super) fn xattr_names(&mut self) -> Step<Vec<Name>> {
+        Ok(self.items(Family::Xattr.keys(), usize::MAX)?.iter().map(|(key, _)| key.name()).collect())
+    }
+
+    pub(super) fn set_xattr(
+        &mut self,
+        name: &Name,
+        value: Option<Bytes>,
+        exists: Option<bool>,
+    ) -> Step<Outcome> {
+        let attrs = self.attrs()?;
+        if name.len() > NAME_BYTES_MAX {
+            return Err(Error::NameTooLong.into());
+        }
+        let names = self.xattr_names()?;
+        let found = names.contains(name);
+        if exists == Some(!found) {
+            return Err(if found { Error::Exists } else { Error::NoXattr }.into());
+        }
+        if let Some(value) = &value {
+            self.check_room()?;
+            if value.len() > XATTR_BYTES_MAX || !found && names.len() >= XATTRS_MAX {
+                return Err(Error::ValueTooLarge.into());
+            }
+        }
+        self.store_item(Family::Xattr.key(name), value);
+        self.store_attrs(attrs);
+        Ok(Outcome::Done)
+    }
+}

@@ -1,0 +1,138 @@
+//! What a client knows of one version of an inode. It may be trusted only under the inode's lock.
+//!
+//! Updates are written through it. Fetched data only fills gaps, so an answer that was overtaken by
+//! an update cannot undo that update.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use sixfold_proto::head::{Head, Life};
+use sixfold_proto::item::{Family, Key, Page};
+use sixfold_proto::runs::{Stripes, stripes_of};
+use sixfold_proto::{STRIPE, Stamp};
+
+/// What an item costs in memory besides its key and value.
+const ITEM_OVERHEAD: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    /// The version that all of this belongs to.
+    pub(crate) stamp: Stamp,
+    pub(crate) head: Head,
+    stripes: Stripes,
+    /// Stripes that are known. Those without bytes in `stripes` are holes.
+    known_stripes: RangeSet<u64>,
+    items: BTreeMap<Key, Bytes>,
+    /// Keys that are known. Those not in `items` are absent.
+    known_keys: RangeSet<Key>,
+    /// Roughly the memory in use.
+    pub(crate) bytes: usize,
+}
+
+impl Cache {
+    /// A cache that knows only what follows from the head.
+    pub(crate) fn new(stamp: Stamp, head: Head) -> Self {
+        let mut cache = Self { stamp, ..Self::default() };
+        let size = if let Life::Alive(attrs) = &head.life { attrs.size } else { 0 };
+        cache.known_stripes.insert(stripes_of(0..size).end..u64::MAX);
+        if stamp == Stamp::ZERO {
+            cache.known_keys.insert(Key::all());
+        } else if size == 0 {
+            cache.known_keys.insert(Family::Entry.keys());
+        }
+        cache.head = head;
+        cache
+    }
+
+    /// Forgets all items, and all stripes but `kept`.
+    pub(crate) fn shed(&mut self, kept: Range<u64>) {
+        let old = std::mem::take(self);
+        *self = Self::new(old.stamp, old.head);
+        old.stripes.within(kept).for_each(|(first, bytes)| self.write_stripes(first, bytes));
+    }
+
+    /// The parts of `stripes` that are not known.
+    pub(crate) fn gaps(&self, stripes: Range<u64>) -> Vec<Range<u64>> {
+        if stripes.is_empty() { Vec::new() } else { self.known_stripes.gaps(&stripes).collect() }
+    }
+
+    /// These bytes of the file, which must have no gaps.
+    pub(crate) fn read(&self, bytes: Range<u64>) -> Bytes {
+        let length = (bytes.end - bytes.start) as usize;
+        let mut out = Vec::new();
+        for (first, run) in self.stripes.within(stripes_of(bytes.clone())) {
+            let start = first * STRIPE as u64;
+            let from = bytes.start.saturating_sub(start) as usize;
+            let part = run.slice(from..run.len().min((bytes.end - start) as usize));
+            if part.len() == length {
+                return part;
+            }
+            out.reserve(length - out.len());
+            out.resize(start.saturating_sub(bytes.start) as usize, 0);
+            out.extend_from_slice(&part);
+        }
+        out.resize(length, 0);
+        out.into()
+    }
+
+    pub(crate) fn write_stripes(&mut self, first: u64, bytes: Bytes) {
+        self.bytes += bytes.len();
+        self.punch(first..first + (bytes.len() / STRIPE) as u64);
+        self.stripes.insert(first, bytes);
+    }
+
+    pub(crate) fn punch(&mut self, stripes: Range<u64>) {
+        self.bytes -= self.stripes.within(stripes.clone()).map(|(_, run)| run.len()).sum::<usize>();
+        self.stripes.remove(stripes.clone());
+        self.known_stripes.insert(stripes);
+    }
+
+    pub(crate) fn fill_stripes(&mut self, first: u64, bytes: Bytes) {
+        let offset = |stripe: u64| (stripe - first) as usize * STRIPE;
+        for gap in self.gaps(first..first + (bytes.len() / STRIPE) as u64) {
+            self.write_stripes(gap.start, bytes.slice(offset(gap.start)..offset(gap.end)));
+        }
+    }
+
+    /// An item's value or its absence; `None` if that is not known.
+    pub(crate) fn item(&self, key: &Key) -> Option<Option<&Bytes>> {
+        self.known_keys.contains(key).then(|| self.items.get(key))
+    }
+
+    /// The items at the start of `keys`, and the first key that is not known, if that lies within.
+    pub(crate) fn items(&self, keys: &Range<Key>) -> (impl Iterator<Item = (&Key, &Bytes)>, Option<Key>) {
+        let known_to =
+            self.known_keys.get(&keys.start).map_or(&keys.start, |known| &known.end).min(&keys.end);
+        (
+            self.items.range(keys.start.clone()..known_to.clone()),
+            (*known_to < keys.end).then(|| known_to.clone()),
+        )
+    }
+
+    pub(crate) fn write_item(&mut self, key: Key, value: Option<Bytes>) {
+        if !self.known_keys.contains(&key) {
+            self.known_keys.insert(key.clone()..key.next());
+            self.bytes += ITEM_OVERHEAD;
+        }
+        let cost = |value: &Bytes| value.len() + ITEM_OVERHEAD;
+        self.bytes += value.as_ref().map_or(0, cost);
+        let old = match value {
+            Some(value) => self.items.insert(key, value),
+            None => self.items.remove(&key),
+        };
+        self.bytes -= old.as_ref().map_or(0, cost);
+    }
+
+    pub(crate) fn fill_items(&mut self, start: Key, page: Page) {
+        for (key, value) in page.items.into_iter().filter(|(key, _)| !self.known_keys.contains(key)) {
+            self.bytes += value.len() + ITEM_OVERHEAD;
+            self.items.insert(key, value);
+        }
+        if start < page.end {
+            self.known_keys.insert(start..page.end);
+            self.bytes += ITEM_OVERHEAD;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The handle through which programs use a volume.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::{Mutex, MutexGuard};
+use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::op::{Look, Op, Outcome, Update};
+use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId};
+
+use crate::engine::Engine;
+use crate::fs::Local;
+use crate::tasks::Tasks;
+use crate::{Config, Stats};
+
+/// A client of one volume. Clones share its locks and its cache.
+///
+/// Its async methods must be awaited inside tasks given to [`spawn`](Self::spawn). It checks no
+/// permissions. A change is durable by the time that it returns, so there is nothing to flush.
+#[derive(Clone)]
+pub struct Client(Arc<Inner>);
+
+struct Inner {
+    id: ClientId,
+    engine: Mutex<Engine>,
+    tasks: Tasks,
+    local: Local,
+}
+
+impl Client {
+    /// A client that has not yet spoken to any server.
+    pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
+        let (id, engine) = (config.id, Mutex::new(Engine::new(config, clock)));
+        Self(Arc::new(Inner { id, engine, tasks: Tasks::default(), local: Local::default() }))
+    }
+
+    /// The name under which the servers know this client.
+    pub fn id(&self) -> ClientId {
+        self.0.id
+    }
+
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        self.engine().shared.stats.clone()
+    }
+
+    /// Starts a task. It is polled inside [`Machine::run`], so it must never block.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.tasks.spawn(Box::pin(task));
+    }
+
+    /// Drops every task, and with them their clones of this client. A task must not call it.
+    pub fn halt(&self) {
+        self.0.tasks.clear();
+    }
+
+    /// Halts, and at the next run hands every lock back so that nobody waits for a lease.
+    pub fn leave(&self) {
+        self.halt();
+        self.engine().leave();
+    }
+
+    /// Waits on the client's clock.
+    pub async fn sleep(&self, duration: Duration) {
+        let woken = self.engine().sleep(duration);
+        answered(woken).await;
+    }
+
+    /// Asks one server a question.
+    pub async fn ask(&self, server: ServerId, query: Query) -> Result<Answer> {
+        let answer = {
+            let engine = &mut *self.engine();
+            if usize::from(server.set().0) >= engine.shared.config.sets {
+                return Err(Error::Invalid);
+            }
+            let now = engine.shared.clock.now();
+            engine.shared.sessions.need(server.set(), now);
+            engine.queries.add(engine.shared.ids.serial(), server, query, now)
+        };
+        answered(answer).await
+    }
+
+    /// Runs an update on one inode. The servers tidy up with this; programs want the methods below.
+    pub async fn update(&self, inode: InodeId, update: Update) -> Result<Outcome> {
+        self.call(inode, Op::Update(update, Vec::new())).await
+    }
+
+    pub(crate) async fn look(&self, inode: InodeId, look: Look) -> Result<Outcome> {
+        self.call(inode, Op::Look(look)).await
+    }
+
+    /// Runs an operation, clearing away any abandoned transaction that blocks it.
+    pub(crate) async fn call(&self, inode: InodeId, op: Op) -> Result<Outcome> {
+        loop {
+            match self.call_once(inode, op.clone()).await? {
+                Outcome::Blocked(intent) => self.resolve_abandoned(inode, &intent).await?,
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    pub(crate) async fn call_once(&self, inode: InodeId, op: Op) -> Result<Outcome> {
+        let answer = self.engine().submit(inode, op);
+        answered(answer).await
+    }
+
+    pub(crate) fn engine(&self) -> MutexGuard<'_, Engine> {
+        self.0.engine.lock()
+    }
+
+    pub(crate) fn local(&self) -> &Local {
+        &self.0.local
+    }
+}
+
+/// The engine answers everything, unless the client has left. Then there is never an answer.
+async fn answered<T>(answer: oneshot::Receiver<T>) -> T {
+    match answer.await {
+        Ok(answer) => answer,
+        Err(oneshot::Canceled) => std::future::pending().await,
+    }
+}
+
+impl Machine for Client {
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Reply(server, reply) => self.engine().handle_reply(server, reply),
+            Event::Lost(server) => self.engine().handle_lost(server),
+            Event::Request(..) | Event::Closed(_) => {}
+        }
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        self.0.tasks.run();
+        loop {
+            let wake_at = self.engine().run(actions);
+            if !self.0.tasks.run() {
+                return wake_at;
+            }
+        }
+    }
+}

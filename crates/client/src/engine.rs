@@ -1,0 +1,214 @@
+//! The one owner of a client's state. It routes events to inodes, and advances those that they touch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use hashlink::LinkedHashMap;
+use rustc_hash::FxBuildHasher;
+use sixfold_proto::machine::Action;
+use sixfold_proto::message::{Reply, Request};
+use sixfold_proto::op::{Op, Outcome};
+use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
+
+use crate::call::{Call, PATIENCE};
+use crate::ids::Ids;
+use crate::inode::{Context, Inode};
+use crate::pins::Pins;
+use crate::queries::Queries;
+use crate::session::Sessions;
+use crate::{Config, Stats};
+
+/// How often busy inodes look at the time. No healthy operation waits for it.
+const TICK: Duration = Duration::from_millis(25);
+
+pub(crate) struct Engine {
+    /// Everything but the inodes, so that one of them can borrow it.
+    pub(crate) shared: Shared,
+    /// The least recently used first.
+    inodes: LinkedHashMap<InodeId, Box<Inode>, FxBuildHasher>,
+    /// Inodes that have had a call or a reply since they last advanced.
+    touched: BTreeSet<InodeId>,
+    busy: BTreeSet<InodeId>,
+    cached_bytes: usize,
+    next_tick: Instant,
+    next_ping: Instant,
+    pub(crate) pins: Pins,
+    pub(crate) queries: Queries,
+    sleepers: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
+    left: bool,
+}
+
+pub(crate) struct Shared {
+    pub(crate) config: Config,
+    pub(crate) clock: Arc<dyn Clock>,
+    pub(crate) sessions: Sessions,
+    pub(crate) ids: Ids,
+    pub(crate) stats: Stats,
+}
+
+impl Shared {
+    fn context(&mut self) -> Context<'_> {
+        let Self { config, clock, sessions, ids, stats } = self;
+        Context { now: clock.now(), wall: clock.wall(), config, sessions, ids, stats }
+    }
+}
+
+impl Engine {
+    pub(crate) fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
+        let (sessions, ids) = (Sessions::new(config.clone()), Ids::new(config.id));
+        Self {
+            shared: Shared { config, clock, sessions, ids, stats: Stats::default() },
+            inodes: LinkedHashMap::default(),
+            touched: BTreeSet::new(),
+            busy: BTreeSet::new(),
+            cached_bytes: 0,
+            next_tick: Instant(0),
+            next_ping: Instant(0),
+            pins: Pins::default(),
+            queries: Queries::default(),
+            sleepers: BTreeMap::new(),
+            left: false,
+        }
+    }
+
+    pub(crate) fn submit(&mut self, id: InodeId, op: Op) -> oneshot::Receiver<Result<Outcome>> {
+        let cx = self.shared.context();
+        let (call, answer) = Call::new(cx.ids.op(cx.wall), op, cx.ids.serial(), cx.now + PATIENCE);
+        if usize::from(id.set().0) >= cx.config.sets {
+            call.answer(Err(Error::Gone(id)));
+            return answer;
+        }
+        cx.stats.calls += 1;
+        cx.sessions.need(id.set(), cx.now);
+        if self.inodes.to_back(&id).is_none() {
+            let inode = Box::new(Inode::new(id));
+            self.cached_bytes += inode.bytes();
+            self.inodes.insert(id, inode);
+        }
+        self.inodes[&id].submit(call);
+        self.touched.insert(id);
+        answer
+    }
+
+    pub(crate) fn sleep(&mut self, duration: Duration) -> oneshot::Receiver<()> {
+        let (alarm, woken) = oneshot::channel();
+        self.sleepers.insert((self.shared.clock.now() + duration, self.shared.ids.serial()), alarm);
+        woken
+    }
+
+    /// Gives up every lock at once. The engine does nothing more afterwards.
+    pub(crate) fn leave(&mut self) {
+        let mut cx = self.shared.context();
+        self.inodes.drain().for_each(|(_, inode)| inode.close(&mut cx));
+        cx.sessions.servers().for_each(|server| cx.sessions.send(server, Request::Goodbye));
+        self.left = true;
+    }
+
+    pub(crate) fn handle_reply(&mut self, server: ServerId, reply: Reply) {
+        let mut cx = self.shared.context();
+        cx.sessions.handle_heard(server, cx.now);
+        match reply {
+            Reply::Welcome => {
+                cx.sessions.handle_welcome(server, cx.now);
+                self.pins.tell_new_session(cx.sessions, server);
+            }
+            Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
+            Reply::Pong { sent, .. } => cx.sessions.handle_pong(server, sent, cx.now),
+            Reply::Space(space) => cx.sessions.handle_space(server, space),
+            Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),
+            Reply::Inode(id, reply) => {
+                if let Some(inode) = self.inodes.get_mut(&id).filter(|_| id.set() == server.set()) {
+                    inode.handle_reply(&mut cx, server.slot(), reply);
+                    self.touched.insert(id);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn handle_lost(&mut self, server: ServerId) {
+        self.shared.sessions.handle_lost(server, self.shared.clock.now());
+    }
+
+    /// Does all that can be done, and returns when it next needs to run.
+    pub(crate) fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        if self.left {
+            actions.append(&mut self.shared.sessions.actions);
+            return Instant(u64::MAX);
+        }
+        let now = self.shared.clock.now();
+        self.keep_sessions(now);
+        self.advance_inodes(now);
+        self.trim_cache();
+        while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
+            // A task that has gone away needs no waking.
+            let _ = sleeper.remove().send(());
+        }
+        let sessions = &mut self.shared.sessions;
+        let query_due = self.queries.run(sessions, now);
+        actions.append(&mut sessions.actions);
+
+        let tick = (!self.busy.is_empty()).then_some(self.next_tick);
+        let alarm = self.sleepers.first_key_value().map(|((at, _), _)| *at);
+        [tick, alarm, query_due]
+            .into_iter()
+            .flatten()
+            .fold(self.next_ping.min(sessions.wake_at), Instant::min)
+    }
+
+    fn keep_sessions(&mut self, now: Instant) {
+        let Shared { config, sessions, .. } = &mut self.shared;
+        if now >= sessions.wake_at {
+            sessions.tick(now);
+        }
+        // All servers are pinged together, so that an idle client wakes once for the lot.
+        if now >= self.next_ping {
+            self.next_ping = now + config.lease() / 3;
+            self.pins.tell_changes(sessions);
+            sessions.servers().for_each(|server| sessions.ping(server, now));
+        }
+        if std::mem::take(&mut sessions.changed) {
+            self.touched.extend(&self.busy);
+        }
+    }
+
+    fn advance_inodes(&mut self, now: Instant) {
+        let ticking = now >= self.next_tick && !self.busy.is_empty();
+        if ticking {
+            self.touched.extend(&self.busy);
+        }
+        if ticking || self.busy.is_empty() {
+            self.next_tick = now + TICK;
+        }
+        // The clock is read after the calls arrived, so a lease that is good now was good for them.
+        let mut cx = self.shared.context();
+        while let Some(id) = self.touched.pop_first() {
+            let Some(inode) = self.inodes.get_mut(&id) else { continue };
+            self.cached_bytes -= inode.bytes();
+            if ticking && self.busy.contains(&id) {
+                inode.tick(&mut cx)
+            } else {
+                inode.advance(&mut cx)
+            };
+            inode.shed(cx.config.cache_bytes / 4);
+            self.cached_bytes += inode.bytes();
+            if inode.is_busy() {
+                self.busy.insert(id)
+            } else {
+                self.busy.remove(&id)
+            };
+        }
+    }
+
+    /// Forgets the inodes that have gone unused for longest, and gives up their locks.
+    fn trim_cache(&mut self) {
+        while self.cached_bytes > self.shared.config.cache_bytes
+            && let Some(&id) = self.inodes.keys().find(|id| !self.busy.contains(id))
+            && let Some(inode) = self.inodes.remove(&id)
+        {
+            self.cached_bytes -= inode.bytes();
+            inode.close(&mut self.shared.context());
+        }
+    }
+}

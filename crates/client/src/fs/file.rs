@@ -1,0 +1,115 @@
+//! Contents and attributes.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use sixfold_proto::head::Attrs;
+use sixfold_proto::item::Name;
+use sixfold_proto::message::Space;
+use sixfold_proto::op::{Allocate, Look, SetAttrs, Update};
+use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::{DATA_CELLS, Error, IO_BYTES_MAX, InodeId, Result, SetId};
+
+use super::take;
+use crate::Client;
+
+/// While this lives, its inode outlives its last name, and this client's file locks on it stand.
+pub struct Open {
+    client: Client,
+    inode: InodeId,
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.client.engine().pins.close(self.inode);
+    }
+}
+
+impl Client {
+    /// Keeps an inode in use. It costs no round trip.
+    pub fn open(&self, inode: InodeId) -> Open {
+        self.engine().pins.open(inode);
+        Open { client: self.clone(), inode }
+    }
+
+    /// An inode's attributes.
+    pub async fn stat(&self, inode: InodeId) -> Result<Attrs> {
+        take!(self.look(inode, Look::Stat).await?, Attrs)
+    }
+
+    /// Up to [`IO_BYTES_MAX`] bytes of one version of a file. Fewer than `length` means that it ends there.
+    pub async fn read(&self, inode: InodeId, offset: u64, length: usize) -> Result<Bytes> {
+        if length > IO_BYTES_MAX {
+            return Err(Error::ValueTooLarge);
+        }
+        take!(self.look(inode, Look::Read(offset..offset.saturating_add(length as u64))).await?, Bytes)
+    }
+
+    /// Writes up to [`IO_BYTES_MAX`] bytes, atomically.
+    pub async fn write(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
+        self.update_under_file_locks(inode, Update::Write { offset: Some(offset), data }).await.map(drop)
+    }
+
+    /// Like [`write`](Self::write), at wherever the file ends by then. Returns that offset.
+    pub async fn append(&self, inode: InodeId, data: Bytes) -> Result<u64> {
+        take!(self.update_under_file_locks(inode, Update::Write { offset: None, data }).await?, Number)
+    }
+
+    /// Changes attributes, the size among them, and returns them all.
+    pub async fn set_attrs(&self, inode: InodeId, set: SetAttrs) -> Result<Attrs> {
+        take!(self.update_under_file_locks(inode, Update::SetAttrs(set)).await?, Attrs)
+    }
+
+    /// Grows a file, or zeroes part of it.
+    pub async fn allocate(&self, inode: InodeId, allocate: Allocate) -> Result<()> {
+        self.update_under_file_locks(inode, Update::Allocate(allocate)).await.map(drop)
+    }
+
+    /// Where a symlink points.
+    pub async fn read_link(&self, inode: InodeId) -> Result<Bytes> {
+        take!(self.look(inode, Look::Target).await?, Bytes)
+    }
+
+    /// The value of an extended attribute.
+    pub async fn xattr(&self, inode: InodeId, name: Name) -> Result<Bytes> {
+        take!(self.look(inode, Look::Xattr(name)).await?, Bytes)
+    }
+
+    /// The names of an inode's extended attributes.
+    pub async fn xattrs(&self, inode: InodeId) -> Result<Vec<Name>> {
+        take!(self.look(inode, Look::Xattrs).await?, Names)
+    }
+
+    /// Sets an extended attribute. `exists` says whether it must be there already, or must not.
+    pub async fn set_xattr(
+        &self,
+        inode: InodeId,
+        name: Name,
+        value: Bytes,
+        exists: Option<bool>,
+    ) -> Result<()> {
+        self.update(inode, Update::SetXattr { name, value: Some(value), exists }).await.map(drop)
+    }
+
+    /// Removes an extended attribute.
+    pub async fn remove_xattr(&self, inode: InodeId, name: Name) -> Result<()> {
+        self.update(inode, Update::SetXattr { name, value: None, exists: Some(true) }).await.map(drop)
+    }
+
+    /// The bytes of files that the volume can hold. A set is as small as its smallest disk.
+    pub async fn space(&self) -> Result<Space> {
+        let sets = self.engine().shared.config.sets as u16;
+        let mut volume = Space::default();
+        for set in (0..sets).map(SetId) {
+            let answers = join_all(set.servers().map(|server| self.ask(server, Query::Health))).await;
+            let disks = answers.iter().filter_map(|answer| match answer {
+                Ok(Answer::Health(health)) => Some(health.space),
+                _ => None,
+            });
+            let least =
+                |bytes: fn(Space) -> u64| disks.clone().map(bytes).min().unwrap_or(0) * DATA_CELLS as u64;
+            volume.total_bytes += least(|disk| disk.total_bytes);
+            volume.free_bytes += least(|disk| disk.free_bytes);
+        }
+        Ok(volume)
+    }
+}

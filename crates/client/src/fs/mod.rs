@@ -1,0 +1,41 @@
+//! The file system, built from operations on single inodes.
+
+mod file;
+mod file_lock;
+mod names;
+mod rename;
+mod transaction;
+
+use std::ops::Range;
+
+use sixfold_proto::Error;
+use sixfold_proto::op::Outcome;
+
+pub use self::file::Open;
+pub use self::names::NewInode;
+pub use self::rename::Rename;
+
+/// What the file system remembers between calls.
+#[derive(Default)]
+pub(crate) struct Local {
+    /// Inode numbers that are ours to use. It stays locked while more are being reserved.
+    numbers: futures::lock::Mutex<Range<u64>>,
+    file_locks: parking_lot::Mutex<file_lock::Held>,
+}
+
+/// Takes the expected kind of [`Outcome`] apart.
+macro_rules! take {
+    ($outcome:expr, $kind:ident) => {
+        match $outcome {
+            sixfold_proto::op::Outcome::$kind(value) => Ok(value),
+            other => Err($crate::fs::unexpected(other)),
+        }
+    };
+}
+use take;
+
+/// Only a faulty peer can give an operation the wrong kind of outcome.
+fn unexpected(outcome: Outcome) -> Error {
+    tracing::error!(?outcome, "an operation had the wrong kind of outcome");
+    Error::Invalid
+}

@@ -1,0 +1,194 @@
+//! Looking names up, and making and removing them.
+
+use bytes::Bytes;
+use sixfold_proto::head::{Attrs, Edit, Kind};
+use sixfold_proto::item::{Entry, Name};
+use sixfold_proto::message::Mode;
+use sixfold_proto::op::{Listed, Look, Update};
+use sixfold_proto::{Error, InodeId, Result, SetId};
+
+use super::take;
+use super::transaction::Transaction;
+use crate::Client;
+use crate::apply::shown;
+
+/// Inode numbers that a client reserves at a time.
+const BLOCK: u64 = 1 << 20;
+const SET_GID: u16 = 0o2000;
+const TARGET_BYTES_MAX: usize = 4095;
+
+/// What to create.
+#[derive(Clone, Debug)]
+pub struct NewInode {
+    /// Its type.
+    pub kind: Kind,
+    /// Its permissions.
+    pub mode: u16,
+    /// Its owner.
+    pub uid: u32,
+    /// Its group, unless its directory hands one down.
+    pub gid: u32,
+    /// The device, for a device file.
+    pub device: u32,
+    /// Where it points, for a symlink.
+    pub target: Bytes,
+}
+
+impl Client {
+    /// What a name leads to.
+    pub async fn lookup(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
+        let mut entry = self.existing(dir, &name).await?;
+        loop {
+            match self.stat(entry.inode).await {
+                // It may have been replaced, and deleted, since we looked.
+                Err(gone @ Error::Gone(_)) => {
+                    if std::mem::replace(&mut entry, self.existing(dir, &name).await?) == entry {
+                        return Err(gone);
+                    }
+                }
+                attrs => return Ok((entry.inode, attrs?)),
+            }
+        }
+    }
+
+    /// The next entries of a directory, after a position. Start at 0, and stop when there are none.
+    ///
+    /// An entry that stays throughout a listing appears in it exactly once.
+    pub async fn list(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
+        take!(self.look(dir, Look::List(after)).await.map_err(not_found_if_gone)?, Entries)
+    }
+
+    /// Makes a new inode of any kind, under a name that must be free.
+    pub async fn create(&self, dir: InodeId, name: Name, new: NewInode) -> Result<(InodeId, Attrs)> {
+        check_name(&name)?;
+        if new.target.len() > TARGET_BYTES_MAX {
+            return Err(Error::NameTooLong);
+        }
+        let parent = self.stat(dir).await.map_err(not_found_if_gone)?;
+        let NewInode { kind, mode, uid, gid, device, target } = new;
+        let born = Attrs::new(kind, mode & 0o7777, self.engine().shared.clock.wall());
+        let mut attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };
+        if parent.mode & SET_GID != 0 {
+            attrs.gid = parent.gid;
+            attrs.mode |= if kind == Kind::Directory { SET_GID } else { 0 };
+        }
+        loop {
+            let inode = self.new_inode(kind).await?;
+            let mut transaction = Transaction::default();
+            transaction.edit(inode, Edit::Birth { attrs, target: target.clone() });
+            transaction
+                .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(Entry { inode, kind }) });
+            match self.transact(&transaction).await {
+                Ok(true) => return Ok((inode, shown(attrs))),
+                Ok(false) => return Err(Error::Exists),
+                // We were slow, and somebody tidied the newborn away.
+                Err(Error::Gone(gone)) if gone == inode => {}
+                Err(error) => return Err(not_found_if_gone(error)),
+            }
+        }
+    }
+
+    /// Gives a file another name, and returns its attributes.
+    pub async fn link(&self, inode: InodeId, dir: InodeId, name: Name) -> Result<Attrs> {
+        check_name(&name)?;
+        if inode.is_directory() {
+            return Err(Error::NotPermitted);
+        }
+        let before = self.stat(inode).await.map_err(not_found_if_gone)?;
+        let mut transaction = Transaction::default();
+        transaction.edit(inode, Edit::Link);
+        transaction.edit(dir, Edit::Name { name, from: None, to: Some(Entry { inode, kind: before.kind }) });
+        if !self.transact(&transaction).await.map_err(not_found_if_gone)? {
+            return Err(Error::Exists);
+        }
+        // The link has been made, so a failure to look at it must not be reported as its own.
+        Ok(self.stat(inode).await.unwrap_or(Attrs { links: before.links + 1, ..before }))
+    }
+
+    /// Removes a name of anything but a directory.
+    pub async fn unlink(&self, dir: InodeId, name: Name) -> Result<()> {
+        self.remove(dir, name, false).await
+    }
+
+    /// Removes an empty directory.
+    pub async fn rmdir(&self, dir: InodeId, name: Name) -> Result<()> {
+        self.remove(dir, name, true).await
+    }
+
+    async fn remove(&self, dir: InodeId, name: Name, directory: bool) -> Result<()> {
+        loop {
+            let entry = self.existing(dir, &name).await?;
+            check_kind(entry, directory)?;
+            let mut transaction = Transaction::default();
+            transaction.edit(entry.inode, Edit::Unlink);
+            transaction.edit(dir, Edit::Name { name: name.clone(), from: Some(entry), to: None });
+            match self.transact(&transaction).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error) if may_be_outdated(&error) && self.entry(dir, &name).await? != Some(entry) => {}
+                Err(error) => return Err(not_found_if_gone(error)),
+            }
+        }
+    }
+
+    pub(super) async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<Entry>> {
+        take!(self.look(dir, Look::Lookup(name.clone())).await.map_err(not_found_if_gone)?, Entry)
+    }
+
+    async fn existing(&self, dir: InodeId, name: &Name) -> Result<Entry> {
+        self.entry(dir, name).await?.ok_or(Error::NotFound)
+    }
+
+    /// Inodes are spread evenly over the sets, passing over those known to be full or short of servers.
+    async fn new_inode(&self, kind: Kind) -> Result<InodeId> {
+        let mut numbers = self.local().numbers.lock().await;
+        if numbers.is_empty() {
+            let reserved = self.update(InodeId::VOLUME, Update::Reserve).await.map_err(nothing_changed)?;
+            let block = take!(reserved, Number)?;
+            *numbers = block * BLOCK..(block + 1) * BLOCK;
+        }
+        let number = numbers.start;
+        numbers.start += 1;
+
+        let shared = &self.engine().shared;
+        let (sets, sessions) = (shared.config.sets as u64, &shared.sessions);
+        let first = InodeId(number).scatter() % sets;
+        let fit = |set: &SetId| sessions.has_quorum(*set, Mode::Exclusive) && !sessions.is_full(*set);
+        let set = (first..first + sets).map(|set| SetId((set % sets) as u16)).find(fit);
+        Ok(InodeId::new(number, set.unwrap_or(SetId(first as u16)), kind == Kind::Directory))
+    }
+}
+
+pub(super) fn check_name(name: &[u8]) -> Result<()> {
+    match name {
+        b"" => Err(Error::NotFound),
+        b"." | b".." => Err(Error::Invalid),
+        _ if name.len() > sixfold_proto::item::NAME_BYTES_MAX => Err(Error::NameTooLong),
+        _ if name.contains(&b'/') || name.contains(&0) => Err(Error::Invalid),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_kind(entry: Entry, directory: bool) -> Result<()> {
+    match (entry.kind == Kind::Directory, directory) {
+        (true, false) => Err(Error::IsDirectory),
+        (false, true) => Err(Error::NotDirectory),
+        _ => Ok(()),
+    }
+}
+
+/// Whether a transaction can have met this error only because a name has changed since it looked.
+pub(super) fn may_be_outdated(error: &Error) -> bool {
+    use Error::{Exists, Gone, Invalid, IsDirectory, NotDirectory, NotEmpty, NotFound};
+    matches!(error, NotFound | Exists | NotDirectory | IsDirectory | NotEmpty | Invalid | Gone(_))
+}
+
+/// To a program, a deleted directory simply has no names in it.
+pub(super) fn not_found_if_gone(error: Error) -> Error {
+    if let Error::Gone(_) = error { Error::NotFound } else { error }
+}
+
+/// For a step that the caller cannot see: whatever became of it, the caller's change has not been made.
+pub(super) fn nothing_changed(error: Error) -> Error {
+    if let Error::Unknown { inode, down } = error { Error::Undecided { inode, down } } else { error }
+}

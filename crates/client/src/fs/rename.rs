@@ -1,0 +1,95 @@
+//! Rename: one transaction over both directories, a directory that moves, and whatever is replaced.
+
+use futures::future::{join, join_all, try_join};
+use sixfold_proto::head::{Edit, Kind};
+use sixfold_proto::item::{Entry, Name};
+use sixfold_proto::op::{SetAttrs, Update};
+use sixfold_proto::{Error, InodeId, Result};
+
+use super::names::{check_kind, check_name, may_be_outdated, not_found_if_gone};
+use super::transaction::Transaction;
+use crate::Client;
+
+/// What a rename does if the new name is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rename {
+    /// Replaces it. Nobody ever finds the name missing.
+    Replace,
+    /// Fails.
+    NoReplace,
+    /// Swaps the two. It must be taken.
+    Exchange,
+}
+
+/// One of a rename's two names, and what it was seen to lead to.
+#[derive(Clone, PartialEq)]
+struct Side {
+    dir: InodeId,
+    name: Name,
+    entry: Option<Entry>,
+}
+
+impl Client {
+    /// Moves a name, atomically. No data moves.
+    pub async fn rename(
+        &self,
+        from_dir: InodeId,
+        from_name: Name,
+        to_dir: InodeId,
+        to_name: Name,
+        how: Rename,
+    ) -> Result<()> {
+        check_name(&from_name).and(check_name(&to_name))?;
+        let side = async |dir, name: &Name| {
+            Ok(Side { dir, name: name.clone(), entry: self.entry(dir, name).await? })
+        };
+        let mut sides = try_join(side(from_dir, &from_name), side(to_dir, &to_name)).await?;
+        loop {
+            let verdict = match self.try_rename(&sides.0, &sides.1, how).await {
+                Ok(Some(true)) => return Ok(()),
+                Ok(Some(false)) => None,
+                Ok(None) => Some(Ok(())),
+                Err(error) if may_be_outdated(&error) && sides.0.entry.is_some() => Some(Err(error)),
+                Err(error) => return Err(error),
+            };
+            // The names were looked up one by one. A verdict that changed nothing stands only if
+            // they are still the same, for then there was a moment at which both were as seen.
+            let seen = std::mem::replace(
+                &mut sides,
+                try_join(side(from_dir, &from_name), side(to_dir, &to_name)).await?,
+            );
+            if let Some(verdict) = verdict.filter(|_| seen == sides) {
+                return verdict.map_err(not_found_if_gone);
+            }
+        }
+    }
+
+    /// Whether it committed, or `None` if there is nothing to do.
+    async fn try_rename(&self, from: &Side, to: &Side, how: Rename) -> Result<Option<bool>> {
+        let moved = from.entry.ok_or(Error::NotFound)?;
+        let mut transaction = Transaction::default();
+        let mut moves = vec![(moved, to.dir)];
+        match (how, to.entry) {
+            (Rename::NoReplace, Some(_)) => return Err(Error::Exists),
+            (Rename::Exchange, None) => return Err(Error::NotFound),
+            (_, Some(other)) if other == moved => return Ok(None),
+            (Rename::Exchange, Some(other)) => moves.push((other, from.dir)),
+            (Rename::Replace, Some(victim)) => {
+                check_kind(victim, moved.kind == Kind::Directory)?;
+                transaction.edit(victim.inode, Edit::Unlink);
+            }
+            (_, None) => {}
+        }
+        let left_behind = to.entry.filter(|_| how == Rename::Exchange);
+        transaction.edit(from.dir, Edit::Name { name: from.name.clone(), from: from.entry, to: left_behind });
+        transaction.edit(to.dir, Edit::Name { name: to.name.clone(), from: to.entry, to: from.entry });
+        let reparented =
+            moves.extract_if(.., |(entry, _)| entry.kind == Kind::Directory && from.dir != to.dir);
+        reparented.for_each(|(entry, parent)| transaction.edit(entry.inode, Edit::Parent(parent)));
+
+        // Anything else that moves changes only its ctime, which need not wait for the commit.
+        let touches =
+            moves.iter().map(|(entry, _)| self.update(entry.inode, Update::SetAttrs(SetAttrs::default())));
+        join(self.transact(&transaction), join_all(touches)).await.0.map(Some)
+    }
+}

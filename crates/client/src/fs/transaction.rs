@@ -1,0 +1,149 @@
+//! Atomic changes to several inodes, on any sets.
+//!
+//! A transaction lays an intent on each of its inodes but the last, and then commits on that one.
+//! It cannot deadlock: it holds no lock from one step to the next, and it waits for another's intent
+//! only on an inode that comes later in the one order than all of its own intents.
+//!
+//! If its client dies, whoever meets an intent asks the last inode what was decided, and carries
+//! that out. So every step but the commit may be repeated or left undone.
+
+use std::collections::BTreeMap;
+
+use futures::TryFutureExt;
+use futures::future::join_all;
+use sixfold_proto::head::{Commit, Edit, Intent};
+use sixfold_proto::op::{Op, Outcome, Update};
+use sixfold_proto::{Error, InodeId, OpId, Result};
+
+use super::names::nothing_changed;
+use super::take;
+use crate::Client;
+
+/// The one order of inodes: by rank, then by id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Volume,
+    /// Nobody else knows of it yet, and it must not be the inode that decides.
+    Newborn,
+    File,
+    Directory,
+}
+
+#[derive(Default)]
+pub(super) struct Transaction {
+    edits: BTreeMap<(Rank, InodeId), Vec<Edit>>,
+    /// Directories that get a new parent, and that parent.
+    moves: Vec<(InodeId, InodeId)>,
+}
+
+impl Transaction {
+    pub(super) fn edit(&mut self, inode: InodeId, edit: Edit) {
+        let rank = match edit {
+            Edit::Birth { .. } => Rank::Newborn,
+            _ if inode.is_directory() => Rank::Directory,
+            _ => Rank::File,
+        };
+        if let Edit::Parent(parent) = edit {
+            self.moves.push((inode, parent));
+            self.edits.insert((Rank::Volume, InodeId::VOLUME), vec![Edit::Guard]);
+        }
+        self.edits.entry((rank, inode)).or_default().push(edit);
+    }
+
+    fn decider(&self) -> InodeId {
+        self.edits.keys().next_back().map_or(InodeId::VOLUME, |(_, inode)| *inode)
+    }
+}
+
+impl Client {
+    /// Makes all the edits or none. Returns false if a name no longer leads where they expect.
+    pub(super) async fn transact(&self, transaction: &Transaction) -> Result<bool> {
+        loop {
+            let tx = {
+                let shared = &mut self.engine().shared;
+                shared.ids.op(shared.clock.wall())
+            };
+            let mut others = Vec::new();
+            let outcome = self.attempt(transaction, tx, &mut others).await;
+            let decider = transaction.decider();
+            let committed = outcome == Ok(Outcome::Done);
+            // If the commit itself is in doubt, the intents stay for those who can reach its inode.
+            if !others.is_empty() && !matches!(outcome, Err(Error::Unknown { .. })) {
+                let client = self.clone();
+                self.spawn(
+                    async move { _ = client.conclude(decider, Commit { tx, others }, committed).await },
+                );
+            }
+            match outcome {
+                Ok(Outcome::Fenced(time)) => self.engine().shared.ids.witness(time),
+                Ok(_) => return Ok(committed),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Resolves a transaction's intents, after which its commit, if any, is no longer needed.
+    pub async fn conclude(&self, decider: InodeId, commit: Commit, committed: bool) -> Result<()> {
+        let resolve = |&inode| self.update(inode, Update::Resolve(commit.tx, committed));
+        join_all(commit.others.iter().map(resolve))
+            .await
+            .into_iter()
+            .try_for_each(|result| result.map(drop))?;
+        if committed {
+            self.update(decider, Update::Forget(vec![commit.tx])).await?;
+        }
+        Ok(())
+    }
+
+    /// Carries out or aborts an intent whose client seems to have died.
+    pub async fn resolve_abandoned(&self, inode: InodeId, intent: &Intent) -> Result<()> {
+        let step =
+            |inode, update| self.call_once(inode, Op::Update(update, Vec::new())).map_err(nothing_changed);
+        let committed = take!(step(intent.decider, Update::Decide(intent.tx)).await?, Committed)?;
+        self.engine().shared.stats.transactions_aborted += u64::from(!committed);
+        step(inode, Update::Resolve(intent.tx, committed)).await.map(drop)
+    }
+
+    async fn attempt(
+        &self,
+        transaction: &Transaction,
+        tx: OpId,
+        others: &mut Vec<InodeId>,
+    ) -> Result<Outcome> {
+        let decider = transaction.decider();
+        for (&(rank, inode), edits) in &transaction.edits {
+            if inode == decider {
+                return self
+                    .update(inode, Update::Commit(Commit { tx, others: others.clone() }, edits.clone()))
+                    .await;
+            }
+            others.push(inode);
+            match self
+                .update(inode, Update::Intend(Intent { tx, decider, edits: edits.clone() }))
+                .await
+                .map_err(nothing_changed)?
+            {
+                Outcome::Done if rank == Rank::Volume => self.check_moves(&transaction.moves).await?,
+                Outcome::Done => {}
+                refusal => {
+                    others.pop();
+                    return Ok(refusal);
+                }
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Refuses to put a directory inside itself. Under the guard, no other directory can move.
+    async fn check_moves(&self, moves: &[(InodeId, InodeId)]) -> Result<()> {
+        for &(moved, mut ancestor) in moves {
+            while ancestor != InodeId::ROOT {
+                if ancestor == moved {
+                    return Err(Error::Invalid);
+                }
+                ancestor = self.stat(ancestor).await?.parent;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! The one commit path: a draft becomes a record, and its calls are answered when five servers have it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sixfold_proto::message::{InodeReply, InodeRequest};
+use sixfold_proto::op::Outcome;
+use sixfold_proto::record::{Draft, Record, Spare};
+use sixfold_proto::runs::Cells;
+use sixfold_proto::{GrantId, InodeId, Instant, Result, SET_SIZE, Stamp, WRITE_QUORUM, code};
+
+use super::{Context, Inode};
+use crate::call::Call;
+
+/// Records on their way at once. Calls that arrive meanwhile share the next one.
+const IN_FLIGHT_MAX: usize = 2;
+/// A record of more stripes than this in one run is bulk data, and carries no spare.
+const SPARE_RUN_MAX: u64 = 15;
+/// How long servers that answer pings may take to sync before the lock is taken afresh.
+pub(super) const STALL_MAX: Duration = Duration::from_secs(3);
+/// How long the news of a saved record waits for another record to ride on.
+const NEWS_DELAY: Duration = Duration::from_millis(20);
+
+/// The records that have been sent and are not yet saved. They may outlive their tenure.
+#[derive(Default)]
+pub(super) struct Pipeline {
+    flights: VecDeque<Flight>,
+    saved: Stamp,
+    /// Since when the servers have been owed the news of `saved`.
+    untold_since: Option<Instant>,
+}
+
+struct Flight {
+    stamp: Stamp,
+    sent_at: Instant,
+    shares: [Share; SET_SIZE],
+    /// The calls that changed or saw what this record does.
+    calls: Vec<(Call, Result<Outcome>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Share {
+    Awaited { grant: GrantId, session: Option<u64> },
+    Synced,
+    Hopeless,
+}
+
+/// What all six shares of a record have in common.
+pub(super) struct Shape {
+    pub(super) stamp: Stamp,
+    pub(super) prev: Stamp,
+    pub(super) members: [Option<GrantId>; SET_SIZE],
+    /// The news that rides on it.
+    pub(super) saved: Stamp,
+}
+
+/// Encodes a draft and sends each server its share. `spare` is given the neighbour's cells.
+pub(super) fn send_record(
+    cx: &mut Context,
+    inode: InodeId,
+    shape: Shape,
+    draft: &Draft,
+    spare: impl Fn(&Cells) -> Spare,
+) {
+    let Shape { stamp, prev, members, saved } = shape;
+    let cells: [Cells; SET_SIZE] = std::array::from_fn(|index| code::encode(&draft.runs, index));
+    for (index, slot) in inode.slots().into_iter().enumerate() {
+        let (change, spare) = (draft.with_runs(cells[index].clone()), spare(&cells[(index + 1) % SET_SIZE]));
+        let record = Arc::new(Record { stamp, prev, members, change, spare });
+        cx.sessions.send_about(inode, slot, InodeRequest::Append { record, saved });
+    }
+}
+
+impl Pipeline {
+    pub(super) fn is_empty(&self) -> bool {
+        self.flights.is_empty()
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.flights.len() < IN_FLIGHT_MAX
+    }
+
+    pub(super) fn has_news(&self) -> bool {
+        self.untold_since.is_some()
+    }
+
+    /// The newest stamp known to be saved.
+    pub(super) fn saved(&self) -> Stamp {
+        self.saved
+    }
+
+    pub(super) fn calls(&self) -> impl Iterator<Item = &Call> {
+        self.flights.iter().flat_map(|flight| flight.calls.iter().map(|(call, _)| call))
+    }
+
+    /// `told` says that the servers know already.
+    pub(super) fn note_saved(&mut self, stamp: Stamp, told: bool, now: Instant) {
+        if stamp > self.saved {
+            (self.saved, self.untold_since) = (stamp, (!told).then_some(now));
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, slot: usize, reply: &InodeReply) {
+        for flight in &mut self.flights {
+            let share = &mut flight.shares[slot];
+            match (reply, *share) {
+                (InodeReply::Accepted(stamp), _)
+                    if stamp.tenure == flight.stamp.tenure && *stamp >= flight.stamp =>
+                {
+                    *share = Share::Synced;
+                }
+                (InodeReply::Revoked(id), Share::Awaited { grant, .. }) if *id == grant => {
+                    *share = Share::Hopeless
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Inode {
+    /// Sends the next record. The caller has checked that five `members` can accept it.
+    pub(super) fn send_draft(
+        &mut self,
+        cx: &mut Context,
+        mut draft: Draft,
+        members: [Option<GrantId>; SET_SIZE],
+    ) {
+        let Some(tenure) = &self.tenure else { return };
+        cx.stats.records += 1;
+        let prev = self.cache.stamp;
+        let stamp = Stamp { seq: prev.seq + 1, tenure: tenure.lock.tenure, ..prev };
+        (self.cache.stamp, draft.head) = (stamp, self.cache.head.clone());
+
+        let bulk = draft.runs.spans().any(|span| span.end - span.start > SPARE_RUN_MAX);
+        let spare = |cells: &Cells| if bulk { Spare::None } else { Spare::Neighbour(cells.clone()) };
+        send_record(cx, self.id, Shape { stamp, prev, members, saved: self.pipeline.saved }, &draft, spare);
+
+        let share = |slot: usize| {
+            let session = cx.sessions[self.id.set().server(slot)].serial();
+            members[slot].map_or(Share::Hopeless, |grant| Share::Awaited { grant, session })
+        };
+        let flight = Flight { stamp, sent_at: cx.now, shares: std::array::from_fn(share), calls: Vec::new() };
+        self.pipeline.flights.push_back(flight);
+        self.pipeline.untold_since = None;
+    }
+
+    /// Answers these calls as soon as everything that they can have seen is saved.
+    pub(super) fn answer_when_saved(&mut self, cx: &Context, results: Vec<(Call, Result<Outcome>)>) {
+        match self.pipeline.flights.back_mut() {
+            Some(flight) => flight.calls.extend(results),
+            None => results.into_iter().for_each(|(call, result)| self.finish(cx, call, result)),
+        }
+    }
+
+    /// Answers for the records that are saved, and gives up on those that cannot be.
+    pub(super) fn commit(&mut self, cx: &mut Context) {
+        let synced = |flight: &Flight| flight.shares.iter().filter(|share| **share == Share::Synced).count();
+        while let Some(flight) = self.pipeline.flights.pop_front_if(|flight| synced(flight) >= WRITE_QUORUM) {
+            self.pipeline.note_saved(flight.stamp, false, cx.now);
+            flight.calls.into_iter().for_each(|(call, result)| self.finish(cx, call, result));
+        }
+        let Some(flight) = self.pipeline.flights.front() else { return };
+        let awaited = self.id.set().servers().zip(flight.shares).filter(|(server, share)| {
+            let server = &cx.sessions[*server];
+            matches!(share, Share::Awaited { session, .. } if *session == server.serial())
+                && server.is_answering()
+        });
+        if synced(flight) + awaited.count() < WRITE_QUORUM || cx.now - flight.sent_at >= STALL_MAX {
+            self.abandon_flights(cx);
+        }
+    }
+
+    /// The next tenure will decide what became of these records, and the receipts will tell their calls.
+    fn abandon_flights(&mut self, cx: &mut Context) {
+        cx.stats.records_failed += self.pipeline.flights.len() as u64;
+        for (mut call, _) in self.pipeline.flights.drain(..).flat_map(|flight| flight.calls).rev() {
+            call.in_doubt |= call.is_update();
+            self.queue.push_front(call);
+        }
+        self.release(cx);
+    }
+
+    pub(super) fn tell_saved_if_idle(&mut self, cx: &mut Context) {
+        if self.pipeline.untold_since.is_some_and(|since| cx.now - since >= NEWS_DELAY) {
+            self.tell_saved(cx);
+        }
+    }
+
+    pub(super) fn tell_saved(&mut self, cx: &mut Context) {
+        if self.pipeline.untold_since.take().is_some() {
+            self.send_to_all(cx, InodeRequest::Saved(self.pipeline.saved));
+        }
+    }
+}

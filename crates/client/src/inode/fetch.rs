@@ -1,0 +1,213 @@
+//! Reading what the cache lacks from the servers.
+//!
+//! A fetch names one version, so it needs no grant and any server that has that version may answer.
+//! The fewest servers that will do are asked first, and all the others if those let us down.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use sixfold_proto::head::Life;
+use sixfold_proto::message::{Data, InodeRequest, Want};
+use sixfold_proto::op::{Look, Op};
+use sixfold_proto::record::Fragment;
+use sixfold_proto::runs::stripes_of;
+use sixfold_proto::{DATA_CELLS, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
+
+use super::{Context, Inode};
+use crate::Locking;
+
+/// How long the first servers asked may take before the others are asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(50);
+const FETCH_STRIPES: u64 = 256;
+/// How far ahead of a sequential reader the cache is filled, at most.
+const READ_AHEAD_MAX: u64 = 8 << 20;
+
+#[derive(Default)]
+pub(super) struct Fetches {
+    under_way: Vec<Fetch>,
+    /// The bytes that have been read in sequence up to now.
+    streak: Range<u64>,
+}
+
+struct Fetch {
+    serial: u64,
+    at: Stamp,
+    want: Want,
+    sent_at: Instant,
+    asked: [Asked; SET_SIZE],
+}
+
+#[derive(Default)]
+enum Asked {
+    #[default]
+    Not,
+    InSession(Option<u64>),
+    Gave(Data),
+    InVain,
+}
+
+impl Fetches {
+    pub(super) fn is_empty(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
+    pub(super) fn cancel(&mut self) {
+        self.under_way.clear();
+    }
+
+    pub(super) fn handle_data(&mut self, serial: u64, slot: usize, data: Option<Data>) {
+        if let Some(fetch) = self.under_way.iter_mut().find(|fetch| fetch.serial == serial) {
+            fetch.asked[slot] = data.map_or(Asked::InVain, Asked::Gave);
+        }
+    }
+}
+
+impl Fetch {
+    fn ask(&mut self, cx: &mut Context, inode: InodeId, slot: usize) {
+        self.asked[slot] = Asked::InSession(cx.sessions[inode.set().server(slot)].serial());
+        let request = InodeRequest::Fetch { serial: self.serial, at: self.at, want: self.want.clone() };
+        cx.sessions.send_about(inode, slot, request);
+    }
+
+    fn awaits(&self, cx: &Context, inode: InodeId) -> bool {
+        inode.set().servers().zip(&self.asked).any(|(server, asked)| {
+            let server = &cx.sessions[server];
+            matches!(asked, Asked::InSession(session) if *session == server.serial()) && server.is_answering()
+        })
+    }
+
+    fn decode(&self, inode: InodeId, stripes: &Range<u64>) -> Option<Bytes> {
+        let fragments: [Option<&Fragment>; SET_SIZE] = inode.slots().map(|slot| match &self.asked[slot] {
+            Asked::Gave(Data::Cells(fragment)) => Some(fragment),
+            _ => None,
+        });
+        let first =
+            fragments.iter().flatten().next().filter(|_| fragments.iter().flatten().count() >= DATA_CELLS)?;
+        let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
+        for stripe in stripes.clone() {
+            // They all read one version of the inode, so they must agree on the stripe's.
+            let version = first.version(stripe);
+            let agreeing =
+                fragments.map(|fragment| fragment.filter(|fragment| fragment.version(stripe) == version));
+            if version.is_some() {
+                code::decode(agreeing.map(|fragment| fragment?.cells.get(stripe)), &mut bytes)
+                    .then_some(())?;
+            } else {
+                agreeing.iter().flatten().nth(DATA_CELLS - 1)?;
+                bytes.resize(bytes.len() + STRIPE, 0);
+            }
+        }
+        Some(bytes.into())
+    }
+}
+
+impl Inode {
+    /// Starts to fetch whatever part of `want` is not on its way already.
+    pub(super) fn fetch(&mut self, cx: &mut Context, want: Want) {
+        let under_way = || self.fetches.under_way.iter().map(|fetch| &fetch.want);
+        let Want::Cells(stripes) = want else {
+            if under_way().all(|other| *other != want) {
+                self.start_fetch(cx, want, 1);
+            }
+            return;
+        };
+        let coming = under_way()
+            .filter_map(|want| if let Want::Cells(stripes) = want { Some(stripes.clone()) } else { None });
+        for gap in coming.collect::<RangeSet<u64>>().gaps(&stripes) {
+            for start in gap.clone().step_by(FETCH_STRIPES as usize) {
+                self.start_fetch(cx, Want::Cells(start..gap.end.min(start + FETCH_STRIPES)), DATA_CELLS);
+            }
+        }
+    }
+
+    /// Keeps ahead of a sequential reader by twice as much as it has read.
+    pub(super) fn read_ahead(&mut self, cx: &mut Context, op: &Op) {
+        let (Op::Look(Look::Read(bytes)), Life::Alive(attrs)) = (op, &self.cache.head.life) else { return };
+        let streak = &mut self.fetches.streak;
+        *streak = if streak.end == bytes.start { streak.start } else { bytes.start }..bytes.end;
+        let sequential = streak.start < bytes.start || bytes.start == 0;
+        let keeps_lock = cx.config.locking != Locking::PerOp
+            && self.tenure.as_ref().is_some_and(|tenure| !tenure.is_recalled());
+        if sequential && keeps_lock {
+            let reach = (streak.end.saturating_sub(streak.start).saturating_mul(2)).min(READ_AHEAD_MAX);
+            // Whole steps only, so that small reads do not make small fetches.
+            let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
+            let end = (bytes.end.saturating_add(reach) / step * step).min(attrs.size);
+            for gap in self.cache.gaps(stripes_of(bytes.end..end)) {
+                self.fetch(cx, Want::Cells(gap));
+            }
+        }
+    }
+
+    /// Puts what has arrived into the cache, and asks more servers for what has not.
+    pub(super) fn collect_fetches(&mut self, cx: &mut Context) {
+        for mut fetch in std::mem::take(&mut self.fetches.under_way) {
+            if self.fill_cache(&mut fetch) {
+                continue;
+            }
+            if !fetch.awaits(cx, self.id) || cx.now - fetch.sent_at >= HEDGE_AFTER {
+                for slot in 0..SET_SIZE {
+                    if matches!(fetch.asked[slot], Asked::Not) {
+                        fetch.ask(cx, self.id, slot);
+                    }
+                }
+            }
+            if fetch.awaits(cx, self.id) {
+                self.fetches.under_way.push(fetch);
+            } else if fetch.at == self.cache.stamp && self.pipeline.is_empty() {
+                // Too few have this version, or their copies are damaged. Look at the inode afresh.
+                return self.back_off(cx);
+            }
+        }
+    }
+
+    /// Empties the cache of an inode that has outgrown its share, but for what a reader will want next.
+    pub(crate) fn shed(&mut self, limit: usize) {
+        // Calls that wait may need several fetches to be there at once.
+        let slack = if self.queue.is_empty() { 0 } else { 2 * READ_AHEAD_MAX as usize };
+        if self.cache.bytes > limit + slack {
+            let next = self.fetches.streak.end;
+            self.cache.shed(stripes_of(next..next.saturating_add(READ_AHEAD_MAX)));
+            // Only the cache knew what has been written since those began.
+            self.fetches.under_way.retain(|fetch| fetch.at == self.cache.stamp);
+        }
+    }
+
+    fn start_fetch(&mut self, cx: &mut Context, want: Want, servers: usize) {
+        let Some(tenure) = &self.tenure else { return };
+        cx.stats.fetches += 1;
+        let mut fetch = Fetch {
+            serial: cx.ids.serial(),
+            at: self.cache.stamp,
+            want,
+            sent_at: cx.now,
+            asked: Default::default(),
+        };
+        let mut slots = self.id.slots();
+        if servers == 1 {
+            slots.rotate_left((cx.config.id.0 % SET_SIZE as u64) as usize);
+        }
+        slots.sort_by_key(|&slot| {
+            (!cx.sessions[self.id.set().server(slot)].is_answering(), !tenure.is_in_step(slot))
+        });
+        slots[..servers].iter().for_each(|&slot| fetch.ask(cx, self.id, slot));
+        self.fetches.under_way.push(fetch);
+    }
+
+    fn fill_cache(&mut self, fetch: &mut Fetch) -> bool {
+        match &fetch.want {
+            Want::Cells(stripes) => fetch
+                .decode(self.id, stripes)
+                .map(|bytes| self.cache.fill_stripes(stripes.start, bytes))
+                .is_some(),
+            Want::Items(keys) => fetch.asked.iter_mut().any(|asked| {
+                let Asked::Gave(Data::Items(page)) = asked else { return false };
+                self.cache.fill_items(keys.start.clone(), std::mem::take(page));
+                true
+            }),
+            Want::Extents(_) => true,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! One inode as a client holds it: the calls that wait, the lock, the cache, and records in flight.
+//!
+//! Replies only note facts. [`Inode::advance`] then does whatever those facts allow, in the order in
+//! which a write travels: `acquire` gets the lock, `serve` runs calls under it, `commit` sees their
+//! record saved, and `turn` lets the lock go when somebody else asks.
+
+mod acquire;
+mod commit;
+mod fetch;
+mod per_op;
+mod serve;
+mod take_over;
+mod tenure;
+mod turn;
+
+use std::collections::VecDeque;
+
+use sixfold_proto::message::{InodeReply, InodeRequest, Mode};
+use sixfold_proto::op::{Outcome, Update};
+use sixfold_proto::{Error, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
+
+use self::commit::Pipeline;
+use self::fetch::Fetches;
+use self::per_op::Ritual;
+use self::tenure::Tenure;
+use crate::cache::Cache;
+use crate::call::Call;
+use crate::ids::Ids;
+use crate::session::Sessions;
+use crate::{Config, Stats};
+
+/// What an inode may use of the engine while it advances.
+pub(crate) struct Context<'a> {
+    pub(crate) now: Instant,
+    pub(crate) wall: WallTime,
+    pub(crate) config: &'a Config,
+    pub(crate) sessions: &'a mut Sessions,
+    pub(crate) ids: &'a mut Ids,
+    pub(crate) stats: &'a mut Stats,
+}
+
+pub(crate) struct Inode {
+    id: InodeId,
+    /// Calls that have not run yet, or must run again.
+    queue: VecDeque<Call>,
+    tenure: Option<Box<Tenure>>,
+    /// Our place in the lock's queue. A try that fails keeps it.
+    ticket: Option<OpId>,
+    /// No new request for the lock goes out before this.
+    retry_at: Instant,
+    /// The next tenure must begin with a takeover.
+    needs_takeover: bool,
+    cache: Cache,
+    fetches: Fetches,
+    pipeline: Pipeline,
+    ritual: Ritual,
+}
+
+impl Inode {
+    pub(crate) fn new(id: InodeId) -> Self {
+        Self {
+            id,
+            queue: VecDeque::new(),
+            tenure: None,
+            ticket: None,
+            retry_at: Instant(0),
+            needs_takeover: false,
+            cache: Cache::default(),
+            fetches: Fetches::default(),
+            pipeline: Pipeline::default(),
+            ritual: Ritual::default(),
+        }
+    }
+
+    pub(crate) fn submit(&mut self, call: Call) {
+        match call.update() {
+            // It unblocks others, which should then run in the same batch and in their own order.
+            Some(Update::Resolve(..)) => self.queue.push_front(call),
+            update => {
+                self.needs_takeover |= update == Some(&Update::Settle);
+                self.queue.push_back(call);
+            }
+        }
+    }
+
+    pub(crate) fn handle_reply(&mut self, cx: &mut Context, slot: usize, reply: InodeReply) {
+        match reply {
+            InodeReply::Fetched(serial, data) => self.fetches.handle_data(serial, slot, data),
+            InodeReply::Released => self.ritual.handle_released(),
+            reply => {
+                self.pipeline.handle_reply(slot, &reply);
+                self.handle_lock_reply(cx, slot, reply);
+            }
+        }
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        self.commit(cx);
+        self.expire(cx);
+        self.acquire(cx);
+        self.collect_fetches(cx);
+        self.serve(cx);
+        self.end_turn(cx);
+        // Calls that missed this turn queue for the next at once.
+        self.acquire(cx);
+    }
+
+    /// Like `advance`, for an inode that has been busy for a while.
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        if self.has_calls() {
+            cx.sessions.probe(self.id.set(), cx.now);
+        }
+        self.tell_saved_if_idle(cx);
+        self.advance(cx);
+    }
+
+    /// Whether time alone can give it something to do.
+    pub(crate) fn is_busy(&self) -> bool {
+        let unsettled =
+            self.tenure.as_ref().is_some_and(|tenure| !tenure.is_serving() || tenure.is_recalled());
+        self.has_calls() || unsettled || self.pipeline.has_news() || !self.fetches.is_empty()
+    }
+
+    /// Roughly the memory that it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of::<Tenure>() + self.cache.bytes
+    }
+
+    /// Gives up the lock of an inode that is about to be forgotten.
+    pub(crate) fn close(mut self, cx: &mut Context) {
+        self.release(cx);
+    }
+
+    fn has_calls(&self) -> bool {
+        !self.queue.is_empty() || !self.pipeline.is_empty() || self.ritual.has_calls()
+    }
+
+    /// Fails the calls that have waited too long, or that their set has too few servers for.
+    fn expire(&mut self, cx: &mut Context) {
+        let (inode, set) = (self.id, self.id.set());
+        let outage = |call: &Call| {
+            let mode = if call.is_update() { Mode::Exclusive } else { Mode::Shared };
+            cx.sessions.outage(set, mode, cx.now)
+        };
+        while let Some(index) =
+            self.queue.iter().position(|call| cx.now >= call.deadline || outage(call).is_some())
+            && let Some(call) = self.queue.remove(index)
+        {
+            let down = cx.sessions.down(set);
+            let error = match outage(&call) {
+                _ if call.in_doubt => Error::Unknown { inode, down },
+                Some(error) => error,
+                None => Error::Undecided { inode, down },
+            };
+            call.answer(Err(error));
+        }
+    }
+
+    /// Answers a call whose result is saved.
+    fn finish(&mut self, cx: &Context, call: Call, result: Result<Outcome>) {
+        match cx.config.locking {
+            crate::Locking::PerOp => self.ritual.hold_back(call, result),
+            _ => call.answer(result),
+        }
+    }
+
+    fn send_to_all(&self, cx: &mut Context, request: InodeRequest) {
+        (0..SET_SIZE).for_each(|slot| cx.sessions.send_about(self.id, slot, request.clone()));
+    }
+}

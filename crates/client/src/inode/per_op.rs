@@ -1,0 +1,104 @@
+//! `--locking per-op`: the way that eager locking replaces, kept as the yardstick.
+//!
+//! Each update takes five round trips on the ordinary commit path: lock, a record that marks the
+//! inode as being changed, the update, a record for version and size, and unlock. Nothing is cached
+//! from one operation to the next.
+
+use std::time::Duration;
+
+use sixfold_proto::op::Outcome;
+use sixfold_proto::record::Draft;
+use sixfold_proto::{Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
+
+use super::{Context, Inode};
+use crate::cache::Cache;
+use crate::call::Call;
+
+/// The result is saved already, so a slow unlock is not worth a long wait.
+const UNLOCK_MAX: Duration = Duration::from_millis(300);
+
+/// How far the present operation has come.
+#[derive(Default)]
+pub(super) struct Ritual {
+    step: Step,
+    results: Vec<(Call, Result<Outcome>)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Step {
+    #[default]
+    Mark,
+    Write,
+    Update,
+    Unlock,
+    Unlocking {
+        awaited: usize,
+        since: Instant,
+    },
+}
+
+impl Ritual {
+    pub(super) fn has_calls(&self) -> bool {
+        !self.results.is_empty()
+    }
+
+    pub(super) fn is_under_way(&self) -> bool {
+        matches!(self.step, Step::Update | Step::Unlock)
+    }
+
+    pub(super) fn hold_back(&mut self, call: Call, result: Result<Outcome>) {
+        self.results.push((call, result));
+    }
+
+    /// Notes that the lock is being released. Returns whether the servers are to confirm it.
+    pub(super) fn begin_unlock(&mut self, cx: &Context, set: SetId) -> bool {
+        let awaited = WRITE_QUORUM.min(SET_SIZE - cx.sessions.down(set).len());
+        self.step = if self.has_calls() { Step::Unlocking { awaited, since: cx.now } } else { Step::Mark };
+        self.has_calls()
+    }
+
+    pub(super) fn handle_released(&mut self) {
+        if let Step::Unlocking { awaited, .. } = &mut self.step {
+            *awaited = awaited.saturating_sub(1);
+        }
+    }
+
+    pub(super) fn answer_if_unlocked(&mut self, cx: &Context) {
+        match self.step {
+            Step::Unlocking { awaited, since } if awaited == 0 || cx.now - since >= UNLOCK_MAX => {
+                self.step = Step::Mark
+            }
+            Step::Mark => {}
+            _ => return,
+        }
+        self.results.drain(..).for_each(|(call, result)| call.answer(result));
+    }
+}
+
+impl Inode {
+    /// Takes the next step, once the one before has been answered.
+    pub(super) fn serve_one(&mut self, cx: &mut Context) {
+        self.ritual.answer_if_unlocked(cx);
+        while self.pipeline.is_empty() {
+            let members = self.members(cx);
+            self.ritual.step = match (self.ritual.step, members) {
+                (Step::Mark, Some(members)) if self.queue.iter().any(Call::is_update) => {
+                    self.send_draft(cx, Draft::default(), members);
+                    Step::Write
+                }
+                (Step::Mark, _) if self.run_batch(cx, None, 1) == 1 => Step::Unlock,
+                (Step::Write, _) if self.run_batch(cx, members, 1) == 1 => Step::Update,
+                (Step::Update, Some(members)) => {
+                    self.send_draft(cx, Draft::default(), members);
+                    Step::Unlock
+                }
+                (Step::Update, None) => Step::Unlock,
+                (Step::Unlock, _) => {
+                    self.cache = Cache::default();
+                    return self.release(cx);
+                }
+                _ => return,
+            };
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Piggybacking: running every waiting call under the lock, into one record.
+
+use sixfold_proto::head::Life;
+use sixfold_proto::message::Mode;
+use sixfold_proto::op::{Op, Update};
+use sixfold_proto::{Error, GrantId, READ_QUORUM, SET_SIZE, WRITE_QUORUM, WallTime};
+
+use super::{Context, Inode};
+use crate::Locking;
+use crate::apply::{Caller, Tried, View};
+use crate::call::{Call, PATIENCE};
+
+/// A batch takes no more calls once it has this many bytes, which bounds a record.
+pub(super) const BATCH_BYTES: usize = 2 << 20;
+/// Receipts are pruned once in this many records.
+const PRUNE_EVERY: u64 = 8192;
+
+impl Inode {
+    pub(super) fn serve(&mut self, cx: &mut Context) {
+        let readable =
+            |tenure: &super::Tenure| tenure.is_serving() && tenure.leased(cx).count() >= READ_QUORUM;
+        if self.tenure.as_deref().is_some_and(readable) {
+            self.fix_cutoff(cx);
+            match cx.config.locking {
+                Locking::PerOp => self.serve_one(cx),
+                _ => while self.run_batch(cx, self.members(cx), usize::MAX) > 0 && !self.queue.is_empty() {},
+            }
+        }
+        self.ritual.answer_if_unlocked(cx);
+    }
+
+    /// The members of the next record, if one can be sent now.
+    pub(super) fn members(&self, cx: &Context) -> Option<[Option<GrantId>; SET_SIZE]> {
+        let tenure = self.tenure.as_ref().filter(|tenure| tenure.lock.mode == Mode::Exclusive)?;
+        let members = tenure.members(cx);
+        let ready = self.pipeline.has_room() && self.pipeline.saved() >= tenure.start && !self.needs_takeover;
+        (ready && members.iter().flatten().count() >= WRITE_QUORUM).then_some(members)
+    }
+
+    /// Runs up to `limit` calls, updates only if there are `members`, and returns how many ran.
+    pub(super) fn run_batch(
+        &mut self,
+        cx: &mut Context,
+        members: Option<[Option<GrantId>; SET_SIZE]>,
+        limit: usize,
+    ) -> usize {
+        let cutoff = self.tenure.as_ref().and_then(|tenure| tenure.cutoff).unwrap_or(u64::MAX);
+        let caller = self.own_caller();
+        let (inode, full) = (self.id, cx.sessions.is_full(self.id.set()));
+        let cache = &mut self.cache;
+        let mut view =
+            View { inode, now: cx.now, wall: cx.wall, full, cache, draft: None, wants: Vec::new() };
+        let (mut results, mut bytes) = (Vec::new(), 0);
+        for _ in 0..self.queue.len() {
+            let Some(mut call) = self.queue.pop_front() else { break };
+            // Nothing can change a deleted inode, so an update of one needs no record.
+            let allowed = !call.is_update() || members.is_some() || view.cache.head.life == Life::Gone;
+            let fits = call.serial < cutoff && results.len() < limit && bytes < BATCH_BYTES;
+            let result = match (allowed && fits).then(|| view.run(&mut call, caller)) {
+                Some(Tried::Done(result)) => Some(result),
+                Some(Tried::Repeated(result)) => {
+                    cx.stats.repeats_stopped += 1;
+                    Some(result)
+                }
+                Some(Tried::BelowFloor(_)) if call.in_doubt => {
+                    Some(Err(Error::Unknown { inode, down: Vec::new() }))
+                }
+                Some(Tried::BelowFloor(floor)) => {
+                    // Our clock is slow. The update has never run, so it may take a later id.
+                    cx.ids.witness(floor);
+                    call.id = cx.ids.op(cx.wall);
+                    None
+                }
+                Some(Tried::Waiting) | None => None,
+            };
+            match result {
+                Some(result) => {
+                    bytes += call.bytes();
+                    results.push((call, result));
+                }
+                None => self.queue.push_back(call),
+            }
+        }
+        let View { draft, wants, .. } = view;
+        if let (Some(draft), Some(members)) = (draft, members) {
+            self.send_draft(cx, draft, members);
+            self.prune_now_and_then(cx);
+        }
+        wants.into_iter().for_each(|want| self.fetch(cx, want));
+        results.iter().for_each(|(call, _)| self.read_ahead(cx, &call.op));
+        let count = results.len();
+        self.answer_when_saved(cx, results);
+        count
+    }
+
+    fn own_caller(&self) -> Caller {
+        let updates = || self.queue.iter().chain(self.pipeline.calls()).filter(|call| call.is_update());
+        let confirmed = updates().map(|call| call.id.time).min().unwrap_or(WallTime(0));
+        let clean =
+            self.pipeline.calls().all(|call| !call.is_update()) && updates().all(|call| !call.in_doubt);
+        Caller { confirmed, clean }
+    }
+
+    fn prune_now_and_then(&mut self, cx: &mut Context) {
+        if self.cache.stamp.seq.is_multiple_of(PRUNE_EVERY) {
+            let op = Op::Update(Update::Prune, Vec::new());
+            self.queue.push_back(Call::new(cx.ids.op(cx.wall), op, cx.ids.serial(), cx.now + PATIENCE).0);
+        }
+    }
+}

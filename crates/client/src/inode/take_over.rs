@@ -1,0 +1,92 @@
+//! The messages of a takeover: prepare, then the barrier. The decision itself is in `crate::takeover`.
+
+use std::time::Duration;
+
+use sixfold_proto::message::InodeRequest;
+use sixfold_proto::record::Spare;
+use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
+
+use super::commit::{STALL_MAX, Shape, send_record};
+use super::tenure::Phase;
+use super::{Context, Inode};
+use crate::takeover::{self, Verdict};
+
+/// How long four promises wait for the others, whose disks may be slow.
+const STRAGGLERS: Duration = Duration::from_millis(300);
+
+impl Inode {
+    pub(super) fn begin_takeover(&mut self, cx: &mut Context) {
+        self.fetches.cancel();
+        let Some(tenure) = &mut self.tenure else { return };
+        let promised = tenure.held().map(|(_, held)| held.standing.promised.max(held.standing.last.epoch));
+        let epoch = promised.fold(tenure.start.epoch, u32::max) + 1;
+        let mut asked = [None; SET_SIZE];
+        for (slot, held) in tenure.leased(cx).filter(|(_, held)| !held.standing.partial) {
+            asked[slot] = Some(held.id);
+        }
+        if asked.iter().flatten().count() < READ_QUORUM {
+            return self.back_off(cx);
+        }
+        for (slot, grant) in asked.iter().enumerate().filter_map(|(slot, grant)| Some((slot, (*grant)?))) {
+            cx.sessions.send_about(self.id, slot, InodeRequest::Prepare { grant, epoch });
+        }
+        tenure.phase = Phase::Preparing { epoch, asked, promises: Box::default(), since: cx.now };
+    }
+
+    pub(super) fn continue_takeover(&mut self, cx: &mut Context) {
+        let Some(tenure) = &self.tenure else { return };
+        match &tenure.phase {
+            Phase::Preparing { epoch, asked, promises, since } => {
+                let awaited = |(slot, _): (usize, _)| asked[slot].is_some() && promises[slot].is_none();
+                let hopeful = tenure.answering(cx).any(awaited) && cx.now - *since < STALL_MAX;
+                let all_in = promises.iter().flatten().count() == asked.iter().flatten().count();
+                if hopeful && !all_in && cx.now - *since < STRAGGLERS {
+                    return;
+                }
+                match takeover::decide(self.id, promises) {
+                    Some(verdict) => {
+                        cx.stats.takeovers_on_four +=
+                            u64::from(promises.iter().flatten().count() == READ_QUORUM);
+                        self.send_barrier(cx, *epoch, verdict);
+                    }
+                    None if hopeful => {}
+                    None => {
+                        cx.stats.takeovers_undecided += 1;
+                        self.back_off(cx);
+                    }
+                }
+            }
+            Phase::Deciding { since } => {
+                if (0..SET_SIZE).filter(|&slot| tenure.is_in_step(slot)).count() >= READ_QUORUM {
+                    self.begin_serving(cx, false);
+                } else if tenure.answering(cx).count() < READ_QUORUM || cx.now - *since >= STALL_MAX {
+                    self.back_off(cx);
+                }
+            }
+            Phase::Asking { .. } | Phase::Serving => {}
+        }
+    }
+
+    fn send_barrier(&mut self, cx: &mut Context, epoch: u32, verdict: Verdict) {
+        let Some(tenure) = &mut self.tenure else { return };
+        let Verdict { base, prev, tip, draft, adopted, drops } = verdict;
+        cx.stats.takeovers += 1;
+        cx.stats.barriers_adopted += u64::from(adopted);
+        cx.stats.tails_kept += u64::from(tip != base);
+        cx.stats.tails_dropped += u64::from(drops);
+        tracing::debug!(inode = %self.id, ?base, ?tip, adopted, drops, "taking over");
+
+        let Phase::Preparing { asked, .. } =
+            std::mem::replace(&mut tenure.phase, Phase::Deciding { since: cx.now })
+        else {
+            return;
+        };
+        tenure.seats.iter_mut().for_each(|seat| seat.prompted = false);
+        let stamp = Stamp { epoch, seq: tip.seq.max(base.seq) + 1, tenure: tenure.lock.tenure };
+        let whole = Spare::Whole(draft.runs.clone());
+        send_record(cx, self.id, Shape { stamp, prev, members: asked, saved: base }, &draft, |_| {
+            whole.clone()
+        });
+        self.begin_from(stamp, draft.head);
+    }
+}

@@ -1,0 +1,49 @@
+//! Letting go when somebody else asks.
+//!
+//! A recalled holder runs the calls that it has at that moment, up to one batch, and releases right
+//! behind their record. It does not wait for the record: the servers grant the lock on in the same
+//! breath as they acknowledge it, so a handoff costs no round trip of its own.
+
+use std::time::Duration;
+
+use sixfold_proto::WRITE_QUORUM;
+
+use super::serve::BATCH_BYTES;
+use super::{Context, Inode};
+use crate::call::Call;
+
+/// The longest that a recalled holder waits for what its calls need.
+const TURN_MAX: Duration = Duration::from_millis(300);
+
+impl Inode {
+    /// Once recalled, decides which calls still belong to this turn.
+    pub(super) fn fix_cutoff(&mut self, cx: &mut Context) {
+        if let Some(tenure) =
+            self.tenure.as_mut().filter(|tenure| tenure.cutoff.is_none() && tenure.is_recalled())
+        {
+            let mut bytes = 0;
+            let beyond = self.queue.iter().filter(|call| call.blocked.is_none()).skip_while(|call| {
+                let fits = bytes < BATCH_BYTES;
+                bytes += call.bytes();
+                fits
+            });
+            tenure.cutoff = Some(beyond.map(|call| call.serial).next().unwrap_or_else(|| cx.ids.serial()));
+        }
+    }
+
+    pub(super) fn end_turn(&mut self, cx: &mut Context) {
+        let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.is_serving() && tenure.is_recalled())
+        else {
+            return;
+        };
+        let overdue = cx.now - *tenure.recalled_at.get_or_insert(cx.now) >= TURN_MAX;
+        let may_write = tenure.answering(cx).count() >= WRITE_QUORUM;
+        let cutoff = tenure.cutoff.unwrap_or(u64::MAX);
+        let owed =
+            |call: &Call| call.serial < cutoff && call.blocked.is_none() && (may_write || !call.is_update());
+        if overdue || !(self.queue.iter().any(owed) || self.ritual.is_under_way()) {
+            cx.stats.handoffs += 1;
+            self.release(cx);
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The client's sessions with servers: connecting, leases, and who is answering.
+
+use std::time::Duration;
+
+use sixfold_proto::machine::Action;
+use sixfold_proto::message::{Hello, InodeRequest, Mode, Request, Space};
+use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+
+use crate::Config;
+
+/// A server that leaves a ping unanswered this long is not counted on until it speaks again.
+const SUSPECT_AFTER: Duration = Duration::from_millis(250);
+/// After this long the connection is dropped, and with it all that was queued for the server.
+const CLOSE_AFTER: Duration = Duration::from_secs(3);
+/// A server that has said nothing for this long is pinged early if an operation is held up.
+const PROBE_AFTER: Duration = Duration::from_millis(50);
+const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// Calls wait this long for a set that is short of servers, which rides out a restart. After that
+/// they are refused at once.
+const OUTAGE_GRACE: Duration = Duration::from_secs(5);
+
+/// The servers needed for each [`Mode`].
+pub(crate) const QUORUMS: [usize; 2] = [READ_QUORUM, WRITE_QUORUM];
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    /// Nothing has needed this server yet.
+    #[default]
+    Unused,
+    Closed {
+        retry_at: Instant,
+    },
+    Opening,
+    Open,
+}
+
+#[derive(Default)]
+pub(crate) struct Session {
+    state: State,
+    /// Counts connections. Whatever was granted under an earlier number is void.
+    serial: u64,
+    lease_until: Instant,
+    heard_at: Instant,
+    /// When the oldest ping went out that nothing has followed.
+    unanswered_since: Option<Instant>,
+    suspect: bool,
+    pub(crate) rejected: Option<String>,
+    pub(crate) space: Option<Space>,
+}
+
+impl Session {
+    /// The number of the session, if one is open.
+    pub(crate) fn serial(&self) -> Option<u64> {
+        (self.state == State::Open).then_some(self.serial)
+    }
+
+    pub(crate) fn is_answering(&self) -> bool {
+        self.state == State::Open && !self.suspect
+    }
+
+    pub(crate) fn is_opening(&self) -> bool {
+        self.state == State::Opening && !self.suspect
+    }
+
+    pub(crate) fn is_leased(&self, now: Instant) -> bool {
+        self.state == State::Open && now < self.lease_until
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.space.is_none_or(|space| space.free_bytes > 0)
+    }
+}
+
+pub(crate) struct Sessions {
+    config: Config,
+    sessions: Vec<Session>,
+    /// By set, and for reading then writing: since when too few servers have been answering.
+    short_since: Vec<[Option<Instant>; 2]>,
+    /// Something has happened that waiting operations should look at.
+    pub(crate) changed: bool,
+    /// When `tick` next has something to do.
+    pub(crate) wake_at: Instant,
+    pub(crate) actions: Vec<Action>,
+}
+
+impl std::ops::Index<ServerId> for Sessions {
+    type Output = Session;
+
+    fn index(&self, server: ServerId) -> &Session {
+        &self.sessions[usize::from(server.0)]
+    }
+}
+
+impl Sessions {
+    pub(crate) fn new(config: Config) -> Self {
+        Self {
+            sessions: (0..config.sets * SET_SIZE).map(|_| Session::default()).collect(),
+            short_since: vec![[None; 2]; config.sets],
+            config,
+            changed: false,
+            wake_at: Instant(u64::MAX),
+            actions: Vec::new(),
+        }
+    }
+
+    pub(crate) fn servers(&self) -> impl Iterator<Item = ServerId> + use<> {
+        (0..self.sessions.len() as u16).map(ServerId)
+    }
+
+    /// Connects to a set at its first use, so that a client pays only for the sets that it touches.
+    pub(crate) fn need(&mut self, set: SetId, now: Instant) {
+        if self[set.server(0)].state == State::Unused {
+            set.servers().for_each(|server| self.connect(server, now));
+            self.note_change(set, now);
+        }
+    }
+
+    /// Sends a request if the session is open. If not, the session's end has voided it anyway.
+    pub(crate) fn send(&mut self, server: ServerId, request: Request) {
+        if self[server].state == State::Open {
+            self.actions.push(Action::Send(server, request));
+        }
+    }
+
+    pub(crate) fn send_about(&mut self, inode: InodeId, slot: usize, request: InodeRequest) {
+        self.send(inode.set().server(slot), Request::Inode(inode, request));
+    }
+
+    /// Whether enough of a set's servers answer for a lock in this mode to be of use.
+    pub(crate) fn has_quorum(&self, set: SetId, mode: Mode) -> bool {
+        self.short_since[usize::from(set.0)][mode as usize].is_none()
+    }
+
+    /// The error to give if the set has been short of servers for too long.
+    pub(crate) fn outage(&self, set: SetId, mode: Mode, now: Instant) -> Option<Error> {
+        let since = self.short_since[usize::from(set.0)][mode as usize]?;
+        let down = self.down(set);
+        let mut rejections =
+            set.servers().filter_map(|server| Some((server, self[server].rejected.clone()?)));
+        if let (Some((server, reason)), Some(_)) = (rejections.next(), rejections.nth(1)) {
+            return Some(Error::Rejected { server, reason });
+        }
+        // A server that answers pings but has not yet said welcome has just started, and soon will.
+        let starting =
+            set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);
+        let hopeless = SET_SIZE - down.len() + starting.count() < QUORUMS[mode as usize];
+        (hopeless && now - since >= OUTAGE_GRACE).then(|| match SET_SIZE - down.len() {
+            READ_QUORUM => Error::ReadOnly { set, down },
+            _ => Error::Unreachable { set, down },
+        })
+    }
+
+    pub(crate) fn down(&self, set: SetId) -> Vec<ServerId> {
+        set.servers().filter(|&server| !self[server].is_answering()).collect()
+    }
+
+    /// Whether full disks would keep new data from reaching five servers.
+    pub(crate) fn is_full(&self, set: SetId) -> bool {
+        let fit = set.servers().filter(|&server| self[server].is_answering() && self[server].has_room());
+        fit.count() < WRITE_QUORUM && set.servers().any(|server| !self[server].has_room())
+    }
+
+    /// Finds out soon whether a held-up operation is waiting for a server that has stopped.
+    pub(crate) fn probe(&mut self, set: SetId, now: Instant) {
+        for server in set.servers() {
+            if self[server].unanswered_since.is_none() && now - self[server].heard_at >= PROBE_AFTER {
+                self.ping(server, now);
+            }
+        }
+    }
+
+    pub(crate) fn ping(&mut self, server: ServerId, now: Instant) {
+        if matches!(self[server].state, State::Opening | State::Open) {
+            self.actions.push(Action::Send(server, Request::Ping(now)));
+            self.get(server).unanswered_since.get_or_insert(now);
+            self.wake_at = self.wake_at.min(now + SUSPECT_AFTER);
+        }
+    }
+
+    /// Any message at all shows that a server is alive.
+    pub(crate) fn handle_heard(&mut self, server: ServerId, now: Instant) {
+        let session = self.get(server);
+        (session.heard_at, session.unanswered_since) = (now, None);
+        if std::mem::take(&mut session.suspect) {
+            self.note_change(server.set(), now);
+        }
+    }
+
+    pub(crate) fn handle_welcome(&mut self, server: ServerId, now: Instant) {
+        let session = self.get(server);
+        (session.state, session.rejected) = (State::Open, None);
+        self.note_change(server.set(), now);
+    }
+
+    pub(crate) fn handle_pong(&mut self, server: ServerId, sent: Instant, now: Instant) {
+        self.changed |= !self[server].is_leased(now);
+        self.get(server).lease_until = sent.min(now) + self.config.lease();
+    }
+
+    pub(crate) fn handle_space(&mut self, server: ServerId, space: Space) {
+        self.get(server).space = Some(space);
+    }
+
+    pub(crate) fn handle_rejected(&mut self, server: ServerId, reason: String, now: Instant) {
+        if self[server].rejected.is_none() {
+            tracing::error!(%server, reason, "a server turned this client away");
+        }
+        self.get(server).rejected = Some(reason);
+        self.actions.push(Action::Disconnect(server));
+        self.handle_lost(server, now);
+    }
+
+    pub(crate) fn handle_lost(&mut self, server: ServerId, now: Instant) {
+        if self[server].state == State::Open {
+            tracing::warn!(%server, "lost the session with a server");
+        }
+        let retry_at = now + RECONNECT_AFTER;
+        let session = self.get(server);
+        (session.state, session.unanswered_since) = (State::Closed { retry_at }, None);
+        // What was queued for the old connection must not go out on a new one.
+        self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == server));
+        self.wake_at = self.wake_at.min(retry_at);
+        self.note_change(server.set(), now);
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant) {
+        self.wake_at = Instant(u64::MAX);
+        for server in self.servers() {
+            let due = match (self[server].state, self[server].unanswered_since) {
+                (State::Closed { retry_at }, _) => retry_at,
+                (_, Some(since)) => since + if self[server].suspect { CLOSE_AFTER } else { SUSPECT_AFTER },
+                (_, None) => continue,
+            };
+            if now < due {
+                self.wake_at = self.wake_at.min(due);
+            } else if let State::Closed { .. } = self[server].state {
+                self.connect(server, now);
+            } else if self[server].suspect {
+                self.actions.push(Action::Disconnect(server));
+                self.handle_lost(server, now);
+            } else {
+                self.get(server).suspect = true;
+                self.wake_at = self.wake_at.min(now + SUSPECT_AFTER);
+                self.note_change(server.set(), now);
+            }
+        }
+    }
+
+    fn connect(&mut self, server: ServerId, now: Instant) {
+        let Session { serial, rejected, space, .. } = std::mem::take(self.get(server));
+        let serial = serial + 1;
+        *self.get(server) = Session { state: State::Opening, serial, rejected, space, ..Session::default() };
+        let Config { volume, id: client, host, .. } = self.config;
+        let (lease, name) = (self.config.lease(), self.config.name.clone());
+        let hello = Hello { volume, server, client, serial, lease, host, name };
+        self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
+        self.ping(server, now);
+    }
+
+    fn note_change(&mut self, set: SetId, now: Instant) {
+        self.changed = true;
+        let answering = SET_SIZE - self.down(set).len();
+        for (since, quorum) in self.short_since[usize::from(set.0)].iter_mut().zip(QUORUMS) {
+            *since = (answering < quorum).then(|| since.unwrap_or(now));
+        }
+    }
+
+    fn get(&mut self, server: ServerId) -> &mut Session {
+        &mut self.sessions[usize::from(server.0)]
+    }
+}

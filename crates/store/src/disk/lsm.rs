@@ -112,3 +112,43 @@ fn writing(error: lsm_tree::Error) -> StoreError {
         other => reading(other),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    fn rows(table: &LsmTable, keys: impl Iterator<Item = u8>) -> Result<Vec<Option<Bytes>>> {
+        let scanned = table.scan(vec![0]..vec![u8::MAX]).map(|row| row.map(|(_, value)| Some(value)));
+        scanned.chain(keys.map(|key| table.get(&[key]))).collect()
+    }
+
+    #[test]
+    fn no_flipped_bit_gives_a_wrong_or_missing_row() {
+        let folder = tempfile::tempdir().unwrap();
+        let table = LsmTable::open(folder.path()).unwrap();
+        for commit in 1..3 {
+            let row = |key: u8| (vec![key], (key != commit).then(|| Bytes::from(vec![commit, key])));
+            table.commit((commit..9).map(row).collect()).unwrap();
+        }
+        let expected = rows(&table, 0..10).unwrap();
+        drop(table);
+        let in_folder = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        drop(LsmTable::open(folder.path()).unwrap());
+        for path in in_folder(folder.path()).chain(in_folder(&folder.path().join("tables"))) {
+            let Ok(good) = fs::read(&path) else { continue };
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            for (at, flip) in (0..good.len()).flat_map(|at| [(at, 1), (at, 128)]) {
+                file.write_all_at(&[good[at] ^ flip], at as u64).unwrap();
+                match LsmTable::open(folder.path()).and_then(|table| rows(&table, 0..10)) {
+                    Ok(seen) => assert_eq!(seen, expected, "{path:?} at {at}"),
+                    Err(error) => {
+                        assert!(matches!(error, StoreError::Damaged(_)), "{path:?} at {at}: {error}")
+                    }
+                }
+                file.write_all_at(&[good[at]], at as u64).unwrap();
+            }
+        }
+    }
+}

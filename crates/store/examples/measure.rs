@@ -1,0 +1,199 @@
+//! Times stores by themselves, with no network. `journal/` and `docs/STORAGE.md` quote the results.
+//!
+//! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|open [NUMBER]`
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sixfold_proto::head::Head;
+use sixfold_proto::record::{Change, Record, Spare};
+use sixfold_proto::runs::Cells;
+use sixfold_proto::{CELL, InodeId, ServerId, Stamp, VolumeId};
+use sixfold_store::{Done, Entry, FolderDisk, Identity, Job, Options, Store};
+
+/// The cells of a 1 MiB write.
+const BULK_CELLS: u64 = 256;
+
+fn main() {
+    let arguments: Vec<String> = std::env::args().collect();
+    let folder = PathBuf::from(&arguments[1]);
+    let number = arguments.get(3).map_or(1, |number| number.parse().expect("a number"));
+    match arguments[2].as_str() {
+        "lone" => lone(&folder),
+        "hot" => hot(&folder, number),
+        "bulk" => bulk(&folder, number),
+        "fill" => fill(&folder, number),
+        "open" => open(&folder),
+        other => eprintln!("no such measurement: {other}"),
+    }
+}
+
+/// One small record at a time, synced on the caller's thread.
+fn lone(folder: &Path) {
+    let (mut driver, mut times) = (Driver::open(folder), Vec::new());
+    driver.inline = true;
+    for seq in 0..20_000 {
+        let start = Instant::now();
+        driver.write(inode(0), seq % 16, 1);
+        driver.sync(inode(0));
+        times.push(start.elapsed());
+    }
+    report("sync", times);
+}
+
+/// Records of one cell, 40 at a time, at random places in four files of `stripes` stripes.
+fn hot(folder: &Path, stripes: u64) {
+    let (mut driver, mut times) = (Driver::open(folder), Vec::new());
+    while driver.born.elapsed() < Duration::from_secs(10) {
+        let start = Instant::now();
+        (0..40).for_each(|writer| driver.write(inode(writer % 4), fastrand::u64(..stripes), 1));
+        (0..4).for_each(|file| driver.sync(inode(file)));
+        times.push(start.elapsed());
+    }
+    println!("{} stripes/s, {:?}", times.len() * 4, driver.store.stats());
+    report("batch", times);
+}
+
+/// So many stores at once each write 512 MiB, eight records at a time, and read it back.
+fn bulk(folder: &Path, stores: u64) {
+    let mut drivers: Vec<_> =
+        (0..stores).map(|number| Driver::open(&folder.join(number.to_string()))).collect();
+    let mut time = |what: &str, batch: fn(&mut Driver, Range<u64>)| {
+        let start = Instant::now();
+        thread::scope(|scope| {
+            for driver in &mut drivers {
+                scope.spawn(move || (0..2048).step_by(8).for_each(|first| batch(driver, first..first + 8)));
+            }
+        });
+        println!("{what}: {:.2} GB/s", (stores << 29) as f64 / start.elapsed().as_nanos() as f64);
+    };
+    time("write", |driver, records| {
+        records.for_each(|record| driver.write(inode(0), record * BULK_CELLS, BULK_CELLS));
+        driver.sync(inode(0));
+    });
+    time("read", |driver, records| {
+        let at = driver.store.replica(inode(0)).unwrap().standing.saved;
+        thread::scope(|scope| {
+            for first in records.map(|record| record * BULK_CELLS) {
+                let read = driver.store.cells(inode(0), at, first..first + BULK_CELLS).unwrap().unwrap();
+                scope.spawn(|| assert_eq!(read.load().cells.count() as u64, BULK_CELLS));
+            }
+        });
+    });
+}
+
+/// Makes files of 100 bytes until there are `files`, and stops as if it had crashed.
+fn fill(folder: &Path, files: u64) {
+    let (mut driver, mut times) = (Driver::open(folder), Vec::new());
+    driver.data = (0..CELL).map(|at| u8::from(at < 100)).collect();
+    for first in (driver.store.stats().inodes..files).step_by(100) {
+        let start = Instant::now();
+        (first..first + 100).for_each(|file| driver.write(inode(file), 0, 1));
+        driver.sync(inode(first + 99));
+        times.push(start.elapsed());
+        while !driver.store.has_room() {
+            driver.wait();
+        }
+    }
+    println!("{:?} in {:?}", driver.store.stats(), driver.born.elapsed());
+    report("100 files", times);
+    std::process::exit(0);
+}
+
+/// Opens a filled store, and reads files at random.
+fn open(folder: &Path) {
+    let (mut driver, mut times) = (Driver::open(folder), Vec::new());
+    let files = driver.store.stats().inodes;
+    println!("opened {files} files in {:?}", driver.born.elapsed());
+    for file in (0..50_000).map(|_| inode(fastrand::u64(..files))) {
+        let start = Instant::now();
+        let at = driver.store.replica(file).unwrap().standing.saved;
+        assert_eq!(driver.store.cells(file, at, 0..1).unwrap().unwrap().load().cells.count(), 1);
+        times.push(start.elapsed());
+    }
+    report("read", times);
+}
+
+fn inode(number: u64) -> InodeId {
+    InodeId((number + 2) << 12)
+}
+
+fn report(what: &str, mut times: Vec<Duration>) {
+    times.sort();
+    let [p50, p99, p999, max] =
+        [0.5, 0.99, 0.999, 1.0].map(|share| times[((times.len() - 1) as f64 * share) as usize]);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim();
+    println!("{what}: p50 {p50:.0?}, p99 {p99:.0?}, p99.9 {p999:.0?}, max {max:.0?}; peak memory {peak}");
+}
+
+/// A store with threads for its jobs.
+struct Driver {
+    store: Store,
+    jobs: mpsc::Sender<Job>,
+    done: mpsc::Receiver<Done>,
+    inline: bool,
+    born: Instant,
+    ticked: Instant,
+    data: Bytes,
+}
+
+impl Driver {
+    fn open(folder: &Path) -> Self {
+        let (born, identity) = (Instant::now(), Identity { volume: VolumeId(1), server: ServerId(0) });
+        let store = Store::open(FolderDisk::open(folder).unwrap(), identity, Options::default()).unwrap();
+        let ((jobs, queue), (finish, done)) = (mpsc::channel::<Job>(), mpsc::channel());
+        let queue = Arc::new(Mutex::new(queue));
+        for (queue, finish) in std::iter::repeat_n((queue, finish), 8) {
+            let next = move || queue.lock().recv().ok();
+            thread::spawn(move || std::iter::from_fn(next).try_for_each(|job| finish.send(job.run()).ok()));
+        }
+        let data = std::iter::repeat_with(|| fastrand::u8(..)).take(BULK_CELLS as usize * CELL).collect();
+        Self { store, jobs, done, inline: false, born, ticked: born, data }
+    }
+
+    /// Logs a record and the news that it is saved. A small one has a spare, as a client's would.
+    fn write(&mut self, inode: InodeId, first: u64, cells: u64) {
+        let prev = self.store.replica(inode).unwrap().standing.last;
+        let stamp = Stamp { seq: prev.seq + 1, ..prev };
+        let runs: Cells = [(first, self.data.slice(..cells as usize * CELL))].into_iter().collect();
+        let spare = if cells == 1 { Spare::Neighbour(runs.clone()) } else { Spare::None };
+        let change = Change { head: Head::initial(InodeId::ROOT), runs, ..Change::default() };
+        let record = Record { stamp, prev, members: [None; 6], change, spare };
+        self.store.log(inode, Entry::Accept(Arc::new(record))).unwrap();
+        self.store.log(inode, Entry::Saved(stamp)).unwrap();
+    }
+
+    fn sync(&mut self, inode: InodeId) {
+        self.start_jobs();
+        while self.store.ticket(inode).is_some() {
+            self.wait();
+        }
+        while self.store.poll_synced().is_some() {}
+    }
+
+    fn wait(&mut self) {
+        self.store.handle_done(self.done.recv().unwrap()).unwrap();
+        self.start_jobs();
+    }
+
+    fn start_jobs(&mut self) {
+        if self.ticked.elapsed() > Duration::from_millis(100) {
+            self.ticked = Instant::now();
+            self.store.tick(sixfold_proto::Instant(0) + self.born.elapsed());
+        }
+        self.done.try_iter().for_each(|done| self.store.handle_done(done).unwrap());
+        while let Some(job) = self.store.poll_job() {
+            if self.inline && job.is_urgent() {
+                self.store.handle_done(job.run()).unwrap();
+            } else {
+                self.jobs.send(job).unwrap();
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! One promise at a time, on a simulated disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_proto::item::{Family, Key};
+use sixfold_proto::record::{Change, Fragment};
+use sixfold_proto::{CELL, InodeId, Instant};
+use sixfold_store::{Disk, Entry, FileName, MemoryDisk, Options, Patch, Store, StoreError};
+
+use crate::support::*;
+
+fn open(disk: &MemoryDisk) -> Store {
+    Store::open(disk.clone(), IDENTITY, Options { log_bytes: 1 << 20, ..Options::tiny() }).unwrap()
+}
+
+fn new() -> (MemoryDisk, Store, Instant) {
+    let disk = MemoryDisk::new();
+    (disk.clone(), open(&disk), Instant(0))
+}
+
+fn append(store: &mut Store, seqs: Range<u64>) {
+    seqs.for_each(|seq| sync(store, FILE, Entry::Learn(write(seq, seq - 1..seq))));
+}
+
+/// The log file that the first checkpoint chose.
+const LOG: FileName = FileName::Log(true);
+
+#[test]
+fn a_batch_shares_one_sync_and_writes_no_row() {
+    let (_, mut store, mut now) = new();
+    (1..=20).for_each(|seq| store.log(FILE, Entry::Accept(write(seq, 0..1))).unwrap());
+    run_jobs(&mut store);
+    sync(&mut store, FILE, Entry::Saved(stamp(20)));
+    assert_eq!((store.stats().syncs, store.stats().table_writes), (1, 0));
+    rest(&mut store, &mut now);
+    assert_eq!((store.stats().table_writes, store.stats().heap_bytes), (1, 4096), "overwrites coalesce");
+}
+
+#[test]
+fn bulk_cells_are_written_once_and_hold_up_only_their_own_inode() {
+    let (_, mut store, mut now) = new();
+    store.log(FILE, Entry::Learn(write(1, 0..1024))).unwrap();
+    let slow = store.poll_job().unwrap();
+    sync(&mut store, FILE, Entry::Promise(1));
+    sync(&mut store, OTHER, Entry::Promise(1));
+    assert!(store.ticket(FILE).is_some() && store.ticket(OTHER).is_none());
+    store.handle_done(slow.run()).unwrap();
+    rest(&mut store, &mut now);
+    assert!(store.ticket(FILE).is_none());
+    assert!(store.stats().heap_bytes + store.stats().log_bytes < 1050 * CELL as u64);
+}
+
+#[test]
+fn the_log_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
+    let mut store = Store::open(MemoryDisk::new(), IDENTITY, Options::tiny()).unwrap();
+    let (mut slow, mut seq) = (Vec::new(), 0);
+    while store.has_room() {
+        seq += 1;
+        store.log(FILE, Entry::Learn(write(seq, 0..1))).unwrap();
+        while let Some(job) = store.poll_job() {
+            if job.is_urgent() { store.handle_done(job.run()).unwrap() } else { slow.push(job) }
+        }
+        assert!(store.ticket(FILE).is_none() && seq < 1000);
+    }
+    slow.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+    run_jobs(&mut store);
+    assert!(store.has_room() && seq > 100);
+}
+
+#[test]
+fn a_failed_sync_is_never_taken_for_saved() {
+    for stripes in [0..1, 0..100] {
+        let (disk, mut store, _) = new();
+        disk.fail_syncs(true);
+        store.log(FILE, Entry::Accept(write(1, stripes))).unwrap();
+        let done = store.poll_job().unwrap().run();
+        assert!(matches!(store.handle_done(done), Err(StoreError::Io(_))));
+        disk.fail_syncs(false);
+        sync(&mut store, FILE, Entry::Promise(1));
+        assert_eq!(store.poll_synced(), None);
+    }
+}
+
+#[test]
+fn entries_after_damage_to_the_log_never_come_back() {
+    let (disk, mut store, _) = new();
+    append(&mut store, 1..6);
+    disk.write(LOG, 2 * 4096, &[0; 4096]).unwrap();
+    assert_eq!(saved(&mut open(&disk), FILE), stamp(2));
+    assert!(disk.length(FileName::DamagedLog(true)).unwrap() > 0);
+    // New frames end right where the old fourth and fifth begin, in one file and then in the other.
+    for epoch in 0..3 {
+        let mut store = open(&disk);
+        assert_eq!(saved(&mut store, FILE), stamp(2));
+        (0..3).for_each(|_| sync(&mut store, OTHER, Entry::Promise(epoch)));
+    }
+}
+
+#[test]
+fn a_table_that_is_older_than_the_log_is_not_used() {
+    let (disk, mut store, mut now) = new();
+    append(&mut store, 1..3);
+    rest(&mut store, &mut now);
+    let table = disk.open_table().unwrap();
+    let old = table
+        .scan(vec![0]..vec![255])
+        .map(Result::unwrap)
+        .map(|(key, row)| (key.to_vec(), Some(row)))
+        .collect();
+    for seq in 3..6 {
+        append(&mut store, seq..seq + 1);
+        rest(&mut store, &mut now);
+    }
+    table.commit(old).unwrap();
+    assert_eq!(open(&disk).stats().inodes, 0);
+}
+
+#[test]
+fn the_scrub_finds_bad_cells_and_a_patch_mends_them() {
+    let (disk, mut store, mut now) = new();
+    sync(&mut store, FILE, Entry::Learn(write(1, 0..100)));
+    rest(&mut store, &mut now);
+    let extents = read(&mut store, FILE, 0..100).extents;
+    disk.flip_bits_in(1, is_heap);
+    rest(&mut store, &mut now);
+    let bad: Vec<_> = std::iter::from_fn(|| store.poll_damaged()).collect();
+    assert!(!bad.is_empty());
+    assert_eq!(read(&mut store, FILE, 0..100).extents, extents, "a bad cell is not a hole");
+    for (inode, stripes) in bad {
+        let mut fragment = Fragment { extents: extents.clone(), ..Fragment::default() };
+        fragment.cells.insert(stripes.start, cells(stripes.clone(), 1));
+        fragment.extents[0].stripes = stripes;
+        sync(&mut store, inode, Entry::Patch(Patch { fragment, ..Patch::default() }));
+    }
+    assert_eq!(joined(&read(&mut open(&disk), FILE, 0..100)), cells(0..100, 1));
+}
+
+#[test]
+fn a_read_keeps_its_cells_when_the_file_is_deleted() {
+    let (disk, mut store, mut now) = new();
+    sync(&mut store, FILE, Entry::Learn(write(1, 0..100)));
+    let read = store.cells(FILE, stamp(1), 0..100).unwrap().unwrap();
+    assert!(read.needs_disk());
+    sync(&mut store, FILE, delete(2));
+    rest(&mut store, &mut now);
+    assert_eq!(joined(&read.load()), cells(0..100, 1));
+    rest(&mut store, &mut now);
+    assert_eq!(disk.used_bytes(is_heap), 0);
+}
+
+#[test]
+fn files_take_little_more_than_their_cells() {
+    let (disk, mut store, mut now) = new();
+    append(&mut store, 1..2001);
+    rest(&mut store, &mut now);
+    let appended = disk.used_bytes(is_heap);
+    assert!(appended < 2000 * CELL as u64 * 102 / 100);
+
+    let mut cell = vec![0; CELL];
+    cell[..100].fill(1);
+    let runs = [(0, Bytes::from(cell))].into_iter().collect();
+    let small = record(1, Change { head: alive(), runs, ..Change::default() });
+    (10..1010).for_each(|number| store.log(InodeId(number << 12), Entry::Learn(small.clone())).unwrap());
+    rest(&mut store, &mut now);
+    assert!(disk.used_bytes(is_heap) - appended < 1000 * 110);
+}
+
+#[test]
+fn a_full_disk_keeps_a_reserve_for_deleting() {
+    let (disk, mut store, mut now) = new();
+    disk.set_capacity(16 << 20);
+    rest(&mut store, &mut now);
+    let mut seq = 0;
+    while store.space().free_bytes > 0 {
+        seq += 1;
+        sync(&mut store, FILE, Entry::Learn(write(seq, seq * 100..seq * 100 + 100)));
+        assert!(store.has_room() && store.ticket(FILE).is_none());
+    }
+    sync(&mut store, FILE, delete(seq + 1));
+    rest(&mut store, &mut now);
+    assert!(store.space().free_bytes > 12 << 20);
+}
+
+#[test]
+fn a_write_that_finds_the_disk_full_waits_for_room() {
+    let (disk, mut store, mut now) = new();
+    disk.set_capacity(100 << 10);
+    sync(&mut store, FILE, Entry::Learn(write(1, 0..200)));
+    rest(&mut store, &mut now);
+    assert!(!store.has_room() && store.ticket(FILE).is_some());
+    disk.set_capacity(16 << 20);
+    rest(&mut store, &mut now);
+    assert!(store.has_room() && store.ticket(FILE).is_none());
+    assert_eq!(joined(&read(&mut open(&disk), FILE, 0..200)), cells(0..200, 1));
+}
+
+#[test]
+fn pages_of_items_and_extents_leave_nothing_out() {
+    let (_, mut store, mut now) = new();
+    let key = |number: u64| Family::Entry.key(&number.to_be_bytes());
+    let log = |store: &mut Store, seq, numbers: Vec<u64>, present: bool| {
+        let mut change = Change { head: alive(), ..Change::default() };
+        for number in numbers {
+            change.items.insert(key(number), present.then(Bytes::new));
+            change.punch(2 * number..2 * number + 1);
+            change.runs.insert(2 * number, cells(0..present.into(), 1));
+        }
+        store.log(FILE, Entry::Learn(record(seq, change))).unwrap();
+    };
+    log(&mut store, 1, (0..9000).step_by(2).collect(), true);
+    rest(&mut store, &mut now);
+    log(&mut store, 2, (1..9000).step_by(2).collect(), true);
+    log(&mut store, 3, (1000..4000).collect(), false);
+    let expected: Vec<u64> = (0..1000).chain(4000..9000).collect();
+
+    let (mut keys, mut seen) = (Key::all(), Vec::new());
+    while !keys.is_empty() {
+        let page = store.items(FILE, stamp(3), keys.clone()).unwrap().unwrap();
+        assert!((1..=512).contains(&page.items.len()));
+        seen.extend(page.items.into_iter().map(|(key, _)| key));
+        keys.start = page.end;
+    }
+    assert!(seen.into_iter().eq(expected.iter().copied().map(key)));
+
+    let (mut from, mut seen) = (0, Vec::new());
+    while from < u64::MAX {
+        let (extents, end) = store.extents(FILE, stamp(3), from).unwrap().unwrap();
+        assert!(extents.len() < expected.len());
+        seen.extend(extents.into_iter().map(|extent| extent.stripes.start / 2));
+        from = end;
+    }
+    assert_eq!(seen, expected);
+}

@@ -1,0 +1,119 @@
+//! Promises about real folders.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use sixfold_proto::{InodeId, Instant, ServerId, Stamp, VolumeId};
+use sixfold_store::{Entry, FolderDisk, Identity, Options, Store, StoreError};
+use tempfile::{TempDir, tempdir};
+
+use crate::support::*;
+
+fn open_as(folder: &TempDir, identity: Identity) -> Result<Store, StoreError> {
+    Store::open(FolderDisk::open(folder)?, identity, Options::default())
+}
+
+fn open(folder: &TempDir) -> Store {
+    open_as(folder, IDENTITY).unwrap()
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn contents(folder: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
+    files(folder.path()).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn heap_bytes(folder: &TempDir) -> u64 {
+    let segments = files(folder.path()).into_iter().filter(|path| path.to_string_lossy().contains("cells-"));
+    segments.map(|path| path.metadata().unwrap().blocks() * 512).sum()
+}
+
+fn inodes() -> impl Iterator<Item = InodeId> {
+    (2..1000).map(|number| InodeId(number << 12))
+}
+
+/// A folder whose table has many blocks.
+fn filled() -> TempDir {
+    let folder = tempdir().unwrap();
+    let mut store = open(&folder);
+    inodes().for_each(|inode| store.log(inode, Entry::Learn(write(1, 0..2))).unwrap());
+    rest(&mut store, &mut Instant(0));
+    folder
+}
+
+#[test]
+fn a_folder_in_use_or_of_another_server_is_refused_and_left_alone() {
+    let folder = filled();
+    let store = open(&folder);
+    assert!(matches!(open_as(&folder, IDENTITY), Err(StoreError::InUse(_))));
+    drop(store);
+    let before = contents(&folder);
+    for stranger in
+        [Identity { volume: VolumeId(8), ..IDENTITY }, Identity { server: ServerId(4), ..IDENTITY }]
+    {
+        assert!(matches!(open_as(&folder, stranger), Err(StoreError::Foreign { found: IDENTITY, .. })));
+    }
+    assert!(contents(&folder) == before);
+}
+
+#[test]
+fn a_folder_with_other_files_is_refused_and_left_alone() {
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join("thesis.tex"), "precious").unwrap();
+    assert!(matches!(open_as(&folder, IDENTITY), Err(StoreError::Unrelated(_))));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+}
+
+#[test]
+fn a_store_with_bits_flipped_all_over_starts_and_keeps_the_damaged_files() {
+    let (folder, mut rng) = (filled(), fastrand::Rng::with_seed(1));
+    for (path, mut bytes) in contents(&folder) {
+        bytes.chunks_mut(4096).for_each(|block| block[rng.usize(..block.len())] ^= 1 << rng.u8(..8));
+        fs::write(path, bytes).unwrap();
+    }
+    let stranger = Identity { server: ServerId(4), ..IDENTITY };
+    assert!(matches!(open_as(&folder, stranger), Err(StoreError::Foreign { .. })));
+    let damaged = heap_bytes(&folder);
+    let mut store = open(&folder);
+    assert_eq!((store.stats().inodes, heap_bytes(&folder)), (0, damaged));
+    sync(&mut store, FILE, Entry::Learn(write(1, 0..1)));
+    drop(store);
+    assert_eq!(saved(&mut open(&folder), FILE), stamp(1));
+}
+
+#[test]
+fn damage_found_while_running_is_remembered_for_the_next_start() {
+    let folder = filled();
+    let mut store = open(&folder);
+    let tables =
+        contents(&folder).into_iter().filter(|(path, _)| path.to_string_lossy().contains("/tables/"));
+    let (path, mut bytes) = tables.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let found = inodes()
+        .find_map(|inode| store.replica(inode).map(|it| assert_eq!(it.standing.saved, stamp(1))).err());
+    assert!(matches!(found, Some(StoreError::Damaged(_))));
+    drop(store);
+    let mut store = open(&folder);
+    assert!(inodes().all(|inode| saved(&mut store, inode) == Stamp::ZERO));
+}
+
+#[test]
+fn a_file_that_spans_segments_reads_back_and_its_space_returns_to_the_host() {
+    let (folder, mut now) = (tempdir().unwrap(), Instant(0));
+    let mut store = open(&folder);
+    let part = |seq: u64| (seq - 1) * 10_000..seq * 10_000;
+    (1..=27).for_each(|seq| sync(&mut store, FILE, Entry::Learn(write(seq, part(seq)))));
+    assert!((1..=27).all(|seq| joined(&read(&mut store, FILE, part(seq))) == cells(part(seq), seq)));
+    assert!(heap_bytes(&folder) > 256 << 20);
+    sync(&mut store, FILE, delete(28));
+    rest(&mut store, &mut now);
+    assert!(heap_bytes(&folder) <= 4096);
+    assert!(!folder.path().join("sixfold-store/cells-00000000").exists());
+}

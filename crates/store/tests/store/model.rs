@@ -1,0 +1,116 @@
+//! What a store should hold for one inode, worked out in the plainest way, stripe by stripe.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sixfold_proto::head::{Head, Life};
+use sixfold_proto::item::Key;
+use sixfold_proto::record::{Fragment, Record, Standing};
+use sixfold_proto::{CELL, InodeId, Stamp};
+use sixfold_store::{Entry, Replica};
+
+/// Each stripe's version, and its cell unless that is missing.
+pub(crate) type Stripes = BTreeMap<u64, (u64, Option<Bytes>)>;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Model {
+    pub exists: bool,
+    pub saved: Stamp,
+    pub promised: u32,
+    pub partial: bool,
+    pub head: Head,
+    pub pending: Vec<Arc<Record>>,
+    pub items: BTreeMap<Key, Bytes>,
+    pub stripes: Stripes,
+}
+
+pub(crate) fn stripes_of(fragment: &Fragment) -> Stripes {
+    let stripes =
+        fragment.extents.iter().flat_map(|extent| extent.stripes.clone().map(|at| (at, extent.version)));
+    stripes.map(|(at, version)| (at, (version, fragment.cells.get(at).map(Bytes::copy_from_slice)))).collect()
+}
+
+impl Model {
+    pub(crate) fn new(inode: InodeId) -> Self {
+        Self { head: Head::initial(inode), ..Self::default() }
+    }
+
+    pub(crate) fn last(&self) -> Stamp {
+        self.pending.last().map_or(self.saved, |record| record.stamp)
+    }
+
+    pub(crate) fn replica(&self) -> Replica {
+        let Self { saved, promised, partial, .. } = *self;
+        let barrier = self.pending.iter().any(|record| record.is_barrier());
+        let standing = Standing { saved, last: self.last(), barrier, promised, partial };
+        Replica { standing, head: self.head.clone(), pending: self.pending.clone() }
+    }
+
+    pub(crate) fn is_listed(&self) -> bool {
+        (self.last() != Stamp::ZERO || self.partial) && self.head.life != Life::Gone
+    }
+
+    pub(crate) fn is_unsettled(&self) -> bool {
+        let undecided = !self.pending.is_empty() || self.promised > self.last().epoch;
+        self.exists && (undecided || self.partial || self.head.has_chores())
+    }
+
+    pub(crate) fn after(mut self, inode: InodeId, entry: &Entry) -> Self {
+        self.exists = true;
+        match entry {
+            Entry::Accept(record) => {
+                self.pending.retain(|_| !record.is_barrier());
+                self.pending.push(record.clone());
+            }
+            Entry::Saved(stamp) => {
+                while self.pending.iter().any(|record| record.stamp == *stamp) {
+                    let record = self.pending.remove(0);
+                    self.save(&record);
+                }
+            }
+            Entry::Learn(record) => {
+                self.pending.clear();
+                self.save(record);
+            }
+            Entry::Promise(epoch) => self.promised = self.promised.max(*epoch),
+            Entry::Partial => (self.pending, self.partial) = (Vec::new(), true),
+            Entry::Patch(patch) => self.write(&patch.items, &patch.holes, stripes_of(&patch.fragment)),
+            Entry::Whole(stamp, head) => {
+                (self.pending, self.partial) = (Vec::new(), false);
+                self.set_head(*stamp, head);
+            }
+            Entry::Erase => return Self::new(inode),
+        }
+        Self { promised: self.promised.max(self.last().epoch), ..self }
+    }
+
+    fn save(&mut self, record: &Record) {
+        let change = &record.change;
+        let cells = change
+            .runs
+            .iter()
+            .flat_map(|(first, run)| (first..).zip(run.chunks(CELL).map(|c| run.slice_ref(c))));
+        self.write(
+            &change.items,
+            &change.holes,
+            cells.map(|(at, cell)| (at, (record.stamp.seq, Some(cell)))).collect(),
+        );
+        self.set_head(record.stamp, &change.head);
+    }
+
+    fn set_head(&mut self, stamp: Stamp, head: &Head) {
+        (self.saved, self.head) = (stamp, head.clone());
+        if head.life == Life::Gone {
+            (self.items, self.stripes) = Default::default();
+        }
+    }
+
+    fn write(&mut self, items: &BTreeMap<Key, Option<Bytes>>, holes: &[Range<u64>], stripes: Stripes) {
+        self.items.retain(|key, _| !items.contains_key(key));
+        self.items.extend(items.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))));
+        self.stripes.retain(|stripe, _| !holes.iter().any(|hole| hole.contains(stripe)));
+        self.stripes.extend(stripes);
+    }
+}

@@ -1,0 +1,259 @@
+//! Random work against a model, with jobs that finish in any order, power cuts and flipped bits.
+//!
+//! `STORE_SEEDS=100000` runs more seeds.
+
+mod entries;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_proto::item::Key;
+use sixfold_proto::query::bucket_of;
+use sixfold_proto::{InodeId, Instant};
+use sixfold_store::{Done, Entry, FolderDisk, Job, MemoryDisk, Options, Read, Store, StoreError, Ticket};
+
+use crate::model::{Model, Stripes, stripes_of};
+use crate::support::{IDENTITY, is_heap, rest, run_jobs};
+
+const INODES: u64 = 8;
+
+/// Every state that an inode has had. A restart must bring back one from `synced` on.
+struct History {
+    states: Vec<Model>,
+    synced: usize,
+    tickets: Vec<(Ticket, usize)>,
+}
+
+struct Run {
+    rng: Rng,
+    now: Instant,
+    store: Store,
+    histories: BTreeMap<InodeId, History>,
+    jobs: Vec<Job>,
+    done: Vec<Done>,
+    reads: Vec<(Read, Stripes)>,
+}
+
+fn seeds(default: u64) -> impl Iterator<Item = u64> {
+    let count = std::env::var("STORE_SEEDS").map_or(default, |count| count.parse().unwrap());
+    (0..count).inspect(|seed| println!("seed {seed}"))
+}
+
+fn open(disk: &MemoryDisk) -> Store {
+    Store::open(disk.clone(), IDENTITY, Options::tiny()).unwrap()
+}
+
+#[test]
+fn what_was_synced_survives_power_cuts_and_all_space_comes_back() {
+    for seed in seeds(400) {
+        let disk = MemoryDisk::new();
+        let mut run = Run::new(seed, open(&disk));
+        for _ in 0..4 {
+            run.work();
+            disk.fail_syncs_after(run.rng.u32(..3));
+            run.jobs.drain(..).for_each(|job| drop(job.run()));
+            disk.power_cut(run.rng.u64(..));
+            // The power may fail again during recovery.
+            disk.fail_syncs_after(run.rng.u32(..3));
+            drop(Store::open(disk.clone(), IDENTITY, Options::tiny()));
+            disk.power_cut(run.rng.u64(..));
+            run = run.restart(|| open(&disk));
+        }
+        run.erase_all();
+        assert_eq!(disk.used_bytes(is_heap), 0);
+    }
+}
+
+#[test]
+fn what_was_synced_survives_crashes_in_a_real_folder() {
+    for seed in 0..4 {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Store::open(FolderDisk::open(&folder).unwrap(), IDENTITY, Options::tiny()).unwrap();
+        let mut run = Run::new(seed, open());
+        for _ in 0..6 {
+            run.work();
+            run = run.restart(open);
+        }
+    }
+}
+
+#[test]
+fn flipped_bits_leave_an_older_state_and_never_a_wrong_one() {
+    for seed in seeds(600) {
+        let disk = MemoryDisk::new();
+        let mut run = Run::new(seed, open(&disk));
+        run.work();
+        let Run { histories, .. } = run;
+        disk.flip_bits(seed);
+        let observe_all = || {
+            let mut store = open(&disk);
+            histories.keys().map(|&inode| observe(&mut store, inode)).collect::<Result<Vec<_>, _>>()
+        };
+        let seen = observe_all().or_else(|_| observe_all()).expect("a second start is free of damage");
+        for (seen, history) in seen.iter().zip(histories.values()) {
+            assert!(
+                history.states.iter().any(|state| is_damaged_copy(seen, state)),
+                "{:?}",
+                seen.replica().standing
+            );
+        }
+    }
+}
+
+/// Whether `seen` is `state` with, at worst, cells missing and its last pending records forgotten.
+fn is_damaged_copy(seen: &Model, state: &Model) -> bool {
+    let mut state = Model { exists: seen.exists, ..state.clone() };
+    state.pending.truncate(seen.pending.len());
+    for (stripe, (_, cell)) in &mut state.stripes {
+        cell.take_if(|_| seen.stripes.get(stripe).is_some_and(|(_, cell)| cell.is_none()));
+    }
+    state == *seen
+}
+
+/// All that the store shows of an inode.
+fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
+    let replica = store.replica(inode)?.clone();
+    let (standing, at) = (replica.standing, replica.standing.saved);
+    let seen = Model {
+        exists: standing.last.seq > 0 || store.unsettled().any(|other| other == inode),
+        saved: at,
+        promised: standing.promised,
+        partial: standing.partial,
+        head: replica.head.clone(),
+        pending: replica.pending.clone(),
+        items: store.items(inode, at, Key::all())?.unwrap().items.into_iter().collect(),
+        stripes: stripes_of(&store.cells(inode, at, 0..u64::MAX)?.unwrap().load()),
+    };
+    assert_eq!(seen.replica(), replica);
+    assert_eq!(store.unsettled().any(|other| other == inode), seen.is_unsettled());
+    assert_eq!(store.inventory(bucket_of(inode))?.contains(&(inode, standing)), seen.is_listed());
+    Ok(seen)
+}
+
+impl History {
+    fn of(state: Model) -> Self {
+        Self { states: vec![state], synced: 0, tickets: Vec::new() }
+    }
+
+    fn last(&self) -> &Model {
+        self.states.last().unwrap()
+    }
+}
+
+impl Run {
+    fn new(seed: u64, store: Store) -> Self {
+        let inodes = (2..2 + INODES).map(|number| InodeId(number << 12));
+        let histories = inodes.map(|inode| (inode, History::of(Model::new(inode)))).collect();
+        let (now, jobs, done, reads) = Default::default();
+        Self { rng: Rng::with_seed(seed), now, store, histories, jobs, done, reads }
+    }
+
+    fn work(&mut self) {
+        let inodes = self.rng.u64(1..=INODES);
+        for _ in 0..self.rng.u32(..600) {
+            let inode = InodeId((2 + self.rng.u64(..inodes)) << 12);
+            match self.rng.u8(..20) {
+                0..5 => self.log(inode),
+                5..8 => self.jobs.extend(self.store.poll_job()),
+                8..11 => self.done.extend(take_any(&mut self.rng, &mut self.jobs).map(Job::run)),
+                11..14 => self.finish_a_job(),
+                14 => {
+                    self.now = self.now + Duration::from_millis(self.rng.u64(..400));
+                    self.store.tick(self.now);
+                }
+                15 => self.begin_read(inode),
+                16 => self.finish_a_read(),
+                17 => assert!(observe(&mut self.store, inode).unwrap() == *self.histories[&inode].last()),
+                _ => {}
+            }
+        }
+        while !self.reads.is_empty() {
+            self.finish_a_read();
+        }
+    }
+
+    fn log(&mut self, inode: InodeId) {
+        let history = self.histories.get_mut(&inode).unwrap();
+        let entry = entries::entry(&mut self.rng, history.last());
+        history.states.push(history.last().clone().after(inode, &entry));
+        let (before, is_news) = (self.store.ticket(inode), matches!(entry, Entry::Saved(_)));
+        self.store.log(inode, entry).unwrap();
+        if is_news {
+            assert_eq!(self.store.ticket(inode), before);
+        } else {
+            history.tickets.push((self.store.ticket(inode).unwrap(), history.states.len() - 1));
+        }
+    }
+
+    fn finish_a_job(&mut self) {
+        let Some(done) = take_any(&mut self.rng, &mut self.done) else { return };
+        self.store.handle_done(done).unwrap();
+        let woken: Vec<_> = std::iter::from_fn(|| self.store.poll_synced()).collect();
+        for (inode, history) in &mut self.histories {
+            for (_, index) in
+                history.tickets.extract_if(.., |(ticket, _)| self.store.is_synced(*inode, *ticket))
+            {
+                assert!(woken.contains(inode));
+                history.synced = index;
+            }
+        }
+    }
+
+    /// Reads part of the saved version or of a pending one.
+    fn begin_read(&mut self, inode: InodeId) {
+        let model = self.histories[&inode].last().clone();
+        let at = model.pending.get(self.rng.usize(..3)).map_or(model.saved, |record| record.stamp);
+        let model = model.after(inode, &Entry::Saved(at));
+
+        let keys = entries::key(&mut self.rng)..entries::key(&mut self.rng);
+        let page = self.store.items(inode, at, keys.clone()).unwrap().unwrap();
+        assert_eq!(page.items, Vec::from_iter(model.items.into_iter().filter(|(key, _)| keys.contains(key))));
+        assert_eq!(page.end, keys.end);
+
+        let stripes = entries::stripes(&mut self.rng);
+        let (extents, end) = self.store.extents(inode, at, stripes.start).unwrap().unwrap();
+        let versions =
+            extents.iter().flat_map(|extent| extent.stripes.clone().map(|at| (at, extent.version)));
+        assert!(versions.eq(model.stripes.range(stripes.start..).map(|(&at, &(version, _))| (at, version))));
+        assert_eq!(end, u64::MAX);
+
+        let expected = model.stripes.into_iter().filter(|(stripe, _)| stripes.contains(stripe)).collect();
+        self.reads.push((self.store.cells(inode, at, stripes).unwrap().unwrap(), expected));
+    }
+
+    fn finish_a_read(&mut self) {
+        if let Some((read, expected)) = take_any(&mut self.rng, &mut self.reads) {
+            assert!(stripes_of(&read.load()) == expected);
+        }
+    }
+
+    fn restart(self, open: impl FnOnce() -> Store) -> Self {
+        let Self { mut rng, store, histories, jobs, done, .. } = self;
+        drop((store, jobs, done));
+        let mut run = Self::new(rng.u64(..), open());
+        for (inode, history) in histories {
+            let seen = observe(&mut run.store, inode).unwrap();
+            assert!(
+                history.states[history.synced..].contains(&seen),
+                "inode {inode}: {:?}",
+                seen.replica().standing
+            );
+            run.histories.insert(inode, History::of(seen));
+        }
+        let existing = run.histories.values().filter(|history| history.last().exists).count();
+        assert_eq!(run.store.stats().inodes, existing as u64);
+        run
+    }
+
+    fn erase_all(mut self) {
+        self.histories.keys().for_each(|&inode| self.store.log(inode, Entry::Erase).unwrap());
+        run_jobs(&mut self.store);
+        rest(&mut self.store, &mut self.now);
+        assert!(self.store.digests().iter().all(|&digest| digest == 0));
+    }
+}
+
+fn take_any<T>(rng: &mut Rng, from: &mut Vec<T>) -> Option<T> {
+    (!from.is_empty()).then(|| from.swap_remove(rng.usize(..from.len())))
+}

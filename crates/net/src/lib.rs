@@ -1,8 +1,10 @@
 //! Runs clients and servers on real sockets, clocks and threads.
 //!
 //! A [`Volume`] says where the servers are. A [`Runtime`] drives any
-//! [`Machine`](sixfold_proto::machine::Machine) over TCP.
+//! [`Machine`](sixfold_proto::machine::Machine) over TCP. A program that wants to use a volume without
+//! mounting it starts from [`Connection`].
 
+mod connection;
 mod frame;
 mod links;
 mod runtime;
@@ -10,6 +12,7 @@ mod stream;
 mod system;
 mod volume;
 
+pub use connection::{Connection, OpenError, Options};
 pub use links::listen;
 pub use runtime::Runtime;
 pub use system::{SystemClock, random};

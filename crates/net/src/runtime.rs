@@ -109,8 +109,7 @@ impl<M: Machine + 'static> Runtime<M> {
         let mut events = Events::with_capacity(BATCH_EVENTS_MAX);
         let mut more = false;
         loop {
-            // The alarm dies with the node, so only a timeout can end this thread. It is set far off,
-            // where the kernel need not reprogram its hardware timer for it.
+            // The alarm dies with the node, so only a timeout can end this thread.
             match poll.poll(&mut events, Some(if more { Duration::ZERO } else { 2 * TIDY_EVERY })) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled.expect("a valid epoll descriptor does not fail"),

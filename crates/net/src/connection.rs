@@ -1,0 +1,108 @@
+//! A client on real sockets: the way in for a program that uses a volume.
+
+use std::fmt::Write;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use sixfold_client::{Client, Config, Locking};
+use sixfold_proto::{ClientId, InodeId, ServerId};
+
+use crate::{Runtime, SystemClock, Volume, random};
+
+/// How long a client that is leaving waits to get its goodbyes out.
+const GOODBYE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How a client behaves.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// How it takes locks.
+    pub locking: Locking,
+    /// The size of its cache, if not the usual one.
+    pub cache_bytes: Option<usize>,
+    /// What operators call it, after its host name and process id.
+    pub name: String,
+}
+
+/// Why a volume cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum OpenError {
+    #[error("cannot start the client: {0}")]
+    Start(io::Error),
+    #[error("cannot read the volume's top directory: {cause}{faults}")]
+    Root { cause: sixfold_proto::Error, faults: String },
+}
+
+/// A running client. Clones share it.
+#[derive(Clone)]
+pub struct Connection {
+    client: Client,
+    runtime: Runtime<Client>,
+}
+
+impl Connection {
+    /// Starts a client, and checks that it can read the volume.
+    pub fn open(volume: &Volume, options: Options) -> Result<Self, OpenError> {
+        let connection = Self::start(volume, options)?;
+        let client = connection.client.clone();
+        let Err(cause) = connection.block_on(async move { client.stat(InodeId::ROOT).await }) else {
+            return Ok(connection);
+        };
+        let mut faults = String::new();
+        for server in InodeId::ROOT.set().servers() {
+            if let Some((address, fault)) = volume.address(server).zip(connection.fault(server)) {
+                let _ = write!(faults, "\n  server {server} at {address}: {fault}");
+            }
+        }
+        Err(OpenError::Root { cause, faults })
+    }
+
+    /// Starts a client, whether or not any server is up.
+    pub fn start(volume: &Volume, options: Options) -> Result<Self, OpenError> {
+        let mut config = client_config(volume, &options.name);
+        config.locking = options.locking;
+        config.cache_bytes = options.cache_bytes.unwrap_or(config.cache_bytes);
+        let client = Client::new(config, Arc::new(SystemClock));
+        let runtime = Runtime::start(client.clone(), volume, None).map_err(OpenError::Start)?;
+        Ok(Self { client, runtime })
+    }
+
+    /// The operations on the volume. Await them inside a task.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Starts a task. It is first polled, and its first messages are sent, on this thread.
+    ///
+    /// A task must not block, nor use the connection: it starts others with [`Client::spawn`].
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.with(|client| client.spawn(task));
+    }
+
+    /// Runs a task, and waits for its result.
+    pub fn block_on<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> T {
+        let (sender, result) = mpsc::sync_channel(1);
+        self.spawn(async move { drop(sender.send(task.await)) });
+        result.recv().expect("a task runs to its end")
+    }
+
+    /// Why the connection to a server failed, if it has not answered since.
+    pub fn fault(&self, server: ServerId) -> Option<String> {
+        self.runtime.fault(server)
+    }
+
+    /// Gives up every lock, so that nobody has to wait for a lease to run out.
+    pub fn close(&self) {
+        self.runtime.with(|client| client.leave());
+        self.runtime.flush(GOODBYE_PATIENCE);
+    }
+}
+
+/// The usual settings for a new client in this process.
+pub(crate) fn client_config(volume: &Volume, name: &str) -> Config {
+    let mut config = Config::new(volume.id(), volume.sets(), ClientId(random()));
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    config.name = format!("{host}:{} {name}", std::process::id()).trim_end().into();
+    config
+}

@@ -1,6 +1,5 @@
 //! A thousand small files that every client searches for, stats, lists and reads, and nobody changes.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -8,6 +7,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::content::Salt;
+use super::keys::small_file_size;
 use super::{Done, Program, files, keys};
 use crate::kind::{Kind, Mix};
 
@@ -16,7 +16,6 @@ pub(crate) const READING: Mix = &[(Kind::OpenReadClose, 7), (Kind::List, 1)];
 pub(crate) const DIRECTORIES: usize = 32;
 
 const FILES: usize = 1024;
-const FILE_BYTES: Range<usize> = 200..32_000;
 /// A search tries this many directories before the right one.
 const SEARCH_PATH: usize = 4;
 
@@ -45,7 +44,7 @@ impl Library {
     }
 
     fn contents(&self, file: usize) -> Vec<u8> {
-        self.salt.with(file as u32).bytes(size(file))
+        self.salt.with(file as u32).bytes(small_file_size(file))
     }
 }
 
@@ -57,23 +56,18 @@ fn name(file: usize) -> String {
     format!("plugin-{file}.so")
 }
 
-/// The same in every run, since the sizes of the few popular files decide much of the load.
-fn size(file: usize) -> usize {
-    keys::size(&mut Salt(file as u64).stream(), FILE_BYTES)
-}
-
 impl Program for Library {
     fn operate(&mut self, kind: Kind, random: &mut SmallRng) -> Result<Done> {
         let file = keys::zipf(random, FILES);
         match kind {
-            Kind::Stat => files::expect_stat(&self.path(file, file), size(file))?,
+            Kind::Stat => files::expect_stat(&self.path(file, file), small_file_size(file))?,
             Kind::FailedLookup => {
                 files::expect_absent(&self.path(file + random.random_range(1..=SEARCH_PATH), file))?;
             }
             Kind::List => files::expect_names(&self.directory(file), |_| true, files_in(file).map(name))?,
             _ => {
                 files::expect_file(&self.path(file, file), &self.contents(file))?;
-                return Ok(Done::moved(kind, size(file)));
+                return Ok(Done::moved(kind, small_file_size(file)));
             }
         }
         Ok(kind.into())

@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::content::Salt;
-use super::race::Race;
+use super::race::{Baton, Race};
 use super::{Done, Program, files, keys};
 use crate::Part;
 use crate::kind::{Kind, Mix};
@@ -82,8 +82,8 @@ impl Member {
     }
 }
 
-fn baton(lap: u32) -> Entry {
-    (lap as usize % 3, format!("baton-{lap}"))
+fn baton(Baton { lap, holder }: Baton) -> Entry {
+    (lap as usize % 3, format!("baton-{lap}-{holder}"))
 }
 
 /// The size tells the version, so that one stat can check a name while it is being replaced.
@@ -108,7 +108,7 @@ impl Queues {
 
     pub(crate) fn audit(&self, root: &Path) -> Result<()> {
         let mut entries: Vec<Entry> = self.members.lock().iter().flat_map(Member::entries).collect();
-        entries.push(baton(self.race.lock().lap));
+        entries.push(baton(self.race.lock().baton));
         (0..QUEUES).try_for_each(|queue| {
             let here =
                 entries.iter().filter(|entry| entry.0 == queue).map(|entry| self.prefix.clone() + &entry.1);
@@ -143,7 +143,7 @@ impl Mover {
             members.len() - 1
         };
         if mover.index == 0 {
-            files::create(&mover.path(baton(0)), &[])?;
+            files::create(&mover.path(baton(Baton::default())), &[])?;
         }
         Ok(mover)
     }
@@ -183,12 +183,12 @@ impl Mover {
     }
 
     fn race(&self) -> Result<Kind> {
-        let lap = self.queues.race.lock().enter();
-        let won = match fs::rename(self.path(baton(lap)), self.path(baton(lap + 1))) {
+        let (current, claimed) = self.queues.race.lock().enter(self.me.client);
+        let won = match fs::rename(self.path(baton(current)), self.path(baton(claimed))) {
             Err(error) if error.kind() == ErrorKind::NotFound => false,
             outcome => outcome.map(|()| true)?,
         };
-        self.queues.race.lock().report(lap, won)?;
+        self.queues.race.lock().report(claimed, won)?;
         Ok(if won { Kind::RaceWon } else { Kind::RaceLost })
     }
 

@@ -1,26 +1,39 @@
-//! The referee of a race to rename one file, the baton, to its name for the next lap. Of all who try in
-//! a lap, exactly one may be told that it succeeded.
+//! The referee of a race to rename one file, the baton, as workers race to claim a job. Of all who
+//! try in a lap, exactly one may be told that it succeeded.
+//!
+//! Each runner has a new name of its own. If they shared one, a loser's kernel could look up the old name
+//! before the winner's rename and the new one after it, find one file under both, and report success
+//! without asking the file system.
 
 use anyhow::{Result, ensure};
 
 #[derive(Default)]
 pub(super) struct Race {
-    pub(super) lap: u32,
+    pub(super) baton: Baton,
     /// Those who entered this lap and have not yet reported.
     runners: u32,
 }
 
+/// Decides the file's name.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Baton {
+    pub(super) lap: u32,
+    pub(super) holder: u32,
+}
+
 impl Race {
-    pub(super) fn enter(&mut self) -> u32 {
+    /// Returns what the runner should rename, and to what.
+    pub(super) fn enter(&mut self, runner: u32) -> (Baton, Baton) {
         self.runners += 1;
-        self.lap
+        (self.baton, Baton { lap: self.baton.lap + 1, holder: runner })
     }
 
-    pub(super) fn report(&mut self, lap: u32, won: bool) -> Result<()> {
-        if lap != self.lap {
+    pub(super) fn report(&mut self, claimed: Baton, won: bool) -> Result<()> {
+        let lap = claimed.lap;
+        if lap <= self.baton.lap {
             ensure!(!won, "lap {lap} of a race for one name had two winners");
         } else if won {
-            *self = Self { lap: lap + 1, runners: 0 };
+            *self = Self { baton: claimed, runners: 0 };
         } else {
             self.runners -= 1;
             ensure!(self.runners > 0, "lap {lap} of a race for one name had no winner");
@@ -36,7 +49,10 @@ mod tests {
 
     fn run(reports: [bool; 2]) -> Result<()> {
         let mut race = Race::default();
-        reports.map(|won| (race.enter(), won)).into_iter().try_for_each(|(lap, won)| race.report(lap, won))
+        reports
+            .map(|won| (race.enter(0).1, won))
+            .into_iter()
+            .try_for_each(|(claimed, won)| race.report(claimed, won))
     }
 
     #[test]

@@ -10,7 +10,8 @@ use fs_err::{self as fs, File};
 use rand::rngs::SmallRng;
 
 use super::content::Salt;
-use super::{Done, Program, files, keys};
+use super::keys::small_file_size;
+use super::{Done, Program, files};
 use crate::kind::{Kind, Mix};
 use crate::site::View;
 
@@ -19,7 +20,6 @@ pub(crate) const MIX: Mix = &[(Kind::Untar, 1)];
 
 const DIRECTORIES: usize = 10;
 const FILES_PER_DIRECTORY: usize = 20;
-const FILE_BYTES: Range<usize> = 200..32_000;
 const ARCHIVE_AGE: Duration = Duration::from_secs(1_600_000_000);
 
 pub(crate) struct Tree {
@@ -42,7 +42,7 @@ impl Tree {
     }
 
     fn contents(&self, file: usize) -> Vec<u8> {
-        self.salt.with(file as u32).bytes(size(file))
+        self.salt.with(file as u32).bytes(small_file_size(file))
     }
 
     fn untar(&mut self) -> Result<()> {
@@ -67,7 +67,7 @@ impl Tree {
             for number in files_in(index) {
                 let path = directory.join(name(number));
                 let metadata = fs::symlink_metadata(&path)?;
-                files::expect_size(&path, metadata.len(), size(number))?;
+                files::expect_size(&path, metadata.len(), small_file_size(number))?;
                 let kept_its_time = metadata.modified()? == SystemTime::UNIX_EPOCH + ARCHIVE_AGE;
                 ensure!(kept_its_time, "{} lost the time that it was given", path.display());
             }
@@ -82,10 +82,6 @@ fn files_in(directory: usize) -> Range<usize> {
 
 fn name(file: usize) -> String {
     format!("source-{file}.c")
-}
-
-fn size(file: usize) -> usize {
-    keys::size(&mut Salt(file as u64).stream(), FILE_BYTES)
 }
 
 impl Program for Tree {
@@ -126,7 +122,7 @@ mod tests {
         let mut tree = Box::new(Tree::new(scratch.view(0), Scratch::SALT));
         tree.operate(Kind::Untar, &mut Scratch::SALT.stream()).unwrap();
         tree.list().unwrap();
-        fs::write(tree.directory(&scratch.root(), 0).join(name(0)), vec![0; size(0)]).unwrap();
+        fs::write(tree.directory(&scratch.root(), 0).join(name(0)), vec![0; small_file_size(0)]).unwrap();
         assert_caught(tree.list(), "lost the time");
         assert_caught(tree.audit(), "other bytes");
     }

@@ -25,5 +25,5 @@ mod tasks;
 
 pub use client::Client;
 pub use config::{Config, Locking};
-pub use fs::{NewInode, Open, Rename};
+pub use fs::{NewInode, Open, Rename, Write};
 pub use stats::Stats;

@@ -48,6 +48,8 @@ pub enum Update {
         offset: Option<u64>,
         /// What.
         data: Bytes,
+        /// See [`SetAttrs::drop_set_id`].
+        drop_set_id: bool,
     },
     /// Changes attributes, and gives the new ones.
     SetAttrs(SetAttrs),
@@ -98,6 +100,8 @@ pub struct SetAttrs {
     pub size: Option<u64>,
     pub atime: Option<SetTime>,
     pub mtime: Option<SetTime>,
+    /// Stop a program from running as its owner or group, as when an ordinary user changes it.
+    pub drop_set_id: bool,
 }
 
 /// A new time for a file.

@@ -24,7 +24,7 @@ impl View<'_> {
         Ok(self.cache.read(bytes))
     }
 
-    pub(super) fn write(&mut self, offset: Option<u64>, data: &Bytes) -> Step<Outcome> {
+    pub(super) fn write(&mut self, offset: Option<u64>, data: &Bytes, drop_set_id: bool) -> Step<Outcome> {
         let attrs = self.file()?;
         let start = offset.unwrap_or(attrs.size);
         let end = checked_size(start.saturating_add(data.len() as u64))?;
@@ -35,7 +35,8 @@ impl View<'_> {
             self.check_room()?;
             self.need(ragged_ends(start..end))?;
             let written = self.overwrite(start, data.clone());
-            self.store_contents(Attrs { stripes: attrs.stripes + written, ..attrs }, attrs.size.max(end));
+            let (stripes, mode) = (attrs.stripes + written, kept_mode(attrs.mode, drop_set_id));
+            self.store_contents(Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
         }
         Ok(Outcome::Number(start))
     }
@@ -51,7 +52,7 @@ impl View<'_> {
         }
         let time = |time: SetTime| if let SetTime::To(time) = time { time } else { self.wall };
         let attrs = self.store_attrs(Attrs {
-            mode: set.mode.map_or(attrs.mode, |mode| mode & 0o7777),
+            mode: set.mode.map_or(kept_mode(attrs.mode, set.drop_set_id), |mode| mode & 0o7777),
             uid: set.uid.unwrap_or(attrs.uid),
             gid: set.gid.unwrap_or(attrs.gid),
             atime: set.atime.map_or(attrs.atime, time),
@@ -138,6 +139,12 @@ fn ragged_ends(bytes: Range<u64>) -> [Range<u64>; 2] {
         bytes.start - bytes.start % STRIPE_BYTES..bytes.start,
         bytes.end..bytes.end.next_multiple_of(STRIPE_BYTES),
     ]
+}
+
+/// The set-group-id bit means nothing unless the group may run the file, and is then left alone.
+fn kept_mode(mode: u16, drop_set_id: bool) -> u16 {
+    let set_id = if mode & 0o010 == 0 { 0o4000 } else { 0o6000 };
+    if drop_set_id { mode & !set_id } else { mode }
 }
 
 fn checked_size(size: u64) -> Step<u64> {

@@ -122,7 +122,7 @@ impl View<'_> {
     fn update(&mut self, update: &Update, owners: &[FileLockOwner]) -> Step<Outcome> {
         self.check_file_locks(owners)?;
         match update {
-            Update::Write { offset, data } => self.write(*offset, data),
+            Update::Write { offset, data, drop_set_id } => self.write(*offset, data, *drop_set_id),
             Update::SetAttrs(set) => self.set_attrs(set),
             Update::Allocate(allocate) => self.allocate(allocate),
             Update::SetXattr { name, value, exists } => self.set_xattr(name, value.clone(), *exists),

@@ -24,6 +24,17 @@ impl Drop for Open {
     }
 }
 
+/// A write, with all its options.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// Where, or `None` to append.
+    pub offset: Option<u64>,
+    /// What.
+    pub data: Bytes,
+    /// See [`SetAttrs::drop_set_id`].
+    pub drop_set_id: bool,
+}
+
 impl Client {
     /// Keeps an inode in use. It costs no round trip.
     pub fn open(&self, inode: InodeId) -> Open {
@@ -46,12 +57,18 @@ impl Client {
 
     /// Writes up to [`IO_BYTES_MAX`] bytes, atomically.
     pub async fn write(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
-        self.update_under_file_locks(inode, Update::Write { offset: Some(offset), data }).await.map(drop)
+        self.write_with(inode, Write { offset: Some(offset), data, drop_set_id: false }).await.map(drop)
     }
 
     /// Like [`write`](Self::write), at wherever the file ends by then. Returns that offset.
     pub async fn append(&self, inode: InodeId, data: Bytes) -> Result<u64> {
-        take!(self.update_under_file_locks(inode, Update::Write { offset: None, data }).await?, Number)
+        self.write_with(inode, Write { offset: None, data, drop_set_id: false }).await
+    }
+
+    /// Writes or appends, and returns the offset at which the bytes start.
+    pub async fn write_with(&self, inode: InodeId, write: Write) -> Result<u64> {
+        let Write { offset, data, drop_set_id } = write;
+        take!(self.update_under_file_locks(inode, Update::Write { offset, data, drop_set_id }).await?, Number)
     }
 
     /// Changes attributes, the size among them, and returns them all.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use sixfold_proto::Error;
 use sixfold_proto::op::Outcome;
 
-pub use self::file::Open;
+pub use self::file::{Open, Write};
 pub use self::names::NewInode;
 pub use self::rename::Rename;
 

@@ -1,0 +1,69 @@
+//! Errors become error numbers here, and nowhere else.
+
+use fuser::Errno;
+use sixfold_proto::Error;
+
+pub(crate) type Result<T> = std::result::Result<T, Failure>;
+
+/// Why a request failed.
+pub(crate) enum Failure {
+    /// The volume said so.
+    Volume(Error),
+    /// The mount said so, without asking.
+    Refused(Errno),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Volume(error)
+    }
+}
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self::Refused(errno)
+    }
+}
+
+impl Failure {
+    /// What the program is told.
+    pub(crate) fn errno(&self) -> Errno {
+        match self {
+            Self::Volume(error) => errno(error),
+            Self::Refused(errno) => *errno,
+        }
+    }
+
+    /// What the operator is told, if the fault lies with the cluster and not with the program.
+    pub(crate) fn trouble(&self) -> Option<&Error> {
+        let Self::Volume(error) = self else { return None };
+        [Errno::EIO, Errno::EROFS, Errno::ENOSPC].contains(&errno(error)).then_some(error)
+    }
+}
+
+fn errno(error: &Error) -> Errno {
+    match error {
+        Error::NotFound => Errno::ENOENT,
+        Error::Exists => Errno::EEXIST,
+        Error::NotDirectory => Errno::ENOTDIR,
+        Error::IsDirectory => Errno::EISDIR,
+        Error::NotEmpty => Errno::ENOTEMPTY,
+        Error::NameTooLong => Errno::ENAMETOOLONG,
+        Error::Invalid => Errno::EINVAL,
+        Error::NotPermitted => Errno::EPERM,
+        Error::TooManyLinks => Errno::EMLINK,
+        Error::FileTooLarge => Errno::EFBIG,
+        Error::ValueTooLarge => Errno::E2BIG,
+        Error::NoXattr => Errno::ENODATA,
+        // The kernel answers this by walking the path again, if the call had one.
+        Error::Gone(_) => Errno::ESTALE,
+        Error::Full(_) => Errno::ENOSPC,
+        Error::ReadOnly { .. } => Errno::EROFS,
+        Error::FileLockLost(_)
+        | Error::Unreachable { .. }
+        | Error::Undecided { .. }
+        | Error::Unknown { .. }
+        | Error::Silent(_)
+        | Error::Rejected { .. } => Errno::EIO,
+    }
+}

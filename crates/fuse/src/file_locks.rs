@@ -1,0 +1,163 @@
+//! `flock` and `fcntl` locks. The volume keeps them; the mount waits for them and frees them on close.
+//!
+//! The kernel reports a close in two ways. A *flush* comes with every `close`, which waits for it, and
+//! frees the process's `fcntl` locks. A *release* follows the last `close` of an open file, and frees
+//! whatever was locked through that. A flush is a request that most files can do without.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, FileHandle, LockOwner, LockType, OpenAccMode, OpenFlags, RequestId};
+use rustc_hash::FxHashMap;
+use sixfold_proto::InodeId;
+use sixfold_proto::head::{FileLock, FileLockOwner};
+
+use crate::failure::Result;
+use crate::mount::Mount;
+
+pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+/// A waiter looks again after a pause that doubles from the first of these to the second.
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+const PAUSE_MAX: Duration = Duration::from_millis(32);
+
+/// Who on this machine may hold a lock, and who waits for one.
+#[derive(Default)]
+pub(crate) struct FileLocks {
+    /// Each owner, and the open file through which it last took a lock.
+    owners: FxHashMap<InodeId, Vec<(FileLockOwner, FileHandle)>>,
+    /// Each request that may wait, and whether a signal has interrupted it.
+    waits: FxHashMap<RequestId, bool>,
+}
+
+impl FileLocks {
+    /// Whether to hear of every close. That must be settled at the open, before any lock is taken.
+    pub(crate) fn wants_flush(&self, inode: InodeId, flags: OpenFlags) -> bool {
+        flags.acc_mode() == OpenAccMode::O_RDWR || self.owners.contains_key(&inode)
+    }
+
+    pub(crate) fn interrupt(&mut self, request: RequestId) {
+        self.waits.entry(request).and_modify(|interrupted| *interrupted = true);
+    }
+
+    fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) {
+        let owners = self.owners.entry(inode).or_default();
+        owners.retain(|(other, _)| *other != owner);
+        owners.push((owner, handle));
+    }
+
+    fn extract(
+        &mut self,
+        inode: InodeId,
+        chosen: impl Fn(FileLockOwner, FileHandle) -> bool,
+    ) -> Vec<FileLockOwner> {
+        let Some(owners) = self.owners.get_mut(&inode) else { return Vec::new() };
+        let extracted = owners.extract_if(.., |(owner, handle)| chosen(*owner, *handle));
+        let extracted = extracted.map(|(owner, _)| owner).collect();
+        if owners.is_empty() {
+            self.owners.remove(&inode);
+        }
+        extracted
+    }
+}
+
+/// A request to take or free a lock.
+pub(crate) struct SetLock {
+    pub(crate) inode: InodeId,
+    pub(crate) handle: FileHandle,
+    pub(crate) owner: FileLockOwner,
+    pub(crate) bytes: Range<u64>,
+    pub(crate) kind: LockType,
+    pub(crate) pid: u32,
+    /// The request, if it is to wait for the lock.
+    pub(crate) wait: Option<RequestId>,
+}
+
+impl Mount {
+    pub(crate) fn lock_owner(&self, owner: LockOwner, flock: bool) -> FileLockOwner {
+        FileLockOwner { client: self.client.id(), token: owner.0, flock }
+    }
+
+    pub(crate) async fn test_lock(
+        self: Arc<Self>,
+        inode: InodeId,
+        lock: FileLock,
+    ) -> Result<Option<FileLock>> {
+        let conflict = self.client.test_file_lock(inode, lock).await?;
+        // Another machine's process id would name an innocent process here.
+        let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
+        Ok(conflict.map(|lock| if is_local(&lock) { lock } else { FileLock { pid: 0, ..lock } }))
+    }
+
+    /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
+    pub(crate) fn set_lock(self: Arc<Self>, request: SetLock) -> impl Future<Output = Result<()>> {
+        let wait = request.wait;
+        self.file_locks.lock().waits.extend(wait.map(|wait| (wait, false)));
+        async move {
+            let result = match request.kind {
+                LockType::Unlock => self.free(request.inode, request.owner, request.bytes).await,
+                LockType::Read | LockType::Write => self.take(request).await,
+            };
+            if let Some(wait) = wait {
+                self.file_locks.lock().waits.remove(&wait);
+            }
+            result
+        }
+    }
+
+    pub(crate) async fn flush(self: Arc<Self>, inode: InodeId, process: FileLockOwner) -> Result<()> {
+        let owners = self.file_locks.lock().extract(inode, |owner, _| owner == process);
+        self.free_all(inode, owners).await
+    }
+
+    pub(crate) async fn free_locks_taken_through(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
+        let owners = self.file_locks.lock().extract(inode, |_, through| through == handle);
+        self.free_all(inode, owners).await
+    }
+
+    async fn take(&self, request: SetLock) -> Result<()> {
+        let SetLock { inode, handle, owner, bytes, kind, pid, wait } = request;
+        let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid };
+        loop {
+            // An attempt always runs to its end. Dropped halfway, it might take a lock that nobody frees.
+            let attempt = self.client.try_file_lock(inode, lock.clone()).await;
+            if !matches!(attempt, Ok(Some(_))) {
+                self.file_locks.lock().note(inode, owner, handle);
+                return Ok(attempt.map(drop)?);
+            }
+            let wait = wait.ok_or(Errno::EAGAIN)?;
+            if owner.flock {
+                // As on a local disk, so that two readers who both want to write do not wait for ever.
+                self.free(inode, owner, WHOLE_FILE).await?;
+            }
+            self.wait_until_free(inode, &lock, wait).await?;
+        }
+    }
+
+    /// Only looks, which costs no round trip while the file is quiet.
+    async fn wait_until_free(&self, inode: InodeId, lock: &FileLock, wait: RequestId) -> Result<()> {
+        let mut pause = PAUSE_MIN;
+        loop {
+            self.client.sleep(pause).await;
+            if self.file_locks.lock().waits.get(&wait) == Some(&true) {
+                return Err(Errno::EINTR.into());
+            }
+            if self.client.test_file_lock(inode, lock.clone()).await?.is_none() {
+                return Ok(());
+            }
+            pause = PAUSE_MAX.min(2 * pause);
+        }
+    }
+
+    async fn free_all(&self, inode: InodeId, owners: Vec<FileLockOwner>) -> Result<()> {
+        for owner in owners {
+            self.free(inode, owner, WHOLE_FILE).await?;
+        }
+        Ok(())
+    }
+
+    async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<()> {
+        Ok(self.client.free_file_lock(inode, owner, bytes).await?)
+    }
+}

@@ -1,0 +1,39 @@
+//! What the kernel may cache, and what it is asked to do differently from its defaults.
+
+use std::io;
+use std::time::Duration;
+
+use fuser::{FopenFlags, InitFlags, KernelConfig};
+use sixfold_proto::IO_BYTES_MAX;
+
+/// How long the kernel may trust a name or an attribute. Another machine may change either at any moment.
+pub(crate) const TIMEOUT: Duration = Duration::ZERO;
+
+/// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
+/// Mapped files do use it, and each open empties it.
+pub(crate) const OPEN_FLAGS: FopenFlags =
+    FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
+
+/// Without these the promises would not hold. Linux has had them all since 4.20.
+const NEEDED: InitFlags =
+    InitFlags::FUSE_POSIX_LOCKS.union(InitFlags::FUSE_FLOCK_LOCKS).union(InitFlags::FUSE_MAX_PAGES);
+
+/// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`.
+const WANTED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    .union(InitFlags::FUSE_DO_READDIRPLUS)
+    .union(InitFlags::FUSE_READDIRPLUS_AUTO)
+    .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
+    // A symlink's target never changes, and its id is never used again.
+    .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+
+/// Agrees terms with the kernel.
+pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
+    let too_old = |lack| io::Error::other(format!("this kernel's FUSE is too old: it lacks {lack}"));
+    config.set_max_write(IO_BYTES_MAX as u32).map_err(|_| too_old("large writes".into()))?;
+    // The pieces of a large append must come one after another.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+    let flags = NEEDED | (WANTED & config.capabilities());
+    config.add_capabilities(flags).map_err(|lack| too_old(format!("{lack:?}")))
+}

@@ -1,0 +1,109 @@
+//! Mounts a volume through FUSE. `docs/SEMANTICS.md` says what programs then see.
+//!
+//! One thread reads the kernel's requests and never waits for the cluster. It turns each into a task
+//! on the client (`requests`), and the task answers the kernel itself (`reply`). The kernel checks
+//! permissions, and is allowed to cache nothing that another machine could change (`kernel`).
+
+mod attrs;
+mod failure;
+mod file_locks;
+mod files;
+mod kernel;
+mod listing;
+mod mount;
+mod names;
+mod paths;
+mod reply;
+mod requests;
+mod xattrs;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, SessionUnmounter};
+use parking_lot::Mutex;
+use sixfold_net::Connection;
+
+use crate::requests::Requests;
+
+const DEVICE: &str = "/dev/fuse";
+
+/// How to mount.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Let other users in, as a mount by root always does. It needs `user_allow_other` in `/etc/fuse.conf`.
+    pub allow_other: bool,
+    /// Refuse every change.
+    pub read_only: bool,
+}
+
+/// Why a volume could not be mounted.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum MountError {
+    #[error("{DEVICE} is missing; run `modprobe fuse`, or start the container with `--device {DEVICE}`")]
+    NoDevice,
+    #[error("cannot mount on {at}: it is not a directory")]
+    NotDirectory { at: PathBuf },
+    #[error("cannot mount on {at}: {cause}")]
+    Refused { at: PathBuf, cause: io::Error },
+    #[error("cannot mount on {at}: {cause} (all but root need fusermount3, and access to {DEVICE})")]
+    RefusedToUser { at: PathBuf, cause: io::Error },
+}
+
+/// Mounts the volume on the directory `at`, and serves it in the background.
+pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Mounted, MountError> {
+    if !Path::new(DEVICE).exists() {
+        return Err(MountError::NoDevice);
+    }
+    let refused = |cause| MountError::Refused { at: at.into(), cause };
+    if !at.metadata().map_err(refused)?.is_dir() {
+        return Err(MountError::NotDirectory { at: at.into() });
+    }
+
+    let is_root = rustix::process::geteuid().is_root();
+    let mut config = Config::default();
+    config.acl = if is_root || options.allow_other { SessionACL::All } else { SessionACL::Owner };
+    config.mount_options = vec![
+        MountOption::FSName("sixfold".into()),
+        MountOption::Subtype("sixfold".into()),
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+        if options.read_only { MountOption::RO } else { MountOption::RW },
+    ];
+    let mut session = Session::new(Requests::new(connection), at, &config).map_err(|cause| {
+        if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
+    })?;
+    let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
+    Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter })
+}
+
+/// A volume that is mounted. Dropping this unmounts it.
+pub struct Mounted {
+    session: BackgroundSession,
+    unmounter: Unmounter,
+}
+
+impl Mounted {
+    /// A way for another thread to unmount the volume.
+    pub fn unmounter(&self) -> Unmounter {
+        self.unmounter.clone()
+    }
+
+    /// Returns once the volume has been unmounted, by anyone, and its last file closed.
+    pub fn wait(self) -> io::Result<()> {
+        self.session.join()
+    }
+}
+
+/// Unmounts a volume from any thread.
+#[derive(Clone)]
+pub struct Unmounter(Arc<Mutex<SessionUnmounter>>);
+
+impl Unmounter {
+    /// Takes the volume off its directory at once. Files that are open go on working.
+    pub fn unmount(&self) -> io::Result<()> {
+        self.0.lock().unmount()
+    }
+}

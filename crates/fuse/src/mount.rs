@@ -1,0 +1,69 @@
+//! The little that a mount remembers. Everything about the files themselves is the client's to cache.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fuser::{FileAttr, FileHandle};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use sixfold_client::{Client, Open};
+use sixfold_proto::InodeId;
+use sixfold_proto::head::Attrs;
+
+use crate::attrs::file_attr;
+use crate::file_locks::FileLocks;
+use crate::paths::Paths;
+
+/// Shared by the tasks that serve requests. Its methods are spread over the modules, by subject.
+pub(crate) struct Mount {
+    pub(crate) client: Client,
+    pub(crate) file_locks: Mutex<FileLocks>,
+    paths: Mutex<Paths>,
+    handles: Mutex<FxHashMap<FileHandle, Handle>>,
+    handles_made: AtomicU64,
+}
+
+/// An open file or directory.
+pub(crate) struct Handle {
+    inode: InodeId,
+    path: Arc<str>,
+    _open: Open,
+}
+
+impl Mount {
+    pub(crate) fn new(client: Client) -> Self {
+        Self {
+            client,
+            file_locks: Mutex::default(),
+            paths: Mutex::new(Paths::new()),
+            handles: Mutex::default(),
+            handles_made: AtomicU64::new(0),
+        }
+    }
+
+    /// Keeps `inode` alive, named or not, until the handle is taken back.
+    pub(crate) fn make_handle(&self, inode: InodeId) -> FileHandle {
+        let id = FileHandle(self.handles_made.fetch_add(1, Ordering::Relaxed));
+        let path = self.paths.lock().of(inode);
+        let handle = Handle { inode, path, _open: self.client.open(inode) };
+        self.handles.lock().insert(id, handle);
+        id
+    }
+
+    pub(crate) fn take_handle(&self, id: FileHandle) -> Option<Handle> {
+        self.handles.lock().remove(&id)
+    }
+
+    /// Notes what a name leads to, and puts it in the kernel's terms.
+    pub(crate) fn entry(&self, dir: InodeId, name: &[u8], (inode, attrs): (InodeId, Attrs)) -> FileAttr {
+        self.paths.lock().remember(dir, name, inode);
+        file_attr(inode, &attrs)
+    }
+
+    /// The path by which an inode was opened, or else last reached. For the log only.
+    pub(crate) fn path(&self, inode: InodeId) -> Arc<str> {
+        let handles = self.handles.lock();
+        let opened = handles.values().find(|handle| handle.inode == inode);
+        opened.map_or_else(|| self.paths.lock().of(inode), |handle| handle.path.clone())
+    }
+}

@@ -1,0 +1,105 @@
+//! How each kind of result is sent to the kernel.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FileAttr, Generation, INodeNo, LockType, ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr,
+};
+use sixfold_proto::head::FileLock;
+use sixfold_proto::item::NAME_BYTES_MAX;
+use sixfold_proto::message::Space;
+use sixfold_proto::op::Listed;
+use sixfold_proto::{FILE_BYTES_MAX, STRIPE};
+
+use crate::attrs::file_type;
+use crate::files::Opened;
+use crate::kernel::TIMEOUT;
+use crate::xattrs::Measured;
+
+/// Inode ids are never used twice, so they need no generations to tell them apart.
+const GENERATION: Generation = Generation(0);
+
+/// The answer that the kernel awaits to one request.
+pub(crate) trait Reply: Send + 'static {
+    type Value;
+
+    fn succeed(self, value: Self::Value);
+    fn fail(self, errno: Errno);
+}
+
+macro_rules! reply {
+    ($kind:ty, |$reply:pat_param, $value:tt: $type:ty| $succeed:expr) => {
+        impl Reply for $kind {
+            type Value = $type;
+
+            fn succeed(self, $value: $type) {
+                let $reply = self;
+                $succeed
+            }
+
+            fn fail(self, errno: Errno) {
+                self.error(errno);
+            }
+        }
+    };
+}
+
+reply!(ReplyEmpty, |reply, _: ()| reply.ok());
+reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
+reply!(ReplyWrite, |reply, length: u32| reply.written(length));
+reply!(ReplyCopyFileRange, |reply, length: u32| reply.copied(length.into()));
+reply!(ReplyAttr, |reply, attr: FileAttr| reply.attr(&TIMEOUT, &attr));
+reply!(ReplyEntry, |reply, attr: FileAttr| reply.entry(&TIMEOUT, &attr, GENERATION));
+reply!(ReplyOpen, |reply, file: Opened| reply.opened(file.handle, file.flags));
+
+reply!(ReplyCreate, |reply, (attr, file): (FileAttr, Opened)| {
+    reply.created(&TIMEOUT, &attr, GENERATION, file.handle, file.flags)
+});
+
+reply!(ReplyXattr, |reply, answer: Measured| match answer {
+    Measured::Size(size) => reply.size(size),
+    Measured::Data(data) => reply.data(&data),
+});
+
+reply!(ReplyLock, |reply, conflict: Option<FileLock>| match conflict {
+    Some(FileLock { bytes, exclusive, pid, .. }) => {
+        let kind = if exclusive { LockType::Write } else { LockType::Read };
+        reply.locked(bytes.start, bytes.end.saturating_sub(1).min(FILE_BYTES_MAX), kind, pid)
+    }
+    None => reply.locked(0, 0, LockType::Unlock, 0),
+});
+
+reply!(ReplyStatfs, |reply, space: Space| {
+    // Nothing limits the number of files but the room for them.
+    let (total, free) = (space.total_bytes / STRIPE as u64, space.free_bytes / STRIPE as u64);
+    reply.statfs(total, free, free, total, free, STRIPE as u32, NAME_BYTES_MAX as u32, STRIPE as u32)
+});
+
+reply!(ReplyDirectory, |mut reply, lines: Vec<Listed>| {
+    for Listed { position, name, entry } in lines {
+        let full =
+            reply.add(INodeNo(entry.inode.0), position, file_type(entry.kind), OsStr::from_bytes(&name));
+        if full {
+            break;
+        }
+    }
+    reply.ok()
+});
+
+reply!(ReplyDirectoryPlus, |mut reply, lines: Vec<(Listed, Option<FileAttr>)>| {
+    for (Listed { position, name, entry }, attr) in lines {
+        let name = OsStr::from_bytes(&name);
+        let full = match attr {
+            Some(attr) => reply.add(position, name, &TIMEOUT, &attr, GENERATION),
+            None => reply.add_without_attr(INodeNo(entry.inode.0), position, file_type(entry.kind), name),
+        };
+        if full {
+            break;
+        }
+    }
+    reply.ok()
+});

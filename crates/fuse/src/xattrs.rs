@@ -1,0 +1,74 @@
+//! Extended attributes, in the `user` and `trusted` namespaces.
+//!
+//! The others carry access lists, labels and capabilities. Storing those without enforcing them would
+//! mislead. Refusing them here also spares the cluster the questions that `ls` and the kernel keep asking.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, XattrFlags};
+use sixfold_proto::InodeId;
+use sixfold_proto::item::Name;
+
+use crate::failure::Result;
+use crate::mount::Mount;
+
+const USER: &[u8] = b"user.";
+const TRUSTED: &[u8] = b"trusted.";
+
+/// The answer to a call that first asks how much room it needs.
+pub(crate) enum Measured {
+    Size(u32),
+    Data(Bytes),
+}
+
+impl Mount {
+    pub(crate) async fn xattr(self: Arc<Self>, inode: InodeId, name: Name, room: u32) -> Result<Measured> {
+        measure(self.client.xattr(inode, supported(name)?).await?, room)
+    }
+
+    /// The kernel guards the values of `trusted` attributes, but leaves it to us to hide their names.
+    pub(crate) async fn xattrs(
+        self: Arc<Self>,
+        inode: InodeId,
+        is_root: bool,
+        room: u32,
+    ) -> Result<Measured> {
+        let names = self.client.xattrs(inode).await?;
+        let shown =
+            names.iter().filter(|name| name.starts_with(USER) || is_root && name.starts_with(TRUSTED));
+        measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
+    }
+
+    pub(crate) async fn set_xattr(
+        self: Arc<Self>,
+        inode: InodeId,
+        name: Name,
+        value: Bytes,
+        flags: XattrFlags,
+    ) -> Result<()> {
+        let exists = match flags {
+            XattrFlags::XATTR_CREATE => Some(false),
+            XattrFlags::XATTR_REPLACE => Some(true),
+            _ if flags.is_empty() => None,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        Ok(self.client.set_xattr(inode, supported(name)?, value, exists).await?)
+    }
+
+    pub(crate) async fn remove_xattr(self: Arc<Self>, inode: InodeId, name: Name) -> Result<()> {
+        Ok(self.client.remove_xattr(inode, supported(name)?).await?)
+    }
+}
+
+fn supported(name: Name) -> Result<Name> {
+    if name.starts_with(USER) || name.starts_with(TRUSTED) { Ok(name) } else { Err(Errno::EOPNOTSUPP.into()) }
+}
+
+fn measure(data: Bytes, room: u32) -> Result<Measured> {
+    match room as usize {
+        0 => Ok(Measured::Size(data.len() as u32)),
+        room if room < data.len() => Err(Errno::ERANGE.into()),
+        _ => Ok(Measured::Data(data)),
+    }
+}

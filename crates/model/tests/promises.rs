@@ -48,10 +48,11 @@ fn overlapping_takeovers_agree() {
 #[test]
 fn every_rule_about_records_is_needed() {
     use records::Flaw::*;
-    use records::{DECIDABLE, ONE_CHAIN, READS_STAND};
+    use records::{DECIDABLE, DECODABLE, ONE_CHAIN, READS_STAND};
     for (flaw, bounds, promise) in [
         (SaveOnFour, LOST_DISK, ONE_CHAIN),
         (NoFencing, NO_FAULT, READS_STAND),
+        (BarrierDiscardsPending, TWO_TAKEOVERS, DECODABLE),
         (LearningDropsBarrier, TWO_WRITES, ONE_CHAIN),
         (LevelIgnoresPromise, LOST_DISK, READS_STAND),
         (ReadUndecided, LOST_DISK, READS_STAND),

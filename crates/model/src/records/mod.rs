@@ -8,7 +8,7 @@
 pub mod state;
 pub mod takeover;
 
-use sixfold_proto::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use sixfold_proto::{DATA_CELLS, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 use self::state::{Disk, Id, Kind, Log, Record, Server, State};
 use crate::search::{Model, Next, Promise, require};
@@ -20,6 +20,8 @@ pub const ONE_CHAIN: Promise = "what is saved or decided stays, in order";
 pub const READS_STAND: Promise = "what was read stays, and what was absent stays absent";
 /// Six servers can decide; so can five unless one restarted, and four that agree.
 pub const DECIDABLE: Promise = "a takeover waits only when it must";
+/// Whenever a takeover must decide, four of its servers have the cells that its barrier builds on.
+pub const DECODABLE: Promise = "the saved version can be decoded";
 
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +47,8 @@ pub enum Flaw {
     SaveOnFour,
     /// A server accepts a record under a grant that has ended.
     NoFencing,
+    /// A server that accepts a barrier throws away the records that were pending.
+    BarrierDiscardsPending,
     /// A server that learns a saved stamp drops a pending barrier from a later epoch.
     LearningDropsBarrier,
     /// A reader ignores the promises in its grants.
@@ -95,16 +99,7 @@ impl Model for Records {
             let writes_then = log[later].writes.filter(|id| log.stamp(id) <= log.stamp(earlier));
             writes_then == log[earlier].writes && (earlier == later || log[earlier].seq < log[later].seq)
         };
-        let mut tips = Set::default();
-        let restarted = state.servers.iter().any(|server| server.restarted);
-        for quorum in Set::quorums(READ_QUORUM) {
-            let lasts: Set = quorum.iter().map(|it| state.servers[usize::from(it)].disk.last).collect();
-            let enough = if restarted { SET_SIZE } else { WRITE_QUORUM };
-            match self.decide(state, &state.reports(quorum)) {
-                Some(verdict) => tips = tips.with(verdict.tip),
-                None => require(quorum.count() < enough && lasts.count() > 1, DECIDABLE)?,
-            }
-        }
+        let tips = self.try_takeovers(state)?;
         for earlier in decided.iter() {
             let later = decided.filter(|id| log.stamp(id) > log.stamp(earlier));
             require(later.iter().chain(tips.iter()).all(|id| stands(earlier, id)), ONE_CHAIN)?;
@@ -126,6 +121,27 @@ impl Model for Records {
 impl Records {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
+    }
+
+    /// Tries a takeover with every quorum, and returns the versions that they would keep.
+    fn try_takeovers(&self, state: &State) -> Result<Set, Promise> {
+        let enough =
+            if state.servers.iter().any(|server| server.restarted) { SET_SIZE } else { WRITE_QUORUM };
+        let mut tips = Set::default();
+        for quorum in Set::quorums(READ_QUORUM) {
+            let reports = state.reports(quorum);
+            let disks = || reports.iter().flatten().map(|report| report.disk);
+            let may_wait =
+                quorum.count() < enough && disks().map(|disk| disk.last).collect::<Set>().count() > 1;
+            let Some(verdict) = self.decide(state, &reports) else {
+                require(may_wait, DECIDABLE)?;
+                continue;
+            };
+            let sources = || disks().filter(|&disk| state.log.has_cells(disk, verdict.prev)).count();
+            require(may_wait || sources() >= DATA_CELLS, DECODABLE)?;
+            tips = tips.with(verdict.tip);
+        }
+        Ok(tips)
     }
 
     fn is_saved(&self, log: &Log, id: Id) -> bool {
@@ -208,7 +224,7 @@ impl Records {
     fn server_steps(&self, state: &State, number: u8, server: &Server, next: &mut Next<State>) {
         let log = &state.log;
         for id in log.ids() {
-            if let Some(disk) = Self::accept(log, id, server.disk).filter(|_| server.open.has(id)) {
+            if let Some(disk) = self.accept(log, id, server.disk).filter(|_| server.open.has(id)) {
                 next.step(format_args!("server {number} accepts {id}"), |state| {
                     let server = state.server(number);
                     (server.disk, server.open) = (disk, server.open.filter(|other| other != id));
@@ -220,6 +236,11 @@ impl Records {
             if self.is_saved(log, id) && log.stamp(id) > log.stamp(server.disk.saved) {
                 next.step(format_args!("server {number} hears that {id} is saved"), |state| {
                     state.server(number).disk = self.hear(log, id, server.disk);
+                });
+            } else if self.is_decided(log, id) && !log.has_cells(server.disk, id) {
+                next.step(format_args!("server {number} catches up with barrier {id}"), |state| {
+                    state.server(number).disk = self.hear(log, id, server.disk);
+                    state.log.count_accept(id);
                 });
             }
         }
@@ -236,19 +257,27 @@ impl Records {
         }
     }
 
-    fn accept(log: &Log, id: Id, disk: Disk) -> Option<Disk> {
-        let Record { epoch, prev, kind, .. } = log[id];
-        let fits =
-            if kind == Kind::Barrier { log.stamp(disk.saved) >= log.stamp(prev) } else { disk.last == prev };
-        // Nobody writes on a barrier before it is saved, and the record carries that news.
-        let saved = if kind != Kind::Barrier && log.is_barrier(prev) { prev } else { disk.saved };
-        (fits && Self::is_ahead(log, id, disk)).then_some(Disk { saved, last: id, promised: epoch })
+    fn accept(&self, log: &Log, id: Id, disk: Disk) -> Option<Disk> {
+        let Record { epoch, prev, .. } = log[id];
+        if !Self::is_ahead(log, id, disk) {
+            None
+        } else if log.is_barrier(id) {
+            let superseded = disk.shelved.iter().chain(log.pending(disk).iter());
+            let shelved = superseded.filter(|_| !self.has(Flaw::BarrierDiscardsPending)).collect();
+            let fits = log.stamp(disk.saved) >= log.stamp(prev);
+            fits.then_some(Disk { last: id, promised: epoch, shelved, ..disk })
+        } else {
+            // Nobody writes on a barrier before it is saved, and the record carries that news.
+            let informed = if log.is_barrier(prev) { self.hear(log, prev, disk) } else { disk };
+            (disk.last == prev).then_some(Disk { last: id, promised: epoch, ..informed })
+        }
     }
 
-    /// Applies pending records up to a saved one, or else learns it or repairs to it.
+    /// Applies the records up to a saved one, or else learns it or repairs to it.
     fn hear(&self, log: &Log, id: Id, disk: Disk) -> Disk {
         let later_barrier = log[disk.last].epoch > log[id].epoch && !self.has(Flaw::LearningDropsBarrier);
         let last = if log.pending(disk).has(id) || later_barrier { disk.last } else { id };
-        Disk { saved: id, last, promised: disk.promised.max(log[id].epoch) }
+        let shelved = disk.shelved.filter(|other| log.stamp(other) > log.stamp(id));
+        Disk { saved: id, last, promised: disk.promised.max(log[id].epoch), shelved }
     }
 }

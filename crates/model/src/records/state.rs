@@ -83,6 +83,11 @@ impl Log {
             .take_while(|&id| id != disk.saved)
             .collect()
     }
+
+    /// Whether a disk has the cells of a version, or has gone on to a later saved one.
+    pub(super) fn has_cells(&self, disk: Disk, id: Id) -> bool {
+        self.stamp(disk.saved) >= self.stamp(id) || self.pending(disk).has(id) || disk.shelved.has(id)
+    }
 }
 
 impl Index<Id> for Log {
@@ -102,6 +107,8 @@ pub struct Disk {
     pub last: Id,
     /// It accepts nothing from an earlier epoch.
     pub promised: u8,
+    /// Records that a barrier has superseded. They count for nothing, but it still has their cells.
+    pub shelved: Set,
 }
 
 /// What a server tells a takeover.

@@ -8,6 +8,7 @@ use std::hash::{Hash, Hasher};
 use std::iter::successors;
 
 use dashmap::{DashMap, Entry};
+use rayon::iter::Either::{Left, Right};
 use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
@@ -81,11 +82,13 @@ pub fn search<M: Model>(model: &M) -> Result<usize, Counterexample> {
     let mut frontier = vec![model.start()];
     search.parents.insert(search.fingerprint(&frontier[0]), START);
     while !frontier.is_empty() {
-        let found: Result<Vec<_>, _> = frontier.par_iter().map(|state| search.expand(state)).collect();
-        frontier = match found {
-            Ok(found) => found.into_iter().flatten().collect(),
-            Err((promise, end)) => return Err(Counterexample { promise, steps: search.retrace(end) }),
-        };
+        let (found, broken): (Vec<_>, Vec<_>) =
+            frontier.par_iter().partition_map(|state| search.expand(state).map_or_else(Right, Left));
+        // Taking the least makes the promise that is reported the same however the threads race.
+        if let Some((promise, end)) = broken.into_iter().min() {
+            return Err(Counterexample { promise, steps: search.retrace(end) });
+        }
+        frontier = found.into_iter().flatten().collect();
     }
     Ok(search.parents.len())
 }

@@ -53,7 +53,7 @@ fn every_rule_about_records_is_needed() {
         (SaveOnFour, LOST_DISK, ONE_CHAIN),
         (NoFencing, NO_FAULT, READS_STAND),
         (BarrierDiscardsPending, TWO_TAKEOVERS, DECODABLE),
-        (LearningDropsBarrier, TWO_WRITES, ONE_CHAIN),
+        (LearningDropsBarrier, TWO_WRITES, DECODABLE),
         (LevelIgnoresPromise, LOST_DISK, READS_STAND),
         (ReadUndecided, LOST_DISK, READS_STAND),
         (TrustNobody, LOST_DISK, DECIDABLE),

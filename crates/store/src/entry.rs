@@ -16,22 +16,23 @@ use crate::span::{Place, Span};
 
 /// One change to one replica. The server has checked that it is allowed.
 ///
-/// An entry that brings a stamp also raises the promise to that stamp's epoch.
+/// An entry that brings a stamp also raises the promise to that stamp's epoch. One that moves the
+/// saved stamp drops the records that it passes by, but never a barrier from a later epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
-    /// Makes a record pending. A barrier replaces all that was.
+    /// Makes a record pending. A barrier shelves all that was.
     Accept(Arc<Record>),
-    /// Applies the pending records through this one. Nobody waits for it to be synced.
+    /// Applies the records that lead to this one, pending or shelved. Nobody waits for it to be synced.
     Saved(Stamp),
-    /// Drops what is pending and applies this saved record. A partial copy stays partial.
+    /// Applies this saved record. A partial copy stays partial.
     Learn(Arc<Record>),
     /// Raises the promise.
     Promise(u32),
-    /// Repair begins: drops what is pending and marks the copy partial.
+    /// Repair begins: drops all records but barriers, and marks the copy partial.
     Partial,
     /// Overwrites items and cells, to repair a partial copy or mend a whole one. Stamps stay.
     Patch(Patch),
-    /// Repair ends: the copy is this saved version, with nothing pending.
+    /// Repair ends: the copy is this saved version.
     Whole(Stamp, Head),
     /// Leaves no trace of the inode, not even its promise.
     Erase,
@@ -57,6 +58,37 @@ pub struct Replica {
     pub head: Head,
     /// The records after that, in order.
     pub pending: Vec<Arc<Record>>,
+    /// Records that the pending barrier has superseded, in order. They count for nothing in a takeover.
+    /// But one may be saved without this server knowing it, and then its cells are still needed.
+    pub shelved: Vec<Arc<Record>>,
+}
+
+impl Replica {
+    /// Whether this is the saved version, or that of a pending or shelved record.
+    pub fn holds(&self, stamp: Stamp) -> bool {
+        self.records_through(stamp).is_some()
+    }
+
+    /// The records that lead from the saved version to `stamp`, if any do.
+    pub(crate) fn records_through(&self, stamp: Stamp) -> Option<&[Arc<Record>]> {
+        if stamp == self.standing.saved {
+            return Some(&[]);
+        }
+        [&self.pending, &self.shelved].into_iter().find_map(|records| {
+            let through = &records[..=records.iter().position(|record| record.stamp == stamp)?];
+            Some(&through[last_barrier(through)..])
+        })
+    }
+
+    /// The shelved records, then the pending ones.
+    pub(crate) fn records_mut(&mut self) -> impl Iterator<Item = &mut Arc<Record>> {
+        self.shelved.iter_mut().chain(&mut self.pending)
+    }
+}
+
+/// Where the records that count begin: at the last barrier, if there is one.
+pub(crate) fn last_barrier(records: &[Arc<Record>]) -> usize {
+    records.iter().rposition(|record| record.is_barrier()).unwrap_or(0)
 }
 
 /// An entry as the log has it: in place of its bulk cells, where they went.

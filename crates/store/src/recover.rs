@@ -120,8 +120,7 @@ impl Recovered {
         }
         self.layer.deltas.entry(inode).or_default();
         self.replicas.update(inode, |state: &mut State| {
-            let mut records = state.replica.pending.iter_mut().zip(&state.bulk);
-            let bad = records.position(|(record, bulk)| {
+            let bad = state.replica.records_mut().zip(&state.bulk).position(|(record, bulk)| {
                 let cells = read::load(&self.storage, inode, bulk);
                 let runs = &mut Arc::make_mut(record).change.runs;
                 bulk.iter().flat_map(|span| cells.within(span.stripes.clone())).for_each(|(first, run)| {
@@ -131,7 +130,8 @@ impl Recovered {
             });
             if let Some(count) = bad {
                 tracing::error!(%inode, "a pending record has damaged cells; forgetting it");
-                state.keep_pending(count, &mut self.layer.dead);
+                let mut before = 0..count;
+                state.retain(&mut self.layer.dead, |_| before.next().is_some());
             }
         })
     }

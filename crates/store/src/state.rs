@@ -1,6 +1,6 @@
 //! What each entry does to an inode. A running store and the replay of its log both come through here.
 
-use std::sync::Arc;
+use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use sixfold_proto::head::{Head, Life};
@@ -8,7 +8,7 @@ use sixfold_proto::record::{Record, Standing};
 use sixfold_proto::{InodeId, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::entry::record_without;
+use crate::entry::{last_barrier, record_without};
 use crate::layer::{Dead, Delta, Layer};
 use crate::span::{STRIDE, Span};
 use crate::{Entry, Replica};
@@ -17,7 +17,7 @@ use crate::{Entry, Replica};
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
     pub replica: Replica,
-    /// For each pending record, where its bulk cells are.
+    /// For each shelved record and then each pending one, where its bulk cells are.
     pub bulk: Vec<Vec<Span>>,
     /// False if the inode has had no entry, or was erased by its last.
     pub exists: bool,
@@ -25,8 +25,8 @@ pub(crate) struct State {
 
 impl State {
     pub(crate) fn absent(inode: InodeId) -> Self {
-        let replica =
-            Replica { standing: Standing::default(), head: Head::initial(inode), pending: Vec::new() };
+        let (standing, head) = (Standing::default(), Head::initial(inode));
+        let replica = Replica { standing, head, pending: Vec::new(), shelved: Vec::new() };
         Self { replica, bulk: Vec::new(), exists: false }
     }
 
@@ -38,39 +38,31 @@ impl State {
         delta.cleared |= !std::mem::replace(&mut self.exists, true);
         match entry {
             Entry::Accept(record) => {
-                if record.is_barrier() {
-                    self.keep_pending(0, dead);
-                }
                 self.replica.pending.push(record);
                 self.bulk.push(bulk);
             }
-            Entry::Saved(stamp) => {
-                let count = self.pending_through(stamp).map_or(0, <[_]>::len);
-                for _ in 0..count {
-                    let (record, bulk) = (self.replica.pending.remove(0), self.bulk.remove(0));
-                    self.save(&record, bulk, delta, dead);
-                }
-            }
+            Entry::Saved(stamp) => self.save_through(stamp, delta, dead),
             Entry::Learn(record) => {
-                self.keep_pending(0, dead);
                 self.save(&record, bulk, delta, dead);
+                self.drop_passed(dead);
             }
             Entry::Promise(epoch) => self.promise(epoch),
             Entry::Partial => {
-                self.keep_pending(0, dead);
+                self.retain(dead, Record::is_barrier);
                 self.replica.standing.partial = true;
             }
             Entry::Patch(patch) => delta.patch(&patch, bulk, dead),
             Entry::Whole(stamp, head) => {
-                self.keep_pending(0, dead);
                 if head.life == Life::Gone {
+                    self.retain(dead, |_| false);
                     delta.clear(dead);
                 }
                 self.replica.standing = Standing { saved: stamp, partial: false, ..self.replica.standing };
                 self.replica.head = head;
+                self.drop_passed(dead);
             }
             Entry::Erase => {
-                self.keep_pending(0, dead);
+                self.retain(dead, |_| false);
                 delta.clear(dead);
                 *self = Self::absent(inode);
             }
@@ -80,26 +72,45 @@ impl State {
         self.restate();
     }
 
-    /// Drops all but the first `count` pending records.
-    pub(crate) fn keep_pending(&mut self, count: usize, dead: &mut Dead) {
-        self.replica.pending.truncate(count);
-        dead.extend(self.bulk.drain(count..).flatten().filter_map(|span| span.addresses()));
+    /// Drops the records, shelved or pending, that fail a test. It is given them in order.
+    pub(crate) fn retain(&mut self, dead: &mut Dead, mut keep: impl FnMut(&Record) -> bool) {
+        let Replica { pending, shelved, .. } = &mut self.replica;
+        for (record, bulk) in take(shelved).into_iter().chain(take(pending)).zip(take(&mut self.bulk)) {
+            if keep(&record) {
+                pending.push(record);
+                self.bulk.push(bulk);
+            } else {
+                dead.extend(bulk.iter().filter_map(Span::addresses));
+            }
+        }
         self.restate();
     }
 
-    /// The pending records that lead from the saved version to `stamp`, if they do.
-    pub(crate) fn pending_through(&self, stamp: Stamp) -> Option<&[Arc<Record>]> {
-        let Replica { standing, pending, .. } = &self.replica;
-        if stamp == standing.saved {
-            return Some(&[]);
+    /// Drops the records that the saved version has passed by. A later barrier may be decided, so it stays.
+    fn drop_passed(&mut self, dead: &mut Dead) {
+        let saved = self.replica.standing.saved;
+        let mut tip = saved;
+        self.retain(dead, |record| {
+            let ahead = if record.is_barrier() { record.stamp > saved } else { record.prev == tip };
+            tip = if ahead { record.stamp } else { tip };
+            ahead
+        });
+    }
+
+    fn save_through(&mut self, stamp: Stamp, delta: &mut Delta, dead: &mut Dead) {
+        for record in self.replica.records_through(stamp).unwrap_or_default().to_vec() {
+            let mut held = self.replica.records_mut().zip(&mut self.bulk);
+            let bulk = held.find_map(|(held, bulk)| (held.stamp == record.stamp).then(|| take(bulk)));
+            drop(held);
+            self.save(&record, bulk.unwrap_or_default(), delta, dead);
         }
-        Some(&pending[..=pending.iter().position(|record| record.stamp == stamp)?])
+        self.drop_passed(dead);
     }
 
     /// The state as the table has it.
     pub(crate) fn without_bulk_cells(&self) -> Self {
         let mut state = self.clone();
-        for (record, bulk) in state.replica.pending.iter_mut().zip(&self.bulk) {
+        for (record, bulk) in state.replica.records_mut().zip(&self.bulk) {
             *record = record_without(record, bulk);
         }
         state
@@ -120,7 +131,7 @@ impl State {
 
     /// Whether a server may have to do something about this inode unasked.
     pub(crate) fn is_unsettled(&self) -> bool {
-        let Replica { standing, head, pending } = &self.replica;
+        let Replica { standing, head, pending, .. } = &self.replica;
         let undecided = !pending.is_empty() || standing.promised > standing.last.epoch;
         self.exists && (undecided || standing.partial || head.has_chores())
     }
@@ -135,9 +146,10 @@ impl State {
         self.replica.standing.promised = self.replica.standing.promised.max(epoch);
     }
 
-    /// Brings up to date the parts of the standing that follow from the rest.
+    /// Brings up to date what follows from the rest: which records are shelved, and the standing.
     fn restate(&mut self) {
-        let Replica { standing, pending, .. } = &mut self.replica;
+        let Replica { standing, pending, shelved, .. } = &mut self.replica;
+        shelved.extend(pending.drain(..last_barrier(pending)));
         standing.last = pending.last().map_or(standing.saved, |record| record.stamp);
         standing.barrier = pending.first().is_some_and(|record| record.is_barrier());
         let epoch = standing.last.epoch;

@@ -133,7 +133,7 @@ impl Store {
         self.log.poll_synced()
     }
 
-    /// The first items in `keys`, at the saved version or a pending one; `None` if `at` is neither.
+    /// The first items in `keys`, at a version that the replica [holds](Replica::holds); else `None`.
     pub fn items(&mut self, inode: InodeId, at: Stamp, keys: Range<Key>) -> Result<Option<Page>> {
         self.view(inode, at)?.map(|view| view.items(keys)).transpose()
     }
@@ -195,7 +195,7 @@ impl Store {
 
     fn view(&mut self, inode: InodeId, at: Stamp) -> Result<Option<View<'_>>> {
         let layers = [self.frozen.as_deref(), Some(&self.active)];
-        let pending = self.replicas.get(inode)?.pending_through(at);
+        let pending = self.replicas.get(inode)?.replica.records_through(at);
         Ok(pending.map(|records| View::new(&self.storage, inode, layers, records)))
     }
 

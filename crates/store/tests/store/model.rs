@@ -21,7 +21,8 @@ pub(crate) struct Model {
     pub promised: u32,
     pub partial: bool,
     pub head: Head,
-    pub pending: Vec<Arc<Record>>,
+    /// The shelved records, then the pending ones.
+    pub records: Vec<Arc<Record>>,
     pub items: BTreeMap<Key, Bytes>,
     pub stripes: Stripes,
 }
@@ -38,14 +39,16 @@ impl Model {
     }
 
     pub(crate) fn last(&self) -> Stamp {
-        self.pending.last().map_or(self.saved, |record| record.stamp)
+        self.records.last().map_or(self.saved, |record| record.stamp)
     }
 
     pub(crate) fn replica(&self) -> Replica {
         let Self { saved, promised, partial, .. } = *self;
-        let barrier = self.pending.iter().any(|record| record.is_barrier());
+        let pending = self.way_to(self.last()).expect("the last record leads back to the saved one");
+        let shelved = self.records[..self.records.len() - pending.len()].to_vec();
+        let barrier = pending.iter().any(|record| record.is_barrier());
         let standing = Standing { saved, last: self.last(), barrier, promised, partial };
-        Replica { standing, head: self.head.clone(), pending: self.pending.clone() }
+        Replica { standing, head: self.head.clone(), pending, shelved }
     }
 
     pub(crate) fn is_listed(&self) -> bool {
@@ -53,37 +56,43 @@ impl Model {
     }
 
     pub(crate) fn is_unsettled(&self) -> bool {
-        let undecided = !self.pending.is_empty() || self.promised > self.last().epoch;
+        let undecided = !self.records.is_empty() || self.promised > self.last().epoch;
         self.exists && (undecided || self.partial || self.head.has_chores())
     }
 
     pub(crate) fn after(mut self, inode: InodeId, entry: &Entry) -> Self {
         self.exists = true;
         match entry {
-            Entry::Accept(record) => {
-                self.pending.retain(|_| !record.is_barrier());
-                self.pending.push(record.clone());
-            }
-            Entry::Saved(stamp) => {
-                while self.pending.iter().any(|record| record.stamp == *stamp) {
-                    let record = self.pending.remove(0);
-                    self.save(&record);
-                }
-            }
-            Entry::Learn(record) => {
-                self.pending.clear();
-                self.save(record);
-            }
+            Entry::Accept(record) => self.records.push(record.clone()),
+            Entry::Saved(stamp) => self.way_to(*stamp).iter().flatten().for_each(|record| self.save(record)),
+            Entry::Learn(record) => self.save(record),
             Entry::Promise(epoch) => self.promised = self.promised.max(*epoch),
-            Entry::Partial => (self.pending, self.partial) = (Vec::new(), true),
+            Entry::Partial => {
+                self.records.retain(|record| record.is_barrier());
+                self.partial = true;
+            }
             Entry::Patch(patch) => self.write(&patch.items, &patch.holes, stripes_of(&patch.fragment)),
             Entry::Whole(stamp, head) => {
-                (self.pending, self.partial) = (Vec::new(), false);
+                self.records.retain(|_| head.life != Life::Gone);
+                self.partial = false;
                 self.set_head(*stamp, head);
             }
             Entry::Erase => return Self::new(inode),
         }
+        let ahead = |record: &&Arc<Record>| record.stamp > self.saved && self.way_to(record.stamp).is_some();
+        self.records = self.records.iter().filter(ahead).cloned().collect();
         Self { promised: self.promised.max(self.last().epoch), ..self }
+    }
+
+    /// The records to apply to reach `stamp`, if it can be reached.
+    fn way_to(&self, stamp: Stamp) -> Option<Vec<Arc<Record>>> {
+        if stamp == self.saved {
+            return Some(Vec::new());
+        }
+        let record = self.records.iter().find(|record| record.stamp == stamp && stamp > self.saved)?;
+        let mut way = if record.is_barrier() { Vec::new() } else { self.way_to(record.prev)? };
+        way.push(record.clone());
+        Some(way)
     }
 
     fn save(&mut self, record: &Record) {

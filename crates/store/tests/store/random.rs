@@ -104,7 +104,7 @@ fn flipped_bits_leave_an_older_state_and_never_a_wrong_one() {
 /// Whether `seen` is `state` with, at worst, cells missing and its last pending records forgotten.
 fn is_damaged_copy(seen: &Model, state: &Model) -> bool {
     let mut state = Model { exists: seen.exists, ..state.clone() };
-    state.pending.truncate(seen.pending.len());
+    state.records.truncate(seen.records.len());
     for (stripe, (_, cell)) in &mut state.stripes {
         cell.take_if(|_| seen.stripes.get(stripe).is_some_and(|(_, cell)| cell.is_none()));
     }
@@ -121,7 +121,7 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
         promised: standing.promised,
         partial: standing.partial,
         head: replica.head.clone(),
-        pending: replica.pending.clone(),
+        records: [&replica.shelved[..], &replica.pending].concat(),
         items: store.items(inode, at, Key::all())?.unwrap().items.into_iter().collect(),
         stripes: stripes_of(&store.cells(inode, at, 0..u64::MAX)?.unwrap().load()),
     };
@@ -200,10 +200,10 @@ impl Run {
         }
     }
 
-    /// Reads part of the saved version or of a pending one.
+    /// Reads part of the saved version or of a shelved or pending one.
     fn begin_read(&mut self, inode: InodeId) {
         let model = self.histories[&inode].last().clone();
-        let at = model.pending.get(self.rng.usize(..3)).map_or(model.saved, |record| record.stamp);
+        let at = model.records.get(self.rng.usize(..3)).map_or(model.saved, |record| record.stamp);
         let model = model.after(inode, &Entry::Saved(at));
 
         let keys = entries::key(&mut self.rng)..entries::key(&mut self.rng);

@@ -21,8 +21,8 @@ pub(super) fn entry(rng: &mut Rng, model: &Model) -> Entry {
         35..40 if !model.partial => {
             Entry::Accept(record(rng, model.saved, model.promised + 1, Spare::Whole(Stripes::default())))
         }
-        40..70 if !model.pending.is_empty() => {
-            Entry::Saved(model.pending[rng.usize(..model.pending.len())].stamp)
+        40..70 if !model.records.is_empty() => {
+            Entry::Saved(model.records[rng.usize(..model.records.len())].stamp)
         }
         70..73 => Entry::Promise(model.promised + 1),
         73..76 => Entry::Partial,

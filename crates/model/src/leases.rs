@@ -1,30 +1,27 @@
 //! Leases: nobody answers from a cache once another client's write may count.
 //!
 //! One writer and one reader, with no queue: a server grants to either whenever the other does not hold
-//! it. Clocks appear only as the order that they enforce. A client stops trusting a grant before its
-//! server revokes it, and before a server that forgot it stops being young. Until then the client may
-//! notice nothing. A lease that lapsed and was renewed is the same as one that never lapsed.
+//! it. Servers restart any number of times, and a client may notice nothing until its lease ends.
+//!
+//! Clocks appear only as the order that they enforce: a client stops trusting a grant before its server
+//! revokes it, or has been up for a lease since forgetting it. A lease that lapsed and was renewed is the
+//! same as one that never lapsed.
 
 use sixfold_proto::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 use crate::search::{Model, Next, Promise, require};
 
-/// While a reader trusts its cache, a write that it lacks is on two servers at most. Such a write is
+/// While a reader trusts its cache, a write that it lacks can reach two servers at most. Such a write is
 /// not acknowledged, and no takeover keeps it.
 pub const CACHE_IS_CURRENT: Promise = "a cache misses no write that is saved or may be kept";
-
-/// Grants that must not be young when a tenure begins. Any four grants include one of these servers.
-const SEASONED_MIN: usize = SET_SIZE - READ_QUORUM + 1;
 
 const WRITER: usize = 0;
 const READER: usize = 1;
 const NAMES: [&str; 2] = ["the writer", "the reader"];
 
-/// The bounds of a search.
+/// This model needs no bounds.
 #[derive(Clone, Copy, Debug)]
 pub struct Leases {
-    /// How many times servers restart, all within one lease if need be.
-    pub restarts: u8,
     /// A rule to break.
     pub flaw: Option<Flaw>,
 }
@@ -34,34 +31,24 @@ pub struct Leases {
 pub enum Flaw {
     /// A server revokes a grant that its client still trusts.
     RevokeWithinLease,
-    /// Young grants count like any others.
-    IgnoreYouth,
-    /// Only writers need grants that are not young.
-    ReadersIgnoreYouth,
-    /// A tenure begins on unexpired grants, without knowing that they stood together.
-    BeginUnconfirmed,
+    /// A server that has just started grants at once.
+    WelcomeAtOnce,
     /// A late grant joins a tenure whose other leases have lapsed.
     JoinAfterLapse,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Grant {
-    /// The server's view.
-    stands: bool,
-    /// The client's view.
-    trusted: bool,
-    young: bool,
-    /// It showed the reader that the write is there.
-    showed_write: bool,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Server {
-    grants: [Grant; 2],
+    holder: Option<u8>,
+    /// Which clients believe that they hold it.
+    trusted: [bool; 2],
+    /// It started less than a lease ago.
     young: bool,
     /// The write names a grant that still stands here.
     open: bool,
     has_write: bool,
+    /// Its grant to the reader did not show the write.
+    showed_old: bool,
 }
 
 /// The whole system.
@@ -70,16 +57,15 @@ pub struct State {
     servers: [Server; SET_SIZE],
     serving: [bool; 2],
     written: bool,
-    restarts: u8,
 }
 
 impl State {
-    fn count(&self, client: usize, test: impl Fn(Grant) -> bool) -> usize {
-        self.servers.iter().map(|server| server.grants[client]).filter(|&it| it.trusted && test(it)).count()
+    fn count(&self, test: impl Fn(&Server) -> bool) -> usize {
+        self.servers.iter().filter(|server| test(server)).count()
     }
 
     fn trusted(&self, client: usize) -> usize {
-        self.count(client, |_| true)
+        self.count(|server| server.trusted[client])
     }
 }
 
@@ -91,8 +77,11 @@ impl Model for Leases {
     }
 
     fn steps(&self, state: &State, next: &mut Next<State>) {
+        // The writer may begin on four grants, as a takeover does, and get its fifth late. The reader
+        // begins only on the version before the write, since no other can be stale.
+        let grants = [state.trusted(WRITER), state.count(|server| server.showed_old)];
         for client in [WRITER, READER] {
-            if !state.serving[client] && self.may_begin(state, client) {
+            if !state.serving[client] && grants[client] >= READ_QUORUM {
                 next.step(format_args!("{} begins", NAMES[client]), |state| state.serving[client] = true);
             }
             (0..SET_SIZE).for_each(|number| self.grant_steps(state, number, client, next));
@@ -100,7 +89,7 @@ impl Model for Leases {
         if state.serving[WRITER] && !state.written && state.trusted(WRITER) >= WRITE_QUORUM {
             next.step(format_args!("the writer sends its record"), |state| {
                 state.written = true;
-                state.servers.iter_mut().for_each(|server| server.open = server.grants[WRITER].stands);
+                state.servers.iter_mut().for_each(|server| server.open = server.holder == Some(WRITER as u8));
             });
         }
         (0..SET_SIZE).for_each(|number| self.server_steps(state, number, next));
@@ -108,7 +97,7 @@ impl Model for Leases {
 
     fn check(&self, state: &State) -> Result<(), Promise> {
         let reading = state.serving[READER] && state.trusted(READER) >= READ_QUORUM;
-        let holders = state.servers.iter().filter(|server| server.has_write || server.open).count();
+        let holders = state.count(|server| server.has_write || server.open);
         require(!reading || holders <= SET_SIZE - READ_QUORUM, CACHE_IS_CURRENT)
     }
 
@@ -122,40 +111,34 @@ impl Leases {
         self.flaw == Some(flaw)
     }
 
-    /// The writer may begin on four grants, as a takeover does, and get its fifth late. The reader begins
-    /// only on the version before the write, since no other can be stale.
-    fn may_begin(&self, state: &State, client: usize) -> bool {
-        let counts = |grant: Grant| (grant.stands || self.has(Flaw::BeginUnconfirmed)) && !grant.showed_write;
-        let careless = self.has(Flaw::IgnoreYouth) || client == READER && self.has(Flaw::ReadersIgnoreYouth);
-        let seasoned = state.count(client, |grant| counts(grant) && !grant.young);
-        state.count(client, counts) >= READ_QUORUM && (seasoned >= SEASONED_MIN || careless)
-    }
-
-    /// Ends a tenure that is down to too few leases. Another may begin.
-    fn review(&self, state: &mut State, client: usize) {
+    /// Ends a client's trust in a grant, and with it a tenure that is down to too few.
+    fn distrust(&self, state: &mut State, number: usize, client: usize) {
+        state.servers[number].trusted[client] = false;
+        state.servers[number].showed_old &= client != READER;
         state.serving[client] &= state.trusted(client) >= READ_QUORUM || self.has(Flaw::JoinAfterLapse);
     }
 
     fn grant_steps(&self, state: &State, number: usize, client: usize, next: &mut Next<State>) {
         let (server, name) = (state.servers[number], NAMES[client]);
-        if !server.grants.iter().any(|grant| grant.stands) {
+        if server.holder.is_none() && (!server.young || self.has(Flaw::WelcomeAtOnce)) {
             next.step(format_args!("server {number} grants to {name}"), |state| {
-                state.servers[number].grants[client] = Grant::default();
-                self.review(state, client);
-                let showed_write = server.has_write && client == READER;
-                let grant = Grant { stands: true, trusted: true, young: server.young, showed_write };
-                state.servers[number].grants[client] = grant;
+                let server = &mut state.servers[number];
+                (server.holder, server.trusted[client]) = (Some(client as u8), true);
+                if client == READER {
+                    server.showed_old = !server.has_write;
+                }
             });
         }
-        let grant = server.grants[client];
-        if grant.trusted {
-            next.step(format_args!("{name} gives up or loses its lease on server {number}"), |state| {
-                let early = grant.stands && self.has(Flaw::RevokeWithinLease);
-                let server = &mut state.servers[number];
-                server.grants[client] =
-                    if early { Grant { stands: false, ..grant } } else { Grant::default() };
-                server.open &= client == READER;
-                self.review(state, client);
+        if server.trusted[client] {
+            next.step(format_args!("{name} stops trusting server {number}"), |state| {
+                self.distrust(state, number, client);
+            });
+        }
+        if server.holder == Some(client as u8)
+            && (!server.trusted[client] || self.has(Flaw::RevokeWithinLease))
+        {
+            next.step(format_args!("server {number} ends its grant to {name}"), |state| {
+                state.servers[number] = Server { holder: None, open: false, ..server };
             });
         }
     }
@@ -167,19 +150,13 @@ impl Leases {
                 state.servers[number] = Server { open: false, has_write: true, ..server };
             });
         }
-        if state.restarts < self.restarts {
-            next.step(format_args!("server {number} restarts"), |state| {
-                let grants = server.grants.map(|grant| Grant { stands: false, ..grant });
-                state.servers[number] = Server { grants, young: true, open: false, ..server };
-                state.restarts += 1;
-            });
-        }
-        if server.young {
+        next.step(format_args!("server {number} restarts"), |state| {
+            state.servers[number] = Server { holder: None, young: true, open: false, ..server };
+        });
+        if server.young && !self.has(Flaw::WelcomeAtOnce) {
             next.step(format_args!("server {number} has been up for a lease"), |state| {
-                let aged =
-                    |it: Grant| if it.stands { Grant { young: false, ..it } } else { Grant::default() };
-                state.servers[number] = Server { grants: server.grants.map(aged), young: false, ..server };
-                [WRITER, READER].into_iter().for_each(|client| self.review(state, client));
+                state.servers[number].young = false;
+                [WRITER, READER].into_iter().for_each(|client| self.distrust(state, number, client));
             });
         }
     }

@@ -5,7 +5,6 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use sixfold_model::leases::Leases;
 use sixfold_model::names::Names;
 use sixfold_model::records::Records;
 use sixfold_model::relay::Relay;
@@ -23,7 +22,6 @@ fn main() -> ExitCode {
 
 fn search_all() -> Result<(), Counterexample> {
     run(Relay { combiners: 4, flaw: None })?;
-    run(Leases { restarts: 7, flaw: None })?;
     for impatient in [false, true] {
         run(Names { clients: 3, moves_only: false, impatient, flaw: None })?;
     }
@@ -31,9 +29,10 @@ fn search_all() -> Result<(), Counterexample> {
     run(Records { writes: 3, takeovers: 1, ..Records::default() })?;
     run(Records { writes: 1, takeovers: 3, ..Records::default() })?;
     run(Records { writes: 2, takeovers: 1, early_promises: 5, ..rollback })?;
-    run(Records { writes: 1, takeovers: 2, early_promises: 5, varied: true, ..rollback })?;
-    run(Records { writes: 2, takeovers: 1, varied: true, ..rollback })?;
-    run(Records { writes: 2, takeovers: 2, ..rollback })
+    run(Records { writes: 2, takeovers: 2, ..Records::default() })?;
+    run(Records { writes: 1, takeovers: 2, early_promises: 5, ..rollback })?;
+    run(Records { writes: 1, takeovers: 2, varied: true, ..Records::default() })?;
+    run(Records { writes: 2, takeovers: 1, varied: true, ..rollback })
 }
 
 fn run(model: impl Model + Debug) -> Result<(), Counterexample> {

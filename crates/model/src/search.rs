@@ -42,7 +42,7 @@ pub trait Model: Sync {
 }
 
 /// Fails with `promise` unless it is `kept`.
-pub(crate) fn require(kept: bool, promise: Promise) -> Result<(), Promise> {
+pub fn require(kept: bool, promise: Promise) -> Result<(), Promise> {
     kept.then_some(()).ok_or(promise)
 }
 
@@ -79,12 +79,12 @@ impl fmt::Debug for Counterexample {
 /// Checks every reachable state, and counts them.
 pub fn search<M: Model>(model: &M) -> Result<usize, Counterexample> {
     let search = Search { model, parents: DashMap::with_hasher_and_shard_amount(FxBuildHasher, 1024) };
-    let mut frontier = vec![model.start()];
-    search.parents.insert(search.fingerprint(&frontier[0]), START);
+    search.parents.insert(search.fingerprint(&model.start()), START);
+    // In batches, so that the memory of one depth is freed while the next is filled.
+    let mut frontier = vec![vec![model.start()]];
     while !frontier.is_empty() {
         let (found, broken): (Vec<_>, Vec<_>) =
-            frontier.par_iter().partition_map(|state| search.expand(state).map_or_else(Right, Left));
-        // Taking the least makes the promise that is reported the same however the threads race.
+            frontier.into_par_iter().partition_map(|batch| search.expand(&batch).map_or_else(Right, Left));
         if let Some((promise, end)) = broken.into_iter().min() {
             return Err(Counterexample { promise, steps: search.retrace(end) });
         }
@@ -95,6 +95,8 @@ pub fn search<M: Model>(model: &M) -> Result<usize, Counterexample> {
 
 /// Stands in for the parent of the first state.
 const START: u64 = 0;
+/// The most states that a thread takes at a time.
+const BATCH: usize = 1024;
 
 struct Search<'a, M> {
     model: &'a M,
@@ -103,19 +105,23 @@ struct Search<'a, M> {
 }
 
 impl<M: Model> Search<'_, M> {
-    /// Checks a state, and returns the unseen ones that follow it.
-    fn expand(&self, state: &M::State) -> Result<Vec<M::State>, (Promise, u64)> {
-        let parent = self.fingerprint(state);
-        self.model.check(state).map_err(|promise| (promise, parent))?;
-        let (mut unseen, mut stuck) = (Vec::new(), true);
-        self.visit(state, |_, child| {
-            stuck = false;
-            if let Entry::Vacant(entry) = self.parents.entry(self.fingerprint(&child)) {
-                entry.insert(parent);
-                unseen.push(child);
-            }
+    /// Checks some states, and returns the unseen ones that follow them. Of several broken promises it
+    /// gives the least, so that a search reports the same one however its threads race.
+    fn expand(&self, batch: &[M::State]) -> Result<Vec<Vec<M::State>>, (Promise, u64)> {
+        let mut unseen = Vec::new();
+        let broken = batch.iter().filter_map(|state| {
+            let (parent, mut stuck) = (self.fingerprint(state), true);
+            self.visit(state, |_, child| {
+                stuck = false;
+                if let Entry::Vacant(entry) = self.parents.entry(self.fingerprint(&child)) {
+                    entry.insert(parent);
+                    unseen.push(child);
+                }
+            });
+            let live = require(!stuck || self.model.is_finished(state), NO_DEADLOCK);
+            Some((self.model.check(state).and(live).err()?, parent))
         });
-        if stuck && !self.model.is_finished(state) { Err((NO_DEADLOCK, parent)) } else { Ok(unseen) }
+        broken.min().map_or_else(|| Ok(unseen.chunks(BATCH).map(<[_]>::to_vec).collect()), Err)
     }
 
     /// Replays the way to `end`, to learn the names of its steps.

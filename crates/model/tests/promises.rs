@@ -70,14 +70,14 @@ fn every_rule_about_records_is_needed() {
 
 #[test]
 fn no_cache_outlives_another_clients_write() {
-    holds(Leases { restarts: 4, flaw: None });
+    holds(Leases { flaw: None });
 }
 
 #[test]
 fn every_rule_about_leases_is_needed() {
     use leases::Flaw::*;
-    for flaw in [RevokeWithinLease, IgnoreYouth, ReadersIgnoreYouth, BeginUnconfirmed, JoinAfterLapse] {
-        breaks(Leases { restarts: 4, flaw: Some(flaw) }, leases::CACHE_IS_CURRENT);
+    for flaw in [RevokeWithinLease, WelcomeAtOnce, JoinAfterLapse] {
+        breaks(Leases { flaw: Some(flaw) }, leases::CACHE_IS_CURRENT);
     }
 }
 

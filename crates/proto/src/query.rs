@@ -58,8 +58,12 @@ pub struct Inspected {
     pub standing: Standing,
     /// The head at `standing.saved`.
     pub head: Head,
-    /// The clients that have it open; `None` if the server has not been up long enough to know.
-    pub pinned_by: Option<Vec<ClientId>>,
+    /// The head at `standing.last`, if that is a barrier.
+    pub barrier_head: Option<Head>,
+    /// Some client has it open, or the server has not been up long enough to know.
+    pub pinned: bool,
+    /// The clients with file locks on it of whom the server has heard nothing for a long time.
+    pub absent: Vec<ClientId>,
 }
 
 /// How one server is.

@@ -5,6 +5,7 @@
 //! them until the program has unlocked or closed the file.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sixfold_proto::head::{FileLock, FileLockOwner};
@@ -87,10 +88,25 @@ impl Client {
             Ok(outcome) => _ = set((take!(outcome, Number)? > 0).then_some(true)),
             Err(error) => {
                 set(Some(sure && !all));
+                if all {
+                    self.spawn(self.clone().free_later(inode, owner));
+                }
                 return Err(error);
             }
         }
         Ok(())
+    }
+
+    /// A program that has closed its file will not unlock again, and the servers evict only the dead.
+    async fn free_later(self, inode: InodeId, owner: FileLockOwner) {
+        loop {
+            self.sleep(Duration::from_secs(1)).await;
+            if self.local().file_locks.lock().sure_owners(inode).contains(&owner)
+                || self.update(inode, Update::FreeFileLock(owner, 0..u64::MAX)).await.is_ok()
+            {
+                return;
+            }
+        }
     }
 
     pub(super) async fn update_under_file_locks(&self, inode: InodeId, update: Update) -> Result<Outcome> {

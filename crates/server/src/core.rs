@@ -1,0 +1,159 @@
+//! The one owner of a server's state, and the way from a request to the code that deals with it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use sixfold_proto::machine::{Action, LinkId};
+use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, VolumeId};
+use sixfold_store::{Store, StoreError};
+
+use crate::heal::Backlog;
+use crate::locks::Lock;
+use crate::parked::Parked;
+use crate::reads::Job;
+use crate::records::Unsynced;
+use crate::sessions::Sessions;
+use crate::{Config, Stats};
+
+/// How often leases, parked records and the disk are looked at.
+const TICK: Duration = Duration::from_millis(25);
+/// The same when nothing is contended or parked.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+
+pub(crate) type Result<T> = std::result::Result<T, StoreError>;
+
+pub(crate) struct Core {
+    pub(crate) volume: VolumeId,
+    pub(crate) id: ServerId,
+    pub(crate) boot: BootId,
+    pub(crate) clock: Arc<dyn Clock>,
+    pub(crate) now: Instant,
+    pub(crate) started_at: Instant,
+    ticked_at: Instant,
+    pub(crate) store: Store,
+    pub(crate) sessions: Sessions,
+    pub(crate) locks: FxHashMap<InodeId, Lock>,
+    /// Inodes whose locks have waiters.
+    pub(crate) contended: BTreeSet<InodeId>,
+    /// Inodes whose locks are to be looked at in the next run.
+    pub(crate) touched: BTreeSet<InodeId>,
+    pub(crate) parked: BTreeMap<InodeId, Parked>,
+    pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
+    /// Inodes with records that the store had no room for.
+    pub(crate) starved: BTreeSet<InodeId>,
+    pub(crate) backlog: Backlog,
+    pub(crate) jobs: VecDeque<Job>,
+    pub(crate) actions: Vec<Action>,
+    pub(crate) stats: Stats,
+    /// An error of the store that the healer met.
+    pub(crate) failure: Option<StoreError>,
+}
+
+impl Core {
+    pub(crate) fn new(config: &Config, store: Store, clock: Arc<dyn Clock>) -> Self {
+        let now = clock.now();
+        Self {
+            volume: config.client.volume,
+            id: config.client.host.expect("a server's client names its host"),
+            boot: config.boot,
+            clock,
+            now,
+            started_at: now,
+            ticked_at: now,
+            store,
+            sessions: Sessions::default(),
+            locks: FxHashMap::default(),
+            contended: BTreeSet::new(),
+            touched: BTreeSet::new(),
+            parked: BTreeMap::new(),
+            unsynced: FxHashMap::default(),
+            starved: BTreeSet::new(),
+            backlog: Backlog::default(),
+            jobs: VecDeque::new(),
+            actions: Vec::new(),
+            stats: Stats::default(),
+            failure: None,
+        }
+    }
+
+    pub(crate) fn handle_request(&mut self, link: LinkId, request: Request) -> Result<()> {
+        match request {
+            Request::Hello(hello) => self.handle_hello(link, hello),
+            Request::Ping(sent) => self.handle_ping(link, sent),
+            _ if !self.sessions.is_open(link) => self.reject(link, "the session is not open".into()),
+            Request::Goodbye => self.handle_goodbye(link),
+            Request::Pin { add, remove } => self.sessions.pin(link, add, remove),
+            Request::Inode(inode, _) if inode.set() != self.id.set() => {
+                self.reject(link, format!("inode {inode} belongs to another set"));
+            }
+            Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
+            Request::Query(serial, query) => self.handle_query(link, serial, query)?,
+        }
+        Ok(())
+    }
+
+    fn handle_inode_request(&mut self, link: LinkId, inode: InodeId, request: InodeRequest) -> Result<()> {
+        match request {
+            InodeRequest::Lock(lock) => self.handle_lock(link, inode, lock),
+            InodeRequest::Yield(grant) => self.handle_yield(link, inode, grant),
+            InodeRequest::Release { confirm } => {
+                self.release(link, inode);
+                if confirm {
+                    self.reply_about(link, inode, InodeReply::Released);
+                }
+            }
+            InodeRequest::Prepare { grant, epoch } => self.handle_prepare(inode, grant, epoch)?,
+            InodeRequest::Append { record, .. } if !record.is_well_formed() => {
+                self.reject(link, "a record is malformed".into());
+            }
+            InodeRequest::Append { record, saved } => self.handle_append(inode, record, saved)?,
+            InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
+            InodeRequest::CatchUp(_) => self.backlog.want(inode, true),
+            InodeRequest::Fetch { serial, at, want } => self.handle_fetch(link, inode, serial, at, want)?,
+        }
+        Ok(())
+    }
+
+    /// Does all that can be done, and returns when it next needs to run.
+    pub(crate) fn run(&mut self, actions: &mut Vec<Action>) -> Result<Instant> {
+        if self.now >= self.next_tick() {
+            self.ticked_at = self.now;
+            self.store.tick(self.now);
+            self.tick_sessions();
+            self.tick_parked();
+            self.touched.extend(&self.contended);
+        }
+        while self.store.has_room()
+            && let Some(inode) = self.starved.pop_first()
+        {
+            self.advance(inode)?;
+        }
+        // An acknowledgement goes out before the grant that follows it.
+        while let Some(inode) = self.store.poll_synced() {
+            self.handle_synced(inode);
+        }
+        while let Some(inode) = self.touched.pop_first() {
+            self.review_lock(inode)?;
+        }
+        while let Some((inode, stripes)) = self.store.poll_damaged() {
+            self.backlog.note_damage(inode, stripes);
+        }
+        actions.append(&mut self.actions);
+        Ok(self.next_tick())
+    }
+
+    fn next_tick(&self) -> Instant {
+        self.ticked_at + if self.contended.is_empty() && self.parked.is_empty() { IDLE_TICK } else { TICK }
+    }
+
+    pub(crate) fn reply(&mut self, link: LinkId, reply: Reply) {
+        self.actions.push(Action::Reply(link, reply));
+    }
+
+    pub(crate) fn reply_about(&mut self, link: LinkId, inode: InodeId, reply: InodeReply) {
+        self.reply(link, Reply::Inode(inode, reply));
+    }
+}

@@ -1,0 +1,84 @@
+//! What a server knows that it has to heal.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use sixfold_proto::InodeId;
+
+/// Repairs at once. More may start for inodes that a client is using.
+pub(super) const REPAIRS_MAX: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    /// Inodes that wait for repair, and those of them that a client is using.
+    wanted: BTreeSet<InodeId>,
+    urgent: BTreeSet<InodeId>,
+    /// Each inode is repaired by one task at a time.
+    repairing: BTreeSet<InodeId>,
+    /// The inodes that have turned out to be behind, and are not yet whole.
+    pub(super) behind: BTreeSet<InodeId>,
+    pub(super) damaged: BTreeMap<InodeId, RangeSet<u64>>,
+    /// Buckets that a sweep which has had to repair something has still to go through.
+    pub(super) buckets_left: usize,
+    /// The numbers of the last sweep that was asked for, that began, and that finished.
+    pub(super) requested: u64,
+    pub(super) begun: u64,
+    pub(super) finished: u64,
+}
+
+impl Backlog {
+    pub(crate) fn want(&mut self, inode: InodeId, urgent: bool) {
+        if !self.repairing.contains(&inode) {
+            self.wanted.insert(inode);
+            if urgent {
+                self.urgent.insert(inode);
+            }
+        }
+    }
+
+    pub(crate) fn note_damage(&mut self, inode: InodeId, stripes: Range<u64>) {
+        if !stripes.is_empty() {
+            tracing::warn!(%inode, ?stripes, "cells have failed their checksums, and will be rebuilt");
+            self.damaged.entry(inode).or_default().insert(stripes);
+            self.want(inode, false);
+        }
+    }
+
+    /// Whether the inode's parked records may yet be of use to a repair.
+    pub(crate) fn is_repairing(&self, inode: InodeId) -> bool {
+        self.behind.contains(&inode) && self.repairing.contains(&inode)
+    }
+
+    pub(super) fn start_next(&mut self) -> Option<InodeId> {
+        let urgent = self.urgent.first().filter(|_| self.repairing.len() < 3 * REPAIRS_MAX);
+        let inode = *urgent.or(self.wanted.first().filter(|_| self.repairing.len() < REPAIRS_MAX))?;
+        self.claim(inode).then_some(inode)
+    }
+
+    /// Returns false if another task is repairing the inode.
+    pub(super) fn claim(&mut self, inode: InodeId) -> bool {
+        self.wanted.remove(&inode);
+        self.urgent.remove(&inode);
+        self.repairing.insert(inode)
+    }
+
+    pub(super) fn unclaim(&mut self, inode: InodeId) {
+        self.repairing.remove(&inode);
+    }
+
+    /// Returns the number of a sweep that has not begun yet.
+    pub(crate) fn request_sweep(&mut self) -> u64 {
+        self.requested = self.begun + 1;
+        self.requested
+    }
+
+    pub(crate) fn swept(&self) -> u64 {
+        self.finished
+    }
+
+    /// At least this many inodes are behind or damaged.
+    pub(crate) fn size(&self) -> u64 {
+        (self.behind.len() + self.damaged.len() + self.buckets_left) as u64
+    }
+}

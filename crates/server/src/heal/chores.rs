@@ -1,0 +1,153 @@
+//! Finishing what clients began and did not live to finish, and giving the space of deleted files back.
+//!
+//! An inode is looked at twice, a few seconds apart. A live client is done with its part long before
+//! that, so whatever both looks show has been abandoned. Doing a chore twice, or for a client that is
+//! merely slow, costs time and nothing else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use sixfold_proto::head::{Attrs, Life};
+use sixfold_proto::op::Update;
+use sixfold_proto::query::Inspected;
+use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, WRITE_QUORUM};
+use sixfold_store::Entry;
+
+use super::repair::has_no_trace;
+use super::{Healer, Result};
+use crate::reads::INSPECT_MAX;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// Longer than a lease, and than a client takes to report an open file.
+const SECOND_LOOK: Duration = Duration::from_millis(2500);
+/// Each of the six servers waits this much longer than the one before it, so that one does the work.
+const STAGGER: Duration = Duration::from_millis(400);
+const CHORES_MAX: usize = 32;
+
+/// By inode, when it is due for another look and what the last look showed.
+type Watched = BTreeMap<InodeId, (Instant, Inspected)>;
+
+impl Healer {
+    pub(super) async fn do_chores_for_ever(self) {
+        let mut watched = Watched::new();
+        loop {
+            self.client.sleep(ROUND).await;
+            let Ok(due) = self.look(&mut watched) else { return };
+            for batch in due.chunks(INSPECT_MAX) {
+                let views = self.inspect(&batch.iter().map(|(inode, ..)| *inode).collect::<Vec<_>>()).await;
+                let chores: Vec<_> = batch
+                    .iter()
+                    .zip(views)
+                    .map(|((inode, then, now), views)| self.tidy(*inode, then, now, views))
+                    .collect();
+                stream::iter(chores).buffer_unordered(CHORES_MAX).count().await;
+            }
+        }
+    }
+
+    /// Returns the inodes that are due and have something abandoned, with both looks at each.
+    fn look(&self, watched: &mut Watched) -> Result<Vec<(InodeId, Inspected, Inspected)>> {
+        self.with_core(|core| {
+            let (mut before, mut due) = (std::mem::take(watched), Vec::new());
+            for inode in core.store.unsettled().collect::<Vec<_>>() {
+                let then = match before.remove(&inode) {
+                    Some((at, then)) if core.now < at || due.len() >= 8 * INSPECT_MAX => {
+                        watched.insert(inode, (at, then));
+                        continue;
+                    }
+                    then => then,
+                };
+                let now = core.inspect(inode)?;
+                due.extend(
+                    then.filter(|(_, then)| is_abandoned(then, &now))
+                        .map(|(_, then)| (inode, then, now.clone())),
+                );
+                let turn = STAGGER * inode.cell_index(core.id.slot()) as u32;
+                watched.insert(inode, (core.now + SECOND_LOOK + turn, now));
+            }
+            Ok(due)
+        })
+    }
+
+    /// A chore that fails is simply found again.
+    async fn tidy(
+        &self,
+        inode: InodeId,
+        then: &Inspected,
+        now: &Inspected,
+        views: Vec<(ServerId, Inspected)>,
+    ) {
+        let others = || views.iter().map(|(_, view)| view);
+        let ahead = |view: &Inspected| view.standing.saved > now.standing.saved;
+        if now.standing.partial || others().any(ahead) {
+            return self.catch_up(inode, &views);
+        }
+        if now.head.life == Life::Gone {
+            let forgettable =
+                |view: &&Inspected| view.head.life == Life::Gone || has_no_trace(&view.standing);
+            if others().filter(forgettable).count() == SET_SIZE - 1 {
+                _ = self.with_core(|core| core.store.log(inode, Entry::Erase));
+            }
+            return;
+        }
+        if views.len() + 1 < WRITE_QUORUM {
+            return;
+        }
+        let mut updates = Vec::new();
+        updates.extend(has_stuck_tail(then, now).then_some(Update::Settle));
+        updates.extend(
+            (is_nameless(then) && is_nameless(now) && !now.pinned && others().all(|view| !view.pinned))
+                .then_some(Update::Reap),
+        );
+        let absent =
+            |client: &&_| others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM;
+        updates.extend(now.absent.iter().filter(absent).map(|client| Update::Evict(*client)));
+        let mut done = 0;
+        for update in updates {
+            done += u64::from(self.client.update(inode, update).await.is_ok());
+        }
+        for intent in now.head.intents.iter().filter(|intent| then.head.intents.contains(intent)) {
+            done += u64::from(self.client.resolve_abandoned(inode, intent).await.is_ok());
+        }
+        for commit in now.head.commits.iter().filter(|commit| then.head.commits.contains(commit)) {
+            done += u64::from(self.client.conclude(inode, commit.clone(), true).await.is_ok());
+        }
+        self.core.lock().stats.chores += done;
+    }
+
+    /// Chores on a copy that is out of date would be guesses.
+    fn catch_up(&self, inode: InodeId, views: &[(ServerId, Inspected)]) {
+        let saved = views
+            .iter()
+            .filter(|(_, view)| !view.standing.partial)
+            .map(|(_, view)| view.standing.saved)
+            .max();
+        _ = self.with_core(|core| {
+            if core.store.replica(inode)?.standing.partial {
+                core.backlog.want(inode, false);
+            }
+            core.handle_saved(inode, saved.unwrap_or_default())
+        });
+    }
+}
+
+fn is_abandoned(then: &Inspected, now: &Inspected) -> bool {
+    now.standing.partial
+        || now.head.life == Life::Gone
+        || has_stuck_tail(then, now)
+        || is_nameless(then) && !now.pinned
+        || !now.absent.is_empty()
+        || now.head.intents.iter().any(|intent| then.head.intents.contains(intent))
+        || now.head.commits.iter().any(|commit| then.head.commits.contains(commit))
+}
+
+/// A record has stayed pending, or a takeover has got no further than its promise.
+fn has_stuck_tail(then: &Inspected, now: &Inspected) -> bool {
+    let standing = now.standing;
+    then.standing == standing && (standing.last != standing.saved || standing.promised > standing.last.epoch)
+}
+
+fn is_nameless(view: &Inspected) -> bool {
+    matches!(view.head.life, Life::Unborn | Life::Alive(Attrs { links: 0, .. }))
+}

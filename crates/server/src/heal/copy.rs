@@ -1,0 +1,250 @@
+//! One pass of copying from the other servers: items whose values differ, and stripes whose versions do.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rangemap::{RangeMap, RangeSet};
+use sixfold_proto::item::{Key, Page};
+use sixfold_proto::message::{Data, Want};
+use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::record::{Extent, Fragment};
+use sixfold_proto::runs::Stripes;
+use sixfold_proto::{CELL, DATA_CELLS, InodeId, SET_SIZE, ServerId, Stamp, code};
+use sixfold_store::{Entry, Patch};
+
+use super::{Healer, Result, Setback};
+use crate::core::{self, Core};
+
+/// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
+const STEP: u64 = 128;
+const SYNC_POLL: Duration = Duration::from_millis(1);
+
+pub(super) struct Copy<'a> {
+    healer: &'a Healer,
+    inode: InodeId,
+    target: Stamp,
+    sources: Vec<ServerId>,
+    /// The newest version that any source has read from.
+    horizon: Stamp,
+}
+
+impl<'a> Copy<'a> {
+    pub(super) fn new(healer: &'a Healer, inode: InodeId, target: Stamp, mut sources: Vec<ServerId>) -> Self {
+        // Listings come from the first source, which should not be the same for every inode.
+        let first = inode.scatter() as usize % sources.len();
+        sources.rotate_left(first);
+        Self { healer, inode, target, sources, horizon: target }
+    }
+
+    /// Returns the horizon. The copy then equals the target in all that no record up to there has touched.
+    pub(super) async fn all_that_differs(mut self) -> Result<Stamp> {
+        let mut keys = Key::all();
+        while keys.start < keys.end {
+            keys.start = self.copy_items(keys.clone()).await?;
+        }
+        let mut from = 0;
+        while from < u64::MAX {
+            from = self.copy_stripes(from).await?;
+        }
+        Ok(self.horizon)
+    }
+
+    /// Replaces cells by ones of the same version. A stripe that has moved on has no need of it.
+    pub(super) async fn mend(mut self, stripes: Range<u64>) -> Result<()> {
+        let inode = self.inode;
+        let ours = self.healer.with_core(|core| core.versions(inode, stripes.clone()))?;
+        for step in steps(&ours.iter().map(|(stripes, _)| stripes.clone()).collect()) {
+            let mut fragment = self.rebuild(step.clone()).await?.fragment;
+            self.healer.with_core(|core| {
+                let ours = core.versions(inode, step.clone())?;
+                for stripe in step
+                    .filter(|stripe| ours.get(stripe).copied() != fragment.version(*stripe))
+                    .collect::<Vec<_>>()
+                {
+                    fragment.cells.remove(stripe..stripe + 1);
+                }
+                let extents = fragment.cells.spans().flat_map(|span| {
+                    ours.overlapping(span.clone())
+                        .map(move |(stripes, &version)| Extent { stripes: clip(stripes, &span), version })
+                });
+                fragment.extents = extents.collect();
+                core.stats.mended_cells += fragment.cells.count() as u64;
+                core.store.log(inode, Entry::Patch(Patch { fragment, ..Patch::default() }))
+            })?;
+            self.pace().await?;
+        }
+        Ok(())
+    }
+
+    /// Copies the first page of `keys`, and returns where it ended.
+    async fn copy_items(&mut self, keys: Range<Key>) -> Result<Key> {
+        let Data::Items(Page { items, end }) = self.ask_one(Want::Items(keys.clone())).await? else {
+            return Err(Setback::TooFewSources);
+        };
+        let mut changes: BTreeMap<Key, _> =
+            items.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        let mut rest = keys.start..end.clone();
+        while rest.start < rest.end {
+            let ours = self.healer.with_core(|core| {
+                let saved = core.store.replica(self.inode)?.standing.saved;
+                core.store.items(self.inode, saved, rest.clone())
+            })?;
+            let ours = ours.ok_or(Setback::Moved)?;
+            for (key, value) in ours.items {
+                if *changes.entry(key.clone()).or_insert(None) == Some(value) {
+                    changes.remove(&key);
+                }
+            }
+            rest.start = ours.end;
+        }
+        self.apply(Patch { items: changes, ..Patch::default() }).await?;
+        Ok(end)
+    }
+
+    /// Copies what differs among the first extents from `from` on, and returns where those ended.
+    async fn copy_stripes(&mut self, from: u64) -> Result<u64> {
+        let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
+            return Err(Setback::TooFewSources);
+        };
+        let mut surplus = self.healer.with_core(|core| core.versions(self.inode, from..end))?;
+        let mut wanted = RangeSet::new();
+        for Extent { stripes, version } in theirs.into_iter().filter(|extent| !extent.stripes.is_empty()) {
+            wanted.insert(stripes.clone());
+            for (same, _) in surplus.overlapping(stripes.clone()).filter(|(_, ours)| **ours == version) {
+                wanted.remove(clip(same, &stripes));
+            }
+            surplus.remove(stripes);
+        }
+        self.apply(Patch {
+            holes: surplus.into_iter().map(|(stripes, _)| stripes).collect(),
+            ..Patch::default()
+        })
+        .await?;
+        for step in steps(&wanted) {
+            let patch = self.rebuild(step).await?;
+            self.apply(patch).await?;
+        }
+        Ok(end)
+    }
+
+    /// Works this server's cells out from the others'.
+    async fn rebuild(&mut self, stripes: Range<u64>) -> Result<Patch> {
+        let mut fragments: [Option<Fragment>; SET_SIZE] = Default::default();
+        let query = Query::Copy(self.inode, self.target, Want::Cells(stripes.clone()));
+        for (server, answer) in self.healer.ask_each(&self.sources, query).await {
+            if let Answer::Copied(at, Data::Cells(fragment)) = answer {
+                self.horizon = self.horizon.max(at);
+                fragments[self.inode.cell_index(server.slot())] = Some(fragment);
+            }
+        }
+        let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
+        let mut run = Vec::new();
+        let mut run_start = stripes.start;
+        for stripe in stripes.clone() {
+            let seen: Vec<Option<u64>> =
+                fragments.iter().flatten().map(|fragment| fragment.version(stripe)).collect();
+            let version = seen
+                .iter()
+                .find(|version| seen.iter().filter(|other| other == version).count() >= DATA_CELLS);
+            let cells = |version| {
+                fragments.each_ref().map(|fragment| {
+                    fragment
+                        .as_ref()
+                        .filter(|fragment| fragment.version(stripe) == Some(version))?
+                        .cells
+                        .get(stripe)
+                })
+            };
+            match version {
+                Some(&Some(version)) if code::decode(cells(version), &mut run) => {
+                    versions.insert(stripe..stripe + 1, version);
+                    continue;
+                }
+                Some(None) => patch.holes.push(stripe..stripe + 1),
+                // The sources disagree, so a record after the target has touched it, and will again here.
+                _ if seen.iter().any(|version| *version != seen[0]) => {}
+                _ => return Err(Setback::TooFewSources),
+            }
+            whole.insert(std::mem::replace(&mut run_start, stripe + 1), std::mem::take(&mut run).into());
+        }
+        whole.insert(run_start, run.into());
+        patch.fragment = Fragment {
+            extents: versions.into_iter().map(|(stripes, version)| Extent { stripes, version }).collect(),
+            cells: code::encode(&whole, self.inode.cell_index(self.healer.id.slot())),
+        };
+        Ok(patch)
+    }
+
+    async fn ask_one(&mut self, want: Want) -> Result<Data> {
+        for _ in 0..self.sources.len() {
+            let query = Query::Copy(self.inode, self.target, want.clone());
+            if let Ok(Answer::Copied(at, data)) = self.healer.client.ask(self.sources[0], query).await {
+                self.horizon = self.horizon.max(at);
+                return Ok(data);
+            }
+            self.sources.rotate_left(1);
+        }
+        Err(Setback::TooFewSources)
+    }
+
+    async fn apply(&self, patch: Patch) -> Result<()> {
+        if patch.items.is_empty() && patch.holes.is_empty() && patch.fragment.cells.is_empty() {
+            return Ok(());
+        }
+        self.pace().await?;
+        self.healer.with_core(|core| {
+            let items: usize = patch
+                .items
+                .iter()
+                .map(|(key, value)| key.0.len() + value.as_ref().map_or(0, |value| value.len()))
+                .sum();
+            core.stats.repaired_bytes += (items + patch.fragment.cells.count() * CELL) as u64;
+            core.store.log(self.inode, Entry::Patch(patch))
+        })
+    }
+
+    /// Waits for the step before to be synced, so that repair never runs ahead of the disk.
+    async fn pace(&self) -> Result<()> {
+        let ticket = self.healer.with_core(|core| Ok(core.store.ticket(self.inode)))?;
+        while self
+            .healer
+            .with_core(|core| Ok(ticket.is_some_and(|ticket| !core.store.is_synced(self.inode, ticket))))?
+        {
+            self.healer.client.sleep(SYNC_POLL).await;
+        }
+        self.healer.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)
+    }
+}
+
+impl Core {
+    /// The versions of this server's stripes, as applied.
+    fn versions(&mut self, inode: InodeId, mut stripes: Range<u64>) -> core::Result<RangeMap<u64, u64>> {
+        let saved = self.store.replica(inode)?.standing.saved;
+        let mut versions = RangeMap::new();
+        while !stripes.is_empty()
+            && let Some((extents, end)) = self.store.extents(inode, saved, stripes.start)?
+        {
+            let clipped = extents.into_iter().map(|extent| (clip(&extent.stripes, &stripes), extent.version));
+            versions.extend(clipped.filter(|(stripes, _)| !stripes.is_empty()));
+            stripes.start = end;
+        }
+        Ok(versions)
+    }
+}
+
+/// Ranges of at most [`STEP`] stripes that cover `wanted`. Near neighbours share one.
+fn steps(wanted: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+    let mut rest = wanted.clone();
+    std::iter::from_fn(move || {
+        let start = rest.first()?.start;
+        let window = start..start + STEP;
+        let end = rest.overlapping(&window).next_back()?.end.min(window.end);
+        rest.remove(window);
+        Some(start..end)
+    })
+}
+
+fn clip(range: &Range<u64>, bounds: &Range<u64>) -> Range<u64> {
+    range.start.max(bounds.start)..range.end.min(bounds.end)
+}

@@ -1,0 +1,187 @@
+//! Bringing this server's copy of one inode up to a version that will never be dropped.
+//!
+//! Repair takes no lock, so writers carry on. A pass of [`copy`](super::copy) therefore yields a blend:
+//! the target version, except where later records have touched it. Those records have been parked
+//! here meanwhile, and learning them makes the blend whole, because a record only ever sets values.
+
+use std::time::Duration;
+
+use sixfold_proto::head::{Head, Life};
+use sixfold_proto::query::Inspected;
+use sixfold_proto::record::Standing;
+use sixfold_proto::{
+    DATA_CELLS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM,
+};
+use sixfold_store::Entry;
+
+use super::copy::Copy;
+use super::{Healer, Result, Setback};
+use crate::core::{self, Core};
+
+/// Passes before a repair gives other inodes a turn.
+const PASSES_MAX: usize = 8;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Only this many servers can lack a saved inode: one that it missed, and one that lost its disk.
+const LACKING_MAX: usize = SET_SIZE - WRITE_QUORUM + FORGETFUL_MAX;
+
+#[derive(PartialEq)]
+pub(super) enum Found {
+    /// The copy has all that is decided.
+    Level,
+    /// The inode has been deleted.
+    Deleted,
+}
+
+pub(super) fn has_no_trace(standing: &Standing) -> bool {
+    standing.last == Stamp::ZERO && !standing.partial
+}
+
+impl Healer {
+    /// Repairs an inode that has been claimed from the backlog.
+    pub(super) async fn repair_wanted(self, inode: InodeId) {
+        let result = match self.repair(inode).await {
+            Ok(_) => self.mend(inode).await,
+            Err(setback) => Err(setback),
+        };
+        if let Err(setback) = &result {
+            tracing::debug!(%inode, %setback, "a repair must wait");
+            self.client.sleep(RETRY_AFTER).await;
+        }
+        let backlog = &mut self.core.lock().backlog;
+        backlog.unclaim(inode);
+        if backlog.behind.contains(&inode) || backlog.damaged.contains_key(&inode) {
+            backlog.want(inode, false);
+        }
+    }
+
+    pub(super) async fn repair(&self, inode: InodeId) -> Result<Found> {
+        for _ in 0..PASSES_MAX {
+            match self.repair_once(inode).await {
+                Err(Setback::Moved) => {}
+                Ok(found) => {
+                    self.core.lock().backlog.behind.remove(&inode);
+                    return Ok(found);
+                }
+                setback => return setback,
+            }
+        }
+        Err(Setback::Moved)
+    }
+
+    async fn repair_once(&self, inode: InodeId) -> Result<Found> {
+        // Read before the others are asked: what was saved here by now had reached five by now.
+        let (ours, heard_of) = self.with_core(|core| {
+            let heard_of = core.parked.get(&inode).is_some_and(|parked| parked.saved().next().is_some());
+            Ok((core.store.replica(inode)?.standing, heard_of))
+        })?;
+        let views = self.inspect(&[inode]).await.concat();
+        let (target, head) = decided_version(&views).ok_or(Setback::TooFewSources)?;
+        let forgotten = views.iter().filter(|(_, view)| has_no_trace(&view.standing)).count() > LACKING_MAX;
+        if head.life == Life::Gone {
+            return self.with_core(|core| core.adopt_tombstone(inode, target, head));
+        }
+        if forgotten {
+            let once_saved = ours.saved != Stamp::ZERO || ours.partial || heard_of;
+            return self.with_core(|core| core.erase_ghost(inode, once_saved, target));
+        }
+        let sources =
+            views.iter().filter(|(_, view)| !view.standing.partial && view.standing.last.seq >= target.seq);
+        let sources: Vec<ServerId> = sources.map(|(server, _)| *server).collect();
+        if !self.with_core(|core| core.is_behind(inode, target))? {
+            return Ok(Found::Level);
+        }
+        self.core.lock().backlog.behind.insert(inode);
+        if sources.len() < DATA_CELLS {
+            return Err(Setback::TooFewSources);
+        }
+        self.with_core(|core| core.log_synced(inode, Entry::Partial, None))?;
+        let horizon = Copy::new(self, inode, target, sources).all_that_differs().await?;
+        self.with_core(|core| core.finish_repair(inode, target, head, horizon))?
+            .then_some(Found::Level)
+            .ok_or(Setback::Moved)
+    }
+
+    /// Rebuilds the cells of a whole copy that have failed their checksums.
+    async fn mend(&self, inode: InodeId) -> Result<()> {
+        while let Some(stripes) =
+            self.with_core(|core| Ok(core.backlog.damaged.get(&inode).and_then(|set| set.first().cloned())))?
+        {
+            let saved = self.with_core(|core| Ok(core.store.replica(inode)?.standing.saved))?;
+            if saved != Stamp::ZERO {
+                Copy::new(self, inode, saved, self.peers()).mend(stripes.clone()).await?;
+            }
+            let damaged = &mut self.core.lock().backlog.damaged;
+            damaged.entry(inode).or_default().remove(stripes);
+            if damaged[&inode].is_empty() {
+                damaged.remove(&inode);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The newest version that the others show to be final: a saved one, or a barrier on four of them.
+fn decided_version(views: &[(ServerId, Inspected)]) -> Option<(Stamp, Head)> {
+    let whole = || views.iter().map(|(_, view)| view).filter(|view| !view.standing.partial);
+    let saved = whole().map(|view| (view.standing.saved, &view.head));
+    let barriers = whole().filter_map(|view| Some((view.standing.last, view.barrier_head.as_ref()?)));
+    let decided = barriers
+        .filter(|(stamp, _)| whole().filter(|view| view.standing.last == *stamp).count() >= READ_QUORUM);
+    saved.chain(decided).max_by_key(|(stamp, _)| *stamp).map(|(stamp, head)| (stamp, head.clone()))
+}
+
+impl Core {
+    fn is_behind(&mut self, inode: InodeId, target: Stamp) -> core::Result<bool> {
+        let replica = self.store.replica(inode)?;
+        Ok(replica.standing.partial || replica.standing.saved < target && !replica.holds(target))
+    }
+
+    /// Makes a blend of versions from `target` to `horizon` whole, if the records between are parked.
+    fn finish_repair(
+        &mut self,
+        inode: InodeId,
+        target: Stamp,
+        mut head: Head,
+        horizon: Stamp,
+    ) -> core::Result<bool> {
+        if horizon > target {
+            let Some(records) = self.parked.get(&inode).and_then(|parked| parked.bridge(target, horizon))
+            else {
+                return Ok(false);
+            };
+            self.stats.repairs_bridged += 1;
+            for record in records {
+                head = record.change.head.clone();
+                self.store.log(inode, Entry::Learn(record))?;
+            }
+        }
+        self.stats.repaired_inodes += 1;
+        self.make_whole(inode, horizon, head).map(|()| true)
+    }
+
+    fn make_whole(&mut self, inode: InodeId, stamp: Stamp, head: Head) -> core::Result<()> {
+        self.log_synced(inode, Entry::Whole(stamp, head), None)?;
+        self.note_caught_up(inode);
+        self.advance(inode)
+    }
+
+    fn adopt_tombstone(&mut self, inode: InodeId, stamp: Stamp, head: Head) -> core::Result<Found> {
+        if !has_no_trace(&self.store.replica(inode)?.standing) && self.is_behind(inode, stamp)? {
+            self.make_whole(inode, stamp, head)?;
+        }
+        self.parked.remove(&inode);
+        Ok(Found::Deleted)
+    }
+
+    /// Most servers have no trace of the inode. If it was ever saved, it has been deleted and forgotten.
+    fn erase_ghost(&mut self, inode: InodeId, once_saved: bool, target: Stamp) -> core::Result<Found> {
+        if once_saved {
+            self.stats.ghosts_erased += u64::from(!has_no_trace(&self.store.replica(inode)?.standing));
+            self.parked.remove(&inode);
+            self.store.log(inode, Entry::Erase)?;
+            self.note_caught_up(inode);
+        }
+        Ok(if once_saved || target != Stamp::ZERO { Found::Deleted } else { Found::Level })
+    }
+}

@@ -1,0 +1,144 @@
+//! Sixfold's server, with no I/O in it.
+//!
+//! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the records
+//! of whoever holds a lock (`records`), and reads them back (`reads`). Beside that runs an ordinary
+//! client, through which the server catches up and tidies after clients that died (`heal`).
+
+mod core;
+mod heal;
+mod locks;
+mod parked;
+mod reads;
+mod records;
+mod sessions;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sixfold_client::Client;
+use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::{BootId, Clock, Instant};
+use sixfold_store::{Store, StoreError};
+
+use crate::core::Core;
+use crate::heal::Healer;
+pub use crate::reads::{Done, Job};
+
+/// A server's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The settings of the client inside it. `host` says which server this is.
+    pub client: sixfold_client::Config,
+    /// Must be random, and new at every start.
+    pub boot: BootId,
+}
+
+/// Counts since the server started.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct Stats {
+    /// Locks granted.
+    pub grants: u64,
+    /// Holders asked to let go.
+    pub recalls: u64,
+    /// Grants taken from holders whose leases had run out.
+    pub revocations: u64,
+    /// Records accepted under a grant.
+    pub records_accepted: u64,
+    /// Records taken without a grant, on hearing that they were saved.
+    pub records_learned: u64,
+    /// Inodes copied from the other servers.
+    pub repaired_inodes: u64,
+    /// Bytes copied for them.
+    pub repaired_bytes: u64,
+    /// Repairs that ended by learning the records that had arrived meanwhile.
+    pub repairs_bridged: u64,
+    /// Damaged cells replaced.
+    pub mended_cells: u64,
+    /// Old copies of deleted inodes thrown away.
+    pub ghosts_erased: u64,
+    /// Things done on behalf of clients that had gone.
+    pub chores: u64,
+    /// Of the client inside.
+    #[serde(skip)]
+    pub client: sixfold_client::Stats,
+    /// Of the disk.
+    #[serde(skip)]
+    pub store: sixfold_store::Stats,
+}
+
+/// One server.
+pub struct Server {
+    core: Arc<Mutex<Core>>,
+    client: Client,
+    healer: Healer,
+    failure: Option<StoreError>,
+}
+
+impl Server {
+    /// A server on an open store.
+    ///
+    /// # Panics
+    /// If the configuration names no host.
+    pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
+        let client = Client::new(config.client.clone(), clock.clone());
+        let core = Arc::new(Mutex::new(Core::new(&config, store, clock)));
+        let healer = Healer::start(core.clone(), client.clone());
+        Self { core, client, healer, failure: None }
+    }
+
+    /// The next piece of disk work. Take all there is after every run.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.failure.is_none().then(|| self.core.lock().poll_job())?
+    }
+
+    /// Takes note of a finished job. Run the server afterwards.
+    pub fn handle_done(&mut self, done: Done) {
+        self.try_core(|core| core.handle_done(done));
+    }
+
+    /// What went wrong with the disk. From then on the server says nothing.
+    pub fn failure(&self) -> Option<&StoreError> {
+        self.failure.as_ref()
+    }
+
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        let core = self.core.lock();
+        Stats { client: self.client.stats(), store: core.store.stats(), ..core.stats.clone() }
+    }
+
+    fn try_core<T>(&mut self, work: impl FnOnce(&mut Core) -> Result<T, StoreError>) -> Option<T> {
+        if self.failure.is_some() {
+            return None;
+        }
+        let core = &mut *self.core.lock();
+        core.now = core.clock.now();
+        core.failure.take().map_or_else(|| work(core), Err).map_err(|error| self.failure = Some(error)).ok()
+    }
+}
+
+impl Machine for Server {
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
+            Event::Closed(link) => self.core.lock().handle_closed(link),
+            Event::Reply(..) | Event::Lost(_) => self.client.handle(event),
+        }
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        if self.try_core(|core| core.run(actions)).is_none() {
+            return Instant(u64::MAX);
+        }
+        self.healer.start_repairs();
+        let client_due = self.client.run(actions);
+        // The healer runs among the client's tasks, and may have moved inodes on.
+        self.try_core(|core| core.run(actions)).map_or(Instant(u64::MAX), |due| due.min(client_due))
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.client.halt();
+    }
+}

@@ -1,0 +1,175 @@
+//! The lock table: a fair queue for each inode, in memory.
+//!
+//! Every server serves the oldest ticket first, so six tables that hear requests in different orders
+//! still come to agree. Requests only edit the table; [`Core::review_lock`] then makes it right again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sixfold_proto::machine::LinkId;
+use sixfold_proto::message::{self, Grant, InodeReply, Mode};
+use sixfold_proto::{GrantId, InodeId, Instant, OpId};
+
+use crate::core::{Core, Result};
+
+/// A holder that has kept pinging but ignored a recall for this long loses its session.
+const DEAF_MAX: Duration = Duration::from_secs(7);
+
+#[derive(Default)]
+pub(crate) struct Lock {
+    holders: BTreeMap<LinkId, Holder>,
+    waiters: BTreeMap<(OpId, LinkId), message::Lock>,
+    /// The inode has moved on without its holders' doing, and they have not been told.
+    pub(crate) caught_up: bool,
+}
+
+struct Holder {
+    request: message::Lock,
+    grant: GrantId,
+    /// The oldest ticket that it has been told of, and when it was first told of any.
+    recalled: Option<(OpId, Instant)>,
+}
+
+impl Lock {
+    /// The session that holds the lock exclusively under this very grant. This is the fence.
+    pub(crate) fn writer(&self, grant: GrantId) -> Option<LinkId> {
+        let (link, holder) = self.holders.first_key_value()?;
+        (holder.grant == grant && holder.request.mode == Mode::Exclusive).then_some(*link)
+    }
+
+    fn admits(&self, mode: Mode) -> bool {
+        self.holders.values().next().is_none_or(|holder| holder.request.mode.max(mode) == Mode::Shared)
+    }
+
+    fn oldest_waiter(&self) -> Option<OpId> {
+        self.waiters.keys().next().map(|(ticket, _)| *ticket)
+    }
+}
+
+impl Core {
+    pub(crate) fn handle_lock(&mut self, link: LinkId, inode: InodeId, request: message::Lock) {
+        self.release(link, inode);
+        if let Some(session) = self.sessions.get_mut(link) {
+            session.inodes.insert(inode);
+            self.locks.entry(inode).or_default().waiters.insert((request.ticket, link), request);
+        }
+    }
+
+    pub(crate) fn handle_yield(&mut self, link: LinkId, inode: InodeId, grant: GrantId) {
+        if let Some(lock) = self.locks.get_mut(&inode)
+            && lock.holders.get(&link).is_some_and(|holder| holder.grant == grant)
+            && let Some(Holder { request, .. }) = lock.holders.remove(&link)
+        {
+            lock.waiters.insert((request.ticket, link), request);
+            self.touched.insert(inode);
+        }
+    }
+
+    pub(crate) fn release(&mut self, link: LinkId, inode: InodeId) {
+        if self.locks.get_mut(&inode).and_then(|lock| lock.holders.remove(&link)).is_none() {
+            self.stop_waiting(link, inode);
+        }
+        if let Some(session) = self.sessions.get_mut(link) {
+            session.inodes.remove(&inode);
+        }
+        self.touched.insert(inode);
+    }
+
+    pub(crate) fn stop_waiting(&mut self, link: LinkId, inode: InodeId) {
+        if let Some(lock) = self.locks.get_mut(&inode) {
+            lock.waiters.retain(|(_, waiter), _| *waiter != link);
+            self.touched.insert(inode);
+        }
+    }
+
+    /// Revokes, grants and recalls as the queue now requires.
+    pub(crate) fn review_lock(&mut self, inode: InodeId) -> Result<()> {
+        let Some(mut lock) = self.locks.remove(&inode) else { return Ok(()) };
+        // A grant shows the inode's standing, and a server reports only what it has synced.
+        let synced = !self.unsynced.contains_key(&inode);
+        if synced && std::mem::take(&mut lock.caught_up) {
+            for (&link, holder) in &lock.holders {
+                let grant = self.describe(inode, holder.grant, holder.recalled.map(|(ticket, _)| ticket))?;
+                self.reply_about(link, inode, InodeReply::CaughtUp(grant));
+            }
+        }
+        let mut granted = Vec::new();
+        while let Some((_, next)) = lock.waiters.first_key_value() {
+            let mode = next.mode;
+            if !lock.admits(mode) {
+                self.send_grants(inode, &mut lock, &mut granted)?;
+                self.revoke_expired(inode, &mut lock);
+            }
+            let Some(((_, link), request)) =
+                (synced && lock.admits(mode)).then(|| lock.waiters.pop_first()).flatten()
+            else {
+                break;
+            };
+            self.stats.grants += 1;
+            let grant = GrantId { boot: self.boot, serial: self.stats.grants };
+            lock.holders.insert(link, Holder { request, grant, recalled: None });
+            granted.push(link);
+        }
+        self.send_grants(inode, &mut lock, &mut granted)?;
+        let deaf = self.recall(inode, &mut lock);
+
+        if lock.waiters.is_empty() {
+            self.contended.remove(&inode)
+        } else {
+            self.contended.insert(inode)
+        };
+        if !(lock.holders.is_empty() && lock.waiters.is_empty()) {
+            self.locks.insert(inode, lock);
+        }
+        for link in deaf {
+            self.reject(link, format!("it has ignored a recall of inode {inode}"));
+        }
+        Ok(())
+    }
+
+    /// Sent last of all, so that each grant can say who waits behind it.
+    fn send_grants(&mut self, inode: InodeId, lock: &mut Lock, granted: &mut Vec<LinkId>) -> Result<()> {
+        let waiter = lock.oldest_waiter();
+        for link in granted.drain(..) {
+            let Some(holder) = lock.holders.get_mut(&link) else { continue };
+            holder.recalled = waiter.map(|ticket| (ticket, self.now));
+            let grant = self.describe(inode, holder.grant, waiter)?;
+            self.reply_about(link, inode, InodeReply::Granted(holder.request.tenure, grant));
+        }
+        Ok(())
+    }
+
+    fn revoke_expired(&mut self, inode: InodeId, lock: &mut Lock) {
+        let expired = lock.holders.extract_if(.., |link, _| self.sessions.has_expired(*link, self.now));
+        for (link, holder) in expired.collect::<Vec<_>>() {
+            self.stats.revocations += 1;
+            self.reply_about(link, inode, InodeReply::Revoked(holder.grant));
+            if let Some(session) = self.sessions.get_mut(link) {
+                session.inodes.remove(&inode);
+            }
+        }
+    }
+
+    /// Tells each holder of the oldest waiter, and returns those that have ignored it for too long.
+    fn recall(&mut self, inode: InodeId, lock: &mut Lock) -> Vec<LinkId> {
+        let mut deaf = Vec::new();
+        let Some(ticket) = lock.oldest_waiter() else { return deaf };
+        for (&link, holder) in &mut lock.holders {
+            let since = holder.recalled.map_or(self.now, |(_, since)| since);
+            if holder.recalled.is_none_or(|(told, _)| ticket < told) {
+                holder.recalled = Some((ticket, since));
+                self.stats.recalls += 1;
+                self.reply_about(link, inode, InodeReply::Recall(holder.grant, ticket));
+            } else if self.now - since >= DEAF_MAX && self.sessions.is_open(link) {
+                deaf.push(link);
+            }
+        }
+        deaf
+    }
+
+    fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<OpId>) -> Result<Box<Grant>> {
+        let replica = self.store.replica(inode)?;
+        let head = replica.pending.last().map_or(&replica.head, |record| &record.change.head).clone();
+        Ok(Box::new(Grant { id, standing: replica.standing, head, waiter }))
+    }
+}

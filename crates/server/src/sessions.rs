@@ -1,0 +1,210 @@
+//! The clients that a server knows, their leases, and the files that they have open.
+//!
+//! A broken connection frees nothing, because the client may not know of it and still trust its cache.
+//! Its grants go when its lease has run out, or when it shows by a new session that it does know.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use sixfold_proto::machine::{Action, LinkId};
+use sixfold_proto::message::{Hello, Reply};
+use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
+use sixfold_proto::{ClientId, InodeId, Instant};
+
+use crate::core::Core;
+
+/// A connection that has been silent this long is closed.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+
+/// How long a server waits to outlast a client's lease, even if their clocks run 3% apart.
+fn outlasting(lease: Duration) -> Duration {
+    lease + lease / 32
+}
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    by_link: BTreeMap<LinkId, Session>,
+    pins: BTreeSet<(InodeId, LinkId)>,
+    /// What the clients were last told about the disk.
+    told_full: bool,
+}
+
+pub(crate) struct Session {
+    pub(crate) hello: Hello,
+    state: State,
+    pinged_at: Instant,
+    /// The inodes whose locks it holds or waits for.
+    pub(crate) inodes: FxHashSet<InodeId>,
+    pinned: FxHashSet<InodeId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// The server has only just started.
+    Waiting,
+    Open,
+    Closed,
+}
+
+impl Sessions {
+    pub(crate) fn get_mut(&mut self, link: LinkId) -> Option<&mut Session> {
+        self.by_link.get_mut(&link)
+    }
+
+    pub(crate) fn is_open(&self, link: LinkId) -> bool {
+        self.by_link.get(&link).is_some_and(|session| session.state == State::Open)
+    }
+
+    pub(crate) fn count_open(&self) -> usize {
+        self.by_link.values().filter(|session| session.state == State::Open).count()
+    }
+
+    /// Whether the client can no longer trust any grant of this session.
+    pub(crate) fn has_expired(&self, link: LinkId, now: Instant) -> bool {
+        self.by_link
+            .get(&link)
+            .is_none_or(|session| now - session.pinged_at >= outlasting(session.hello.lease))
+    }
+
+    pub(crate) fn pin(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
+        let Some(session) = self.by_link.get_mut(&link) else { return };
+        for inode in add {
+            session.pinned.insert(inode);
+            self.pins.insert((inode, link));
+        }
+        for inode in remove {
+            session.pinned.remove(&inode);
+            self.pins.remove(&(inode, link));
+        }
+    }
+
+    pub(crate) fn is_pinned(&self, inode: InodeId, now: Instant) -> bool {
+        let mut links = self.pins.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX)));
+        links.any(|(_, link)| now - self.by_link[link].pinged_at < PIN_LEASE)
+    }
+
+    pub(crate) fn is_present(&self, client: ClientId, now: Instant) -> bool {
+        self.by_link
+            .values()
+            .any(|session| session.hello.client == client && now - session.pinged_at < PIN_LEASE)
+    }
+
+    fn links(&self, chosen: impl Fn(&Session) -> bool) -> Vec<LinkId> {
+        self.by_link.iter().filter(|(_, session)| chosen(session)).map(|(link, _)| *link).collect()
+    }
+}
+
+impl Core {
+    pub(crate) fn handle_hello(&mut self, link: LinkId, hello: Hello) {
+        if let Err(reason) = self.check_hello(link, &hello) {
+            return self.reject(link, reason);
+        }
+        for earlier in self.sessions.links(|session| session.hello.client == hello.client) {
+            self.close(earlier);
+            self.release_all(earlier);
+        }
+        let (inodes, pinned) = Default::default();
+        self.sessions
+            .by_link
+            .insert(link, Session { hello, state: State::Waiting, pinged_at: self.now, inodes, pinned });
+        self.welcome_if_ready(link);
+    }
+
+    fn check_hello(&self, link: LinkId, hello: &Hello) -> Result<(), String> {
+        let overtaken =
+            |session: &Session| session.hello.client == hello.client && session.hello.serial >= hello.serial;
+        if hello.volume != self.volume {
+            Err(format!("it belongs to volume {}, not {}", self.volume, hello.volume))
+        } else if hello.server != self.id {
+            Err(format!(
+                "it is server {}, not {}; check the addresses in the volume file",
+                self.id, hello.server
+            ))
+        } else if hello.lease > LEASE_MAX {
+            Err(format!("a lease may last {LEASE_MAX:?} at most"))
+        } else if self.sessions.by_link.contains_key(&link) || self.sessions.by_link.values().any(overtaken) {
+            Err("the client has a later session".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A restart forgets the lock table, so nothing is granted until every forgotten lease has ended.
+    fn welcome_if_ready(&mut self, link: LinkId) {
+        if self.now - self.started_at >= outlasting(LEASE_MAX)
+            && let Some(session) = self.sessions.get_mut(link)
+        {
+            session.state = State::Open;
+            self.reply(link, Reply::Space(self.store.space()));
+            self.reply(link, Reply::Welcome);
+        }
+    }
+
+    pub(crate) fn handle_ping(&mut self, link: LinkId, sent: Instant) {
+        match self.sessions.get_mut(link).filter(|session| session.state != State::Closed) {
+            Some(session) => {
+                session.pinged_at = self.now;
+                self.reply(link, Reply::Pong { sent, clock: self.now });
+            }
+            None => self.reject(link, "the session is not open".into()),
+        }
+    }
+
+    pub(crate) fn handle_goodbye(&mut self, link: LinkId) {
+        self.close(link);
+        self.forget(link);
+    }
+
+    pub(crate) fn handle_closed(&mut self, link: LinkId) {
+        let Some(session) = self.sessions.get_mut(link) else { return };
+        session.state = State::Closed;
+        for inode in session.inodes.clone() {
+            self.stop_waiting(link, inode);
+        }
+    }
+
+    pub(crate) fn reject(&mut self, link: LinkId, reason: String) {
+        tracing::warn!(reason, "turned a client away");
+        self.reply(link, Reply::Rejected(reason));
+        self.close(link);
+    }
+
+    pub(crate) fn close(&mut self, link: LinkId) {
+        self.actions.push(Action::Close(link));
+        self.handle_closed(link);
+    }
+
+    pub(crate) fn tick_sessions(&mut self) {
+        let now = self.now;
+        for link in self.sessions.links(|session| session.state == State::Waiting) {
+            self.welcome_if_ready(link);
+        }
+        let silence_max =
+            |session: &Session| if session.state == State::Closed { PIN_LEASE } else { SILENCE_MAX };
+        for link in self.sessions.links(|session| now - session.pinged_at >= silence_max(session)) {
+            self.handle_goodbye(link);
+        }
+        let space = self.store.space();
+        if std::mem::replace(&mut self.sessions.told_full, space.free_bytes == 0) != (space.free_bytes == 0) {
+            for link in self.sessions.links(|session| session.state == State::Open) {
+                self.reply(link, Reply::Space(space));
+            }
+        }
+    }
+
+    fn release_all(&mut self, link: LinkId) {
+        for inode in
+            self.sessions.get_mut(link).map(|session| std::mem::take(&mut session.inodes)).unwrap_or_default()
+        {
+            self.release(link, inode);
+        }
+    }
+
+    fn forget(&mut self, link: LinkId) {
+        self.release_all(link);
+        for inode in self.sessions.by_link.remove(&link).map(|session| session.pinned).unwrap_or_default() {
+            self.sessions.pins.remove(&(inode, link));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Threads for work that blocks on a disk.
+//!
+//! A job goes to an idle thread, or else to a new one. It waits only when the pool is at its limit.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+
+pub(crate) struct Pool<J> {
+    name: &'static str,
+    threads: Vec<JoinHandle<()>>,
+    threads_max: usize,
+    shared: Arc<Shared<J>>,
+}
+
+struct Shared<J> {
+    queue: Mutex<Queue<J>>,
+    changed: Condvar,
+    work: Box<dyn Fn(J) + Send + Sync>,
+}
+
+struct Queue<J> {
+    jobs: VecDeque<J>,
+    idle_threads: usize,
+    closed: bool,
+}
+
+impl<J: Send + 'static> Pool<J> {
+    pub(crate) fn new(
+        name: &'static str,
+        threads_max: usize,
+        work: impl Fn(J) + Send + Sync + 'static,
+    ) -> Self {
+        let queue = Mutex::new(Queue { jobs: VecDeque::new(), idle_threads: 0, closed: false });
+        let shared = Arc::new(Shared { queue, changed: Condvar::new(), work: Box::new(work) });
+        Self { name, threads: Vec::new(), threads_max, shared }
+    }
+
+    pub(crate) fn submit(&mut self, job: J) {
+        let mut queue = self.shared.lock();
+        queue.jobs.push_back(job);
+        let has_taker = queue.jobs.len() <= queue.idle_threads;
+        drop(queue);
+        if has_taker {
+            self.shared.changed.notify_one();
+        } else if self.threads.len() < self.threads_max {
+            let shared = Arc::clone(&self.shared);
+            match thread::Builder::new().name(self.name.into()).spawn(move || shared.serve()) {
+                Ok(thread) => self.threads.push(thread),
+                Err(error) => tracing::error!(%error, "cannot start another disk thread"),
+            }
+        }
+    }
+}
+
+impl<J> Drop for Pool<J> {
+    /// Finishes every job that was submitted.
+    fn drop(&mut self) {
+        self.shared.lock().closed = true;
+        self.shared.changed.notify_all();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+impl<J> Shared<J> {
+    fn lock(&self) -> MutexGuard<'_, Queue<J>> {
+        self.queue.lock().expect("nothing panics under this lock")
+    }
+
+    fn serve(&self) {
+        while let Some(job) = self.next_job() {
+            (self.work)(job);
+        }
+    }
+
+    fn next_job(&self) -> Option<J> {
+        let mut queue = self.lock();
+        queue.idle_threads += 1;
+        queue = self.changed.wait_while(queue, |queue| queue.jobs.is_empty() && !queue.closed).ok()?;
+        queue.idle_threads -= 1;
+        queue.jobs.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{Receiver, Sender, channel};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_job_does_not_wait_for_a_stuck_one() {
+        let mut pool = Pool::new("test", 2, |(gate, done): (Receiver<()>, Sender<()>)| {
+            let _ = gate.recv();
+            let _ = done.send(());
+        });
+        let ((_shut, gate), (done, finished)) = (channel(), channel());
+        pool.submit((gate, channel().0));
+        for _ in 0..1000 {
+            pool.submit((channel().1, done.clone()));
+            finished.recv_timeout(Duration::from_secs(30)).unwrap();
+        }
+        assert_eq!(pool.threads.len(), 2);
+    }
+}

@@ -1,0 +1,122 @@
+//! A server on real sockets and a real disk.
+//!
+//! Disk jobs run on pools of threads. The thread that finishes a job runs the server and sends the
+//! replies itself. Log syncs have a pool of their own, so no number of reads can hold one up.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::TcpListener;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::{BootId, Instant, ServerId};
+use sixfold_server::{Config, Job, Server};
+use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
+
+use crate::connection::client_config;
+use crate::pool::Pool;
+use crate::{Runtime, SystemClock, Volume, random};
+
+const DISK_THREADS_MAX: usize = 32;
+
+/// Why a server cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum ServeError {
+    #[error(transparent)]
+    Open(#[from] StoreError),
+    #[error("cannot start the network: {0}")]
+    Network(io::Error),
+    #[error("stopped, so that nothing unsynced passes for saved: {0}")]
+    Failed(String),
+}
+
+/// Runs one server of a volume on its data folder, and calls `ready` once it is answering.
+///
+/// A store that turns out to be damaged is opened again, and the server starts afresh as if its process
+/// had. Any other failure of the disk ends it.
+pub fn serve(
+    volume: &Volume,
+    server: ServerId,
+    listener: &TcpListener,
+    folder: &Path,
+    ready: impl FnOnce(),
+) -> Result<Infallible, ServeError> {
+    let mut ready = Some(ready);
+    loop {
+        let identity = Identity { volume: volume.id(), server };
+        let store = Store::open(FolderDisk::open(folder)?, identity, Options::default())?;
+        let mut config = Config {
+            client: client_config(volume, &format!("server {server}")),
+            boot: BootId(random() as u32),
+        };
+        config.client.host = Some(server);
+        tracing::info!(%server, volume = %volume.id(), boot = %config.boot, "serving");
+
+        let (failed, failure) = mpsc::sync_channel(1);
+        let host = Host { server: Server::new(config, store, Arc::new(SystemClock)), disk: None, failed };
+        let started = listener.try_clone().and_then(|listener| Runtime::start(host, volume, Some(listener)));
+        let runtime = started.map_err(ServeError::Network)?;
+        runtime.with(|host| host.disk = Some(DiskThreads::new(&runtime)));
+        ready.take().into_iter().for_each(|ready| ready());
+
+        match failure.recv().expect("the runtime holds the sender") {
+            Failure::Final(cause) => return Err(ServeError::Failed(cause)),
+            Failure::Damage(cause) => tracing::error!(cause, "starting afresh, to be filled from the others"),
+        }
+        // The folder stays locked until the store and all its jobs are gone.
+        drop(runtime.with(|host| host.disk.take()));
+        runtime.stop();
+    }
+}
+
+enum Failure {
+    Damage(String),
+    Final(String),
+}
+
+/// A server, and what it needs besides connections.
+struct Host {
+    server: Server,
+    /// These refer to the runtime, so they are added after it starts and removed before it stops.
+    disk: Option<DiskThreads>,
+    failed: mpsc::SyncSender<Failure>,
+}
+
+impl Machine for Host {
+    fn handle(&mut self, event: Event) {
+        self.server.handle(event);
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        let wake_at = self.server.run(actions);
+        if let Some(error) = self.server.failure() {
+            let kind = if let StoreError::Damaged(_) = error { Failure::Damage } else { Failure::Final };
+            let _ = self.failed.try_send(kind(error.to_string())); // Once is enough.
+        } else if let Some(disk) = &mut self.disk {
+            while let Some(job) = self.server.poll_job() {
+                if job.is_urgent() { disk.log.submit(job) } else { disk.other.submit(job) }
+            }
+        }
+        wake_at
+    }
+}
+
+struct DiskThreads {
+    log: Pool<Job>,
+    other: Pool<Job>,
+}
+
+impl DiskThreads {
+    fn new(runtime: &Runtime<Host>) -> Self {
+        let pool = |name| {
+            let runtime = runtime.clone();
+            Pool::new(name, DISK_THREADS_MAX, move |job: Job| {
+                let done = job.run();
+                runtime.with(|host| host.server.handle_done(done));
+            })
+        };
+        Self { log: pool("log"), other: pool("disk") }
+    }
+}

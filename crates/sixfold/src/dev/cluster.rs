@@ -1,0 +1,212 @@
+//! A dev cluster's folder, which is all the state that it has.
+//!
+//! ```text
+//! volume.toml               the volume
+//! locking                   the mode in which it is mounted
+//! server/I/{pid,log,data}   server I
+//! client/I/{pid,log}        the process that mounts mnt/I
+//! ```
+
+use std::fs::{self, File};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::value_parser;
+use sixfold_client::Locking;
+use sixfold_net::{Volume, random};
+use sixfold_proto::{SET_SIZE, ServerId, VolumeId};
+
+use super::node::{self, Node};
+use crate::mount::clear_dead_mount;
+use crate::survey::Survey;
+
+const FIRST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7400);
+const START_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What is left out stays as it was in an existing cluster.
+#[derive(clap::Args)]
+pub(crate) struct Shape {
+    /// Sets of six servers [default: 2].
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub(crate) sets: Option<u16>,
+    /// Mounts, each a client of its own [default: 2].
+    #[arg(long)]
+    pub(crate) mounts: Option<u16>,
+    /// The address of all the servers. Any that begins with 127 will do [default: 127.0.0.1].
+    #[arg(long)]
+    pub(crate) host: Option<IpAddr>,
+    /// Server I listens on this port plus I [default: 7400].
+    #[arg(long, value_name = "PORT")]
+    pub(crate) base_port: Option<u16>,
+    /// How the mounts take locks.
+    #[arg(long, value_name = "MODE")]
+    pub(crate) locking: Option<Locking>,
+}
+
+pub(crate) struct Cluster {
+    dir: PathBuf,
+    /// Keeps two commands from starting the same node.
+    _lock: File,
+}
+
+impl Cluster {
+    /// The cluster in `dir`, which need not exist yet.
+    pub(crate) fn create(dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
+        Self::open(dir)
+    }
+
+    pub(crate) fn open(dir: &Path) -> Result<Self> {
+        let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
+        let lock = File::open(&dir).and_then(|folder| folder.lock().map(|()| folder));
+        Ok(Self { _lock: lock.with_context(|| format!("cannot lock {}", dir.display()))?, dir })
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub(crate) fn volume_file(&self) -> PathBuf {
+        self.dir.join("volume.toml")
+    }
+
+    pub(crate) fn volume(&self) -> Result<Volume> {
+        Ok(Volume::load(&self.volume_file())?)
+    }
+
+    /// Starts whatever is not running, and gives the mount points once writes work.
+    pub(crate) fn up(&self, shape: &Shape) -> Result<Vec<PathBuf>> {
+        let was_running = self.servers().iter().chain(&self.clients()).any(Node::is_running);
+        let volume = self.settle(shape, was_running)?;
+        let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
+        let clients: Vec<_> = (0..count).map(|index| self.client(index)).collect();
+        let started =
+            self.start_servers().and_then(|_| await_answers(&volume)).and_then(|()| self.mount(&clients));
+        if started.is_err() && !was_running {
+            self.down()?;
+        }
+        started.map(|()| clients.into_iter().map(|client| client.subject).collect())
+    }
+
+    /// Starts the servers that are not running, and says how many they were.
+    pub(crate) fn start_servers(&self) -> Result<usize> {
+        let servers: Vec<_> = self.volume()?.servers().map(|server| self.server(server.0.into())).collect();
+        node::start_all(&servers, |index, command| {
+            command
+                .args(["server", "--id", &index.to_string(), "--volume"])
+                .arg(self.volume_file())
+                .arg("--data");
+        })
+    }
+
+    /// Starts a client unless it is running, and gives its mount point.
+    pub(crate) fn remount(&self, index: usize) -> Result<PathBuf> {
+        self.mount(&[self.client(index)])?;
+        Ok(self.client(index).subject)
+    }
+
+    /// Clients go first, while there are servers to say goodbye to.
+    pub(crate) fn down(&self) -> Result<()> {
+        let clients = self.clients();
+        let unmounted = node::stop_all(&clients)
+            .and_then(|()| clients.iter().try_for_each(|client| clear_dead_mount(&client.subject)));
+        unmounted.and(node::stop_all(&self.servers()))
+    }
+
+    fn mount(&self, clients: &[Node]) -> Result<()> {
+        let locking = self.locking().to_string();
+        for client in clients.iter().filter(|client| !client.is_running()) {
+            clear_dead_mount(&client.subject)?;
+            fs::create_dir_all(&client.subject)
+                .with_context(|| format!("cannot make the mount point {}", client.subject.display()))?;
+        }
+        node::start_all(clients, |_, command| {
+            command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
+        })?;
+        Ok(())
+    }
+
+    /// Writes down the cluster's settings. Its servers may move while it is down, but their number is fixed.
+    fn settle(&self, shape: &Shape, is_running: bool) -> Result<Volume> {
+        let old = self.volume_file().exists().then(|| self.volume()).transpose()?;
+        let volume = shape.volume(old.as_ref())?;
+        let locking = shape.locking.unwrap_or(self.locking());
+        ensure!(
+            !is_running || (old.as_ref() == Some(&volume) && locking == self.locking()),
+            "the cluster in {} is running with other settings; stop it first with `sixfold dev down`",
+            self.dir.display()
+        );
+        if old.as_ref() != Some(&volume) {
+            volume.save(&self.volume_file())?;
+        }
+        if locking != self.locking() {
+            fs::write(self.dir.join("locking"), locking.to_string())
+                .context("cannot save the locking mode")?;
+        }
+        Ok(volume)
+    }
+
+    fn locking(&self) -> Locking {
+        let text = fs::read_to_string(self.dir.join("locking")).unwrap_or_default();
+        text.trim().parse().unwrap_or_default()
+    }
+
+    fn servers(&self) -> Vec<Node> {
+        (0..self.count("server")).map(|index| self.server(index)).collect()
+    }
+
+    fn clients(&self) -> Vec<Node> {
+        (0..self.count("client")).map(|index| self.client(index)).collect()
+    }
+
+    /// One more than the highest index that a node of this role has had.
+    fn count(&self, role: &str) -> usize {
+        let folders = fs::read_dir(self.dir.join(role)).into_iter().flatten().flatten();
+        let indices = folders.filter_map(|folder| folder.file_name().to_str()?.parse::<u16>().ok());
+        indices.max().map_or(0, |last| usize::from(last) + 1)
+    }
+
+    fn server(&self, index: usize) -> Node {
+        let folder = self.dir.join(format!("server/{index}"));
+        Node { name: format!("server {index}"), subject: folder.join("data"), folder }
+    }
+
+    fn client(&self, index: usize) -> Node {
+        let (folder, subject) =
+            (self.dir.join(format!("client/{index}")), self.dir.join(format!("mnt/{index}")));
+        Node { name: format!("client {index}"), folder, subject }
+    }
+}
+
+impl Shape {
+    fn volume(&self, old: Option<&Volume>) -> Result<Volume> {
+        let sets = self.sets.map(usize::from).or(old.map(Volume::sets)).unwrap_or(2);
+        if let Some(old) = old {
+            ensure!(
+                sets == old.sets(),
+                "this cluster has --sets {}; use another --dir for {sets}",
+                old.sets()
+            );
+            if self.host.is_none() && self.base_port.is_none() {
+                return Ok(old.clone());
+            }
+        }
+        let first = old.and_then(|old| old.address(ServerId(0))?.parse().ok()).unwrap_or(FIRST_ADDRESS);
+        let (host, base_port) = (self.host.unwrap_or(first.ip()), self.base_port.unwrap_or(first.port()));
+        let ports = (base_port..=u16::MAX).take(sets * SET_SIZE);
+        let addresses: Vec<_> = ports.map(|port| SocketAddr::new(host, port).to_string()).collect();
+        ensure!(addresses.len() == sets * SET_SIZE, "there are too few ports above {base_port}");
+        let id = old.map_or_else(|| VolumeId(random()), Volume::id);
+        Ok(Volume::new(id, addresses.chunks(SET_SIZE).map(<[String]>::to_vec).collect())?)
+    }
+}
+
+/// A server that has just started is silent for a lease. Once it answers, it takes writes.
+fn await_answers(volume: &Volume) -> Result<()> {
+    for (server, health) in volume.servers().zip(Survey::start(volume)?.health_within(START_PATIENCE)) {
+        health.with_context(|| format!("server {server} has started, but is not serving"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! `sixfold heal`: waits until every server holds everything acknowledged before the call.
+//!
+//! Servers heal by themselves. This asks each for a fresh sweep, and watches for that sweep's end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use sixfold_net::Volume;
+use sixfold_proto::ServerId;
+use sixfold_proto::query::Health;
+
+use crate::process::say;
+use crate::survey::{Outcome, POLL_EVERY, Survey, name_servers, size};
+
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The volume file.
+    #[arg(long, value_name = "FILE")]
+    volume: PathBuf,
+    /// Give up after this long. The servers carry on healing.
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    wait: u64,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let volume = Volume::load(&args.volume)?;
+    let (survey, started) = (Survey::start(&volume)?, Instant::now());
+    let mut reported = started;
+    let mut goals = BTreeMap::<ServerId, u64>::new();
+    let mut unasked: BTreeSet<_> = volume.servers().collect();
+    loop {
+        let asked: Vec<_> = unasked.iter().copied().collect();
+        for (server, sweep) in asked.iter().zip(survey.sweep(&asked)) {
+            // Any sweep that began after the call will do, so the lower number stands.
+            let Ok(sweep) = sweep else { continue };
+            goals.entry(*server).and_modify(|goal| *goal = sweep.min(*goal)).or_insert(sweep);
+            unasked.remove(server);
+        }
+
+        let (health, mut waiting) = (survey.health(), Vec::new());
+        for (server, health) in volume.servers().zip(&health) {
+            if health.is_err() {
+                // It may be restarting, and will then count its sweeps afresh.
+                unasked.insert(server);
+            }
+            if health.as_ref().ok().zip(goals.get(&server)).is_none_or(|(health, &goal)| health.swept < goal)
+            {
+                waiting.push(server);
+            }
+        }
+        if waiting.is_empty() {
+            say(format_args!("Healed in {:.1?}: every server holds everything.", started.elapsed()));
+            return Ok(());
+        }
+        ensure!(
+            started.elapsed().as_secs() < args.wait,
+            "not healed after {} s: {}",
+            args.wait,
+            progress(&waiting, &health)
+        );
+        if reported.elapsed() >= REPORT_EVERY {
+            reported = Instant::now();
+            eprintln!("{:4} s: {}", started.elapsed().as_secs(), progress(&waiting, &health));
+        }
+        thread::sleep(POLL_EVERY);
+    }
+}
+
+fn progress(waiting: &[ServerId], health: &[Outcome<Health>]) -> String {
+    let total = |count: fn(&Health) -> u64| health.iter().flatten().map(count).sum::<u64>();
+    let mut line = format!(
+        "waiting for {}; {} inodes known to be behind, {} repaired ({})",
+        name_servers(waiting.iter().copied()),
+        total(|health| health.behind),
+        total(|health| health.repaired_inodes),
+        size(total(|health| health.repaired_bytes)),
+    );
+    let down: Vec<_> =
+        waiting.iter().copied().filter(|server| health[usize::from(server.0)].is_err()).collect();
+    if !down.is_empty() {
+        line += &format!("; no answer from {}", name_servers(down));
+    }
+    line
+}

@@ -1,0 +1,58 @@
+//! The one Sixfold program. Each subcommand has a module.
+
+mod bench;
+mod dev;
+mod heal;
+mod mount;
+mod process;
+mod server;
+mod status;
+mod survey;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing::level_filters::LevelFilter;
+
+/// A shared file store that keeps every file on six servers, any four of which can read it.
+///
+/// Logs go to standard error. SIXFOLD_LOG sets how much, as in SIXFOLD_LOG=debug.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Run a whole cluster on this machine, to try Sixfold or to work on it.
+    #[command(subcommand)]
+    Dev(dev::Command),
+    /// Run one server, until it is told to stop.
+    Server(server::Args),
+    /// Mount a volume, until it is unmounted or told to stop.
+    Mount(mount::Args),
+    /// Say whether the data is safe. Exits with 0 only if every server is up and level.
+    Status(status::Args),
+    /// Wait until every server holds everything that has been acknowledged so far.
+    Heal(heal::Args),
+    /// Measure a workload on the given mounts, or on a cluster started for the purpose.
+    Bench(bench::Args),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    let is_node = matches!(command, Command::Server(_) | Command::Mount(_));
+    process::abort_on_panic();
+    process::start_logging(if is_node { LevelFilter::INFO } else { LevelFilter::OFF });
+    let outcome = match command {
+        Command::Dev(command) => dev::run(command),
+        Command::Server(args) => server::run(&args),
+        Command::Mount(args) => mount::run(&args),
+        Command::Status(args) => status::run(&args),
+        Command::Heal(args) => heal::run(&args),
+        Command::Bench(args) => bench::run(args),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("{}{error:#}", process::ERROR_PREFIX);
+            ExitCode::FAILURE
+        }
+    }
+}

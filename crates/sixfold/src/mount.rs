@@ -1,0 +1,76 @@
+//! `sixfold mount`: one client, serving one mount point.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::mpsc;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, unmount};
+use sixfold_client::Locking;
+use sixfold_net::{Connection, Options, Volume};
+
+use crate::process::{on_termination, say};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The volume file.
+    #[arg(long, value_name = "FILE")]
+    volume: PathBuf,
+    /// How to take locks. Every mode keeps every promise.
+    #[arg(long, value_name = "MODE", default_value_t)]
+    locking: Locking,
+    /// The most memory to use for cached data.
+    #[arg(long, value_name = "MIB")]
+    cache: Option<u32>,
+    /// Refuse every change.
+    #[arg(long)]
+    read_only: bool,
+    /// Let other users in, as a mount by root always does.
+    #[arg(long)]
+    allow_other: bool,
+    /// The directory to mount on.
+    #[arg(value_name = "MOUNT")]
+    at: PathBuf,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let (volume, at) = (Volume::load(&args.volume)?, args.at.display());
+    clear_dead_mount(&args.at)?;
+    let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
+    let connection =
+        Connection::open(&volume, Options { locking: args.locking, cache_bytes, name: at.to_string() })?;
+
+    let (end, ended) = mpsc::channel();
+    let signalled = end.clone();
+    on_termination(move || drop(signalled.send(None)))?;
+    let options = sixfold_fuse::Options { allow_other: args.allow_other, read_only: args.read_only };
+    let mounted =
+        sixfold_fuse::mount(connection.clone(), &args.at, options).inspect_err(|_| connection.close())?;
+    let unmounter = mounted.unmounter();
+    thread::Builder::new().name("session".into()).spawn(move || end.send(Some(mounted.wait())))?;
+    tracing::info!(%at, volume = %volume.id(), client = %connection.client().id(), locking = %args.locking, "mounted");
+    say(format_args!("Mounted at {at}."));
+
+    // A signal does not wait for open files to be closed. They lose nothing: no write is ever held back.
+    let outcome = ended.recv()?.unwrap_or_else(|| unmounter.unmount());
+    connection.close();
+    outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
+}
+
+/// Removes the mount that a killed process has left at `at`, if there is one.
+pub(crate) fn clear_dead_mount(at: &Path) -> Result<()> {
+    // The kernel may answer a stat from its cache, but never a statfs.
+    while matches!(rustix::fs::statfs(at), Err(Errno::NOTCONN | Errno::CONNABORTED)) {
+        if unmount(at, UnmountFlags::DETACH).is_err() {
+            let status = Command::new("fusermount3").arg("-uz").arg(at).status();
+            ensure!(
+                status.is_ok_and(|status| status.success()),
+                "cannot remove the dead mount at {}; that takes root, or fusermount3",
+                at.display()
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! What every subcommand needs from its process: logs, signals, and a way to end.
+
+use std::io::{self, Write};
+use std::{env, panic, process, thread};
+
+use anyhow::{Context, Result};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Begins the last words of a process that fails.
+pub(crate) const ERROR_PREFIX: &str = "sixfold: error: ";
+
+/// The volume outlives a dead node with ease, but one that has lost a thread would only hang its callers.
+pub(crate) fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}
+
+pub(crate) fn start_logging(level: LevelFilter) {
+    let chosen = env::var("SIXFOLD_LOG").ok().and_then(|filter| {
+        filter.parse().inspect_err(|error| eprintln!("sixfold: ignoring SIXFOLD_LOG: {error}")).ok()
+    });
+    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(level));
+    // A log on a full disk must not take the node down with it.
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    tracing_subscriber::registry().with(lines).with(filter).init();
+}
+
+/// Calls `stop` on another thread at SIGTERM or SIGINT.
+pub(crate) fn on_termination(stop: impl FnOnce() + Send + 'static) -> Result<()> {
+    let mut signals = Signals::new([SIGTERM, SIGINT]).context("cannot listen for signals")?;
+    thread::Builder::new().name("signals".into()).spawn(move || {
+        tracing::info!(signal = signals.forever().next(), "stopping");
+        stop();
+    })?;
+    Ok(())
+}
+
+/// Prints a result. A reader that has gone away, as `head` does, is no failure.
+pub(crate) fn say(text: impl std::fmt::Display) {
+    let _ = writeln!(io::stdout(), "{text}");
+}

@@ -1,0 +1,102 @@
+//! Asks servers how they are, for `status`, `heal` and `dev`.
+
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use sixfold_net::{Connection, Options, Volume};
+use sixfold_proto::query::{Answer, Health, Query};
+use sixfold_proto::{Error, ServerId};
+
+/// How often to ask again while waiting for servers to change.
+pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
+
+/// What a server said, or why it said nothing.
+pub(crate) type Outcome<T> = Result<T, Absence>;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Absence {
+    /// It may be starting, busy, paused or cut off.
+    #[error("does not answer")]
+    Silent,
+    #[error("{0}")]
+    Refused(String),
+}
+
+pub(crate) struct Survey {
+    connection: Connection,
+    servers: Vec<ServerId>,
+}
+
+impl Survey {
+    pub(crate) fn start(volume: &Volume) -> Result<Self> {
+        let connection = Connection::start(volume, Options { name: "survey".into(), ..Options::default() })?;
+        Ok(Self { connection, servers: volume.servers().collect() })
+    }
+
+    /// The health of every server, in order.
+    pub(crate) fn health(&self) -> Vec<Outcome<Health>> {
+        self.ask(&self.servers, &Query::Health, |answer| match answer {
+            Answer::Health(health) => Some(health),
+            _ => None,
+        })
+    }
+
+    /// Like [`health`](Self::health), but gives silent servers time. One that has just started needs a lease.
+    pub(crate) fn health_within(&self, patience: Duration) -> Vec<Outcome<Health>> {
+        let started = Instant::now();
+        loop {
+            let health = self.health();
+            if !health.contains(&Err(Absence::Silent)) || started.elapsed() >= patience {
+                return health;
+            }
+            thread::sleep(POLL_EVERY);
+        }
+    }
+
+    /// Starts a sweep on each of `servers`, and gives its number.
+    pub(crate) fn sweep(&self, servers: &[ServerId]) -> Vec<Outcome<u64>> {
+        self.ask(servers, &Query::Sweep, |answer| match answer {
+            Answer::Sweep(number) => Some(number),
+            _ => None,
+        })
+    }
+
+    /// Asks all at once, so that any number of silent servers costs one wait.
+    fn ask<T>(&self, servers: &[ServerId], query: &Query, pick: fn(Answer) -> Option<T>) -> Vec<Outcome<T>> {
+        let asked = servers.iter().map(|&server| {
+            let (client, query) = (self.connection.client().clone(), query.clone());
+            let (sender, answer) = mpsc::channel();
+            self.connection.spawn(async move { drop(sender.send(client.ask(server, query).await)) });
+            (server, answer)
+        });
+        let outcomes = asked.collect::<Vec<_>>().into_iter().map(|(server, answer)| {
+            match answer.recv().expect("a task runs to its end") {
+                Ok(answer) => pick(answer).ok_or(Absence::Silent),
+                Err(Error::Rejected { reason, .. }) => Err(Absence::Refused(reason)),
+                Err(_) => Err(self.connection.fault(server).map_or(Absence::Silent, Absence::Refused)),
+            }
+        });
+        outcomes.collect()
+    }
+}
+
+impl Drop for Survey {
+    fn drop(&mut self) {
+        self.connection.close();
+    }
+}
+
+/// A size as people say it.
+pub(crate) fn size(bytes: u64) -> String {
+    let power = bytes.max(1).ilog(1000);
+    let unit = ["bytes", "kB", "MB", "GB", "TB", "PB", "EB"][power as usize];
+    format!("{:.*} {unit}", usize::from(power > 0), bytes as f64 / 1000f64.powi(power as i32))
+}
+
+/// "server 3", or "servers 3, 4".
+pub(crate) fn name_servers(servers: impl IntoIterator<Item = ServerId>) -> String {
+    let numbers: Vec<_> = servers.into_iter().map(|server| server.to_string()).collect();
+    format!("server{} {}", if numbers.len() == 1 { "" } else { "s" }, numbers.join(", "))
+}

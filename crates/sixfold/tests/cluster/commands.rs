@@ -1,0 +1,75 @@
+//! What `dev`, `status`, `heal` and `bench` promise to the people and scripts that run them.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Cluster, Node, eventually, sixfold};
+
+fn is_mounted(cluster: &Cluster, mount: usize) -> bool {
+    fs::read_to_string("/proc/mounts").unwrap().contains(&format!("cluster-{}/mnt/{mount} ", cluster.host))
+}
+
+#[test]
+fn status_and_heal_succeed_only_when_every_server_is_up_and_level() {
+    let cluster = Cluster::up("--mounts 0");
+    cluster.tool("heal --wait 120").succeeded();
+    assert!(cluster.tool("status").succeeded().contains("Your data is safe"));
+
+    cluster.kill([Node::Server(7)]);
+    cluster.tool("status").failed_with(&[
+        "set 0: healthy",
+        "set 1: degraded",
+        "refused",
+        "Next: start server 7",
+    ]);
+    cluster.tool("heal --wait 1").failed_with(&["not healed", "no answer from server 7"]);
+    cluster.signal(Node::Server(8), Signal::STOP);
+    let report: Value = serde_json::from_slice(&cluster.tool("status --json").output.stdout).unwrap();
+    assert_eq!(report["condition"], "read-only");
+    assert_eq!(report["sets"][1]["servers"][2]["level"], false);
+
+    cluster.signal(Node::Server(8), Signal::CONT);
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.tool("status").succeeded();
+}
+
+#[test]
+fn a_mount_that_is_told_to_stop_unmounts_even_with_a_file_open() {
+    let cluster = Cluster::up("--sets 1");
+    fs::write(cluster.path(0, "note"), "kept").unwrap();
+    let _open = File::open(cluster.path(0, "note")).unwrap();
+    cluster.signal(Node::Client(0), Signal::TERM);
+    eventually("the mount's process ends", || cluster.pid(Node::Client(0)).is_none());
+    assert!(!is_mounted(&cluster, 0));
+    assert_eq!(fs::read_to_string(cluster.path(1, "note")).unwrap(), "kept");
+}
+
+#[test]
+fn down_clears_dead_and_paused_nodes_and_spares_a_stranger_with_an_old_pid() {
+    let cluster = Cluster::up("--sets 1");
+    cluster.kill([Node::Server(0), Node::Client(0)]);
+    cluster.signal(Node::Server(1), Signal::STOP);
+    cluster.signal(Node::Client(1), Signal::STOP);
+    let mut stranger = Command::new("sleep").arg("600").spawn().unwrap();
+    fs::write(cluster.pid_file(Node::Server(0)), stranger.id().to_string()).unwrap();
+
+    cluster.dev("down").succeeded();
+    let was_spared = stranger.try_wait().unwrap().is_none();
+    stranger.kill().and_then(|()| stranger.wait()).unwrap();
+    assert!(was_spared);
+    assert!((0..6).all(|server| cluster.pid(Node::Server(server)).is_none()));
+    assert!((0..2).all(|mount| cluster.pid(Node::Client(mount)).is_none() && !is_mounted(&cluster, mount)));
+}
+
+#[test]
+fn bench_starts_and_removes_a_cluster_of_its_own() {
+    let place = Cluster::planned();
+    let report =
+        sixfold("bench log --seconds 1 --writers 3 --sets 1 --json --dir {}", &[&place.dir]).succeeded();
+    assert!(serde_json::from_str::<Value>(&report).unwrap().is_object());
+    assert_eq!(place.dir.read_dir().unwrap().count(), 0);
+}

@@ -1,0 +1,207 @@
+//! A real cluster for each test, driven through the same commands that a person would type.
+
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::{Condvar, LazyLock, Mutex};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_sixfold");
+pub(crate) const BASE_PORT: u16 = 27400;
+
+/// Runs `sixfold` to its end. `line` is split at spaces, and each `{}` in it stands for the next path.
+pub(crate) fn sixfold(line: &str, paths: &[&Path]) -> Ran {
+    let mut paths = paths.iter();
+    let words =
+        line.split_whitespace().map(|word| if word == "{}" { *paths.next().unwrap() } else { word.as_ref() });
+    Ran::new(Command::new(PROGRAM).args(words))
+}
+
+/// A command that has ended.
+pub(crate) struct Ran {
+    command: String,
+    pub(crate) output: Output,
+}
+
+impl Ran {
+    pub(crate) fn new(command: &mut Command) -> Self {
+        Self { output: command.output().unwrap(), command: format!("{command:?}") }
+    }
+
+    /// Demands success, and gives what was printed.
+    #[track_caller]
+    pub(crate) fn succeeded(self) -> String {
+        assert!(self.output.status.success(), "{} failed: {}", self.command, self.text());
+        String::from_utf8(self.output.stdout).unwrap()
+    }
+
+    /// Demands an orderly failure whose message has each of these phrases.
+    #[track_caller]
+    pub(crate) fn failed_with(self, phrases: &[&str]) {
+        let text = self.text();
+        assert_eq!(self.output.status.code(), Some(1), "{}: {text}", self.command);
+        assert!(phrases.iter().all(|phrase| text.contains(phrase)), "expected {phrases:?} in: {text}");
+    }
+
+    fn text(&self) -> String {
+        String::from_utf8_lossy(&[&self.output.stdout[..], &self.output.stderr].concat()).into_owned()
+    }
+}
+
+/// One process of a cluster.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Node {
+    Server(usize),
+    Client(usize),
+}
+
+/// A dev cluster with a folder and a loopback address of its own. Dropping it removes it.
+pub(crate) struct Cluster {
+    pub(crate) dir: PathBuf,
+    pub(crate) host: Ipv4Addr,
+    _seat: Seat,
+}
+
+impl Cluster {
+    /// Starts a cluster. `flags` are for `sixfold dev up`, such as "--sets 1 --mounts 3".
+    pub(crate) fn up(flags: &str) -> Self {
+        let cluster = Self::planned();
+        cluster.dev(&format!("up --host {} --base-port {BASE_PORT} {flags}", cluster.host)).succeeded();
+        cluster
+    }
+
+    /// A folder and an address, with nothing running yet.
+    pub(crate) fn planned() -> Self {
+        let host = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+        let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{host}"));
+        fs::create_dir_all(&dir).unwrap();
+        Self { dir, host, _seat: Seat::take() }
+    }
+
+    /// Runs `sixfold dev` on this cluster, as in `dev("start --servers")`.
+    pub(crate) fn dev(&self, line: &str) -> Ran {
+        sixfold(&format!("dev {line} --dir {{}}"), &[&self.dir])
+    }
+
+    /// Runs a command that takes the volume file, as in `tool("heal --wait 60")`.
+    pub(crate) fn tool(&self, line: &str) -> Ran {
+        sixfold(&format!("{line} --volume {{}}"), &[&self.volume_file()])
+    }
+
+    pub(crate) fn volume_file(&self) -> PathBuf {
+        self.dir.join("volume.toml")
+    }
+
+    /// The path of `name` through one of the mounts.
+    pub(crate) fn path(&self, mount: usize, name: &str) -> PathBuf {
+        self.dir.join(format!("mnt/{mount}/{name}"))
+    }
+
+    pub(crate) fn data(&self, server: usize) -> PathBuf {
+        self.folder(Node::Server(server)).join("data")
+    }
+
+    pub(crate) fn log(&self, node: Node) -> String {
+        fs::read_to_string(self.folder(node).join("log")).unwrap()
+    }
+
+    pub(crate) fn pid_file(&self, node: Node) -> PathBuf {
+        self.folder(node).join("pid")
+    }
+
+    pub(crate) fn signal(&self, node: Node, signal: Signal) {
+        kill_process(self.pid(node).unwrap_or_else(|| panic!("{node:?} is not running")), signal).unwrap();
+    }
+
+    /// Kills the nodes at once, and waits until they are gone.
+    pub(crate) fn kill(&self, nodes: impl IntoIterator<Item = Node>) {
+        let nodes: Vec<_> = nodes.into_iter().collect();
+        nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
+        eventually("the nodes die", || nodes.iter().all(|&node| self.pid(node).is_none()));
+    }
+
+    /// Replaces a client by one that has seen nothing, with no goodbye from the old one.
+    pub(crate) fn crash_and_remount(&self, mount: usize) {
+        self.kill([Node::Client(mount)]);
+        self.dev(&format!("start --mount {mount}")).succeeded();
+    }
+
+    /// The node's process, if it is running.
+    pub(crate) fn pid(&self, node: Node) -> Option<Pid> {
+        let pid = fs::read_to_string(self.pid_file(node)).ok()?.trim().parse().ok()?;
+        let command_line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+        Pid::from_raw(pid).filter(|_| command_line.contains(&format!("cluster-{}/", self.host)))
+    }
+
+    fn folder(&self, node: Node) -> PathBuf {
+        self.dir.join(match node {
+            Node::Server(index) => format!("server/{index}"),
+            Node::Client(index) => format!("client/{index}"),
+        })
+    }
+
+    fn print_logs(&self) {
+        for role in [Node::Server, Node::Client] {
+            for node in (0..).map(role).take_while(|&node| self.pid_file(node).exists()) {
+                let log = self.log(node);
+                let lines: Vec<_> = log.lines().filter(|line| !line.contains(" INFO ")).collect();
+                lines[lines.len().saturating_sub(10)..].iter().for_each(|line| eprintln!("{node:?}: {line}"));
+            }
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.print_logs();
+        }
+        let down = self.dev("down");
+        if down.output.status.success() {
+            fs::remove_dir_all(&self.dir).unwrap();
+        } else if !thread::panicking() {
+            down.succeeded();
+        }
+    }
+}
+
+/// The right to run a cluster. Each is a dozen processes or more, so a small machine runs one at a time.
+struct Seat;
+
+static FREE_SEATS: LazyLock<Mutex<usize>> =
+    LazyLock::new(|| Mutex::new(thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4))));
+static SEAT_FREED: Condvar = Condvar::new();
+
+impl Seat {
+    fn take() -> Self {
+        *SEAT_FREED.wait_while(FREE_SEATS.lock().unwrap(), |free| *free == 0).unwrap() -= 1;
+        Self
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        *FREE_SEATS.lock().unwrap() += 1;
+        SEAT_FREED.notify_one();
+    }
+}
+
+/// Waits for something that must happen. The limit only turns a hang into a failure.
+#[track_caller]
+pub(crate) fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !has_happened() {
+        assert!(started.elapsed() < Duration::from_secs(60), "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Bytes that do not compress, the same for the same seed.
+pub(crate) fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}

@@ -179,6 +179,8 @@ impl Inode {
             call.in_doubt |= call.is_update();
             self.queue.push_front(call);
         }
+        // An intent that these records resolved may be back, and a look must wait for it after all.
+        self.queue.iter_mut().for_each(|call| call.earlier = None);
         self.release(cx);
     }
 

@@ -44,14 +44,18 @@ impl Inode {
                     return;
                 }
                 match takeover::decide(self.id, promises) {
-                    Some(verdict) => {
+                    Some(verdict) if verdict.acceptors(promises) >= READ_QUORUM => {
                         cx.stats.takeovers_on_four +=
                             u64::from(promises.iter().flatten().count() == READ_QUORUM);
                         self.send_barrier(cx, *epoch, verdict);
                     }
-                    None if hopeful => {}
-                    None => {
+                    _ if hopeful => {}
+                    // A barrier that cannot be decided would only fill the servers' shelves.
+                    verdict => {
                         cx.stats.takeovers_undecided += 1;
+                        if let Some(verdict) = verdict {
+                            self.send_to_all(cx, InodeRequest::Saved(verdict.base));
+                        }
                         self.back_off(cx);
                     }
                 }

@@ -31,6 +31,16 @@ pub struct Verdict {
     pub drops: bool,
 }
 
+impl Verdict {
+    /// How many of those who answered have the version that the barrier builds on.
+    pub fn acceptors(&self, promises: &Promises) -> usize {
+        let ready = |promise: &&Promise| {
+            promise.saved >= self.prev || promise.pending.iter().any(|record| record.stamp == self.prev)
+        };
+        promises.iter().flatten().filter(ready).count()
+    }
+}
+
 /// The verdict, or `None` if more servers must answer first.
 pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
     let answers = || promises.iter().flatten();

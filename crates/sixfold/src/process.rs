@@ -36,7 +36,8 @@ pub(crate) fn start_logging(level: LevelFilter) {
 pub(crate) fn on_termination(stop: impl FnOnce() + Send + 'static) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT]).context("cannot listen for signals")?;
     thread::Builder::new().name("signals".into()).spawn(move || {
-        tracing::info!(signal = signals.forever().next(), "stopping");
+        let signal = signals.forever().next();
+        tracing::info!(signal, "stopping");
         stop();
     })?;
     Ok(())

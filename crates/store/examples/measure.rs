@@ -46,7 +46,8 @@ fn lone(folder: &Path) {
     report("sync", times);
 }
 
-/// Records of one cell, 40 at a time, at random places in four files of `stripes` stripes.
+/// Records of one cell, 40 at a time, at random places in four files of `stripes` stripes. Then a
+/// rest, after which the folder's size shows how much space came back.
 fn hot(folder: &Path, stripes: u64) {
     let (mut driver, mut times) = (Driver::open(folder), Vec::new());
     while driver.born.elapsed() < Duration::from_secs(10) {
@@ -57,6 +58,10 @@ fn hot(folder: &Path, stripes: u64) {
     }
     println!("{} stripes/s, {:?}", times.len() * 4, driver.store.stats());
     report("batch", times);
+    while driver.born.elapsed() < Duration::from_secs(15) {
+        thread::sleep(Duration::from_millis(10));
+        driver.start_jobs();
+    }
 }
 
 /// So many stores at once each write 512 MiB, eight records at a time, and read it back.
@@ -76,7 +81,7 @@ fn bulk(folder: &Path, stores: u64) {
         records.for_each(|record| driver.write(inode(0), record * BULK_CELLS, BULK_CELLS));
         driver.sync(inode(0));
     });
-    time("read", |driver, records| {
+    let read = |driver: &mut Driver, records: Range<u64>| {
         let at = driver.store.replica(inode(0)).unwrap().standing.saved;
         thread::scope(|scope| {
             for first in records.map(|record| record * BULK_CELLS) {
@@ -84,7 +89,9 @@ fn bulk(folder: &Path, stores: u64) {
                 scope.spawn(|| assert_eq!(read.load().cells.count() as u64, BULK_CELLS));
             }
         });
-    });
+    };
+    time("read", read);
+    time("read again", read);
 }
 
 /// Makes files of 100 bytes until there are `files`, and stops as if it had crashed.
@@ -94,14 +101,14 @@ fn fill(folder: &Path, files: u64) {
     for first in (driver.store.stats().inodes..files).step_by(100) {
         let start = Instant::now();
         (first..first + 100).for_each(|file| driver.write(inode(file), 0, 1));
-        driver.sync(inode(first + 99));
         times.push(start.elapsed());
+        driver.sync(inode(first + 99));
         while !driver.store.has_room() {
             driver.wait();
         }
     }
     println!("{:?} in {:?}", driver.store.stats(), driver.born.elapsed());
-    report("100 files", times);
+    report("logging 100 files", times);
     std::process::exit(0);
 }
 

@@ -16,7 +16,7 @@ use crate::disk::{BLOCK, Batch, FileName};
 use crate::error::Result;
 use crate::frame::Start;
 use crate::heap::Pack;
-use crate::layer::{Dead, Delta, Layer};
+use crate::layer::{Below, Dead, Delta, Layer};
 use crate::replicas::Changed;
 use crate::row;
 use crate::span::{Place, Spans, merged};
@@ -40,6 +40,7 @@ pub(crate) struct Mark {
 
 pub(crate) struct Checkpoint {
     pub layer: Arc<Layer>,
+    /// One for each of the layer's deltas.
     pub changed: Vec<Changed>,
     /// Where the layer's cells go.
     pub room: Range<u64>,
@@ -60,8 +61,8 @@ impl Checkpoint {
             pack: Pack::at(self.room.start),
             dead: self.layer.dead.clone(),
         };
-        self.changed.iter().for_each(|changed| draft.add_inode(changed));
-        for (&inode, delta) in &self.layer.deltas {
+        for ((&inode, delta), changed) in self.layer.deltas.iter().zip(&self.changed) {
+            draft.add_inode(inode, changed, delta.below);
             draft.add_items(inode, delta)?;
             draft.add_spans(inode, delta)?;
         }
@@ -93,14 +94,16 @@ impl Draft<'_> {
         self.batch.insert(key, value.map(|value| wire::encode(&value).into()));
     }
 
-    fn add_inode(&mut self, &Changed { inode, ref state, bucket_digest }: &Changed) {
+    fn add_inode(&mut self, inode: InodeId, Changed { state, bucket_digest }: &Changed, below: Below) {
         self.set(row::inode(inode), state.exists.then(|| (inode, state.without_bulk_cells())));
-        self.set(row::unsettled(inode), state.is_unsettled().then_some(inode));
+        if state.is_unsettled() || below != Below::Nothing {
+            self.set(row::unsettled(inode), state.is_unsettled().then_some(inode));
+        }
         self.set(row::digest(bucket_of(inode)), Some((bucket_of(inode), bucket_digest)));
     }
 
     fn add_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        if delta.cleared {
+        if delta.below == Below::Cleared {
             for old in self.storage.scan(row::items(inode, &Key::all())) {
                 self.batch.insert(old?.0.to_vec(), None);
             }
@@ -110,13 +113,16 @@ impl Draft<'_> {
     }
 
     fn add_spans(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        let cleared = delta.cleared.then_some(0..u64::MAX);
-        let covered = merged(delta.spans.iter().map(|span| span.stripes.clone()).chain(cleared).collect());
+        let covered = match delta.below {
+            Below::Shown => merged(delta.spans.iter().map(|span| span.stripes.clone()).collect()),
+            Below::Cleared => Vec::from_iter(Some(0..u64::MAX)),
+            Below::Nothing => Vec::new(),
+        };
         let mut spans = Spans::default();
         for old in covered.into_iter().flat_map(|stripes| self.storage.spans(inode, stripes)) {
             let old = old?;
             self.batch.insert(row::span(inode, old.stripes.end), None);
-            if delta.cleared {
+            if delta.below == Below::Cleared {
                 self.dead.extend(old.addresses());
             } else {
                 spans.extend([old]);

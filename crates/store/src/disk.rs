@@ -45,6 +45,15 @@ impl fmt::Display for FileName {
     }
 }
 
+/// Whether a read goes through the host's page cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cache {
+    /// For what clients read, since many may want the same.
+    Use,
+    /// For checks of what the disk really has.
+    Bypass,
+}
+
 /// Where a store keeps its bytes. Offsets, lengths and the addresses of buffers are multiples of 4 KiB.
 pub trait Disk: Send + Sync + 'static {
     /// The files that exist.
@@ -52,7 +61,7 @@ pub trait Disk: Send + Sync + 'static {
     /// A file's length.
     fn length(&self, file: FileName) -> io::Result<u64>;
     /// Reads into a buffer of zeros. Holes, and what lies past the end, stay zeros.
-    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8], cache: Cache) -> io::Result<()>;
     /// Writes and syncs. Only a failure of the write itself may say that the disk is full.
     fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts a file that is longer than `length`.
@@ -107,7 +116,7 @@ impl Blocks {
     /// The start of a file.
     pub(crate) fn read(disk: &dyn Disk, file: FileName, length: u64) -> Result<Self> {
         let mut blocks = Self::zeros(length);
-        disk.read(file, 0, &mut blocks).map_err(crate::StoreError::reading)?;
+        disk.read(file, 0, &mut blocks, Cache::Bypass).map_err(crate::StoreError::reading)?;
         Ok(blocks)
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use sixfold_proto::{CELL, InodeId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::disk::{BLOCK, Blocks, FileName};
+use crate::disk::{BLOCK, Blocks, Cache, FileName};
 use crate::layer::Dead;
 use crate::span::{CHECKSUM, Place, STRIDE, Span};
 use crate::storage::Storage;
@@ -151,12 +151,12 @@ impl Pack {
 }
 
 /// Reads whole blocks. Those that cannot be read come back as zeros, which fail their checksums.
-pub(crate) fn read(storage: &Storage, addresses: Range<u64>) -> Blocks {
+pub(crate) fn read(storage: &Storage, addresses: Range<u64>, cache: Cache) -> Blocks {
     let mut blocks = Blocks::zeros(addresses.end - addresses.start);
     let mut rest = &mut blocks[..];
     for (file, offsets) in segments(addresses) {
         let (part, later) = rest.split_at_mut((offsets.end - offsets.start) as usize);
-        if let Err(error) = storage.disk.read(file, offsets.start, part) {
+        if let Err(error) = storage.disk.read(file, offsets.start, part, cache) {
             tracing::error!(%error, %file, "cannot read cells");
         }
         rest = later;

@@ -32,16 +32,28 @@ pub(crate) struct Layer {
 /// The changes to one inode. A cell that is written again replaces the last, so a hot file stays small.
 #[derive(Default)]
 pub(crate) struct Delta {
-    /// Hides all that older layers have.
-    pub cleared: bool,
+    pub below: Below,
     pub items: BTreeMap<Key, Option<Bytes>>,
     pub spans: Spans,
+}
+
+/// What becomes of all that older layers and the table have for an inode.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Below {
+    /// It shows wherever the delta has nothing.
+    #[default]
+    Shown,
+    /// It is deleted.
+    Cleared,
+    /// There is none, because the inode is new. Nobody need search the table for it.
+    Nothing,
 }
 
 impl Delta {
     pub(crate) fn clear(&mut self, dead: &mut Dead) {
         dead.extend(self.spans.iter().filter_map(Span::addresses));
-        *self = Self { cleared: true, ..Self::default() };
+        let below = if self.below == Below::Nothing { Below::Nothing } else { Below::Cleared };
+        *self = Self { below, ..Self::default() };
     }
 
     /// Applies a record, whose cells are in `bulk` if they are in the heap already.

@@ -30,7 +30,7 @@ mod storage;
 mod store;
 mod view;
 
-pub use disk::{Batch, Disk, FileName, FolderDisk, MemoryDisk, Scan, Snapshot, Table};
+pub use disk::{Batch, Cache, Disk, FileName, FolderDisk, MemoryDisk, Scan, Snapshot, Table};
 pub use entry::{Entry, Patch, Replica};
 pub use error::StoreError;
 pub use identity::Identity;

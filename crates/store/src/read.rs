@@ -7,7 +7,7 @@ use sixfold_proto::record::{Extent, Fragment};
 use sixfold_proto::runs::Cells;
 use sixfold_proto::{CELL, InodeId};
 
-use crate::disk::BLOCK;
+use crate::disk::{BLOCK, Cache};
 use crate::heap;
 use crate::reclaim::Pin;
 use crate::span::{CHECKSUM, Place, STRIDE, Span, gaps, merged};
@@ -30,7 +30,10 @@ impl Read {
 
     /// Gets the cells. Damaged ones are left out.
     pub fn load(self) -> Fragment {
-        Fragment { extents: extents(&self.spans), cells: load(&self.storage, self.inode, &self.spans) }
+        Fragment {
+            extents: extents(&self.spans),
+            cells: load(&self.storage, self.inode, &self.spans, Cache::Use),
+        }
     }
 }
 
@@ -45,11 +48,12 @@ pub(crate) fn extents(spans: &[Span]) -> Vec<Extent> {
 }
 
 /// The good cells of `spans`, which must be in order.
-pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span]) -> Cells {
+pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span], cache: Cache) -> Cells {
     let blocks = |bytes: Range<u64>| bytes.start / BLOCK * BLOCK..bytes.end.next_multiple_of(BLOCK);
     // Spans that were written by small appends are neighbours on disk, and take one read together.
     let wanted = merged(spans.iter().filter_map(Span::addresses).map(blocks).collect());
-    let fetched: Vec<_> = wanted.into_iter().map(|range| (range.start, heap::read(storage, range))).collect();
+    let fetched: Vec<_> =
+        wanted.into_iter().map(|range| (range.start, heap::read(storage, range, cache))).collect();
     let mut runs = Gather::default();
     for span in spans {
         if let Place::Memory(cells) = &span.place {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use sixfold_proto::InodeId;
 
 use crate::checkpoint::Mark;
-use crate::disk::{Disk, FileName};
+use crate::disk::{Cache, Disk, FileName};
 use crate::entry::Logged;
 use crate::error::{Result, StoreError};
 use crate::frame::{Found, Start};
@@ -121,7 +121,7 @@ impl Recovered {
         self.layer.deltas.entry(inode).or_default();
         self.replicas.update(inode, |state: &mut State| {
             let bad = state.replica.records_mut().zip(&state.bulk).position(|(record, bulk)| {
-                let cells = read::load(&self.storage, inode, bulk);
+                let cells = read::load(&self.storage, inode, bulk, Cache::Bypass);
                 let runs = &mut Arc::make_mut(record).change.runs;
                 bulk.iter().flat_map(|span| cells.within(span.stripes.clone())).for_each(|(first, run)| {
                     runs.insert(first, run);

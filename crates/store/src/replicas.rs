@@ -38,7 +38,6 @@ struct Cached {
 
 /// An inode as a checkpoint is to write it.
 pub(crate) struct Changed {
-    pub inode: InodeId,
     pub state: Arc<State>,
     pub bucket_digest: u64,
 }
@@ -115,7 +114,7 @@ impl Replicas {
         let changed = inodes.map(|inode| {
             let bucket = bucket_of(inode);
             let state = self.cache[&(bucket, inode)].state.clone();
-            Changed { inode, state, bucket_digest: self.digests[usize::from(bucket)] }
+            Changed { state, bucket_digest: self.digests[usize::from(bucket)] }
         });
         changed.collect()
     }

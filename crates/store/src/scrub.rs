@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sixfold_proto::Instant;
 
-use crate::disk::BLOCK;
+use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
 use crate::reclaim::Pin;
 use crate::span::Span;
@@ -68,7 +68,9 @@ impl Step {
             }
         }
         for spans in spans.chunk_by(|a, b| a.0 == b.0) {
-            read::load(storage, spans[0].0, &spans.iter().map(|(_, span)| span.clone()).collect::<Vec<_>>());
+            let (inode, spans): (_, Vec<_>) =
+                (spans[0].0, spans.iter().map(|(_, span)| span.clone()).collect());
+            read::load(storage, inode, &spans, Cache::Bypass);
         }
         self.cursor = next;
         Ok(())

@@ -9,7 +9,7 @@ use sixfold_proto::{InodeId, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::entry::{last_barrier, record_without};
-use crate::layer::{Dead, Delta, Layer};
+use crate::layer::{Below, Dead, Delta, Layer};
 use crate::span::{STRIDE, Span};
 use crate::{Entry, Replica};
 
@@ -34,8 +34,9 @@ impl State {
     pub(crate) fn apply(&mut self, inode: InodeId, entry: Entry, bulk: Vec<Span>, layer: &mut Layer) {
         let (delta, dead) = (layer.deltas.entry(inode).or_default(), &mut layer.dead);
         let cells_before = delta.spans.cells_in_memory;
-        // This spares reads of a new inode a search of the table.
-        delta.cleared |= !std::mem::replace(&mut self.exists, true);
+        if !std::mem::replace(&mut self.exists, true) && delta.below == Below::Shown {
+            delta.below = Below::Nothing;
+        }
         match entry {
             Entry::Accept(record) => {
                 self.replica.pending.push(record);

@@ -178,10 +178,9 @@ impl Store {
         Space { free_bytes: self.unclaimed_bytes().saturating_sub(self.reserve_bytes()), ..self.space }
     }
 
-    /// Whether anything at all may be logged. The last of the reserve is for the checkpoints that free space.
+    /// Whether anything at all may be logged: not if the reserve is nearly gone, or checkpoints lag far behind.
     pub fn has_room(&self) -> bool {
-        self.unclaimed_bytes() > self.reserve_bytes() / 4
-            && self.log.bytes() < LAG_MAX * self.options.log_bytes
+        self.unclaimed_bytes() > self.floor_bytes() && self.log.bytes() < LAG_MAX * self.options.log_bytes
     }
 
     /// Counts, for operators and tests.
@@ -201,6 +200,11 @@ impl Store {
 
     fn reserve_bytes(&self) -> u64 {
         self.options.reserve_bytes.min(self.space.total_bytes / 8)
+    }
+
+    /// The last of the reserve is for the checkpoints that free space.
+    fn floor_bytes(&self) -> u64 {
+        self.reserve_bytes() / 4
     }
 
     /// What will be free once all that has been logged is in its place.

@@ -13,7 +13,7 @@ use sixfold_proto::item::{Key, Page};
 use sixfold_proto::record::Record;
 
 use crate::error::Result;
-use crate::layer::{Delta, Layer};
+use crate::layer::{Below, Delta, Layer};
 use crate::row;
 use crate::span::{Place, Span, Spans, gaps};
 use crate::storage::Storage;
@@ -103,9 +103,9 @@ impl<'a> View<'a> {
     /// The deltas that show, oldest first, and whether the table shows under them.
     fn deltas(&self) -> (Vec<&Delta>, bool) {
         let mut deltas: Vec<&Delta> = self.layers.into_iter().flatten().chain([&self.pending]).collect();
-        let cleared = deltas.iter().rposition(|delta| delta.cleared);
-        deltas.drain(..cleared.unwrap_or(0));
-        (deltas, cleared.is_none())
+        let lowest = deltas.iter().rposition(|delta| delta.below != Below::Shown);
+        deltas.drain(..lowest.unwrap_or(0));
+        (deltas, lowest.is_none())
     }
 }
 

@@ -14,14 +14,12 @@ use rustix::io::Errno;
 use sixfold_proto::message::Space;
 
 use super::lsm::LsmTable;
-use super::{BLOCK, Disk, FileName, Table};
+use super::{BLOCK, Cache, Disk, FileName, Table};
 use crate::error::{Result, StoreError};
 
 /// All files are one level down, so that one rename sets them aside.
 const LIVE: &str = "sixfold-store";
 const ASIDE: &str = "sixfold-damaged";
-/// Smaller reads go through the page cache, because many clients may want the same small file.
-const DIRECT_READ_BYTES: usize = 64 << 10;
 
 /// A data folder, locked against other servers.
 pub struct FolderDisk {
@@ -68,8 +66,8 @@ impl FolderDisk {
 
     /// Each use opens its file anew. That costs microseconds, needs no cache of descriptors, and means
     /// that no job can use up the report of an error that another job's sync should have seen.
-    fn open_file(&self, file: FileName, options: &mut OpenOptions, direct: bool) -> io::Result<File> {
-        if direct && self.direct.load(Ordering::Relaxed) {
+    fn open_file(&self, file: FileName, options: &mut OpenOptions, cache: Cache) -> io::Result<File> {
+        if cache == Cache::Bypass && self.direct.load(Ordering::Relaxed) {
             match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(self.path_of(file)) {
                 Err(error) if error.kind() == ErrorKind::InvalidInput => {
                     self.direct.store(false, Ordering::Relaxed)
@@ -105,9 +103,8 @@ impl Disk for FolderDisk {
         Ok(if_found(fs::metadata(self.path_of(file)))?.map_or(0, |metadata| metadata.len()))
     }
 
-    fn read(&self, file: FileName, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        let direct = buffer.len() >= DIRECT_READ_BYTES;
-        let Some(opened) = if_found(self.open_file(file, File::options().read(true), direct))? else {
+    fn read(&self, file: FileName, mut offset: u64, mut buffer: &mut [u8], cache: Cache) -> io::Result<()> {
+        let Some(opened) = if_found(self.open_file(file, File::options().read(true), cache))? else {
             return Ok(());
         };
         // Read-ahead could cache zeros from blocks that a direct write is just filling.
@@ -124,8 +121,9 @@ impl Disk for FolderDisk {
 
     fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let described = |error| about(&self.path_of(file))(error);
-        let opened =
-            self.open_file(file, File::options().write(true).create(true), true).map_err(described)?;
+        let opened = self
+            .open_file(file, File::options().write(true).create(true), Cache::Bypass)
+            .map_err(described)?;
         opened.write_all_at(bytes, offset).map_err(described)?;
         // After a failed sync nobody knows what the disk has, so it must not pass for a full disk.
         let unsynced = |error| described(io::Error::other(format!("sync failed: {error}")));

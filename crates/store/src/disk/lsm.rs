@@ -1,10 +1,11 @@
 //! The table in a folder: an LSM tree from `lsm-tree`, which has no threads or log of its own.
 //!
-//! The library checks each block that it reads. It trusts its list of files, though, so that is checked
-//! here first.
+//! The library checks each block that it reads. It trusts its list of files, though, and one count in
+//! each file, so those are checked here first.
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
@@ -12,7 +13,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
+use lsm_tree::table::filter::standard_bloom;
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter, Tree};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Batch, Scan, Table};
@@ -21,15 +24,52 @@ use crate::error::{Result, StoreError};
 const CACHE_BYTES: u64 = 64 << 20;
 /// Small files keep each compaction short.
 const FILE_BYTES: u64 = 16 << 20;
+/// No file of the tree has anything like this many sections.
+const SECTIONS_MAX: u32 = 1000;
 
 pub(super) struct LsmTable {
     tree: AnyTree,
     commits: SequenceNumberCounter,
+    reader: Mutex<Arc<Reader>>,
+    /// Held while the reader is replaced, so that an older one never replaces a newer.
+    publishing: Mutex<()>,
+}
+
+/// One version of the tree. The tree's own reads wait for a lock that it holds through several syncs at
+/// each commit and compaction, and that would stop the whole server. These wait for nothing.
+///
+/// They are closures because the library does not export the types that they hold.
+struct Reader {
+    get: Box<Get>,
+    scan: Box<dyn Fn(Range<Vec<u8>>) -> Scan<'static> + Send + Sync>,
+}
+
+type Get = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Bytes>> + Send + Sync;
+
+impl Reader {
+    fn of(tree: &AnyTree) -> Arc<Self> {
+        let (files, whole) = (tree.current_version(), tree.get_version_history_lock().latest_version());
+        let get = move |key: &[u8]| {
+            let hash = standard_bloom::Builder::get_hash(key);
+            let newest_first = files.iter_levels().flat_map(|level| level.iter());
+            let mut candidates = newest_first.filter_map(|run| run.get_for_key(key));
+            let row = candidates.find_map(|file| file.get(key, SeqNo::MAX, hash).transpose()).transpose()?;
+            Ok(row.filter(|row| !row.is_tombstone()).map(|row| row.value.into()))
+        };
+        let scan = move |keys| -> Scan<'static> {
+            let rows = Tree::create_internal_range(whole.clone(), &keys, SeqNo::MAX, None);
+            Box::new(
+                rows.map(|row| row.map(|row| (row.key.user_key.into(), row.value.into())).map_err(reading)),
+            )
+        };
+        Arc::new(Self { get: Box::new(get), scan: Box::new(scan) })
+    }
 }
 
 impl LsmTable {
     pub(super) fn open(folder: &Path) -> Result<Self> {
         check_manifest(folder)?;
+        check_section_counts(folder)?;
         let commits = SequenceNumberCounter::default();
         // With indexes and filters in parts that share the cache, memory does not grow with the table.
         let config = Config::new(folder, commits.clone(), SequenceNumberCounter::default())
@@ -40,20 +80,27 @@ impl LsmTable {
         let tree =
             opened.map_err(|_| StoreError::Damaged("the table cannot be parsed".into()))?.map_err(reading)?;
         commits.set(tree.get_highest_seqno().map_or(1, |last| last + 1));
-        Ok(Self { tree, commits })
+        Ok(Self { reader: Mutex::new(Reader::of(&tree)), publishing: Mutex::default(), tree, commits })
+    }
+
+    fn reader(&self) -> Arc<Reader> {
+        self.reader.lock().clone()
+    }
+
+    fn publish(&self) {
+        let (_publishing, mut reader) = (self.publishing.lock(), Reader::of(&self.tree));
+        // Dropping the old reader may delete files, so that happens after the lock is released.
+        std::mem::swap(&mut *self.reader.lock(), &mut reader);
     }
 }
 
 impl Table for LsmTable {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.tree.get(key, SeqNo::MAX).map_err(reading)?.map(Bytes::from))
+        (self.reader().get)(key).map_err(reading)
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
-        Box::new(self.tree.range(keys, SeqNo::MAX, None).map(|row| {
-            let (key, value) = row.into_inner().map_err(reading)?;
-            Ok((key.into(), value.into()))
-        }))
+        (self.reader().scan)(keys)
     }
 
     fn commit(&self, batch: Batch) -> Result<()> {
@@ -65,7 +112,9 @@ impl Table for LsmTable {
             }
             .map_err(writing)?;
         }
-        ingestion.finish().map_err(writing)
+        ingestion.finish().map_err(writing)?;
+        self.publish();
+        Ok(())
     }
 
     fn compact(&self) -> Result<()> {
@@ -76,6 +125,7 @@ impl Table for LsmTable {
             if self.commits.get() == before {
                 return Ok(());
             }
+            self.publish();
         }
     }
 }
@@ -98,6 +148,23 @@ fn check_manifest(folder: &Path) -> Result<()> {
     Err(StoreError::Damaged("the table's manifest fails its checksum".into()))
 }
 
+/// A file's last 16 bytes locate its list of sections, which starts with a tag and a count. The library
+/// allocates by that count before it checks the list, and a failed allocation would end the process.
+fn check_section_counts(folder: &Path) -> Result<()> {
+    let count = |path: &Path| {
+        let (file, mut offset, mut start) = (fs::File::open(path).ok()?, [0; 8], [[0; 4]; 2]);
+        file.read_exact_at(&mut offset, file.metadata().ok()?.len().checked_sub(16)?).ok()?;
+        file.read_exact_at(start.as_flattened_mut(), u64::from_le_bytes(offset)).ok()?;
+        (start[0] == *b"TOC!").then_some(u32::from_le_bytes(start[1]))
+    };
+    // A file with no such list is either refused by the library, or was left half written by a crash.
+    let mut files = fs::read_dir(folder.join("tables")).into_iter().flatten().flatten();
+    match files.find(|file| count(&file.path()) > Some(SECTIONS_MAX)) {
+        Some(file) => Err(StoreError::Damaged(format!("{} is malformed", file.path().display()))),
+        None => Ok(()),
+    }
+}
+
 fn reading(error: lsm_tree::Error) -> StoreError {
     match error {
         lsm_tree::Error::Io(error) => StoreError::reading(error),
@@ -115,13 +182,30 @@ fn writing(error: lsm_tree::Error) -> StoreError {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
     use super::*;
 
     fn rows(table: &LsmTable, keys: impl Iterator<Item = u8>) -> Result<Vec<Option<Bytes>>> {
         let scanned = table.scan(vec![0]..vec![u8::MAX]).map(|row| row.map(|(_, value)| Some(value)));
         scanned.chain(keys.map(|key| table.get(&[key]))).collect()
+    }
+
+    #[test]
+    fn compaction_does_not_turn_damage_into_missing_rows() {
+        for tenths in 0..9 {
+            let folder = tempfile::tempdir().unwrap();
+            let table = LsmTable::open(folder.path()).unwrap();
+            for commit in 0..8 {
+                let row = |key: u8| (vec![key], Some(Bytes::from(vec![key; 2000])));
+                table.commit((commit..160).step_by(8).map(row).collect()).unwrap();
+            }
+            let path = folder.path().join("tables/3");
+            let mut bytes = fs::read(&path).unwrap();
+            let at = bytes.len() * tenths / 10;
+            bytes[at] ^= 1;
+            fs::write(path, bytes).unwrap();
+            assert!(matches!(table.compact(), Err(StoreError::Damaged(_))));
+            assert!(matches!(rows(&table, 0..0), Err(StoreError::Damaged(_))));
+        }
     }
 
     #[test]

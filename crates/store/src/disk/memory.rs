@@ -10,7 +10,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use sixfold_proto::message::Space;
 
-use super::{BLOCK, Batch, Disk, FileName, Scan, Table};
+use super::{BLOCK, Batch, Cache, Disk, FileName, Scan, Table};
 use crate::error::{Result, StoreError};
 
 const SECTOR: usize = 512;
@@ -191,7 +191,7 @@ impl Disk for MemoryDisk {
             .map_or(0, |(last, _)| last + BLOCK))
     }
 
-    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8], _: Cache) -> io::Result<()> {
         if let Some(blocks) = self.0.lock().contents.files.get(&file) {
             for (at, block) in blocks.range(offset..offset + buffer.len() as u64) {
                 buffer[(at - offset) as usize..][..block.len()].copy_from_slice(block);

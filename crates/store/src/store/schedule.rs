@@ -70,7 +70,7 @@ impl Store {
         if self.is_checkpoint_due() {
             self.begin_checkpoint();
         }
-        if now >= self.schedule.retry_at && self.space.free_bytes > 0 {
+        if now >= self.schedule.retry_at && self.space.free_bytes > self.floor_bytes() {
             self.ready.extend(self.schedule.stalled.drain(..));
         }
         if self.space().free_bytes == 0 && !std::mem::replace(&mut self.schedule.discarded, true) {

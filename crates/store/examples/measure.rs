@@ -2,7 +2,6 @@
 //!
 //! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|open [NUMBER]`
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -18,6 +17,7 @@ use sixfold_store::{Done, Entry, FolderDisk, Identity, Job, Options, Store};
 
 /// The cells of a 1 MiB write.
 const BULK_CELLS: u64 = 256;
+const BULK_RECORDS: u64 = 2048;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().collect();
@@ -64,34 +64,38 @@ fn hot(folder: &Path, stripes: u64) {
     }
 }
 
-/// So many stores at once each write 512 MiB, eight records at a time, and read it back.
+/// So many stores at once each write 512 MiB, eight records at a time, and read it back on four threads.
 fn bulk(folder: &Path, stores: u64) {
     let mut drivers: Vec<_> =
         (0..stores).map(|number| Driver::open(&folder.join(number.to_string()))).collect();
-    let mut time = |what: &str, batch: fn(&mut Driver, Range<u64>)| {
+    let mut time = |what: &str, work: fn(&mut Driver)| {
         let start = Instant::now();
-        thread::scope(|scope| {
-            for driver in &mut drivers {
-                scope.spawn(move || (0..2048).step_by(8).for_each(|first| batch(driver, first..first + 8)));
-            }
-        });
+        thread::scope(|scope| drivers.iter_mut().for_each(|driver| drop(scope.spawn(move || work(driver)))));
         println!("{what}: {:.2} GB/s", (stores << 29) as f64 / start.elapsed().as_nanos() as f64);
     };
-    time("write", |driver, records| {
-        records.for_each(|record| driver.write(inode(0), record * BULK_CELLS, BULK_CELLS));
-        driver.sync(inode(0));
-    });
-    let read = |driver: &mut Driver, records: Range<u64>| {
-        let at = driver.store.replica(inode(0)).unwrap().standing.saved;
-        thread::scope(|scope| {
-            for first in records.map(|record| record * BULK_CELLS) {
-                let read = driver.store.cells(inode(0), at, first..first + BULK_CELLS).unwrap().unwrap();
-                scope.spawn(|| assert_eq!(read.load().cells.count() as u64, BULK_CELLS));
+    time("write", |driver| {
+        for record in 0..BULK_RECORDS {
+            driver.write(inode(0), record * BULK_CELLS, BULK_CELLS);
+            if record % 8 == 7 {
+                driver.sync(inode(0));
             }
-        });
+        }
+    });
+    time("read", read_bulk);
+    time("read again", read_bulk);
+}
+
+fn read_bulk(driver: &mut Driver) {
+    let at = driver.store.replica(inode(0)).unwrap().standing.saved;
+    let stripes = (0..BULK_RECORDS).map(|record| record * BULK_CELLS..(record + 1) * BULK_CELLS);
+    let reads =
+        Mutex::new(stripes.map(|stripes| driver.store.cells(inode(0), at, stripes).unwrap().unwrap()));
+    let load_all = || {
+        for read in std::iter::from_fn(|| reads.lock().next()) {
+            assert_eq!(read.load().cells.count() as u64, BULK_CELLS);
+        }
     };
-    time("read", read);
-    time("read again", read);
+    thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(load_all))));
 }
 
 /// Makes files of 100 bytes until there are `files`, and stops as if it had crashed.

@@ -17,7 +17,7 @@ pub struct Options {
     pub age: Duration,
     /// A run of this many cells is bulk: it goes straight to the heap, not through the log.
     pub bulk_cells: u64,
-    /// About this many unchanged replicas are kept in memory.
+    /// About this many replicas are kept in memory; more if the table lacks their changes.
     pub cached_replicas: usize,
     /// Room kept for takeovers, deletions and checkpoints; at most an eighth of the disk.
     pub reserve_bytes: u64,
@@ -32,11 +32,11 @@ impl Default for Options {
         Self {
             log_bytes: 16 << 20,
             log_growth_bytes: 1 << 20,
-            changed_inodes: 8192,
+            changed_inodes: 4096,
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
             bulk_cells: 32,
-            cached_replicas: 16_384,
+            cached_replicas: 32_768,
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
             scrub_rest: Duration::from_secs(600),

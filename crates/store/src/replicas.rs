@@ -3,6 +3,7 @@
 //! An inode that is not in memory is exactly as the table has it, and has no pending records.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use sixfold_proto::InodeId;
@@ -14,12 +15,15 @@ use crate::row;
 use crate::state::State;
 use crate::storage::Storage;
 
+/// For each inode that comes into a full cache, this many are looked at.
+const THIN_STEP: usize = 8;
+
 pub(crate) struct Replicas {
     storage: Arc<Storage>,
     cache: BTreeMap<(u16, InodeId), Cached>,
     capacity: usize,
-    /// The size of the cache at which it is next thinned.
-    thin_at: usize,
+    /// The last inode that thinning looked at.
+    hand: (u16, InodeId),
     /// Checkpoints that have begun, and that have finished.
     begun: u64,
     finished: u64,
@@ -56,7 +60,7 @@ impl Replicas {
             storage,
             cache,
             capacity,
-            thin_at: capacity,
+            hand: Default::default(),
             begun: 0,
             finished: 0,
             digests,
@@ -124,10 +128,11 @@ impl Replicas {
     }
 
     fn load(&mut self, inode: InodeId) -> Result<&mut Cached> {
-        if self.cache.len() >= self.thin_at {
+        let key = (bucket_of(inode), inode);
+        if self.cache.len() >= self.capacity && !self.cache.contains_key(&key) {
             self.thin();
         }
-        let cached = match self.cache.entry((bucket_of(inode), inode)) {
+        let cached = match self.cache.entry(key) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
             btree_map::Entry::Vacant(entry) => {
                 let row = self.storage.get::<(InodeId, State)>(&row::inode(inode))?;
@@ -139,15 +144,17 @@ impl Replicas {
         Ok(cached)
     }
 
-    /// Forgets the inodes that the table has and that nobody has used since the last time.
+    /// Looks at the next few inodes, and forgets those that the table has and that nobody has used
+    /// since the hand last passed. Doing all at once would stop the server for milliseconds.
     fn thin(&mut self) {
-        let mut room = self.capacity / 2;
-        self.cache.retain(|_, cached| {
+        let (mut idle, from) = (Vec::new(), std::mem::take(&mut self.hand));
+        for (&key, cached) in self.cache.range_mut((Excluded(from), Unbounded)).take(THIN_STEP) {
             let needed = cached.due > self.finished || !cached.state.replica.pending.is_empty();
-            let wanted = std::mem::take(&mut cached.used) && !needed && room > 0;
-            room -= usize::from(wanted);
-            needed || wanted
-        });
-        self.thin_at = self.cache.len() + self.capacity.max(self.cache.len()) / 2 + 1;
+            if !std::mem::take(&mut cached.used) && !needed {
+                idle.push(key);
+            }
+            self.hand = key;
+        }
+        idle.iter().for_each(|key| drop(self.cache.remove(key)));
     }
 }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sixfold_client::Client;
 use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, Clock, Instant};
 use sixfold_store::{Store, StoreError};
 
@@ -105,6 +106,11 @@ impl Server {
     pub fn stats(&self) -> Stats {
         let core = self.core.lock();
         Stats { client: self.client.stats(), store: core.store.stats(), ..core.stats.clone() }
+    }
+
+    /// How it is, as it would tell an operator.
+    pub fn health(&self) -> Health {
+        self.core.lock().health()
     }
 
     fn try_core<T>(&mut self, work: impl FnOnce(&mut Core) -> Result<T, StoreError>) -> Option<T> {

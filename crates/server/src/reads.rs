@@ -160,7 +160,7 @@ impl Core {
         })
     }
 
-    fn health(&self) -> Health {
+    pub(crate) fn health(&self) -> Health {
         Health {
             swept: self.backlog.swept(),
             behind: self.backlog.size(),

@@ -1,0 +1,226 @@
+//! The calls that a simulated program makes, and the record that is kept of each.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_client::{Client, NewInode, Rename};
+use sixfold_proto::head::{Attrs, Kind};
+use sixfold_proto::op::{Allocate, SetAttrs};
+use sixfold_proto::{Error, InodeId, Result};
+
+use crate::ink::Ink;
+
+const XATTR: Bytes = Bytes::from_static(b"user.note");
+
+/// The workload's own name for an inode, stored as its owner. Unlike the id, it is known even if
+/// the call that creates the inode never returns.
+pub(crate) type Tag = u32;
+
+/// An inode that some call has shown to exist.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Handle {
+    pub(crate) tag: Tag,
+    pub(crate) inode: InodeId,
+}
+
+impl Handle {
+    pub(crate) const ROOT: Self = Self { tag: 0, inode: InodeId::ROOT };
+}
+
+impl fmt::Debug for Handle {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "#{}={}", self.tag, self.inode)
+    }
+}
+
+/// A name of one letter in a directory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub(crate) dir: Handle,
+    pub(crate) letter: u8,
+}
+
+impl Place {
+    fn name(self) -> Bytes {
+        vec![self.letter].into()
+    }
+}
+
+impl fmt::Debug for Place {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}/{}", self.dir, char::from(self.letter))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Call {
+    Stat(Handle),
+    Read(Handle, Range<u64>),
+    Write(Handle, u64, Ink),
+    Append(Handle, Ink),
+    Truncate(Handle, u64),
+    Punch(Handle, Range<u64>),
+    Xattr(Handle),
+    SetXattr(Handle, Ink),
+    Lookup(Place),
+    List(Handle),
+    Create(Place, Tag, Kind),
+    Link(Handle, Place),
+    Unlink(Place),
+    Rmdir(Place),
+    Rename(Place, Place, Rename),
+}
+
+/// What a call gave back.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Output {
+    Done,
+    Offset(u64),
+    Bytes(Bytes),
+    Stat { size: u64, links: u32 },
+    Found(Handle),
+    Letters(Vec<u8>),
+}
+
+impl fmt::Debug for Output {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Done => write!(f, "done"),
+            Self::Offset(offset) => write!(f, "at {offset}"),
+            Self::Bytes(bytes) => write!(f, "{} bytes", bytes.len()),
+            Self::Stat { size, links } => write!(f, "size {size}, {links} links"),
+            Self::Found(handle) => write!(f, "{handle:?}"),
+            Self::Letters(letters) => write!(f, "[{}]", letters.escape_ascii()),
+        }
+    }
+}
+
+impl Call {
+    /// The inode that the call is about: a file, or the directory of its first name.
+    pub(crate) fn subject(&self) -> Handle {
+        match self {
+            Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
+            Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
+            Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
+            Self::Lookup(at) | Self::Create(at, ..) | Self::Unlink(at) | Self::Rmdir(at) => at.dir,
+            Self::Rename(from, ..) => from.dir,
+        }
+    }
+
+    /// Every inode that the caller names.
+    pub(crate) fn handles(&self) -> [Handle; 2] {
+        match self {
+            Self::Link(_, to) | Self::Rename(_, to, _) => [self.subject(), to.dir],
+            _ => [self.subject(); 2],
+        }
+    }
+
+    pub(crate) fn is_look(&self) -> bool {
+        matches!(self, Self::Stat(_) | Self::Read(..) | Self::Xattr(_) | Self::Lookup(_) | Self::List(_))
+    }
+
+    /// Makes the call on a real client.
+    pub(crate) async fn make(self, client: &Client) -> Result<Output> {
+        let inode = self.subject().inode;
+        let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
+        match self {
+            Self::Stat(_) => {
+                let Attrs { size, links, .. } = client.stat(inode).await?;
+                return Ok(Output::Stat { size, links });
+            }
+            Self::Read(_, bytes) => {
+                let length = (bytes.end - bytes.start) as usize;
+                return client.read(inode, bytes.start, length).await.map(Output::Bytes);
+            }
+            Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
+            Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
+            Self::List(_) => {
+                let listed = client.list(inode, 0).await?;
+                let mut letters: Vec<u8> = listed.into_iter().flat_map(|line| line.name).collect();
+                letters.sort_unstable();
+                return Ok(Output::Letters(letters));
+            }
+            Self::Append(_, ink) => return client.append(inode, ink.to_bytes()).await.map(Output::Offset),
+            Self::Create(at, uid, kind) => {
+                let new = NewInode { kind, mode: 0o755, uid, gid: 0, device: 0, target: Bytes::new() };
+                return client.create(inode, at.name(), new).await.map(found);
+            }
+            Self::Write(_, offset, ink) => client.write(inode, offset, ink.to_bytes()).await?,
+            Self::Truncate(_, size) => {
+                client.set_attrs(inode, SetAttrs { size: Some(size), ..SetAttrs::default() }).await?;
+            }
+            Self::Punch(_, bytes) => {
+                client.allocate(inode, Allocate { bytes, zero: true, keep_size: true }).await?;
+            }
+            Self::SetXattr(_, ink) => client.set_xattr(inode, XATTR, ink.to_bytes(), None).await?,
+            Self::Link(_, to) => drop(client.link(inode, to.dir.inode, to.name()).await?),
+            Self::Unlink(at) => client.unlink(inode, at.name()).await?,
+            Self::Rmdir(at) => client.rmdir(inode, at.name()).await?,
+            Self::Rename(from, to, how) => {
+                client.rename(inode, from.name(), to.dir.inode, to.name(), how).await?;
+            }
+        }
+        Ok(Output::Done)
+    }
+}
+
+/// How a call ended.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Ending {
+    /// It was done.
+    Ok(Output),
+    /// The state of the files did not allow it, as when a name is missing.
+    Refused(Error),
+    /// The volume could not serve it, and says that nothing has changed.
+    Failed(Error),
+    /// It is whole or absent.
+    Unknown(Error),
+    /// Its client died first, so it too is whole or absent.
+    Crashed,
+}
+
+impl Ending {
+    /// The name under which such endings are counted.
+    pub(crate) fn name(&self) -> &'static str {
+        match self {
+            Self::Ok(_) => "calls.ok",
+            Self::Refused(_) => "calls.refused",
+            Self::Failed(_) => "calls.failed",
+            Self::Unknown(_) => "calls.unknown",
+            Self::Crashed => "calls.crashed",
+        }
+    }
+}
+
+impl From<Result<Output>> for Ending {
+    fn from(result: Result<Output>) -> Self {
+        match result {
+            Ok(output) => Self::Ok(output),
+            Err(error) => match error {
+                Error::Unknown { .. } => Self::Unknown(error),
+                Error::Full(_) | Error::ReadOnly { .. } | Error::Unreachable { .. } => Self::Failed(error),
+                Error::Undecided { .. } | Error::Silent(_) => Self::Failed(error),
+                _ => Self::Refused(error),
+            },
+        }
+    }
+}
+
+/// One call in a history.
+#[derive(Clone, Debug)]
+pub(crate) struct Observed {
+    pub(crate) call: Call,
+    pub(crate) ending: Ending,
+    pub(crate) start: Duration,
+    pub(crate) end: Duration,
+    /// The caller has the subject open and has never been out of touch, so it cannot be deleted.
+    pub(crate) pinned: bool,
+}
+
+impl fmt::Display for Observed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:.6?} to {:.6?}: {:?} gave {:?}", self.start, self.end, self.call, self.ending)
+    }
+}

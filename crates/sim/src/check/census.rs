@@ -1,0 +1,155 @@
+//! Checks what the servers hold once all is quiet: six equal copies of one tree, and nothing else.
+
+use std::collections::BTreeMap;
+
+use sixfold_client::Client;
+use sixfold_proto::head::{Attrs, Head, Life};
+use sixfold_proto::query::{Answer, Inspected, Query};
+use sixfold_proto::record::Standing;
+use sixfold_proto::{InodeId, SetId};
+
+/// Every inode of which anything is left.
+#[derive(Debug, Default)]
+pub(crate) struct Census {
+    /// What each server of its set has.
+    copies: BTreeMap<InodeId, Vec<Inspected>>,
+    /// What the names in each directory lead to.
+    children: BTreeMap<InodeId, Vec<InodeId>>,
+}
+
+impl Census {
+    /// Asks about `inodes`, which are all that any server was ever sent. It takes no lock until the
+    /// servers are level, so that it cannot do their healing for them.
+    pub(crate) async fn take(client: &Client, sets: usize, inodes: &[InodeId]) -> Result<Self, String> {
+        let mut census = Self::default();
+        for server in (0..sets as u16).flat_map(|set| SetId(set).servers()) {
+            match client.ask(server, Query::Health).await {
+                Ok(Answer::Health(health)) if health.is_level() => {}
+                other => return Err(format!("server {server} has not healed: {other:?}")),
+            }
+            let own: Vec<InodeId> =
+                inodes.iter().copied().filter(|inode| inode.set() == server.set()).collect();
+            let Ok(Answer::Inspected(copies)) = client.ask(server, Query::Inspect(own.clone())).await else {
+                return Err(format!("server {server} does not say what it holds"));
+            };
+            for (inode, copy) in own.into_iter().zip(copies) {
+                census.copies.entry(inode).or_default().push(copy);
+            }
+        }
+        let alive = census.alive()?;
+        for dir in alive.into_keys().filter(|inode| inode.is_directory()) {
+            let listed = client.list(dir, 0).await.map_err(|error| format!("listing {dir}: {error}"))?;
+            census.children.insert(dir, listed.iter().map(|line| line.entry.inode).collect());
+        }
+        Ok(census)
+    }
+
+    /// Finds any orphan, loop, dangling name or wrong count.
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let alive = self.alive()?;
+        let mut links = BTreeMap::from([(InodeId::ROOT, 2), (InodeId::VOLUME, 1)]);
+        let mut dirs = vec![InodeId::ROOT];
+        while let Some(dir) = dirs.pop() {
+            for child in self.children.get(&dir).into_iter().flatten() {
+                let attrs = alive.get(child).ok_or(format!("{dir} names {child}, which does not exist"))?;
+                if !child.is_directory() {
+                    *links.entry(*child).or_default() += 1;
+                } else if attrs.parent != dir || links.insert(*child, 2).is_some() {
+                    return Err(format!("{dir} names directory {child}, which belongs in {}", attrs.parent));
+                } else {
+                    *links.entry(dir).or_default() += 1;
+                    dirs.push(*child);
+                }
+            }
+        }
+        alive.iter().try_for_each(|(inode, attrs)| match links.get(inode) {
+            None => Err(format!("inode {inode} cannot be reached from the root")),
+            Some(found) if *found == attrs.links => Ok(()),
+            Some(found) => Err(format!("inode {inode} counts {} links but has {found}", attrs.links)),
+        })
+    }
+
+    /// The inodes that exist, provided that the servers agree and have nothing left to tidy.
+    fn alive(&self) -> Result<BTreeMap<InodeId, Attrs>, String> {
+        let mut alive = BTreeMap::new();
+        for (inode, copies) in &self.copies {
+            let Inspected { standing, head, .. } = &copies[0];
+            let level = |copy: &Inspected| {
+                let Standing { saved, last, partial, .. } = copy.standing;
+                (saved, last, partial, &copy.head) == (standing.saved, standing.saved, false, head)
+            };
+            if !copies.iter().all(level) {
+                let standings: Vec<Standing> = copies.iter().map(|copy| copy.standing).collect();
+                return Err(format!("the copies of inode {inode} have not healed: {standings:?}"));
+            }
+            match head.life {
+                Life::Alive(attrs) if !head.has_chores() => drop(alive.insert(*inode, attrs)),
+                Life::Unborn if *head == Head::default() => {}
+                _ => return Err(format!("inode {inode} was never tidied: {head:?}")),
+            }
+        }
+        Ok(alive)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_proto::head::{Intent, Kind};
+    use sixfold_proto::{ClientId, OpId, SET_SIZE, WallTime};
+
+    use super::*;
+
+    const FILE: InodeId = InodeId(2);
+    const DIR: InodeId = InodeId(3);
+
+    /// The complaint about a root that holds `DIR`, which holds `FILE`, after `damage`.
+    fn complaint(damage: impl FnOnce(&mut Census)) -> String {
+        let mut census = Census::default();
+        for (inode, links) in [(InodeId::ROOT, 3), (DIR, 2), (FILE, 1)] {
+            let attrs = Attrs { links, ..Attrs::new(Kind::File, 0, WallTime(0)) };
+            let head = Head { life: Life::Alive(attrs), ..Head::default() };
+            let copy = Inspected {
+                standing: Standing::default(),
+                head,
+                barrier_head: None,
+                pinned: false,
+                absent: vec![],
+            };
+            census.copies.insert(inode, vec![copy; SET_SIZE]);
+        }
+        census.children = [(InodeId::ROOT, vec![DIR]), (DIR, vec![FILE])].into();
+        assert_eq!(census.check(), Ok(()));
+        damage(&mut census);
+        census.check().unwrap_err()
+    }
+
+    fn change_file(census: &mut Census, change: impl Fn(&mut Head)) {
+        census.copies.get_mut(&FILE).unwrap().iter_mut().for_each(|copy| change(&mut copy.head));
+    }
+
+    #[test]
+    fn a_broken_tree_is_caught() {
+        let fill = |children: Vec<InodeId>| complaint(|census| drop(census.children.insert(DIR, children)));
+        assert!(fill(vec![]).contains("cannot be reached"));
+        assert!(fill(vec![FILE, FILE]).contains("counts 1 links but has 2"));
+        assert!(fill(vec![FILE, DIR]).contains("belongs in"));
+        assert!(fill(vec![FILE, InodeId(4)]).contains("does not exist"));
+    }
+
+    #[test]
+    fn a_server_that_lags_is_caught() {
+        let lag = |census: &mut Census| census.copies.get_mut(&FILE).unwrap()[5].standing.last.seq = 1;
+        assert!(complaint(lag).contains("not healed"));
+    }
+
+    #[test]
+    fn leftovers_are_caught() {
+        let intent =
+            Intent { tx: OpId { time: WallTime(0), client: ClientId(0) }, decider: DIR, edits: vec![] };
+        let intend = |head: &mut Head| head.intents.push(intent.clone());
+        assert!(complaint(|census| change_file(census, intend)).contains("never tidied"));
+        assert!(
+            complaint(|census| change_file(census, |head| head.life = Life::Gone)).contains("never tidied")
+        );
+    }
+}

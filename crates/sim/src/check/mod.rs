@@ -1,0 +1,11 @@
+//! The checkers. They know the promises, and nothing of how the protocol keeps them.
+
+mod census;
+mod contents;
+mod linearizable;
+mod reference;
+mod service;
+
+pub(crate) use census::Census;
+pub(crate) use linearizable::linearizable;
+pub(crate) use service::{Service, quorum_answered};

@@ -1,0 +1,88 @@
+//! Checks each call as it ends: was it served as well as is promised, and by enough servers?
+
+use std::time::Duration;
+
+use sixfold_proto::WRITE_QUORUM;
+
+use crate::call::{Call, Ending, Observed};
+
+/// What a caller is owed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Service {
+    /// The longest that a call may take, not counting time for which its own client was paused.
+    pub(crate) wait_max: Duration,
+    pub(crate) looks_succeed: bool,
+    pub(crate) updates_succeed: bool,
+}
+
+impl Service {
+    /// With no fault, or with one server lost.
+    pub(crate) const PROMPT: Self =
+        Self { wait_max: Duration::from_secs(1), looks_succeed: true, updates_succeed: true };
+    /// With a holder lost, whose lease must first run out.
+    pub(crate) const DELAYED: Self = Self { wait_max: Duration::from_secs(10), ..Self::PROMPT };
+    /// Whatever happens, a call ends.
+    pub(crate) const BOUNDED: Self =
+        Self { wait_max: Duration::from_secs(60), looks_succeed: false, updates_succeed: false };
+    /// With two servers of a set lost.
+    pub(crate) const READ_ONLY: Self = Self { looks_succeed: true, ..Self::BOUNDED };
+
+    pub(crate) fn check(self, observed: &Observed, paused: Duration) -> Result<(), String> {
+        let must_succeed = if observed.call.is_look() { self.looks_succeed } else { self.updates_succeed };
+        if must_succeed && matches!(observed.ending, Ending::Failed(_) | Ending::Unknown(_)) {
+            return Err(format!("a call failed that had to succeed: {observed}"));
+        }
+        if observed.end - observed.start > self.wait_max + paused {
+            return Err(format!("a call took over {:?}: {observed}", self.wait_max));
+        }
+        Ok(())
+    }
+}
+
+/// Checks an acknowledgement against when anyone last heard from each server of the subject's set.
+pub(crate) fn quorum_answered(observed: &Observed, heard: &[Duration]) -> Result<(), String> {
+    // A rename between two names of one file changes nothing, so it needs no more than a look does.
+    let changed = !observed.call.is_look() && !matches!(observed.call, Call::Rename(..));
+    let answered = heard.iter().filter(|time| **time > observed.start).count();
+    if changed && matches!(observed.ending, Ending::Ok(_)) && answered < WRITE_QUORUM {
+        return Err(format!("acknowledged with only {answered} servers: {observed}"));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_proto::{Error, SetId};
+
+    use super::*;
+    use crate::call::{Handle, Output};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn update(ending: Ending, seconds: u32) -> Observed {
+        let call = Call::Truncate(Handle::ROOT, 0);
+        Observed { call, ending, start: SECOND, end: SECOND * (1 + seconds), pinned: false }
+    }
+
+    #[test]
+    fn a_slow_call_is_caught_unless_its_own_client_was_paused() {
+        let slow = update(Ending::Ok(Output::Done), 2);
+        assert!(Service::PROMPT.check(&slow, Duration::ZERO).is_err());
+        assert!(Service::PROMPT.check(&slow, SECOND).is_ok());
+        assert!(Service::DELAYED.check(&slow, Duration::ZERO).is_ok());
+    }
+
+    #[test]
+    fn a_needless_error_is_caught() {
+        let failed = update(Ending::Failed(Error::Full(SetId(0))), 0);
+        assert!(Service::DELAYED.check(&failed, Duration::ZERO).is_err());
+        assert!(Service::READ_ONLY.check(&failed, Duration::ZERO).is_ok());
+    }
+
+    #[test]
+    fn an_acknowledgement_by_four_is_caught() {
+        let done = update(Ending::Ok(Output::Done), 2);
+        assert!(quorum_answered(&done, &[2, 2, 2, 2, 2, 0].map(Duration::from_secs)).is_ok());
+        assert!(quorum_answered(&done, &[2, 2, 2, 2, 0, 0].map(Duration::from_secs)).is_err());
+    }
+}

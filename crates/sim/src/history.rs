@@ -1,0 +1,112 @@
+//! Makes calls on the world's clients, and writes down how each ends.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+use crate::call::{Call, Ending, Handle, Observed};
+use crate::check::{self, Service};
+use crate::world::{NodeId, World};
+
+/// Tells the calls that are under way apart.
+pub(crate) type TaskId = usize;
+
+/// Who makes a call, and what it may expect.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub(crate) task: TaskId,
+    pub(crate) node: NodeId,
+    pub(crate) service: Service,
+    /// See [`Observed::pinned`].
+    pub(crate) pinned: bool,
+}
+
+struct Running {
+    caller: Caller,
+    call: Call,
+    start: Duration,
+    paused_before: Duration,
+}
+
+pub(crate) struct History {
+    ended: Vec<Observed>,
+    running: BTreeMap<TaskId, Running>,
+    reporter: Sender<(TaskId, Ending)>,
+    endings: Receiver<(TaskId, Ending)>,
+}
+
+impl History {
+    pub(crate) fn new() -> Self {
+        let (reporter, endings) = channel();
+        Self { ended: Vec::new(), running: BTreeMap::new(), reporter, endings }
+    }
+
+    pub(crate) fn is_running(&self, task: TaskId) -> bool {
+        self.running.contains_key(&task)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    /// Starts a call. The caller's client must be running.
+    pub(crate) fn begin(&mut self, world: &mut World, caller: Caller, call: Call) {
+        let Caller { task, node, .. } = caller;
+        world.note(format_args!("node {node} calls {call:?}"));
+        let running =
+            Running { caller, call: call.clone(), start: world.now(), paused_before: world.paused(node) };
+        self.running.insert(task, running);
+        let (client, reporter) = (world.client(node).expect("the client is running"), self.reporter.clone());
+        client.clone().spawn(async move { drop(reporter.send((task, call.make(&client).await.into()))) });
+    }
+
+    /// Excuses the calls of a client that a fault has struck.
+    pub(crate) fn excuse(&mut self, node: NodeId) {
+        for running in self.running.values_mut().filter(|running| running.caller.node == node) {
+            (running.caller.service, running.caller.pinned) = (Service::BOUNDED, false);
+        }
+    }
+
+    pub(crate) fn handle_stopped(&mut self, node: NodeId) {
+        for Running { caller, .. } in self.running.values().filter(|running| running.caller.node == node) {
+            self.reporter.send((caller.task, Ending::Crashed)).expect("we hold the receiver");
+        }
+    }
+
+    /// The next call that has ended, provided that it was served as promised.
+    pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
+        let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
+        let running = self.running.remove(&task).expect("a call ends once");
+        let observed = running.end(ending, world)?;
+        world.note(format_args!("node {} ends {observed}", running.caller.node));
+        world.tally.add(observed.ending.name(), 1);
+        if matches!(observed.ending, Ending::Ok(_)) {
+            check::quorum_answered(&observed, &world.heard(observed.call.subject().inode.set()))?;
+        }
+        self.ended.push(observed);
+        Ok(self.ended.last().map(|observed| (task, observed)))
+    }
+
+    /// Checks that no call that is still under way has taken too long already.
+    pub(crate) fn check_waits(&self, world: &World) -> Result<(), String> {
+        self.running.values().try_for_each(|running| running.end(Ending::Crashed, world).map(drop))
+    }
+
+    /// Checks each of the `shared` files by itself, and then everything else together.
+    pub(crate) fn check_order(&self, shared: &[Handle]) -> Result<(), String> {
+        let top = |call: &Call| Some(call.subject()).filter(|it| shared.contains(it)).unwrap_or(Handle::ROOT);
+        shared.iter().chain([&Handle::ROOT]).try_for_each(|part| {
+            check::linearizable(*part, self.ended.iter().filter(|observed| top(&observed.call) == *part))
+        })
+    }
+}
+
+impl Running {
+    fn end(&self, ending: Ending, world: &World) -> Result<Observed, String> {
+        let Caller { node, service, pinned, .. } = self.caller;
+        let observed =
+            Observed { call: self.call.clone(), ending, start: self.start, end: world.now(), pinned };
+        service.check(&observed, world.paused(node) - self.paused_before)?;
+        Ok(observed)
+    }
+}

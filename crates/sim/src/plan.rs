@@ -1,0 +1,105 @@
+//! What a seed tries.
+//!
+//! Each seed picks a few faults and a few kinds of call and leaves the rest out, since a run that has
+//! everything at once rarely gets deep into anything.
+
+use fastrand::Rng;
+use sixfold_client::Locking;
+
+use crate::check::Service;
+use crate::dice::Dice;
+use crate::fault::Fault;
+use crate::workload::Move;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub(crate) scenario: Scenario,
+    pub(crate) sets: usize,
+    /// The mode of each client.
+    pub(crate) lockings: Vec<Locking>,
+    pub(crate) tasks_per_client: usize,
+    pub(crate) shared_files: usize,
+    /// What the tasks do. One that is listed twice is done twice as often.
+    pub(crate) moves: Vec<Move>,
+    /// Calls and faults come in bursts, so that the faults fall among the calls.
+    pub(crate) bursts: u32,
+    pub(crate) burst_calls: u32,
+    pub(crate) cache_bytes: usize,
+    pub(crate) network_micros: u64,
+    pub(crate) disk_micros: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Scenario {
+    /// No faults, and one call at a time from any client: a plain comparison with the reference.
+    Sequential,
+    /// No faults.
+    Calm,
+    /// One server is lost, and comes back.
+    LostServer,
+    /// One client is lost in the middle of a write.
+    LostHolder,
+    /// Two servers of a set are lost in the middle of a write, and perhaps the writer too.
+    LostPair,
+    /// These faults, again and again.
+    Storm(Vec<Fault>),
+}
+
+impl Plan {
+    pub(crate) fn draw(rng: &mut Rng) -> Self {
+        let scenario = match rng.u32(..20) {
+            0 => Scenario::Sequential,
+            1 => Scenario::Calm,
+            2 | 3 => Scenario::LostServer,
+            4 => Scenario::LostHolder,
+            5 => Scenario::LostPair,
+            _ => Scenario::Storm((0..rng.scale(1..10)).map(|_| rng.pick(Fault::ALL)).collect()),
+        };
+        let families: &[&[Move]] = match rng.u32(..5) {
+            _ if scenario == Scenario::Sequential => &[Move::ON_FILES, Move::ON_NAMES],
+            0 | 1 => &[Move::ON_FILES],
+            2 | 3 => &[Move::ON_NAMES],
+            _ => &[Move::ON_FILES, Move::ON_NAMES],
+        };
+        let mut moves = Vec::new();
+        for family in families {
+            // The first two are always in: something to change, and something to see it by.
+            moves.extend(&family[..2]);
+            moves.extend((0..rng.scale(2..24)).map(|_| rng.pick(family)));
+        }
+        let modes: Vec<Locking> = (0..rng.usize(1..=3)).map(|_| rng.pick(LOCKINGS)).collect();
+        let (bursts, burst_calls) = rng.pick(&[(4, 60), (8, 25), (16, 10), (24, 5)]);
+        Self {
+            scenario,
+            sets: if rng.one_in(4) { 2 } else { 1 },
+            lockings: (0..rng.usize(2..=4)).map(|_| rng.pick(&modes)).collect(),
+            tasks_per_client: rng.usize(1..=3),
+            shared_files: rng.scale(1..4) as usize,
+            moves,
+            bursts,
+            burst_calls,
+            cache_bytes: rng.pick(&[16 << 10, 64 << 20]),
+            network_micros: rng.scale(100..2_000),
+            disk_micros: rng.scale(100..4_000),
+        }
+    }
+}
+
+const LOCKINGS: &[Locking] = &[Locking::PerOp, Locking::Eager, Locking::Eager];
+
+impl Scenario {
+    /// What a client is owed, unless it is itself the one that is lost.
+    pub(crate) fn service(&self) -> Service {
+        match self {
+            Self::Sequential | Self::Calm | Self::LostServer => Service::PROMPT,
+            Self::LostHolder => Service::DELAYED,
+            Self::LostPair => Service::READ_ONLY,
+            Self::Storm(_) => Service::BOUNDED,
+        }
+    }
+
+    /// Whether such a client stays in touch, and so keeps the unlinked files that it has open.
+    pub(crate) fn keeps_pins(&self) -> bool {
+        !matches!(self, Self::Storm(faults) if faults.iter().any(|fault| fault.silences_clients()))
+    }
+}

@@ -1,0 +1,220 @@
+//! The phase in which tasks make calls and faults strike.
+//!
+//! A call takes a millisecond and a lease three seconds. So that faults land among calls and yet leases
+//! run out, both come in bursts, with gaps of any length between them.
+
+use std::time::Duration;
+
+use sixfold_client::Open;
+
+use super::Run;
+use crate::Verdict;
+use crate::call::{Call, Ending, Handle, Output};
+use crate::check::Service;
+use crate::dice::Dice;
+use crate::fault::{Fault, Remedy};
+use crate::history::{Caller, TaskId};
+use crate::plan::Scenario;
+use crate::world::{Bait, Damage, NodeId, Trap};
+
+/// A thread of a program on one client.
+pub(super) struct Task {
+    pub(super) node: NodeId,
+    /// The calls that it has yet to make.
+    credit: u32,
+    file: Option<OpenFile>,
+}
+
+struct OpenFile {
+    handle: Handle,
+    /// It still had a name after it was opened.
+    confirmed: bool,
+    _open: Open,
+}
+
+impl Task {
+    pub(super) fn new(node: NodeId) -> Self {
+        Self { node, credit: 0, file: None }
+    }
+}
+
+/// Something that the run means to do later.
+pub(super) enum Cue {
+    Turn(TaskId),
+    Strike(Fault),
+    Remedy(Remedy),
+    Nothing,
+}
+
+impl Run {
+    /// Returns when every fault has been put right and every call has ended.
+    pub(super) fn run_bursts(&mut self) -> Verdict {
+        let eventful = self.rng.u32(..self.plan.bursts - 1);
+        for burst in 0..self.plan.bursts {
+            self.hand_out_calls();
+            self.plan_faults(burst == eventful);
+            let gap =
+                if self.rng.one_in(4) { self.rng.millis(1_000..5_000) } else { self.rng.millis(5..1_000) };
+            self.pass(gap)?;
+        }
+        self.world.trap = None;
+        self.run_until(|run| (run.cues.next_time() == Duration::MAX && run.history.is_idle()).then_some(()))?;
+        self.tasks.iter_mut().for_each(|task| task.file = None);
+        Ok(())
+    }
+
+    fn hand_out_calls(&mut self) {
+        let takers = match self.plan.scenario {
+            Scenario::Sequential => 1,
+            _ => self.rng.usize(1..=2 * self.tasks.len()),
+        };
+        for _ in 0..takers {
+            let task = if self.plan.scenario == Scenario::Sequential {
+                0
+            } else {
+                self.rng.usize(..self.tasks.len())
+            };
+            self.tasks[task].credit = self.plan.burst_calls.div_ceil(takers as u32);
+            self.cues.book(self.world.now() + self.rng.micros(10..2_000), Cue::Turn(task));
+        }
+    }
+
+    fn plan_faults(&mut self, eventful: bool) {
+        let soon = |run: &mut Self| run.world.now() + run.rng.micros(200..30 * run.plan.network_micros);
+        match self.plan.scenario.clone() {
+            Scenario::LostServer if eventful => {
+                let forgets = [Fault::Forget(Damage::Empty), Fault::Forget(Damage::Rollback)];
+                let (time, fault) = (soon(self), self.rng.pick(&[Fault::LOSSES, &forgets].concat()));
+                self.cues.book(time, Cue::Strike(fault));
+            }
+            Scenario::LostHolder | Scenario::LostPair if eventful => {
+                let fault = self.rng.pick(Fault::LOSSES);
+                self.set_trap(Bait::Record, fault);
+            }
+            Scenario::Storm(faults) => {
+                for _ in 0..self.rng.pick(&[0, 0, 1, 1, 2]) {
+                    let (time, fault) = (soon(self), self.rng.pick(&faults));
+                    self.cues.book(time, Cue::Strike(fault));
+                }
+                if self.rng.bool() {
+                    self.set_any_trap(&faults);
+                }
+            }
+            _ => {}
+        }
+        if self.rng.one_in(4) {
+            (0..self.world.servers()).for_each(|server| self.world.drive(server).back_up());
+        }
+    }
+
+    fn set_any_trap(&mut self, faults: &[Fault]) {
+        let (bait, fault) = (self.rng.pick(Bait::ALL), self.rng.pick(faults));
+        self.set_trap(bait, fault);
+    }
+
+    fn set_trap(&mut self, bait: Bait, fault: Fault) {
+        let spared = if self.rng.bool() { self.rng.u32(1..6) } else { self.rng.u32(..24) };
+        (self.world.trap, self.trap_fault) = (Some(Trap { bait, spared }), fault);
+    }
+
+    pub(super) fn follow(&mut self, cue: Cue) {
+        match cue {
+            Cue::Turn(task) => self.take_turn(task),
+            Cue::Strike(fault) => {
+                let servers_only = self.plan.scenario == Scenario::LostServer;
+                let node =
+                    self.rng.usize(..if servers_only { self.world.servers() } else { self.world.nodes() });
+                self.strike(fault, node);
+            }
+            Cue::Remedy(remedy) => {
+                self.world.note(format_args!("remedy: {remedy:?}"));
+                let resumed = if let Remedy::Resume(node) = remedy { Some(node) } else { None };
+                remedy.apply(&mut self.world);
+                // A client that wakes must not answer from what it knew before.
+                if let Some(task) = self.tasks.iter().position(|task| Some(task.node) == resumed) {
+                    self.tasks[task].credit += 1;
+                    self.take_turn(task);
+                }
+            }
+            Cue::Nothing => {}
+        }
+    }
+
+    fn strike(&mut self, fault: Fault, node: NodeId) {
+        self.world.note(format_args!("fault: {fault:?} at node {node}"));
+        let mut time = self.world.now() + Remedy::delay(&mut self.rng);
+        if self.plan.scenario == Scenario::LostHolder {
+            // Long enough that the others cannot just wait for it to come back.
+            time += Service::DELAYED.wait_max * u32::from(self.rng.bool());
+        }
+        for remedy in fault.strike(node, &mut self.world, &mut self.rng) {
+            self.world.note(format_args!("until {:.6}: {remedy:?}", time.as_secs_f64()));
+            self.cues.book(time, Cue::Remedy(remedy));
+            time += self.rng.millis(1..2_000);
+        }
+    }
+
+    pub(super) fn handle_trapped(&mut self, node: NodeId) {
+        self.world.tally.add("world.traps_sprung", 1);
+        // It goes on with its batch afterwards, unless the fault is one that stops it.
+        self.world.resume(node);
+        if self.plan.scenario == Scenario::LostPair {
+            self.strike(Fault::TwoDown, node);
+            if self.rng.bool() || node < self.world.servers() {
+                return;
+            }
+        }
+        self.strike(self.trap_fault, node);
+        match self.plan.scenario.clone() {
+            // Whoever tidies up after it may be next.
+            Scenario::Storm(faults) if self.rng.bool() => self.set_any_trap(&faults),
+            Scenario::Storm(_) => {}
+            _ => {
+                self.lost = Some(node);
+                self.history.excuse(node);
+            }
+        }
+    }
+
+    pub(super) fn handle_stopped(&mut self, node: NodeId) {
+        self.history.handle_stopped(node);
+        self.tasks.iter_mut().filter(|task| task.node == node).for_each(|task| task.file = None);
+    }
+
+    pub(super) fn handle_ending(&mut self, id: TaskId, ending: &Ending) {
+        let task = &mut self.tasks[id];
+        let named = matches!(ending, Ending::Ok(Output::Stat { links: 1.., .. }));
+        task.file = task.file.take().filter(|file| file.confirmed || named);
+        task.file.iter_mut().for_each(|file| file.confirmed = true);
+        if task.credit > 0 {
+            self.cues.book(self.world.now() + self.rng.micros(1..1_000), Cue::Turn(id));
+        }
+    }
+
+    fn take_turn(&mut self, id: TaskId) {
+        if self.history.is_running(id) || self.tasks[id].credit == 0 {
+            return;
+        }
+        let sequential = self.plan.scenario == Scenario::Sequential;
+        let node = if sequential {
+            self.rng.usize(self.world.servers()..self.world.nodes())
+        } else {
+            self.tasks[id].node
+        };
+        let Some(client) = self.world.client(node) else { return };
+        let task = &mut self.tasks[id];
+        task.credit -= 1;
+        task.file.take_if(|_| self.rng.one_in(20));
+        let open = task.file.as_ref().map(|file| file.handle);
+        let mut call = self.workload.next(open);
+        let handle = call.subject();
+        if open.is_none() && self.workload.may_vanish(handle) && self.rng.bool() {
+            task.file = Some(OpenFile { handle, confirmed: false, _open: client.open(handle.inode) });
+            call = Call::Stat(handle);
+        }
+        let lost = self.lost == Some(node);
+        let service = if lost { Service::BOUNDED } else { self.plan.scenario.service() };
+        let pinned = open == Some(handle) && self.plan.scenario.keeps_pins() && self.lost != Some(task.node);
+        self.history.begin(&mut self.world, Caller { task: id, node, service, pinned }, call);
+    }
+}

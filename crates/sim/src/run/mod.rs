@@ -1,0 +1,166 @@
+//! One run, from an empty volume to the last check.
+//!
+//! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
+//! the load and the faults in it, and [`recovery`] has what must hold afterwards.
+
+mod bursts;
+mod recovery;
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_proto::head::Kind;
+use sixfold_proto::time::LEASE_MAX;
+
+use self::bursts::{Cue, Task};
+use crate::agenda::Agenda;
+use crate::call::{Call, Ending, Handle, Output, Place};
+use crate::check::Service;
+use crate::fault::Fault;
+use crate::history::{Caller, History, TaskId};
+use crate::plan::Plan;
+use crate::trace::{Detail, Trace};
+use crate::workload::Workload;
+use crate::world::{News, NodeId, Stop, World};
+use crate::{Report, Verdict};
+
+/// A run that needs more steps than this is spinning.
+const STEPS_MAX: u64 = 20_000_000;
+/// The task of the calls that set up and look back.
+const ERRAND: TaskId = TaskId::MAX;
+
+pub(crate) struct Run {
+    plan: Plan,
+    rng: Rng,
+    world: World,
+    workload: Workload,
+    history: History,
+    tasks: Vec<Task>,
+    cues: Agenda<Cue>,
+    /// What strikes the node that springs the trap.
+    trap_fault: Fault,
+    /// The client that a scenario has lost on purpose.
+    lost: Option<NodeId>,
+    errand_ending: Option<Ending>,
+    steps: u64,
+}
+
+impl Run {
+    pub(crate) fn new(seed: u64, detail: Detail) -> Self {
+        let mut rng = Rng::with_seed(seed).fork();
+        let plan = Plan::draw(&mut rng);
+        let mut trace = Trace::new(detail);
+        trace.note(Duration::ZERO, format_args!("{plan:?}"));
+        Self {
+            world: World::new(&plan, rng.fork(), trace),
+            workload: Workload::new(rng.fork(), plan.moves.clone()),
+            plan,
+            rng,
+            history: History::new(),
+            tasks: Vec::new(),
+            cues: Agenda::new(),
+            trap_fault: Fault::Crash,
+            lost: None,
+            errand_ending: None,
+            steps: 0,
+        }
+    }
+
+    pub(crate) fn finish(mut self) -> Report {
+        let served = self.play();
+        // A wrong answer comes first, since it may well be the cause of any other failure.
+        let verdict =
+            if self.history.is_idle() { self.history.check_order(&self.workload.shared) } else { Ok(()) };
+        (0..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));
+        self.world.tally.add("world.steps", self.steps);
+        self.world.tally.add("world.seconds", self.world.now().as_secs());
+        Report {
+            verdict: verdict.and(served),
+            fingerprint: self.world.trace.fingerprint(),
+            tally: self.world.tally,
+        }
+    }
+
+    fn play(&mut self) -> Verdict {
+        self.set_up()?;
+        self.run_bursts()?;
+        self.check_progress()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// Starts the clients, and makes a few directories with the shared files in them.
+    fn set_up(&mut self) -> Verdict {
+        self.pass(LEASE_MAX + Duration::from_millis(400))?;
+        for locking in self.plan.lockings.clone() {
+            let node = self.world.add_node(None, locking);
+            self.tasks.extend((0..self.plan.tasks_per_client).map(|_| Task::new(node)));
+        }
+        for letter in (b'p'..).take(self.plan.shared_files) {
+            let dir = self.create(Place { dir: Handle::ROOT, letter }, Kind::Directory)?;
+            self.create(Place { dir, letter }, Kind::File)?;
+            self.workload.share_newest();
+        }
+        Ok(())
+    }
+
+    fn create(&mut self, at: Place, kind: Kind) -> Result<Handle, String> {
+        let call = Call::Create(at, self.workload.tag(), kind);
+        match self.errand(self.tasks[0].node, call, Service::PROMPT)? {
+            Ending::Ok(Output::Found(handle)) => Ok(handle),
+            other => Err(format!("setting up {at:?} gave {other:?}")),
+        }
+    }
+
+    /// Makes one call, and waits for it.
+    fn errand(&mut self, node: NodeId, call: Call, service: Service) -> Result<Ending, String> {
+        self.world.step(Duration::ZERO);
+        self.history.begin(&mut self.world, Caller { task: ERRAND, node, service, pinned: false }, call);
+        self.run_until(|run| run.errand_ending.take())
+    }
+
+    fn pass(&mut self, time: Duration) -> Verdict {
+        let end = self.world.now() + time;
+        self.cues.book(end, Cue::Nothing);
+        self.run_until(|run| (run.world.now() >= end).then_some(()))
+    }
+
+    fn run_until<T>(&mut self, mut outcome: impl FnMut(&mut Self) -> Option<T>) -> Result<T, String> {
+        loop {
+            self.hear_news()?;
+            if let Some(outcome) = outcome(self) {
+                return Ok(outcome);
+            }
+            if !self.world.step(self.cues.next_time()) {
+                let cue = self.cues.pop().expect("servers always have a timer, so only a cue can come first");
+                self.follow(cue);
+            }
+            self.steps += 1;
+            if self.steps.is_multiple_of(1024) {
+                self.history.check_waits(&self.world)?;
+            }
+            if self.steps > STEPS_MAX {
+                return Err(format!("still busy at {:?}, after {STEPS_MAX} steps", self.world.now()));
+            }
+        }
+    }
+
+    fn hear_news(&mut self) -> Verdict {
+        loop {
+            if let Some((task, observed)) = self.history.poll(&mut self.world)? {
+                self.workload.learn(observed)?;
+                let ending = observed.ending.clone();
+                match task {
+                    ERRAND => self.errand_ending = Some(ending),
+                    _ => self.handle_ending(task, &ending),
+                }
+                continue;
+            }
+            match self.world.news.pop() {
+                Some(News::Stopped(node)) => self.handle_stopped(node),
+                Some(News::Trapped(node)) => self.handle_trapped(node),
+                None => return Ok(()),
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! What must hold once the faults have stopped: progress, healing and durability.
+//!
+//! Wall clocks stay as wrong as the faults left them.
+
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+use sixfold_client::Locking;
+use sixfold_proto::head::Kind;
+use sixfold_proto::{InodeId, SET_SIZE};
+
+use super::Run;
+use crate::Verdict;
+use crate::call::{Call, Ending, Handle, Output, Place};
+use crate::check::{Census, Service};
+use crate::dice::Dice;
+use crate::fault::{Fault, some_of_set};
+use crate::plan::Scenario;
+use crate::workload::WHOLE_FILE;
+use crate::world::{Damage, NodeId, Stop};
+
+/// Time for stalled connections to clear, and for dead ones to be noticed and replaced.
+const RECONNECTION: Duration = Duration::from_secs(5);
+/// Time for servers to catch up and to tidy away all that dead clients left.
+const HEALING_MAX: Duration = Duration::from_secs(90);
+/// Time for a scrub to rest and then to read everything.
+const SCRUB: Duration = Duration::from_secs(15);
+
+impl Run {
+    /// Every client can write again, and then leaves or dies.
+    ///
+    /// Some runs leave the files alone, so that the servers must settle them with no client's help.
+    pub(super) fn check_progress(&mut self) -> Verdict {
+        if self.plan.scenario.service().wait_max > Service::PROMPT.wait_max {
+            self.pass(RECONNECTION)?;
+        }
+        let clients = self.world.servers()..self.world.nodes();
+        let writing = if self.rng.one_in(3) { 0..0 } else { clients.clone() };
+        for (node, letter) in writing.zip(b'A'..) {
+            let file = self.rng.pick(&self.workload.shared);
+            let create = Call::Create(Place { dir: Handle::ROOT, letter }, self.workload.tag(), Kind::File);
+            for call in [self.workload.append(file), create] {
+                self.errand(node, call, Service::DELAYED)?;
+            }
+        }
+        for node in clients {
+            if self.rng.bool() {
+                self.world.client(node).inspect(|client| client.leave());
+                self.pass(Duration::from_millis(20))?;
+            }
+            self.world.stop(node, self.rng.pick(&[Stop::Crash, Stop::PowerCut]));
+        }
+        Ok(())
+    }
+
+    /// With nobody asking, the servers come to hold six equal copies of one sound tree.
+    pub(super) fn check_healing(&mut self) -> Verdict {
+        let flips = Fault::Forget(Damage::FlippedBits);
+        if matches!(&self.plan.scenario, Scenario::Storm(faults) if faults.contains(&flips)) {
+            self.pass(SCRUB)?;
+        }
+        let node = self.world.add_node(None, Locking::PerOp);
+        let deadline = self.world.now() + HEALING_MAX;
+        loop {
+            self.pass(Duration::from_secs(1))?;
+            match self.take_census(node)?.and_then(|census| census.check()) {
+                Err(complaint) if self.world.now() < deadline => self.world.note(format_args!("{complaint}")),
+                verdict => return verdict,
+            }
+        }
+    }
+
+    /// A new client reads all that was ever made, from six servers or from any four.
+    pub(super) fn check_durability(&mut self) -> Verdict {
+        let reader = self.world.add_node(None, Locking::Eager);
+        self.read_everything(reader)?;
+        for set in 0..self.plan.sets {
+            let server = set * SET_SIZE + self.rng.usize(..SET_SIZE);
+            for server in some_of_set(server, 2, &mut self.rng) {
+                self.world.stop(server, Stop::PowerCut);
+            }
+        }
+        let reader = self.world.add_node(None, Locking::Eager);
+        self.read_everything(reader)
+    }
+
+    fn take_census(&mut self, node: NodeId) -> Result<Result<Census, String>, String> {
+        let client = self.world.client(node).expect("the faults have stopped");
+        let (sets, inodes) = (self.plan.sets, self.world.inodes.iter().copied().collect::<Vec<InodeId>>());
+        let (sender, taken) = channel();
+        client.clone().spawn(async move { drop(sender.send(Census::take(&client, sets, &inodes).await)) });
+        self.run_until(|_| taken.try_recv().ok())
+    }
+
+    /// The calls only go into the history, where the search for an order will judge them.
+    fn read_everything(&mut self, node: NodeId) -> Verdict {
+        let look = |run: &mut Self, call| run.errand(node, call, Service::DELAYED);
+        for file in self.workload.shared.clone() {
+            look(self, Call::Read(file, WHOLE_FILE))?;
+        }
+        // Looking names up may add to the list.
+        let mut next = 0;
+        while let Some(&handle) = self.workload.known.get(next) {
+            next += 1;
+            match look(self, Call::Stat(handle))? {
+                Ending::Ok(Output::Stat { links: 0, .. }) => {
+                    return Err(format!("{handle:?} was never deleted"));
+                }
+                Ending::Ok(_) => drop(look(self, Call::Xattr(handle))?),
+                _ => continue,
+            }
+            if !handle.inode.is_directory() {
+                look(self, Call::Read(handle, WHOLE_FILE))?;
+            } else if let Ending::Ok(Output::Letters(letters)) = look(self, Call::List(handle))? {
+                for letter in letters {
+                    look(self, Call::Lookup(Place { dir: handle, letter }))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

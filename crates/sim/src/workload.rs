@@ -1,0 +1,225 @@
+//! Chooses calls: on a few shared files, and on a few names in a small tree, so that they collide.
+
+use std::ops::Range;
+
+use fastrand::Rng;
+use sixfold_client::Rename;
+use sixfold_proto::head::Kind;
+use sixfold_proto::{IO_BYTES_MAX, STRIPE};
+
+use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag};
+use crate::dice::Dice;
+use crate::ink::Ink;
+
+const STRIPE_BYTES: u64 = STRIPE as u64;
+/// Most calls fall in a file's first few stripes.
+const HOT_BYTES: u64 = 4 * STRIPE_BYTES;
+/// A bulk write is too large for a server's log.
+const BULK_BYTES: Range<u64> = 65 * STRIPE_BYTES..80 * STRIPE_BYTES;
+/// More would cost time and find little.
+const BULK_WRITES_MAX: u32 = 4;
+/// Every byte of any file.
+pub(crate) const WHOLE_FILE: Range<u64> = 0..IO_BYTES_MAX as u64;
+
+/// A kind of call.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Move {
+    Overwrite,
+    ReadAll,
+    OverwriteStripes,
+    OverwriteBulk,
+    Append,
+    Truncate,
+    Punch,
+    ReadPart,
+    Stat,
+    Create,
+    Lookup,
+    Mkdir,
+    Link,
+    Unlink,
+    Rmdir,
+    Rename(Rename),
+    List,
+    /// Any call on a file that may lose its names at any time.
+    Use,
+}
+
+impl Move {
+    pub(crate) const ON_FILES: &[Self] = &[
+        Self::Overwrite,
+        Self::ReadAll,
+        Self::OverwriteStripes,
+        Self::OverwriteBulk,
+        Self::Append,
+        Self::Append,
+        Self::Truncate,
+        Self::Punch,
+        Self::ReadPart,
+        Self::Stat,
+    ];
+    pub(crate) const ON_NAMES: &[Self] = &[
+        Self::Create,
+        Self::Lookup,
+        Self::Mkdir,
+        Self::Link,
+        Self::Unlink,
+        Self::Rmdir,
+        Self::Rename(Rename::Replace),
+        Self::Rename(Rename::Replace),
+        Self::Rename(Rename::NoReplace),
+        Self::Rename(Rename::Exchange),
+        Self::List,
+        Self::Use,
+    ];
+}
+
+pub(crate) struct Workload {
+    rng: Rng,
+    moves: Vec<Move>,
+    /// The files that all clients write. Their names never change, so each has a history of its own.
+    pub(crate) shared: Vec<Handle>,
+    /// Every other inode that a call has come across, oldest first, deleted or not.
+    pub(crate) known: Vec<Handle>,
+    /// Those of them that have not been seen deleted.
+    likely: Vec<Handle>,
+    last_tag: Tag,
+    last_ink: Ink,
+    bulk_writes: u32,
+}
+
+impl Workload {
+    pub(crate) fn new(rng: Rng, moves: Vec<Move>) -> Self {
+        let (known, likely) = (vec![Handle::ROOT], vec![Handle::ROOT]);
+        Self {
+            rng,
+            moves,
+            shared: vec![],
+            known,
+            likely,
+            last_tag: 0,
+            last_ink: Ink::default(),
+            bulk_writes: 0,
+        }
+    }
+
+    /// The next call of a task, which may have a file open.
+    pub(crate) fn next(&mut self, open: Option<Handle>) -> Call {
+        let file = self.rng.pick(&self.shared);
+        match self.rng.pick(&self.moves) {
+            _ if let Some(open) = open.filter(|_| self.rng.one_in(3)) => self.any_use(open),
+            Move::OverwriteBulk if self.bulk_writes < BULK_WRITES_MAX => {
+                self.bulk_writes += 1;
+                Call::Write(file, self.offset(), self.ink(BULK_BYTES))
+            }
+            Move::Overwrite | Move::OverwriteBulk => Call::Write(file, self.offset(), self.ink(1..10_000)),
+            Move::OverwriteStripes => {
+                let length = self.rng.u64(1..4) * STRIPE_BYTES;
+                Call::Write(file, self.rng.u64(..4) * STRIPE_BYTES, self.ink(length..length + 1))
+            }
+            Move::Append => self.append(file),
+            Move::Truncate => Call::Truncate(file, self.offset()),
+            Move::Punch => Call::Punch(file, self.bytes()),
+            Move::ReadAll => Call::Read(file, WHOLE_FILE),
+            Move::ReadPart => Call::Read(file, self.bytes()),
+            Move::Stat => Call::Stat(file),
+            Move::Create => Call::Create(self.place(), self.tag(), Kind::File),
+            Move::Mkdir => Call::Create(self.place(), self.tag(), Kind::Directory),
+            Move::Lookup => Call::Lookup(self.place()),
+            Move::Link => Call::Link(self.likely(false), self.place()),
+            Move::Unlink => Call::Unlink(self.place()),
+            Move::Rmdir => Call::Rmdir(self.place()),
+            Move::Rename(how) => Call::Rename(self.place(), self.place(), how),
+            Move::List if self.rng.bool() => Call::List(self.likely(true)),
+            Move::List => Call::Stat(self.likely(true)),
+            Move::Use => {
+                let file = self.likely(false);
+                self.any_use(file)
+            }
+        }
+    }
+
+    /// Takes note of the inodes that a call has shown, and checks that no two share an id.
+    pub(crate) fn learn(&mut self, observed: &Observed) -> Result<(), String> {
+        match &observed.ending {
+            Ending::Ok(Output::Found(found)) => {
+                let mut all = self.known.iter().chain(&self.shared);
+                match all.find(|known| known.tag == found.tag || known.inode == found.inode) {
+                    Some(known) if known == found => {}
+                    Some(known) => {
+                        return Err(format!("{known:?} is mixed up with another inode: {observed}"));
+                    }
+                    None => {
+                        [&mut self.known, &mut self.likely].into_iter().for_each(|list| list.push(*found))
+                    }
+                }
+            }
+            Ending::Refused(sixfold_proto::Error::Gone(inode)) if *inode != Handle::ROOT.inode => {
+                self.likely.retain(|handle| handle.inode != *inode);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Makes the newest file a shared one.
+    pub(crate) fn share_newest(&mut self) {
+        self.likely.pop();
+        self.shared.extend(self.known.pop());
+    }
+
+    /// Whether `handle` is a file that some call may unlink.
+    pub(crate) fn may_vanish(&self, handle: Handle) -> bool {
+        !handle.inode.is_directory() && !self.shared.contains(&handle)
+    }
+
+    pub(crate) fn tag(&mut self) -> Tag {
+        self.last_tag += 1;
+        self.last_tag
+    }
+
+    pub(crate) fn append(&mut self, file: Handle) -> Call {
+        Call::Append(file, self.ink(8..1_500))
+    }
+
+    fn any_use(&mut self, file: Handle) -> Call {
+        match self.rng.u32(..6) {
+            0 => Call::SetXattr(file, self.ink(8..100)),
+            1 => Call::Xattr(file),
+            2 if !file.inode.is_directory() => self.append(file),
+            3 if !file.inode.is_directory() => Call::Read(file, WHOLE_FILE),
+            _ => Call::Stat(file),
+        }
+    }
+
+    /// A directory or a file that probably exists. With no file yet, the root stands in.
+    fn likely(&mut self, directory: bool) -> Handle {
+        let mut fitting = self.likely.clone();
+        fitting.retain(|handle| handle.inode.is_directory() == directory);
+        // The oldest directories hold most of the names, and the newest files still have one.
+        if !directory {
+            fitting.reverse();
+        }
+        let index = self.rng.scale(2..fitting.len().max(1) as u64 + 2) - 2;
+        fitting.get(index as usize).copied().unwrap_or(Handle::ROOT)
+    }
+
+    fn place(&mut self) -> Place {
+        Place { dir: self.likely(true), letter: self.rng.pick(b"aabbc") }
+    }
+
+    fn offset(&mut self) -> u64 {
+        let spread = self.rng.pick(&[1, 100, HOT_BYTES, HOT_BYTES, HOT_BYTES, HOT_BYTES, 3 * HOT_BYTES]);
+        self.rng.u64(..spread)
+    }
+
+    fn bytes(&mut self) -> Range<u64> {
+        let start = self.offset();
+        start..start + self.rng.scale(16..HOT_BYTES)
+    }
+
+    fn ink(&mut self, lengths: Range<u64>) -> Ink {
+        self.last_ink = self.last_ink.next(self.rng.scale(lengths));
+        self.last_ink
+    }
+}

@@ -1,0 +1,226 @@
+//! Connections that behave like TCP's.
+//!
+//! Each delivers in order, at its own pace. A partition holds messages back and loses none. A break
+//! loses any suffix in each direction, and each end hears of it soon, late or never.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+use sixfold_proto::ServerId;
+use sixfold_proto::machine::{Action, Event, LinkId};
+
+use super::NodeId;
+use super::clock::TrueTime;
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+
+/// One end of a connection. The caller's has an even number, and the server's the next.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct SocketId(usize);
+
+impl SocketId {
+    fn peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+struct Socket {
+    node: NodeId,
+    /// Its node has not closed it, nor heard of its end.
+    open: bool,
+    /// Nothing more that is sent to it will arrive.
+    severed: bool,
+    inbound: VecDeque<Packet>,
+}
+
+struct Packet {
+    sent: Duration,
+    due: Duration,
+    event: Event,
+}
+
+/// How the end of a connection shows at the other end.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Notice {
+    Soon,
+    /// As when the power fails, or a firewall forgets.
+    LateOrNever,
+}
+
+pub(crate) struct Network {
+    time: TrueTime,
+    rng: Rng,
+    /// The usual one-way delay lies below this.
+    delay_micros: u64,
+    sockets: Vec<Socket>,
+    calls: FxHashMap<(NodeId, ServerId), SocketId>,
+    /// From whom to whom nothing gets through that was sent after this time.
+    blocked: FxHashMap<(NodeId, NodeId), Duration>,
+    arrivals: Agenda<SocketId>,
+}
+
+impl Network {
+    pub(super) fn new(time: TrueTime, rng: Rng, delay_micros: u64) -> Self {
+        let (calls, blocked) = Default::default();
+        Self { time, rng, delay_micros, sockets: Vec::new(), calls, blocked, arrivals: Agenda::new() }
+    }
+
+    /// Opens a connection. With a `refusal`, nobody is listening.
+    pub(super) fn connect(&mut self, from: NodeId, server: ServerId, refusal: Option<Notice>) {
+        let caller = SocketId(self.sockets.len());
+        for node in [from, server.0.into()] {
+            self.sockets.push(Socket { node, open: true, severed: false, inbound: VecDeque::new() });
+        }
+        self.calls.insert((from, server), caller);
+        if let Some(notice) = refusal {
+            self.close(caller.peer(), notice);
+        }
+    }
+
+    /// Carries out any action but a connect.
+    pub(super) fn perform(&mut self, from: NodeId, action: Action) {
+        match action {
+            Action::Connect(_) => unreachable!("only the world knows who is listening"),
+            Action::Send(server, request) => {
+                if let Some(&socket) = self.calls.get(&(from, server)) {
+                    self.send(socket, Event::Request(LinkId(socket.peer().0 as u64), request));
+                }
+            }
+            Action::Disconnect(server) => {
+                if let Some(socket) = self.calls.remove(&(from, server)) {
+                    self.close(socket, Notice::Soon);
+                }
+            }
+            Action::Reply(link, reply) => {
+                self.send(SocketId(link.0 as usize), Event::Reply(ServerId(from as u16), reply));
+            }
+            Action::Close(link) => self.close(SocketId(link.0 as usize), Notice::Soon),
+        }
+    }
+
+    pub(super) fn close_all(&mut self, node: NodeId, notice: Notice) {
+        for socket in self.open_sockets() {
+            if self.sockets[socket.0].node == node {
+                self.close(socket, notice);
+            }
+        }
+    }
+
+    pub(super) fn next_time(&self) -> Duration {
+        self.arrivals.next_time()
+    }
+
+    /// The next socket at which something may have arrived, and its node.
+    pub(super) fn pop_arrival(&mut self) -> Option<(SocketId, NodeId)> {
+        self.arrivals.pop().map(|socket| (socket, self.sockets[socket.0].node))
+    }
+
+    /// The next event that has arrived at `socket`, and who it is from.
+    pub(super) fn receive(&mut self, socket: SocketId) -> Option<(NodeId, Event)> {
+        let from = self.sockets[socket.peer().0].node;
+        let Socket { node, inbound, .. } = &mut self.sockets[socket.0];
+        let passes = |sent| self.blocked.get(&(from, *node)).is_none_or(|since| sent < *since);
+        let Packet { event, .. } =
+            inbound.pop_front_if(|packet| packet.due <= self.time.get() && passes(packet.sent))?;
+        if matches!(event, Event::Lost(_) | Event::Closed(_)) {
+            self.close(socket, Notice::Soon);
+        }
+        Some((from, event))
+    }
+
+    /// Has `socket` looked at again after `wait`.
+    pub(super) fn revisit(&mut self, socket: SocketId, wait: Duration) {
+        self.arrivals.book(self.time.get() + wait, socket);
+    }
+
+    /// Holds back everything from the first of each pair to the second.
+    pub(crate) fn block(&mut self, pairs: &[(NodeId, NodeId)]) {
+        // What is on the wire already may be caught too.
+        let since =
+            if self.rng.one_in(4) { Duration::ZERO } else { self.time.get() + Duration::from_nanos(1) };
+        pairs.iter().for_each(|pair| _ = self.blocked.entry(*pair).or_insert(since));
+    }
+
+    pub(crate) fn unblock(&mut self, pairs: &[(NodeId, NodeId)]) {
+        self.blocked.retain(|pair, _| !pairs.contains(pair));
+        for socket in self.open_sockets() {
+            // Each connection finds out at its next retransmission.
+            let wait = self.rng.micros(10..200_000);
+            self.revisit(socket, wait);
+        }
+    }
+
+    /// Breaks one in `odds` of the connections.
+    pub(crate) fn break_some(&mut self, odds: u32) {
+        for socket in self.open_sockets() {
+            if self.rng.one_in(2 * odds) {
+                for end in [socket, socket.peer()] {
+                    let notice = self.rng.pick(&[Notice::Soon, Notice::LateOrNever]);
+                    self.sever(end, notice);
+                }
+            }
+        }
+    }
+
+    /// Stalls one in `odds` of the connections in one direction, as a lost packet does.
+    pub(crate) fn stall_some(&mut self, odds: u32) {
+        for socket in self.open_sockets() {
+            if self.rng.one_in(odds) && !self.sockets[socket.0].inbound.is_empty() {
+                let wait = self.rng.millis(1..5_000);
+                let inbound = &mut self.sockets[socket.0].inbound;
+                inbound.iter_mut().for_each(|packet| packet.due = packet.due.max(self.time.get() + wait));
+                self.revisit(socket, wait);
+            }
+        }
+    }
+
+    fn open_sockets(&self) -> Vec<SocketId> {
+        (0..self.sockets.len()).filter(|index| self.sockets[*index].open).map(SocketId).collect()
+    }
+
+    fn send(&mut self, from: SocketId, event: Event) {
+        let slowness = if self.rng.one_in(100) { 10 } else { 1 };
+        let delay = self.rng.micros(self.delay_micros / 8..self.delay_micros) * slowness;
+        if self.sockets[from.0].open {
+            self.enqueue(from.peer(), delay, event);
+        }
+    }
+
+    fn enqueue(&mut self, to: SocketId, delay: Duration, event: Event) {
+        let Socket { open, severed, inbound, .. } = &mut self.sockets[to.0];
+        if *open && !*severed {
+            let sent = self.time.get();
+            let due = inbound.back().map_or(sent, |packet| packet.due).max(sent + delay);
+            inbound.push_back(Packet { sent, due, event });
+            self.arrivals.book(due, to);
+        }
+    }
+
+    fn close(&mut self, socket: SocketId, notice: Notice) {
+        self.sockets[socket.0].open = false;
+        self.sockets[socket.0].inbound = VecDeque::new();
+        self.sever(socket.peer(), notice);
+    }
+
+    /// Ends what flows to `socket`.
+    fn sever(&mut self, socket: SocketId, notice: Notice) {
+        let Socket { severed: false, inbound, .. } = &mut self.sockets[socket.0] else { return };
+        if self.rng.bool() {
+            inbound.truncate(self.rng.usize(..=inbound.len()));
+        }
+        let end = match socket.0 % 2 {
+            0 => Event::Lost(ServerId(self.sockets[socket.peer().0].node as u16)),
+            _ => Event::Closed(LinkId(socket.0 as u64)),
+        };
+        let delay = match notice {
+            Notice::Soon => Some(Duration::from_micros(self.delay_micros)),
+            Notice::LateOrNever => self.rng.bool().then(|| self.rng.millis(10..8_000)),
+        };
+        if let Some(delay) = delay {
+            self.enqueue(socket, delay, end);
+        }
+        self.sockets[socket.0].severed = true;
+    }
+}

@@ -1,0 +1,124 @@
+//! One machine, and the production client or server that runs on it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_client::{Client, Config};
+use sixfold_proto::machine::{Action, Machine};
+use sixfold_proto::{BootId, ClientId};
+use sixfold_server::Server;
+use sixfold_store::{Identity, Options, Store};
+
+use super::Stop;
+use super::clock::MachineClock;
+use super::drive::Drive;
+use super::network::SocketId;
+use crate::tally::Tally;
+
+pub(super) enum Process {
+    Client(Client),
+    Server(Box<Server>),
+}
+
+impl Process {
+    pub(super) fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Client(client) => client,
+            Self::Server(server) => &mut **server,
+        }
+    }
+
+    /// Ends it, and counts what it did.
+    pub(super) fn end(self, tally: &mut Tally) {
+        match self {
+            Self::Client(client) => {
+                client.halt();
+                tally.add_fields("client", &client.stats());
+            }
+            Self::Server(server) => {
+                let stats = server.stats();
+                tally.add_fields("server", &stats);
+                tally.add_fields("client", &stats.client);
+                tally.add("store.checkpoints", stats.store.checkpoints);
+                tally.add("store.damaged_cells", stats.store.damaged_cells);
+            }
+        }
+    }
+}
+
+pub(super) struct Node {
+    /// It is a server's if it names a host.
+    pub(super) config: Config,
+    pub(super) clock: Arc<MachineClock>,
+    pub(super) drive: Drive,
+    pub(super) process: Option<Process>,
+    /// How it last stopped.
+    pub(super) stop: Stop,
+    /// When the process must next run, or be started again after an error.
+    pub(super) wake: Duration,
+    pub(super) paused_since: Option<Duration>,
+    pub(super) paused_before: Duration,
+    pub(super) readable: VecDeque<SocketId>,
+    /// What is left of a batch in which it was halted.
+    pub(super) unsent: VecDeque<Action>,
+    /// When another node last got a message from it.
+    pub(super) heard: Duration,
+}
+
+impl Node {
+    pub(super) fn new(config: Config, clock: MachineClock, drive: Drive) -> Self {
+        Self {
+            config,
+            clock: Arc::new(clock),
+            drive,
+            process: None,
+            stop: Stop::Crash,
+            wake: Duration::MAX,
+            paused_since: None,
+            paused_before: Duration::ZERO,
+            readable: VecDeque::new(),
+            unsent: VecDeque::new(),
+            heard: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn next_time(&self) -> Duration {
+        if self.paused_since.is_some() { Duration::MAX } else { self.wake.min(self.drive.next_time()) }
+    }
+
+    pub(super) fn boot(&mut self, rng: &mut Rng) -> Result<(), String> {
+        let id = ClientId(rng.u64(..));
+        let config = Config { id, ..self.config.clone() };
+        let Some(server) = config.host else {
+            self.process = Some(Process::Client(Client::new(config, self.clock.clone())));
+            return Ok(());
+        };
+        self.drive.do_damage();
+        let identity = Identity { volume: config.volume, server };
+        let store = Store::open(self.drive.disk.clone(), identity, Options::tiny());
+        let config = sixfold_server::Config { client: config, boot: BootId(rng.u32(..)) };
+        let server = Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
+        self.process = Some(Process::Server(Box::new(server)));
+        Ok(())
+    }
+
+    /// Runs the process once, and its disk. An error is one that a server stops with.
+    pub(super) fn run(&mut self, now: Duration) -> Result<(), String> {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        if let Process::Server(server) = process {
+            while let Some(done) = self.drive.poll_done(now) {
+                server.handle_done(done);
+            }
+        }
+        let mut actions = Vec::from(std::mem::take(&mut self.unsent));
+        self.wake = self.clock.true_time_of(process.machine().run(&mut actions));
+        self.unsent = actions.into();
+        let Process::Server(server) = process else { return Ok(()) };
+        while let Some(job) = server.poll_job() {
+            self.drive.submit(job, now);
+        }
+        server.failure().map_or(Ok(()), |error| Err(error.to_string()))
+    }
+}

@@ -14,11 +14,16 @@ use tracing_subscriber::prelude::*;
 pub(crate) const ERROR_PREFIX: &str = "sixfold: error: ";
 
 /// The volume outlives a dead node with ease, but one that has lost a thread would only hang its callers.
+///
+/// The main thread unwinds as usual. That ends the process too, unless the panic is caught, as it is when
+/// a store opens a table too damaged to parse.
 pub(crate) fn abort_on_panic() {
-    let report = panic::take_hook();
+    let (report, main) = (panic::take_hook(), thread::current().id());
     panic::set_hook(Box::new(move |panic| {
         report(panic);
-        process::abort();
+        if thread::current().id() != main {
+            process::abort();
+        }
     }));
 }
 

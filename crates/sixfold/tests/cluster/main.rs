@@ -1,7 +1,8 @@
-//! Tests with real processes, sockets, disks and mounts. `support` has the cluster that they share out.
+//! Tests with real processes, sockets, disks and mounts. `support` starts clusters and hurts them.
 
 mod appends;
 mod commands;
+mod disks;
 mod errors;
 mod support;
 mod tree;

@@ -1,0 +1,67 @@
+//! A disk that goes bad under a running server costs that server's copy, and nothing more.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::process::Signal;
+
+use crate::support::{Cluster, Node, eventually, noise};
+
+const FILES: u64 = 50;
+
+fn write_files(cluster: &Cluster) {
+    (0..FILES).for_each(|seed| fs::write(cluster.path(0, &seed.to_string()), noise(seed, 10_000)).unwrap());
+}
+
+/// Reads from four servers that include server 0, with nothing cached.
+fn assert_server_0_has_its_share(cluster: &Cluster) {
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.kill([1, 2].map(Node::Server));
+    cluster.crash_and_remount(0);
+    for seed in 0..FILES {
+        assert!(fs::read(cluster.path(0, &seed.to_string())).unwrap() == noise(seed, 10_000), "file {seed}");
+    }
+}
+
+/// Overwrites every file in place, so that open descriptors see it too.
+fn scribble(folder: &Path) {
+    for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            scribble(&path);
+        } else {
+            let file = File::options().write(true).open(path).unwrap();
+            file.write_all_at(&noise(0, file.metadata().unwrap().len() as usize), 0).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_server_that_finds_its_table_damaged_starts_afresh_and_heals() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    write_files(&cluster);
+    // A restart moves everything from the log to the table, and leaves none of it in memory.
+    cluster.dev("down").succeeded();
+    cluster.dev("up").succeeded();
+
+    let pid = cluster.pid(Node::Server(0));
+    cluster.signal(Node::Server(0), Signal::STOP);
+    scribble(&cluster.data(0).join("sixfold-store/table"));
+    cluster.signal(Node::Server(0), Signal::CONT);
+    write_files(&cluster);
+    eventually("the damage is found", || cluster.log(Node::Server(0)).contains("starting afresh"));
+    assert_server_0_has_its_share(&cluster);
+    assert_eq!(cluster.pid(Node::Server(0)), pid);
+}
+
+#[test]
+fn a_server_that_cannot_write_stops_and_says_why() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    write_files(&cluster);
+    eventually("the server stops", || cluster.pid(Node::Server(0)).is_none());
+    assert!(cluster.log(Node::Server(0)).contains("disk error"));
+
+    cluster.dev("start --servers").succeeded();
+    assert_server_0_has_its_share(&cluster);
+}

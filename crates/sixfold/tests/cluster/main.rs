@@ -4,5 +4,6 @@ mod appends;
 mod commands;
 mod disks;
 mod errors;
+mod posix;
 mod support;
 mod tree;

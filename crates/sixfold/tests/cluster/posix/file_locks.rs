@@ -1,0 +1,155 @@
+//! `flock` and `fcntl` locks across machines.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc::{self, F_RDLCK, F_UNLCK, F_WRLCK};
+use rustix::fs::{FlockOperation, fcntl_lock, flock};
+use rustix::io::Errno;
+use rustix::process::Signal;
+use sixfold_proto::time::PIN_LEASE;
+
+use super::{errno, together};
+use crate::support::{Cluster, Node, eventually};
+
+type Lock = fn(&File, FlockOperation) -> Result<(), Errno>;
+const BOTH_KINDS: [Lock; 2] = [|file, how| flock(file, how), |file, how| fcntl_lock(file, how)];
+const TRY: FlockOperation = FlockOperation::NonBlockingLockExclusive;
+
+fn open(cluster: &Cluster, mount: usize) -> File {
+    File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(cluster.path(mount, "file"))
+        .unwrap()
+}
+
+fn open_to_append(cluster: &Cluster, mount: usize) -> File {
+    File::options().append(true).create(true).open(cluster.path(mount, "file")).unwrap()
+}
+
+fn range(kind: i32, start: i64, length: i64) -> libc::flock {
+    libc::flock { l_type: kind as i16, l_whence: 0, l_start: start, l_len: length, l_pid: 0 }
+}
+
+fn try_range(file: &File, kind: i32, start: i64, length: i64) -> bool {
+    let result = fcntl(file, FcntlArg::F_SETLK(&range(kind, start, length)));
+    assert!(matches!(result, Ok(_) | Err(nix::Error::EAGAIN)), "{result:?}");
+    result.is_ok()
+}
+
+#[test]
+fn a_counter_under_a_lock_loses_no_increment() {
+    let cluster = Cluster::up("--sets 1 --mounts 4");
+    for lock in BOTH_KINDS {
+        fs::write(cluster.path(0, "file"), [0]).unwrap();
+        together(4, |mount| {
+            let (file, mut count) = (open(&cluster, mount), [0]);
+            for _ in 0..50 {
+                lock(&file, FlockOperation::LockExclusive).unwrap();
+                file.read_exact_at(&mut count, 0).unwrap();
+                file.write_all_at(&[count[0] + 1], 0).unwrap();
+                lock(&file, FlockOperation::Unlock).unwrap();
+            }
+        });
+        assert_eq!(fs::read(cluster.path(0, "file")).unwrap(), [200]);
+    }
+}
+
+#[test]
+fn ranges_conflict_only_where_they_overlap_and_never_with_flock() {
+    let cluster = Cluster::up("--sets 1");
+    let (ours, theirs) = (open(&cluster, 0), open(&cluster, 1));
+    assert!(try_range(&ours, F_WRLCK, 10, 20) && try_range(&ours, F_RDLCK, 100, 0));
+    assert!(try_range(&ours, F_UNLCK, 15, 5));
+    assert!(try_range(&theirs, F_WRLCK, 0, 10) && try_range(&theirs, F_WRLCK, 15, 5));
+    assert!(!try_range(&theirs, F_RDLCK, 29, 1) && try_range(&theirs, F_RDLCK, 30, 0));
+    flock(&theirs, TRY).unwrap();
+
+    let mut conflict = range(F_WRLCK, 1 << 40, 1);
+    fcntl(&theirs, FcntlArg::F_GETLK(&mut conflict)).unwrap();
+    assert_eq!((i32::from(conflict.l_type), conflict.l_start, conflict.l_len), (F_RDLCK, 100, 0));
+}
+
+#[test]
+fn closing_a_file_frees_its_locks() {
+    let cluster = Cluster::up("--sets 1");
+    let theirs = open(&cluster, 1);
+    let of_open_file: Lock = |file, _| {
+        fcntl(file, FcntlArg::F_OFD_SETLK(&range(F_WRLCK, 0, 0))).map(drop).map_err(|_| Errno::AGAIN)
+    };
+    for (ours, probe) in [(BOTH_KINDS[0], 0), (BOTH_KINDS[1], 1), (of_open_file, 1)] {
+        let file = open_to_append(&cluster, 0);
+        ours(&file, TRY).unwrap();
+        assert_eq!(BOTH_KINDS[probe](&theirs, TRY), Err(Errno::AGAIN));
+        drop(file);
+        eventually("the lock is free", || BOTH_KINDS[probe](&theirs, TRY).is_ok());
+        BOTH_KINDS[probe](&theirs, FlockOperation::Unlock).unwrap();
+    }
+
+    // Any close by the process frees its `fcntl` locks before it returns, and leaves a `flock` alone.
+    let file = open(&cluster, 0);
+    BOTH_KINDS.iter().for_each(|lock| lock(&file, TRY).unwrap());
+    drop(File::open(cluster.path(0, "file")).unwrap());
+    assert_eq!(BOTH_KINDS.map(|lock| lock(&theirs, TRY)), [Err(Errno::AGAIN), Ok(())]);
+}
+
+#[test]
+fn a_signal_ends_a_wait_and_leaves_no_lock_behind() {
+    let cluster = Cluster::up("--sets 1");
+    let held = open(&cluster, 0);
+    flock(&held, TRY).unwrap();
+    // With a timeout, `flock` sends itself a signal, and then exits with the code that it was given.
+    let mut command = Command::new("flock");
+    command.args(["--timeout", "0.5", "--conflict-exit-code", "42"]).arg(cluster.path(1, "file")).arg("true");
+    let mut waiter = command.spawn().unwrap();
+    eventually("the wait ends", || waiter.try_wait().unwrap().is_some());
+    assert_eq!(waiter.wait().unwrap().code(), Some(42));
+
+    flock(&held, FlockOperation::Unlock).unwrap();
+    thread::sleep(Duration::from_millis(200));
+    flock(&held, TRY).unwrap();
+}
+
+#[test]
+fn locks_last_as_long_as_their_machine_and_no_longer() {
+    let cluster = Cluster::up("--sets 1");
+    let (ours, theirs) = (open(&cluster, 0), open(&cluster, 1));
+    BOTH_KINDS.iter().for_each(|lock| lock(&ours, TRY).unwrap());
+    thread::sleep(2 * PIN_LEASE);
+    assert_eq!(BOTH_KINDS.map(|lock| lock(&theirs, TRY)), [Err(Errno::AGAIN); 2]);
+
+    cluster.kill([Node::Client(0)]);
+    eventually("the locks are free", || BOTH_KINDS.iter().all(|lock| lock(&theirs, TRY).is_ok()));
+}
+
+#[test]
+fn a_machine_that_lost_its_lock_cannot_write_until_it_starts_afresh() {
+    let cluster = Cluster::up("--sets 1");
+    let (mut ours, mut theirs) = (open_to_append(&cluster, 0), open_to_append(&cluster, 1));
+    flock(&ours, TRY).unwrap();
+    ours.write_all(b"first ").unwrap();
+
+    cluster.signal(Node::Client(0), Signal::STOP);
+    eventually("the lock is free", || flock(&theirs, TRY).is_ok());
+    theirs.write_all(b"second ").unwrap();
+    cluster.signal(Node::Client(0), Signal::CONT);
+    for _ in 0..2 {
+        assert_eq!(errno(ours.write(b"unguarded ")), Errno::IO);
+    }
+    let log = cluster.log(Node::Client(0));
+    assert!(log.contains(r#"write of "/file" failed: the file lock"#), "{log}");
+
+    flock(&theirs, FlockOperation::Unlock).unwrap();
+    flock(&ours, FlockOperation::Unlock).unwrap();
+    flock(&ours, TRY).unwrap();
+    ours.write_all(b"third").unwrap();
+    assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "first second third");
+}

@@ -1,0 +1,50 @@
+//! What `docs/SEMANTICS.md` tells programs to expect.
+
+mod attributes;
+mod contents;
+mod directories;
+mod file_locks;
+mod programs;
+mod races;
+mod unlinked;
+
+use std::fmt::Debug;
+use std::path::Path;
+use std::process::Command;
+use std::{io, thread};
+
+use rustix::io::Errno;
+
+use crate::support::Ran;
+
+/// Runs a script in `dir`, demands that every command succeeds, and gives what was printed.
+#[track_caller]
+fn shell(dir: &Path, script: &str) -> String {
+    Ran::new(Command::new("bash").args(["-euo", "pipefail", "-c", script]).current_dir(dir)).succeeded()
+}
+
+#[track_caller]
+fn errno<T: Debug>(result: io::Result<T>) -> Errno {
+    Errno::from_io_error(&result.unwrap_err()).unwrap()
+}
+
+/// Runs `work` on `count` threads at once, giving each its number.
+fn together<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    thread::scope(|scope| {
+        let work = &work;
+        let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || work(index))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+/// Only root can act as another user. For anyone else, says that the test has been skipped.
+fn may_switch_user() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        eprintln!("skipped: this test needs root");
+    }
+    is_root
+}
+
+/// Put before a command in a script, runs it as an ordinary user.
+const AS_NOBODY: &str = "setpriv --reuid 65534 --regid 65534 --clear-groups";

@@ -1,0 +1,88 @@
+//! The programs that a studio runs.
+
+use std::path::Path;
+
+use super::{shell, together};
+use crate::support::Cluster;
+
+/// Copies Sixfold's own source to `source` in the cluster's folder, and adds what archivers find hard.
+fn make_source_tree(cluster: &Cluster) {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    shell(
+        &cluster.dir,
+        &format!(
+            "cp -r {crates:?} source; cd source; ln proto/Cargo.toml twin; ln -s proto/src shortcut
+             truncate -s 5M sparse; echo end >> sparse; mkdir empty; chmod 555 sparse"
+        ),
+    );
+}
+
+#[test]
+fn tar_and_rsync_make_copies_that_compare_equal_on_another_mount() {
+    let cluster = Cluster::up("");
+    make_source_tree(&cluster);
+    let differences = shell(
+        &cluster.dir,
+        "mkdir mnt/0/untarred; tar -c --sparse --format posix -C source . | tar -xp -C mnt/0/untarred
+         rsync -aH --checksum --delete --dry-run --itemize-changes source/ mnt/1/untarred
+         setfattr -n user.take -v 3 mnt/0/untarred/twin
+         rsync -aHX mnt/1/untarred/ mnt/0/synced
+         rsync -aHX --checksum --delete --dry-run --itemize-changes mnt/0/untarred/ mnt/1/synced
+         diff -r source mnt/1/synced; getfattr --only-values -n user.take mnt/1/synced/twin
+         rm -rf mnt/0/untarred mnt/1/synced; ls mnt/0",
+    );
+    assert_eq!(differences, "3");
+}
+
+#[test]
+fn git_commits_clones_packs_and_finds_nothing_wrong() {
+    let cluster = Cluster::up("");
+    make_source_tree(&cluster);
+    let log = shell(
+        &cluster.dir,
+        "unset ${!GIT_@}; export GIT_CONFIG_GLOBAL=$PWD/gitconfig
+         git config --global user.name Test; git config --global user.email test@example.com
+         cp -a source mnt/0/first; cd mnt/0/first; git init -q; git add .; git commit -qm one
+         cd ../../1; git clone -q first second; cd second
+         git mv proto moved; echo more >> twin; git commit -qam two; git gc -q --prune=now
+         cd ../../0/second; git fsck --full --strict; git status --short; git log --format=%s",
+    );
+    assert_eq!(log, "two\none\n");
+}
+
+#[test]
+fn a_program_compiled_on_one_mount_runs_on_another_and_so_does_its_next_version() {
+    let cluster = Cluster::up("");
+    for version in ["first", "second"] {
+        let source = format!("#include <stdio.h>\nint main() {{ puts(\"{version}\"); }}");
+        std::fs::write(cluster.path(0, "main.c"), source).unwrap();
+        // `cp` keeps the inode, whose old pages the other machine has seen.
+        shell(&cluster.path(0, ""), "TMPDIR=$PWD cc main.c -o built; cp built program");
+        assert_eq!(shell(&cluster.path(1, ""), "./program").trim(), version);
+    }
+}
+
+#[test]
+fn sqlite_written_from_several_mounts_at_once_stays_whole() {
+    let cluster = Cluster::up("--mounts 4");
+    let sql = |mount, script: &str| {
+        shell(&cluster.path(mount, ""), &format!("sqlite3 -bail -cmd '.timeout 120000' db <<< \"{script}\""))
+    };
+    sql(0, "create table takes (number integer unique, mount, frame);");
+    together(4, |mount| {
+        let insert = format!("insert into takes select count(*), {mount}, randomblob(3000) from takes;");
+        sql(mount, &format!("begin immediate; {insert} commit;\n").repeat(40));
+    });
+    assert_eq!(sql(1, "pragma integrity_check; select count(*), max(number) from takes;"), "ok\n160|159\n");
+}
+
+#[test]
+fn fio_verifies_what_it_wrote_through_another_mount() {
+    let cluster = Cluster::up("");
+    for engine in ["psync", "libaio --iodepth 16", "mmap"] {
+        let job =
+            format!("fio --name job --ioengine {engine} --rw randwrite --bs 12k --size 6m --verify crc32c");
+        shell(&cluster.path(0, ""), &job);
+        shell(&cluster.path(1, ""), &format!("{job} --verify_only; rm job.*"));
+    }
+}

@@ -1,0 +1,144 @@
+//! Mounts that go for one name at the same moment.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+
+use super::together;
+use crate::support::Cluster;
+
+const MOUNTS: usize = 4;
+const ROUNDS: usize = 100;
+
+/// Has every mount try the same round at once. Gives each round's results, by mount.
+fn race<T: Copy + Send>(attempt: impl Fn(usize, usize) -> T + Sync) -> Vec<Vec<T>> {
+    let start = Barrier::new(MOUNTS);
+    let by_mount = together(MOUNTS, |mount| {
+        let attempt = |round| {
+            start.wait();
+            attempt(mount, round)
+        };
+        (0..ROUNDS).map(attempt).collect::<Vec<_>>()
+    });
+    (0..ROUNDS).map(|round| by_mount.iter().map(|results| results[round]).collect()).collect()
+}
+
+fn cluster() -> Cluster {
+    Cluster::up(&format!("--mounts {MOUNTS}"))
+}
+
+fn as_errno(error: std::io::Error) -> Errno {
+    Errno::from_io_error(&error).unwrap()
+}
+
+/// Demands that one mount won each round, and that the name leads to that mount's file.
+#[track_caller]
+fn assert_one_winner(cluster: &Cluster, rounds: Vec<Vec<Result<(), Errno>>>) {
+    for (round, results) in rounds.into_iter().enumerate() {
+        let winner = usize::from(fs::read(cluster.path(0, &round.to_string())).unwrap()[0]);
+        let expected: Vec<_> =
+            (0..MOUNTS).map(|mount| if mount == winner { Ok(()) } else { Err(Errno::EXIST) }).collect();
+        assert_eq!(results, expected, "in round {round}");
+    }
+}
+
+#[test]
+fn an_exclusive_create_has_one_winner() {
+    let cluster = cluster();
+    let rounds = race(|mount, round| {
+        let file = File::create_new(cluster.path(mount, &round.to_string()));
+        file.and_then(|mut file| file.write_all(&[mount as u8])).map_err(as_errno)
+    });
+    assert_one_winner(&cluster, rounds);
+}
+
+#[test]
+fn a_rename_that_may_not_replace_has_one_winner() {
+    let cluster = cluster();
+    (0..MOUNTS).for_each(|mount| fs::create_dir(cluster.path(mount, &format!("from-{mount}"))).unwrap());
+    let rounds = race(|mount, round| {
+        let from = cluster.path(mount, &format!("from-{mount}/{round}"));
+        fs::write(&from, [mount as u8]).map_err(as_errno)?;
+        renameat_with(CWD, from, CWD, cluster.path(mount, &round.to_string()), RenameFlags::NOREPLACE)
+    });
+    assert_one_winner(&cluster, rounds);
+}
+
+#[test]
+fn the_losers_of_a_plain_create_open_the_winners_file() {
+    let cluster = cluster();
+    let rounds = race(|mount, round| {
+        let file = File::options().append(true).create(true).open(cluster.path(mount, &round.to_string()));
+        file.and_then(|mut file| file.write_all(&[mount as u8])).map_err(as_errno)
+    });
+    for (round, results) in rounds.into_iter().enumerate() {
+        assert_eq!(results, [Ok(()); MOUNTS]);
+        let mut writers = fs::read(cluster.path(0, &round.to_string())).unwrap();
+        writers.sort();
+        assert_eq!(writers, [0, 1, 2, 3]);
+    }
+}
+
+/// Has mount 0 put 300 rising versions in place, while the others read `current/version` without pause.
+fn read_while_replacing(replace: impl Fn(&Cluster) -> Result<(), Errno> + Sync) {
+    let cluster = cluster();
+    let prepare = |dir: &str, version: u32| {
+        fs::create_dir_all(cluster.path(0, dir))?;
+        fs::write(cluster.path(0, &format!("{dir}/draft")), version.to_string())?;
+        fs::rename(cluster.path(0, &format!("{dir}/draft")), cluster.path(0, &format!("{dir}/version")))
+    };
+    prepare("current", 0).unwrap();
+    let done = AtomicBool::new(false);
+    together(MOUNTS, |mount| {
+        if mount == 0 {
+            let result = (1..=300).try_for_each(|version| {
+                prepare("next", version).map_err(as_errno)?;
+                replace(&cluster)
+            });
+            done.store(true, Ordering::Relaxed);
+            result.unwrap();
+        }
+        let read =
+            || fs::read_to_string(cluster.path(mount, "current/version")).unwrap().parse::<u32>().unwrap();
+        while !done.load(Ordering::Relaxed) {
+            read();
+        }
+        assert_eq!(read(), 300);
+    });
+}
+
+#[test]
+fn a_file_that_is_being_replaced_is_never_missing() {
+    read_while_replacing(|cluster| {
+        rustix::fs::rename(cluster.path(0, "next/version"), cluster.path(0, "current/version"))
+    });
+}
+
+#[test]
+fn a_directory_that_is_being_exchanged_is_never_missing() {
+    read_while_replacing(|cluster| {
+        renameat_with(CWD, cluster.path(0, "next"), CWD, cluster.path(0, "current"), RenameFlags::EXCHANGE)
+    });
+}
+
+#[test]
+fn directories_that_move_into_each_other_never_make_a_loop() {
+    let cluster = cluster();
+    for (round, mount) in (0..ROUNDS).flat_map(|round| (0..MOUNTS).map(move |mount| (round, mount))) {
+        fs::create_dir_all(cluster.path(0, &format!("{round}/{mount}"))).unwrap();
+    }
+    let rounds = race(|mount, round| {
+        let partner = mount ^ 1;
+        let path = |name: String| cluster.path(mount, &format!("{round}/{name}"));
+        rustix::fs::rename(path(mount.to_string()), path(format!("{partner}/{mount}")))
+    });
+    for results in rounds {
+        assert!(results.chunks(2).all(|pair| pair[0].is_ok() != pair[1].is_ok()), "{results:?}");
+    }
+    let reachable = super::shell(&cluster.path(1, ""), "find . -mindepth 2").lines().count();
+    assert_eq!(reachable, ROUNDS * MOUNTS);
+}

@@ -1,0 +1,64 @@
+//! An open file outlives its last name, and no longer than it must.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::thread;
+
+use sixfold_net::{Connection, Volume};
+use sixfold_proto::time::PIN_LEASE;
+use sixfold_proto::{Error, InodeId};
+
+use super::shell;
+use crate::support::{Cluster, Node, eventually, noise};
+
+const SIZE: usize = 48 << 20;
+
+/// Writes a file through mount 0, and opens it through mount 1.
+fn open_elsewhere(cluster: &Cluster, name: &str) -> File {
+    fs::write(cluster.path(0, name), noise(1, SIZE)).unwrap();
+    File::options().read(true).write(true).open(cluster.path(1, name)).unwrap()
+}
+
+fn bytes_on_disk(cluster: &Cluster) -> usize {
+    // A file may vanish while `du` counts.
+    shell(&cluster.dir, "du -s -B1 server | cut -f1 || true").trim().parse().unwrap()
+}
+
+/// Demands that `end` makes the servers delete the file, and give most of its space back.
+fn is_deleted_after(cluster: &Cluster, file: File, end: impl FnOnce(File)) {
+    let (inode, before) = (InodeId(file.metadata().unwrap().ino()), bytes_on_disk(cluster));
+    end(file);
+    let connection =
+        Connection::open(&Volume::load(&cluster.volume_file()).unwrap(), <_>::default()).unwrap();
+    eventually("the file is deleted", || {
+        let client = connection.client().clone();
+        connection.block_on(async move { client.stat(inode).await }) == Err(Error::Gone(inode))
+    });
+    eventually("its space comes back", || bytes_on_disk(cluster) + SIZE < before);
+}
+
+#[test]
+fn a_file_that_another_machine_removes_or_replaces_lives_until_it_is_closed() {
+    let cluster = Cluster::up("--sets 1");
+    let files = ["removed", "replaced"].map(|name| open_elsewhere(&cluster, name));
+    shell(&cluster.path(0, ""), "rm removed; echo new > draft; mv draft replaced");
+    thread::sleep(2 * PIN_LEASE);
+
+    for file in files {
+        assert_eq!(file.metadata().unwrap().nlink(), 0);
+        file.write_all_at(b"more", SIZE as u64).unwrap();
+        let mut seen = vec![0; SIZE + 4];
+        file.read_exact_at(&mut seen, 0).unwrap();
+        assert!(seen[..SIZE] == noise(1, SIZE) && &seen[SIZE..] == b"more");
+        is_deleted_after(&cluster, file, drop);
+    }
+    assert_eq!(fs::read(cluster.path(1, "replaced")).unwrap(), b"new\n");
+}
+
+#[test]
+fn a_removed_file_is_deleted_when_the_machine_that_has_it_open_dies() {
+    let cluster = Cluster::up("--sets 1");
+    let file = open_elsewhere(&cluster, "file");
+    fs::remove_file(cluster.path(0, "file")).unwrap();
+    is_deleted_after(&cluster, file, |_still_open| cluster.kill([Node::Client(1)]));
+}

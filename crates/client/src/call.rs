@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use sixfold_proto::machine::{Action, LinkId};
+use sixfold_proto::message::{InodeReply, Mode, Relay, Relayed, Reply};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{Instant, OpId, Result};
+use sixfold_proto::{InodeId, Instant, OpId, Result, WallTime};
+
+use crate::inode::Context;
 
 /// How long a call may wait for its inode, whatever the reason.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE: Duration = Duration::from_secs(20);
 
 pub(crate) struct Call {
     pub(crate) id: OpId,
@@ -22,18 +26,76 @@ pub(crate) struct Call {
     /// The transactions that had intents here when a look at a directory was first tried. It waits
     /// for no later ones, or a busy directory would starve it.
     pub(crate) earlier: Option<Vec<OpId>>,
-    reply: oneshot::Sender<Result<Outcome>>,
+    /// Until this time a combiner may still start it, so it must not be reported as failed.
+    pub(crate) relayed_until: Instant,
+    origin: Origin,
+}
+
+enum Origin {
+    Own(oneshot::Sender<Result<Outcome>>),
+    Guest(Guest),
+}
+
+/// Another client, for which this one runs a call.
+#[derive(Clone, Copy)]
+pub(crate) struct Guest {
+    link: LinkId,
+    inode: InodeId,
+    serial: u64,
+    pub(crate) confirmed: WallTime,
+    /// Whether to tell it that it may as well take the lock.
+    quiet: bool,
+}
+
+impl Guest {
+    pub(crate) fn tell(self, cx: &mut Context, relayed: Relayed) {
+        let reply = Reply::Inode(self.inode, InodeReply::Relayed(self.serial, relayed));
+        cx.sessions.actions.push(Action::Reply(self.link, reply));
+    }
 }
 
 impl Call {
-    pub(crate) fn new(
-        id: OpId,
-        op: Op,
-        serial: u64,
-        deadline: Instant,
-    ) -> (Self, oneshot::Receiver<Result<Outcome>>) {
+    /// A call of this client's own, and where its answer will arrive.
+    pub(crate) fn own(cx: &mut Context, op: Op) -> (Self, oneshot::Receiver<Result<Outcome>>) {
         let (reply, answer) = oneshot::channel();
-        (Self { id, op, serial, deadline, in_doubt: false, blocked: None, earlier: None, reply }, answer)
+        (Self::new(cx.ids.op(cx.wall), op, cx.ids.serial(), cx.now + PATIENCE, Origin::Own(reply)), answer)
+    }
+
+    pub(crate) fn for_guest(
+        cx: &mut Context,
+        link: LinkId,
+        inode: InodeId,
+        relay: Relay,
+        quiet: bool,
+    ) -> Self {
+        let Relay { serial, id, op, in_doubt, confirmed, start_by } = relay;
+        let origin = Origin::Guest(Guest { link, inode, serial, confirmed, quiet });
+        Self { in_doubt, ..Self::new(id, op, cx.ids.serial(), start_by.min(cx.now + PATIENCE), origin) }
+    }
+
+    fn new(id: OpId, op: Op, serial: u64, deadline: Instant, origin: Origin) -> Self {
+        let relayed_until = Instant(0);
+        Self {
+            id,
+            op,
+            serial,
+            deadline,
+            in_doubt: false,
+            blocked: None,
+            earlier: None,
+            relayed_until,
+            origin,
+        }
+    }
+
+    /// Gives a later id to an update that has never run. Its client's clock is slow.
+    pub(crate) fn rename_after(&mut self, cx: &mut Context, floor: WallTime) {
+        cx.ids.witness(floor);
+        self.id = cx.ids.op(cx.wall);
+    }
+
+    pub(crate) fn guest(&self) -> Option<Guest> {
+        if let Origin::Guest(guest) = self.origin { Some(guest) } else { None }
     }
 
     pub(crate) fn update(&self) -> Option<&Update> {
@@ -47,6 +109,10 @@ impl Call {
         self.update().is_some()
     }
 
+    pub(crate) fn mode(&self) -> Mode {
+        if self.is_update() { Mode::Exclusive } else { Mode::Shared }
+    }
+
     /// Roughly how many bytes it moves.
     pub(crate) fn bytes(&self) -> usize {
         let data = match &self.op {
@@ -58,8 +124,11 @@ impl Call {
         data.max(sixfold_proto::STRIPE)
     }
 
-    pub(crate) fn answer(self, result: Result<Outcome>) {
-        // A caller that has gone away needs no answer.
-        let _ = self.reply.send(result);
+    pub(crate) fn answer(self, cx: &mut Context, result: Result<Outcome>) {
+        match self.origin {
+            // A caller that has gone away needs no answer.
+            Origin::Own(reply) => _ = reply.send(result),
+            Origin::Guest(guest) => guest.tell(cx, Relayed::Done { result, quiet: guest.quiet }),
+        }
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::machine::{Action, Event, LinkId, Machine};
+use sixfold_proto::message::Relay;
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId};
@@ -85,6 +86,11 @@ impl Client {
     /// Runs an update on one inode. The servers tidy up with this; programs want the methods below.
     pub async fn update(&self, inode: InodeId, update: Update) -> Result<Outcome> {
         self.call(inode, Op::Update(update, Vec::new())).await
+    }
+
+    /// Runs another client's operation. The answer goes out on `link`, as an action of this client.
+    pub fn combine(&self, link: LinkId, inode: InodeId, relay: Relay) {
+        self.engine().combine(link, inode, relay);
     }
 
     pub(crate) async fn look(&self, inode: InodeId, look: Look) -> Result<Outcome> {

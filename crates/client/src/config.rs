@@ -13,12 +13,15 @@ pub enum Locking {
     /// Lock, mark, write, update and unlock for every operation. The yardstick.
     PerOp,
     /// Keep each lock until somebody else asks for it.
-    #[default]
     Eager,
+    /// Like `Eager`, but hand operations on a contended inode to a server, which runs them in batches.
+    #[default]
+    Combine,
 }
 
 impl Locking {
-    const NAMES: [(Self, &str); 2] = [(Self::PerOp, "per-op"), (Self::Eager, "eager")];
+    const NAMES: [(Self, &str); 3] =
+        [(Self::PerOp, "per-op"), (Self::Eager, "eager"), (Self::Combine, "combine")];
 }
 
 impl fmt::Display for Locking {

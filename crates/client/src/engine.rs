@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
-use sixfold_proto::machine::Action;
-use sixfold_proto::message::{Reply, Request};
+use sixfold_proto::machine::{Action, LinkId};
+use sixfold_proto::message::{Relay, Reply, Request};
 use sixfold_proto::op::{Op, Outcome};
 use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
-use crate::call::{Call, PATIENCE};
+use crate::call::Call;
 use crate::ids::Ids;
 use crate::inode::{Context, Inode};
 use crate::pins::Pins;
@@ -74,22 +74,33 @@ impl Engine {
     }
 
     pub(crate) fn submit(&mut self, id: InodeId, op: Op) -> oneshot::Receiver<Result<Outcome>> {
-        let cx = self.shared.context();
-        let (call, answer) = Call::new(cx.ids.op(cx.wall), op, cx.ids.serial(), cx.now + PATIENCE);
+        let mut cx = self.shared.context();
+        let (call, answer) = Call::own(&mut cx, op);
         if usize::from(id.set().0) >= cx.config.sets {
-            call.answer(Err(Error::Gone(id)));
-            return answer;
+            call.answer(&mut cx, Err(Error::Gone(id)));
+        } else {
+            cx.stats.calls += 1;
+            self.touch(id).0.submit(call);
         }
-        cx.stats.calls += 1;
+        answer
+    }
+
+    pub(crate) fn combine(&mut self, link: LinkId, id: InodeId, relay: Relay) {
+        let (inode, mut cx) = self.touch(id);
+        inode.submit_for_guest(&mut cx, link, relay);
+    }
+
+    /// An inode that is about to be given a call.
+    fn touch(&mut self, id: InodeId) -> (&mut Inode, Context<'_>) {
+        let cx = self.shared.context();
         cx.sessions.need(id.set(), cx.now);
         if self.inodes.to_back(&id).is_none() {
             let inode = Box::new(Inode::new(id));
             self.cached_bytes += inode.bytes();
             self.inodes.insert(id, inode);
         }
-        self.inodes[&id].submit(call);
         self.touched.insert(id);
-        answer
+        (&mut self.inodes[&id], cx)
     }
 
     pub(crate) fn sleep(&mut self, duration: Duration) -> oneshot::Receiver<()> {
@@ -115,7 +126,7 @@ impl Engine {
                 self.pins.tell_new_session(cx.sessions, server);
             }
             Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
-            Reply::Pong { sent, .. } => cx.sessions.handle_pong(server, sent, cx.now),
+            Reply::Pong { sent, clock } => cx.sessions.handle_pong(server, sent, clock, cx.now),
             Reply::Space(space) => cx.sessions.handle_space(server, space),
             Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),
             Reply::Inode(id, reply) => {

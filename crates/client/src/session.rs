@@ -40,6 +40,8 @@ pub(crate) struct Session {
     /// Counts connections. Whatever was granted under an earlier number is void.
     serial: u64,
     lease_until: Instant,
+    /// The server's steady clock in its last pong, and ours when that arrived.
+    clocks: (Instant, Instant),
     heard_at: Instant,
     /// When the oldest ping went out that nothing has followed.
     unanswered_since: Option<Instant>,
@@ -64,6 +66,12 @@ impl Session {
 
     pub(crate) fn is_leased(&self, now: Instant) -> bool {
         self.state == State::Open && now < self.lease_until
+    }
+
+    /// A time that the server's clock has surely reached, even if it runs 3% slower than ours.
+    pub(crate) fn their_time(&self, now: Instant) -> Instant {
+        let (theirs, ours) = self.clocks;
+        theirs + (now - ours) / 32 * 31
     }
 
     pub(crate) fn has_room(&self) -> bool {
@@ -192,7 +200,8 @@ impl Sessions {
         self.note_change(server.set(), now);
     }
 
-    pub(crate) fn handle_pong(&mut self, server: ServerId, sent: Instant, now: Instant) {
+    pub(crate) fn handle_pong(&mut self, server: ServerId, sent: Instant, clock: Instant, now: Instant) {
+        self.get(server).clocks = (clock, now);
         self.changed |= !self[server].is_leased(now);
         self.get(server).lease_until = sent.min(now) + self.config.lease();
     }

@@ -9,6 +9,12 @@ pub struct Stats {
     pub tenures: u64,
     /// Locks given up because somebody else waited.
     pub handoffs: u64,
+    /// Operations handed to a combiner.
+    pub relayed: u64,
+    /// Those of them that had to be tried again elsewhere.
+    pub relays_failed: u64,
+    /// Operations taken on for other clients.
+    pub combined: u64,
     /// Records sent.
     pub records: u64,
     /// Records that did not reach five servers, so that their operations were tried again.

@@ -11,9 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::head::Head;
 use crate::item::{Key, Page};
+use crate::op::{Op, Outcome};
 use crate::query::{Answer, Query};
 use crate::record::{Extent, Fragment, Record, Standing};
-use crate::{BootId, ClientId, GrantId, InodeId, Instant, OpId, ServerId, Stamp, TenureId, VolumeId};
+use crate::{
+    BootId, ClientId, GrantId, InodeId, Instant, OpId, Result, ServerId, Stamp, TenureId, VolumeId, WallTime,
+};
 
 /// From a client to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +89,8 @@ pub enum InodeRequest {
     Saved(Stamp),
     /// Tells a laggard of a barrier that is decided on four others, so that it can be the fifth.
     CatchUp(Stamp),
+    /// Asks the server's own client to run an operation.
+    Relay(Box<Relay>),
     /// Reads from the version `at`.
     Fetch {
         /// A number for the answer.
@@ -106,6 +111,57 @@ pub struct Lock {
     pub ticket: OpId,
     /// Whether others may hold it too.
     pub mode: Mode,
+    /// The client would rather relay its operations than join a fight.
+    pub polite: bool,
+    /// Cells that the client will need first. The grant brings them if they are in memory.
+    pub cells: Option<Needed>,
+}
+
+/// A few stripes that a waiter needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Needed {
+    /// These, of which there are at most [`Needed::STRIPES_MAX`].
+    Stripes(Range<u64>),
+    /// The last one, wherever the file ends by then.
+    Tail,
+}
+
+impl Needed {
+    /// The most stripes that a grant brings.
+    pub const STRIPES_MAX: u64 = 4;
+}
+
+/// An operation that a client hands to a combiner.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    /// A number for the answer.
+    pub serial: u64,
+    /// The operation's id, which stays the same however often it is tried.
+    pub id: OpId,
+    /// The operation.
+    pub op: Op,
+    /// Another try may have taken effect, or may yet.
+    pub in_doubt: bool,
+    /// The client has had the answers to all its updates of this inode from before this time.
+    pub confirmed: WallTime,
+    /// It must not be run from this time on, by the combiner's steady clock.
+    pub start_by: Instant,
+}
+
+/// What became of a [`Relay`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relayed {
+    /// It has run.
+    Done {
+        /// Its result, which is saved.
+        result: Result<Outcome>,
+        /// The inode has calmed down, and the client would do better with the lock itself.
+        quiet: bool,
+    },
+    /// It has not run, and needs an id later than this.
+    BelowFloor(WallTime),
+    /// The combiner has given up on it. It may have run.
+    Declined,
 }
 
 /// The two kinds of lock.
@@ -181,6 +237,10 @@ pub struct Space {
 pub enum InodeReply {
     /// The lock is the client's, as far as this server is concerned.
     Granted(TenureId, Box<Grant>),
+    /// A polite request is turned away, because the lock is being fought over.
+    Hot(TenureId),
+    /// Answers the relay with this number.
+    Relayed(u64, Relayed),
     /// The server has caught up since it gave this grant.
     CaughtUp(Box<Grant>),
     /// This ticket waits for a grant that the client holds.
@@ -208,6 +268,8 @@ pub struct Grant {
     pub head: Head,
     /// The oldest ticket that waits for this grant already.
     pub waiter: Option<OpId>,
+    /// The cells that the request asked for, at `standing.last`.
+    pub cells: Option<(Range<u64>, Fragment)>,
 }
 
 /// What one server tells a takeover.

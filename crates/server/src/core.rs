@@ -110,6 +110,9 @@ impl Core {
                 self.reject(link, "a record is malformed".into());
             }
             InodeRequest::Append { record, saved } => self.handle_append(inode, record, saved)?,
+            InodeRequest::Relay(_) => {
+                self.reject(link, "an operation is relayed in another client's name".into())
+            }
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
             InodeRequest::CatchUp(_) => self.backlog.want(inode, true),
             InodeRequest::Fetch { serial, at, want } => self.handle_fetch(link, inode, serial, at, want)?,

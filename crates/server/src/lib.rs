@@ -2,7 +2,8 @@
 //!
 //! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the records
 //! of whoever holds a lock (`records`), and reads them back (`reads`). Beside that runs an ordinary
-//! client, through which the server catches up and tidies after clients that died (`heal`).
+//! client. It runs the operations that others relay to it, and through it the server catches up and
+//! tidies after clients that died (`heal`).
 
 mod core;
 mod heal;
@@ -15,8 +16,9 @@ mod sessions;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sixfold_client::Client;
+use sixfold_client::{Client, Locking};
 use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::message::{InodeRequest, Request};
 use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, Clock, Instant};
 use sixfold_store::{Store, StoreError};
@@ -39,6 +41,8 @@ pub struct Config {
 pub struct Stats {
     /// Locks granted.
     pub grants: u64,
+    /// Polite requests for a hot lock that were turned away.
+    pub turned_away: u64,
     /// Holders asked to let go.
     pub recalls: u64,
     /// Grants taken from holders whose leases had run out.
@@ -81,7 +85,8 @@ impl Server {
     /// # Panics
     /// If the configuration names no host.
     pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let client = Client::new(config.client.clone(), clock.clone());
+        let own = sixfold_client::Config { locking: Locking::Eager, ..config.client.clone() };
+        let client = Client::new(own, clock.clone());
         let core = Arc::new(Mutex::new(Core::new(&config, store, clock)));
         let healer = Healer::start(core.clone(), client.clone());
         Self { core, client, healer, failure: None }
@@ -126,6 +131,11 @@ impl Server {
 impl Machine for Server {
     fn handle(&mut self, event: Event) {
         match event {
+            Event::Request(link, Request::Inode(inode, InodeRequest::Relay(relay)))
+                if self.core.lock().may_relay(link, inode, &relay) =>
+            {
+                self.client.combine(link, inode, *relay);
+            }
             Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
             Event::Closed(link) => self.core.lock().handle_closed(link),
             Event::Reply(..) | Event::Lost(_) => self.client.handle(event),

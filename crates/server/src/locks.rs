@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use sixfold_proto::head::Life;
 use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{self, Grant, InodeReply, Mode};
+use sixfold_proto::message::{self, Grant, InodeReply, Mode, Needed};
+use sixfold_proto::runs::stripes_of;
 use sixfold_proto::{GrantId, InodeId, Instant, OpId};
 
 use crate::core::{Core, Result};
@@ -15,16 +17,28 @@ use crate::core::{Core, Result};
 /// A holder that has kept pinging but ignored a recall for this long loses its session.
 const DEAF_MAX: Duration = Duration::from_secs(7);
 
+/// A lock is hot after this many conflicts, each within [`COOL_AFTER`] of the one before.
+const HOT_CONFLICTS: u8 = 3;
+const COOL_AFTER: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Lock {
     holders: BTreeMap<LinkId, Holder>,
-    waiters: BTreeMap<(OpId, LinkId), message::Lock>,
+    waiters: BTreeMap<(OpId, LinkId), Asked>,
+    conflicts: u8,
+    conflict_at: Instant,
     /// The inode has moved on without its holders' doing, and they have not been told.
     pub(crate) caught_up: bool,
 }
 
+struct Asked {
+    lock: message::Lock,
+    /// It comes from the client inside a server, which runs others' operations too.
+    by_server: bool,
+}
+
 struct Holder {
-    request: message::Lock,
+    asked: Asked,
     grant: GrantId,
     /// The oldest ticket that it has been told of, and when it was first told of any.
     recalled: Option<(OpId, Instant)>,
@@ -34,11 +48,15 @@ impl Lock {
     /// The session that holds the lock exclusively under this very grant. This is the fence.
     pub(crate) fn writer(&self, grant: GrantId) -> Option<LinkId> {
         let (link, holder) = self.holders.first_key_value()?;
-        (holder.grant == grant && holder.request.mode == Mode::Exclusive).then_some(*link)
+        (holder.grant == grant && holder.asked.lock.mode == Mode::Exclusive).then_some(*link)
     }
 
     fn admits(&self, mode: Mode) -> bool {
-        self.holders.values().next().is_none_or(|holder| holder.request.mode.max(mode) == Mode::Shared)
+        self.holders.values().next().is_none_or(|holder| holder.asked.lock.mode.max(mode) == Mode::Shared)
+    }
+
+    fn is_with_a_server(&self) -> bool {
+        self.holders.values().next().is_some_and(|holder| holder.asked.by_server)
     }
 
     fn oldest_waiter(&self) -> Option<OpId> {
@@ -49,18 +67,28 @@ impl Lock {
 impl Core {
     pub(crate) fn handle_lock(&mut self, link: LinkId, inode: InodeId, request: message::Lock) {
         self.release(link, inode);
-        if let Some(session) = self.sessions.get_mut(link) {
-            session.inodes.insert(inode);
-            self.locks.entry(inode).or_default().waiters.insert((request.ticket, link), request);
+        let Some(session) = self.sessions.get_mut(link) else { return };
+        let lock = self.locks.entry(inode).or_default();
+        let conflicts = !(lock.waiters.is_empty() && lock.admits(request.mode));
+        if conflicts {
+            let streak = if self.now - lock.conflict_at < COOL_AFTER { lock.conflicts } else { 0 };
+            (lock.conflicts, lock.conflict_at) = (streak.saturating_add(1), self.now);
         }
+        if conflicts && request.polite && (lock.conflicts >= HOT_CONFLICTS || lock.is_with_a_server()) {
+            self.stats.turned_away += 1;
+            return self.reply_about(link, inode, InodeReply::Hot(request.tenure));
+        }
+        session.inodes.insert(inode);
+        lock.waiters
+            .insert((request.ticket, link), Asked { lock: request, by_server: session.hello.host.is_some() });
     }
 
     pub(crate) fn handle_yield(&mut self, link: LinkId, inode: InodeId, grant: GrantId) {
         if let Some(lock) = self.locks.get_mut(&inode)
             && lock.holders.get(&link).is_some_and(|holder| holder.grant == grant)
-            && let Some(Holder { request, .. }) = lock.holders.remove(&link)
+            && let Some(Holder { asked, .. }) = lock.holders.remove(&link)
         {
-            lock.waiters.insert((request.ticket, link), request);
+            lock.waiters.insert((asked.lock.ticket, link), asked);
             self.touched.insert(inode);
         }
     }
@@ -95,19 +123,19 @@ impl Core {
         }
         let mut granted = Vec::new();
         while let Some((_, next)) = lock.waiters.first_key_value() {
-            let mode = next.mode;
+            let mode = next.lock.mode;
             if !lock.admits(mode) {
                 self.send_grants(inode, &mut lock, &mut granted)?;
                 self.revoke_expired(inode, &mut lock);
             }
-            let Some(((_, link), request)) =
+            let Some(((_, link), asked)) =
                 (synced && lock.admits(mode)).then(|| lock.waiters.pop_first()).flatten()
             else {
                 break;
             };
             self.stats.grants += 1;
             let grant = GrantId { boot: self.boot, serial: self.stats.grants };
-            lock.holders.insert(link, Holder { request, grant, recalled: None });
+            lock.holders.insert(link, Holder { asked, grant, recalled: None });
             granted.push(link);
         }
         self.send_grants(inode, &mut lock, &mut granted)?;
@@ -133,8 +161,11 @@ impl Core {
         for link in granted.drain(..) {
             let Some(holder) = lock.holders.get_mut(&link) else { continue };
             holder.recalled = waiter.map(|ticket| (ticket, self.now));
-            let grant = self.describe(inode, holder.grant, waiter)?;
-            self.reply_about(link, inode, InodeReply::Granted(holder.request.tenure, grant));
+            let mut grant = self.describe(inode, holder.grant, waiter)?;
+            if let Some(needed) = holder.asked.lock.cells.clone() {
+                self.add_cells(inode, &mut grant, needed)?;
+            }
+            self.reply_about(link, inode, InodeReply::Granted(holder.asked.lock.tenure, grant));
         }
         Ok(())
     }
@@ -167,9 +198,23 @@ impl Core {
         deaf
     }
 
+    /// Spares the new holder a round trip, if that costs this server no wait for its disk.
+    fn add_cells(&mut self, inode: InodeId, grant: &mut Grant, needed: Needed) -> Result<()> {
+        let Life::Alive(attrs) = grant.head.life else { return Ok(()) };
+        let stripes = match needed {
+            Needed::Stripes(stripes) => stripes,
+            Needed::Tail => stripes_of(attrs.size.saturating_sub(1)..attrs.size),
+        };
+        if !stripes.is_empty() && stripes.end - stripes.start <= Needed::STRIPES_MAX {
+            let read = self.store.cells(inode, grant.standing.last, stripes.clone())?;
+            grant.cells = read.filter(|read| !read.needs_disk()).map(|read| (stripes, read.load()));
+        }
+        Ok(())
+    }
+
     fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<OpId>) -> Result<Box<Grant>> {
         let replica = self.store.replica(inode)?;
         let head = replica.pending.last().map_or(&replica.head, |record| &record.change.head).clone();
-        Ok(Box::new(Grant { id, standing: replica.standing, head, waiter }))
+        Ok(Box::new(Grant { id, standing: replica.standing, head, waiter, cells: None }))
     }
 }

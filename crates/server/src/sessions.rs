@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{Hello, Reply};
+use sixfold_proto::message::{Hello, Relay, Reply};
 use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
 use sixfold_proto::{ClientId, InodeId, Instant};
 
@@ -149,6 +149,12 @@ impl Core {
             }
             None => self.reject(link, "the session is not open".into()),
         }
+    }
+
+    pub(crate) fn may_relay(&self, link: LinkId, inode: InodeId, relay: &Relay) -> bool {
+        let is_its_own =
+            |session: &Session| session.state == State::Open && session.hello.client == relay.id.client;
+        inode.set() == self.id.set() && self.sessions.by_link.get(&link).is_some_and(is_its_own)
     }
 
     pub(crate) fn handle_goodbye(&mut self, link: LinkId) {

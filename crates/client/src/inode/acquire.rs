@@ -115,7 +115,8 @@ impl Inode {
         cx.stats.tenures += 1;
         self.fetches.cancel();
         let ticket = *self.ticket.get_or_insert_with(|| cx.ids.op(cx.wall));
-        let lock = Lock { tenure: cx.ids.tenure(), ticket, mode };
+        let (polite, cells) = (self.would_relay(cx), self.first_needed(cx));
+        let lock = Lock { tenure: cx.ids.tenure(), ticket, mode, polite, cells };
         self.tenure = Some(Box::new(Tenure::new(lock, self.id.set())));
     }
 
@@ -139,7 +140,7 @@ impl Inode {
         let Some(tenure) = &mut self.tenure else { return };
         let standings: Vec<Standing> = tenure.leased(cx).map(|(_, held)| held.standing).collect();
         let all_in = tenure.answering(cx).count() == SET_SIZE - cx.sessions.down(tenure.set).len();
-        let Phase::Asking { heads, disagreeing_since } = &mut tenure.phase else { return };
+        let Phase::Asking { heads, offers, disagreeing_since } = &mut tenure.phase else { return };
         if standings.len() < needed {
             return self.stand_aside(cx);
         }
@@ -152,11 +153,12 @@ impl Inode {
         if let Some(agreed) = agreed.filter(|_| !self.needs_takeover)
             && let Some(index) = heads.iter().position(|(stamp, _)| *stamp == agreed.stamp)
         {
-            let head = heads.swap_remove(index).1;
+            let (head, offers) = (heads.swap_remove(index).1, std::mem::take(offers));
             self.begin_from(
                 agreed.stamp,
                 if agreed.stamp == Stamp::ZERO { Head::initial(self.id) } else { head },
             );
+            self.take_offers(offers);
             self.begin_serving(cx, agreed.saved);
         } else if !all_in && cx.now - *disagreeing_since.get_or_insert(cx.now) < GRACE {
             self.stand_aside(cx);
@@ -198,7 +200,8 @@ impl Inode {
     pub(super) fn begin_serving(&mut self, cx: &Context, saved: bool) {
         let Some(tenure) = &mut self.tenure else { return };
         (tenure.phase, tenure.recalled_at) = (Phase::Serving, None);
-        (self.ticket, self.needs_takeover) = (None, false);
+        (tenure.lock.polite, tenure.lock.cells) = (false, None);
+        (self.ticket, self.needs_takeover, self.relays.insist) = (None, false, false);
         if saved {
             let known = tenure.held().any(|(_, held)| held.standing.saved == tenure.start);
             self.pipeline.note_saved(tenure.start, known, cx.now);

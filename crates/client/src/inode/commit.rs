@@ -147,7 +147,7 @@ impl Inode {
     }
 
     /// Answers these calls as soon as everything that they can have seen is saved.
-    pub(super) fn answer_when_saved(&mut self, cx: &Context, results: Vec<(Call, Result<Outcome>)>) {
+    pub(super) fn answer_when_saved(&mut self, cx: &mut Context, results: Vec<(Call, Result<Outcome>)>) {
         match self.pipeline.flights.back_mut() {
             Some(flight) => flight.calls.extend(results),
             None => results.into_iter().for_each(|(call, result)| self.finish(cx, call, result)),

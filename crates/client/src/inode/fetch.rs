@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_proto::head::Life;
-use sixfold_proto::message::{Data, InodeRequest, Want};
-use sixfold_proto::op::{Look, Op};
+use sixfold_proto::message::{Data, InodeRequest, Needed, Want};
+use sixfold_proto::op::{Look, Op, Update};
 use sixfold_proto::record::Fragment;
 use sixfold_proto::runs::stripes_of;
 use sixfold_proto::{DATA_CELLS, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
@@ -48,6 +48,14 @@ enum Asked {
     InVain,
 }
 
+/// Cells that came with a grant.
+pub(super) struct Offer {
+    pub(super) slot: usize,
+    pub(super) at: Stamp,
+    pub(super) stripes: Range<u64>,
+    pub(super) fragment: Fragment,
+}
+
 impl Fetches {
     pub(super) fn is_empty(&self) -> bool {
         self.under_way.is_empty()
@@ -77,30 +85,31 @@ impl Fetch {
             matches!(asked, Asked::InSession(session) if *session == server.serial()) && server.is_answering()
         })
     }
+}
 
-    fn decode(&self, inode: InodeId, stripes: &Range<u64>) -> Option<Bytes> {
-        let fragments: [Option<&Fragment>; SET_SIZE] = inode.slots().map(|slot| match &self.asked[slot] {
-            Asked::Gave(Data::Cells(fragment)) => Some(fragment),
-            _ => None,
-        });
-        let first =
-            fragments.iter().flatten().next().filter(|_| fragments.iter().flatten().count() >= DATA_CELLS)?;
-        let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
-        for stripe in stripes.clone() {
-            // They all read one version of the inode, so they must agree on the stripe's.
-            let version = first.version(stripe);
-            let agreeing =
-                fragments.map(|fragment| fragment.filter(|fragment| fragment.version(stripe) == version));
-            if version.is_some() {
-                code::decode(agreeing.map(|fragment| fragment?.cells.get(stripe)), &mut bytes)
-                    .then_some(())?;
-            } else {
-                agreeing.iter().flatten().nth(DATA_CELLS - 1)?;
-                bytes.resize(bytes.len() + STRIPE, 0);
-            }
+/// Whole stripes from the fragments that each slot has given, if those are enough.
+fn decode<'a>(
+    inode: InodeId,
+    stripes: &Range<u64>,
+    of_slot: impl Fn(usize) -> Option<&'a Fragment>,
+) -> Option<Bytes> {
+    let fragments = inode.slots().map(of_slot);
+    let first =
+        fragments.iter().flatten().next().filter(|_| fragments.iter().flatten().count() >= DATA_CELLS)?;
+    let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
+    for stripe in stripes.clone() {
+        // They all read one version of the inode, so they must agree on the stripe's.
+        let version = first.version(stripe);
+        let agreeing =
+            fragments.map(|fragment| fragment.filter(|fragment| fragment.version(stripe) == version));
+        if version.is_some() {
+            code::decode(agreeing.map(|fragment| fragment?.cells.get(stripe)), &mut bytes).then_some(())?;
+        } else {
+            agreeing.iter().flatten().nth(DATA_CELLS - 1)?;
+            bytes.resize(bytes.len() + STRIPE, 0);
         }
-        Some(bytes.into())
     }
+    Some(bytes.into())
 }
 
 impl Inode {
@@ -119,6 +128,32 @@ impl Inode {
             for start in gap.clone().step_by(FETCH_STRIPES as usize) {
                 self.start_fetch(cx, Want::Cells(start..gap.end.min(start + FETCH_STRIPES)), DATA_CELLS);
             }
+        }
+    }
+
+    /// What the first call will need, if that is little enough to come with the grants.
+    pub(super) fn first_needed(&self, cx: &Context) -> Option<Needed> {
+        let bytes = match &self.queue.front().filter(|_| cx.config.locking != Locking::PerOp)?.op {
+            Op::Update(Update::Write { offset: None, .. }, _) => return Some(Needed::Tail),
+            Op::Update(Update::Write { offset: Some(offset), data, .. }, _) => {
+                *offset..offset.saturating_add(data.len() as u64)
+            }
+            Op::Look(Look::Read(bytes)) => bytes.clone(),
+            _ => return None,
+        };
+        let stripes = stripes_of(bytes);
+        (stripes.end - stripes.start <= Needed::STRIPES_MAX).then_some(Needed::Stripes(stripes))
+    }
+
+    pub(super) fn take_offers(&mut self, mut offers: Vec<Offer>) {
+        offers.retain(|offer| offer.at == self.cache.stamp);
+        let Some(Offer { stripes, .. }) = offers.first() else { return };
+        let offer = |slot| offers.iter().find(|offer| offer.slot == slot && offer.stripes == *stripes);
+        if stripes.end.saturating_sub(stripes.start) <= Needed::STRIPES_MAX
+            && !stripes.is_empty()
+            && let Some(bytes) = decode(self.id, stripes, |slot| Some(&offer(slot)?.fragment))
+        {
+            self.cache.fill_stripes(stripes.start, bytes);
         }
     }
 
@@ -198,10 +233,18 @@ impl Inode {
 
     fn fill_cache(&mut self, fetch: &mut Fetch) -> bool {
         match &fetch.want {
-            Want::Cells(stripes) => fetch
-                .decode(self.id, stripes)
-                .map(|bytes| self.cache.fill_stripes(stripes.start, bytes))
-                .is_some(),
+            Want::Cells(stripes) => {
+                let fragment = |slot: usize| {
+                    if let Asked::Gave(Data::Cells(fragment)) = &fetch.asked[slot] {
+                        Some(fragment)
+                    } else {
+                        None
+                    }
+                };
+                decode(self.id, stripes, fragment)
+                    .map(|bytes| self.cache.fill_stripes(stripes.start, bytes))
+                    .is_some()
+            }
             Want::Items(keys) => fetch.asked.iter_mut().any(|asked| {
                 let Asked::Gave(Data::Items(page)) = asked else { return false };
                 self.cache.fill_items(keys.start.clone(), std::mem::take(page));

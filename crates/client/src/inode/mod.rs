@@ -2,12 +2,15 @@
 //!
 //! Replies only note facts. [`Inode::advance`] then does whatever those facts allow, in the order in
 //! which a write travels: `acquire` gets the lock, `serve` runs calls under it, `commit` sees their
-//! record saved, and `turn` lets the lock go when somebody else asks.
+//! record saved, and `turn` lets the lock go when somebody else asks. On a hot inode, `relay` hands the
+//! calls to a server instead, where `combine` puts them in the queue of that server's own client.
 
 mod acquire;
+mod combine;
 mod commit;
 mod fetch;
 mod per_op;
+mod relay;
 mod serve;
 mod take_over;
 mod tenure;
@@ -15,13 +18,15 @@ mod turn;
 
 use std::collections::VecDeque;
 
-use sixfold_proto::message::{InodeReply, InodeRequest, Mode};
+use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
 use sixfold_proto::{Error, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
 
+use self::combine::Heat;
 use self::commit::Pipeline;
 use self::fetch::Fetches;
 use self::per_op::Ritual;
+use self::relay::Relays;
 use self::tenure::Tenure;
 use crate::cache::Cache;
 use crate::call::Call;
@@ -53,6 +58,8 @@ pub(crate) struct Inode {
     cache: Cache,
     fetches: Fetches,
     pipeline: Pipeline,
+    relays: Relays,
+    heat: Heat,
     ritual: Ritual,
 }
 
@@ -68,6 +75,8 @@ impl Inode {
             cache: Cache::default(),
             fetches: Fetches::default(),
             pipeline: Pipeline::default(),
+            relays: Relays::default(),
+            heat: Heat::default(),
             ritual: Ritual::default(),
         }
     }
@@ -86,6 +95,8 @@ impl Inode {
     pub(crate) fn handle_reply(&mut self, cx: &mut Context, slot: usize, reply: InodeReply) {
         match reply {
             InodeReply::Fetched(serial, data) => self.fetches.handle_data(serial, slot, data),
+            InodeReply::Relayed(serial, relayed) => self.handle_relayed(cx, serial, relayed),
+            InodeReply::Hot(tenure) => self.handle_hot(cx, slot, tenure),
             InodeReply::Released => self.ritual.handle_released(),
             reply => {
                 self.pipeline.handle_reply(slot, &reply);
@@ -96,7 +107,10 @@ impl Inode {
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         self.commit(cx);
+        self.take_back_relays(cx);
+        self.decline_guests(cx);
         self.expire(cx);
+        self.relay(cx);
         self.acquire(cx);
         self.collect_fetches(cx);
         self.serve(cx);
@@ -132,35 +146,37 @@ impl Inode {
     }
 
     fn has_calls(&self) -> bool {
-        !self.queue.is_empty() || !self.pipeline.is_empty() || self.ritual.has_calls()
+        !self.queue.is_empty()
+            || !self.pipeline.is_empty()
+            || !self.relays.is_empty()
+            || self.ritual.has_calls()
     }
 
     /// Fails the calls that have waited too long, or that their set has too few servers for.
     fn expire(&mut self, cx: &mut Context) {
         let (inode, set) = (self.id, self.id.set());
-        let outage = |call: &Call| {
-            let mode = if call.is_update() { Mode::Exclusive } else { Mode::Shared };
-            cx.sessions.outage(set, mode, cx.now)
+        let outage = |cx: &Context, call: &Call| cx.sessions.outage(set, call.mode(), cx.now);
+        let is_over = |cx: &Context, call: &Call| {
+            (cx.now >= call.deadline || outage(cx, call).is_some()) && cx.now >= call.relayed_until
         };
-        while let Some(index) =
-            self.queue.iter().position(|call| cx.now >= call.deadline || outage(call).is_some())
+        while let Some(index) = self.queue.iter().position(|call| is_over(cx, call))
             && let Some(call) = self.queue.remove(index)
         {
             let down = cx.sessions.down(set);
-            let error = match outage(&call) {
+            let error = match outage(cx, &call) {
                 _ if call.in_doubt => Error::Unknown { inode, down },
                 Some(error) => error,
                 None => Error::Undecided { inode, down },
             };
-            call.answer(Err(error));
+            call.answer(cx, Err(error));
         }
     }
 
     /// Answers a call whose result is saved.
-    fn finish(&mut self, cx: &Context, call: Call, result: Result<Outcome>) {
+    fn finish(&mut self, cx: &mut Context, call: Call, result: Result<Outcome>) {
         match cx.config.locking {
             crate::Locking::PerOp => self.ritual.hold_back(call, result),
-            _ => call.answer(result),
+            _ => call.answer(cx, result),
         }
     }
 

@@ -63,7 +63,7 @@ impl Ritual {
         }
     }
 
-    pub(super) fn answer_if_unlocked(&mut self, cx: &Context) {
+    pub(super) fn answer_if_unlocked(&mut self, cx: &mut Context) {
         match self.step {
             Step::Unlocking { awaited, since } if awaited == 0 || cx.now - since >= UNLOCK_MAX => {
                 self.step = Step::Mark
@@ -71,7 +71,7 @@ impl Ritual {
             Step::Mark => {}
             _ => return,
         }
-        self.results.drain(..).for_each(|(call, result)| call.answer(result));
+        self.results.drain(..).for_each(|(call, result)| call.answer(cx, result));
     }
 }
 

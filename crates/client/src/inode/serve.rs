@@ -1,14 +1,14 @@
 //! Piggybacking: running every waiting call under the lock, into one record.
 
 use sixfold_proto::head::Life;
-use sixfold_proto::message::Mode;
+use sixfold_proto::message::{Mode, Relayed};
 use sixfold_proto::op::{Op, Update};
 use sixfold_proto::{Error, GrantId, READ_QUORUM, SET_SIZE, WRITE_QUORUM, WallTime};
 
 use super::{Context, Inode};
 use crate::Locking;
 use crate::apply::{Caller, Tried, View};
-use crate::call::{Call, PATIENCE};
+use crate::call::Call;
 
 /// A batch takes no more calls once it has this many bytes, which bounds a record.
 pub(super) const BATCH_BYTES: usize = 2 << 20;
@@ -45,7 +45,7 @@ impl Inode {
         limit: usize,
     ) -> usize {
         let cutoff = self.tenure.as_ref().and_then(|tenure| tenure.cutoff).unwrap_or(u64::MAX);
-        let caller = self.own_caller();
+        let own = self.own_caller();
         let (inode, full) = (self.id, cx.sessions.is_full(self.id.set()));
         let cache = &mut self.cache;
         let mut view =
@@ -56,6 +56,8 @@ impl Inode {
             // Nothing can change a deleted inode, so an update of one needs no record.
             let allowed = !call.is_update() || members.is_some() || view.cache.head.life == Life::Gone;
             let fits = call.serial < cutoff && results.len() < limit && bytes < BATCH_BYTES;
+            let caller =
+                call.guest().map_or(own, |guest| Caller { confirmed: guest.confirmed, clean: false });
             let result = match (allowed && fits).then(|| view.run(&mut call, caller)) {
                 Some(Tried::Done(result)) => Some(result),
                 Some(Tried::Repeated(result)) => {
@@ -65,10 +67,12 @@ impl Inode {
                 Some(Tried::BelowFloor(_)) if call.in_doubt => {
                     Some(Err(Error::Unknown { inode, down: Vec::new() }))
                 }
+                Some(Tried::BelowFloor(floor)) if let Some(guest) = call.guest() => {
+                    guest.tell(cx, Relayed::BelowFloor(floor));
+                    continue;
+                }
                 Some(Tried::BelowFloor(floor)) => {
-                    // Our clock is slow. The update has never run, so it may take a later id.
-                    cx.ids.witness(floor);
-                    call.id = cx.ids.op(cx.wall);
+                    call.rename_after(cx, floor);
                     None
                 }
                 Some(Tried::Waiting) | None => None,
@@ -93,18 +97,17 @@ impl Inode {
         count
     }
 
-    fn own_caller(&self) -> Caller {
-        let updates = || self.queue.iter().chain(self.pipeline.calls()).filter(|call| call.is_update());
-        let confirmed = updates().map(|call| call.id.time).min().unwrap_or(WallTime(0));
-        let clean =
-            self.pipeline.calls().all(|call| !call.is_update()) && updates().all(|call| !call.in_doubt);
-        Caller { confirmed, clean }
+    pub(super) fn own_caller(&self) -> Caller {
+        let is_own_update = |call: &&Call| call.is_update() && call.guest().is_none();
+        let waiting = || self.queue.iter().filter(is_own_update);
+        let tried = || self.pipeline.calls().chain(self.relays.calls()).filter(is_own_update);
+        let confirmed = waiting().chain(tried()).map(|call| call.id.time).min().unwrap_or(WallTime(0));
+        Caller { confirmed, clean: tried().next().is_none() && waiting().all(|call| !call.in_doubt) }
     }
 
     fn prune_now_and_then(&mut self, cx: &mut Context) {
         if self.cache.stamp.seq.is_multiple_of(PRUNE_EVERY) {
-            let op = Op::Update(Update::Prune, Vec::new());
-            self.queue.push_back(Call::new(cx.ids.op(cx.wall), op, cx.ids.serial(), cx.now + PATIENCE).0);
+            self.queue.push_back(Call::own(cx, Op::Update(Update::Prune, Vec::new())).0);
         }
     }
 }

@@ -6,6 +6,7 @@ use sixfold_proto::record::Standing;
 use sixfold_proto::{GrantId, Instant, OpId, SET_SIZE, SetId, Stamp};
 
 use super::Context;
+use super::fetch::Offer;
 use crate::takeover::Promises;
 
 pub(super) struct Tenure {
@@ -26,6 +27,8 @@ pub(super) enum Phase {
     Asking {
         /// The head at each stamp that a grant has shown.
         heads: Vec<(Stamp, Head)>,
+        /// The cells that came with the grants.
+        offers: Vec<Offer>,
         /// Since when it has had enough grants, but grants that disagree.
         disagreeing_since: Option<Instant>,
     },
@@ -59,7 +62,7 @@ pub(super) struct Held {
 
 impl Tenure {
     pub(super) fn new(lock: Lock, set: SetId) -> Self {
-        let phase = Phase::Asking { heads: Vec::new(), disagreeing_since: None };
+        let phase = Phase::Asking { heads: Vec::new(), offers: Vec::new(), disagreeing_since: None };
         Self {
             lock,
             set,
@@ -93,13 +96,18 @@ impl Tenure {
     }
 
     pub(super) fn note_grant(&mut self, slot: usize, grant: Grant) {
-        let Grant { id, standing, head, waiter } = grant;
+        let Grant { id, standing, head, waiter, cells } = grant;
         self.seats[slot].held = Some(Held { id, standing, waiter });
-        if let Phase::Asking { heads, .. } = &mut self.phase
-            && !standing.partial
-            && heads.iter().all(|(stamp, _)| *stamp != standing.last)
-        {
-            heads.push((standing.last, head));
+        if let (Phase::Asking { heads, offers, .. }, false) = (&mut self.phase, standing.partial) {
+            if heads.iter().all(|(stamp, _)| *stamp != standing.last) {
+                heads.push((standing.last, head));
+            }
+            offers.extend(cells.map(|(stripes, fragment)| Offer {
+                slot,
+                at: standing.last,
+                stripes,
+                fragment,
+            }));
         }
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use sixfold_proto::item::{Family, Key};
 use sixfold_proto::record::{Change, Fragment};
 use sixfold_proto::{CELL, InodeId, Instant};
-use sixfold_store::{Disk, Entry, FileName, MemoryDisk, Options, Patch, Store, StoreError};
+use sixfold_store::{Disk, Entry, FileName, Job, MemoryDisk, Options, Patch, Store, StoreError};
 
 use crate::support::*;
 
@@ -94,6 +94,27 @@ fn entries_after_damage_to_the_log_never_come_back() {
         let mut store = open(&disk);
         assert_eq!(saved(&mut store, FILE), stamp(2));
         (0..3).for_each(|_| sync(&mut store, OTHER, Entry::Promise(epoch)));
+    }
+}
+
+#[test]
+fn frames_in_the_other_log_file_never_continue_a_later_run() {
+    let disk = MemoryDisk::new();
+    let mut store = Store::open(disk.clone(), IDENTITY, Options::tiny()).unwrap();
+    // No checkpoint runs, so both files have frames that replay needs.
+    for seq in 1..20 {
+        store.log(FILE, Entry::Learn(write(seq, 0..1))).unwrap();
+        let jobs: Vec<_> = std::iter::from_fn(|| store.poll_job()).filter(Job::is_urgent).collect();
+        jobs.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+    }
+    disk.write(LOG, 2 * 4096, &[0; 4096]).unwrap();
+    let damaged = disk.snapshot();
+    for frames in 0..20 {
+        disk.restore(&damaged);
+        let mut store = open(&disk);
+        (1..=frames).for_each(|epoch| sync(&mut store, FILE, Entry::Promise(epoch)));
+        let standing = open(&disk).replica(FILE).unwrap().standing;
+        assert_eq!((standing.saved, standing.promised), (stamp(2), frames));
     }
 }
 

@@ -47,7 +47,7 @@ fn lone(folder: &Path) {
 }
 
 /// Records of one cell, 40 at a time, at random places in four files of `stripes` stripes. Then a
-/// rest, after which the folder's size shows how much space came back.
+/// restart and a scrub, after which the folder's size shows how much space came back.
 fn hot(folder: &Path, stripes: u64) {
     let (mut driver, mut times) = (Driver::open(folder), Vec::new());
     while driver.born.elapsed() < Duration::from_secs(10) {
@@ -58,7 +58,10 @@ fn hot(folder: &Path, stripes: u64) {
     }
     println!("{} stripes/s, {:?}", times.len() * 4, driver.store.stats());
     report("batch", times);
-    while driver.born.elapsed() < Duration::from_secs(15) {
+    drop(driver);
+    thread::sleep(Duration::from_secs(2));
+    let mut driver = Driver::open(folder);
+    while driver.born.elapsed() < Duration::from_secs(25) {
         thread::sleep(Duration::from_millis(10));
         driver.start_jobs();
     }

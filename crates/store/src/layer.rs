@@ -56,6 +56,10 @@ impl Delta {
         *self = Self { below, ..Self::default() };
     }
 
+    pub(crate) fn hides_any(&self, stripes: Range<u64>) -> bool {
+        self.below != Below::Shown || self.spans.within(stripes).next().is_some()
+    }
+
     /// Applies a record, whose cells are in `bulk` if they are in the heap already.
     pub(crate) fn apply(&mut self, record: &Record, bulk: Vec<Span>, dead: &mut Dead) {
         let change = &record.change;

@@ -1,8 +1,14 @@
 //! The scrub reads every row and every cell at a gentle pace, to find damage that no client runs into.
+//!
+//! It also finds **stragglers**: small spans that keep a block whose other cells have died. The store
+//! writes those again, close together, so that their blocks can be freed.
 
 use std::time::Duration;
 
-use sixfold_proto::Instant;
+use bytes::Bytes;
+use sixfold_proto::record::{Extent, Fragment};
+use sixfold_proto::runs::Cells;
+use sixfold_proto::{InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
@@ -13,6 +19,8 @@ use crate::{Options, read, row};
 
 /// A step reads this much time's share of bytes.
 const STEP: Duration = Duration::from_millis(100);
+/// Fewer stragglers than this stay, for moving them would only make as many new ones.
+const STRAGGLERS_MIN: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -20,11 +28,14 @@ pub(crate) struct Scrubber {
     pub cursor: Vec<u8>,
     next: Instant,
     running: bool,
+    /// Whether a checkpoint has finished since the step began, which may have outdated what it read.
+    overtaken: bool,
 }
 
 pub(crate) struct Step {
     cursor: Vec<u8>,
     budget_bytes: u64,
+    stragglers: Vec<(InodeId, Fragment)>,
     _pin: Pin,
 }
 
@@ -38,15 +49,22 @@ impl Scrubber {
         if self.running || now < self.next || budget_bytes == 0 {
             return None;
         }
-        (self.running, self.next) = (true, now + STEP);
-        Some(Step { cursor: self.cursor.clone(), budget_bytes, _pin: pin })
+        (self.running, self.overtaken, self.next) = (true, false, now + STEP);
+        Some(Step { cursor: self.cursor.clone(), budget_bytes, stragglers: Vec::new(), _pin: pin })
     }
 
-    pub(crate) fn handle_step(&mut self, step: Step, options: &Options) {
+    pub(crate) fn handle_checkpoint(&mut self) {
+        self.overtaken = true;
+    }
+
+    /// Returns stragglers that are worth moving, and are still as the table has them.
+    pub(crate) fn handle_step(&mut self, step: Step, options: &Options) -> Vec<(InodeId, Fragment)> {
         (self.running, self.cursor) = (false, step.cursor);
         if self.cursor.is_empty() {
             self.next = self.next + options.scrub_rest;
         }
+        let count: usize = step.stragglers.iter().map(|(_, fragment)| fragment.extents.len()).sum();
+        if self.overtaken || count < STRAGGLERS_MIN { Vec::new() } else { step.stragglers }
     }
 }
 
@@ -67,12 +85,36 @@ impl Step {
                 spans.push((inode, span));
             }
         }
+        self.stragglers.clear();
         for spans in spans.chunk_by(|a, b| a.0 == b.0) {
-            let (inode, spans): (_, Vec<_>) =
-                (spans[0].0, spans.iter().map(|(_, span)| span.clone()).collect());
-            read::load(storage, inode, &spans, Cache::Bypass);
+            self.check(storage, spans[0].0, spans.iter().map(|(_, span)| span.clone()).collect())?;
         }
         self.cursor = next;
         Ok(())
     }
+
+    fn check(&mut self, storage: &Storage, inode: InodeId, spans: Vec<Span>) -> Result<()> {
+        let good = read::load(storage, inode, &spans, Cache::Bypass);
+        let mut fragment = Fragment::default();
+        for span in spans {
+            let cells: Cells = good.within(span.stripes.clone()).collect();
+            if cells.count() as u64 == span.count() && is_straggler(storage, &span)? {
+                cells
+                    .iter()
+                    .for_each(|(first, run)| fragment.cells.insert(first, Bytes::copy_from_slice(run)));
+                fragment.extents.push(Extent { stripes: span.stripes, version: span.version });
+            }
+        }
+        self.stragglers.extend((!fragment.extents.is_empty()).then_some((inode, fragment)));
+        Ok(())
+    }
+}
+
+/// Whether a span is small, and lies in a block of which much is dead.
+fn is_straggler(storage: &Storage, span: &Span) -> Result<bool> {
+    let Some(stored) = span.addresses().filter(|stored| stored.end - stored.start <= 2 * BLOCK) else {
+        return Ok(false);
+    };
+    let dead = |address: u64| storage.get::<u64>(&row::dead(address / BLOCK));
+    Ok(dead(stored.start)?.max(dead(stored.end - 1)?) > Some(BLOCK / 5))
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sixfold_proto::Instant;
+use sixfold_proto::record::Fragment;
+use sixfold_proto::{InodeId, Instant};
 
 use super::Store;
 use crate::checkpoint::{Checkpoint, Mark};
@@ -11,6 +12,7 @@ use crate::disk::BLOCK;
 use crate::error::Result;
 use crate::job::{Done, Job, Work};
 use crate::layer::Layer;
+use crate::{Entry, Patch};
 
 /// How long a job that found the disk full waits before it tries again.
 const RETRY: Duration = Duration::from_secs(1);
@@ -51,7 +53,7 @@ impl Store {
     /// Takes note of a finished job. A write that found the disk full is kept, and tried again later.
     pub fn handle_done(&mut self, Done { work, result }: Done) -> Result<()> {
         match result {
-            Ok(()) => self.finish(work),
+            Ok(()) => self.finish(work)?,
             Err(error) if error.is_full() => {
                 tracing::warn!(%error, "the disk is full; a write waits for room");
                 self.space.free_bytes = 0;
@@ -84,7 +86,7 @@ impl Store {
         self.begin_checkpoint();
         if let Some(mut checkpoint) = self.schedule.checkpoint.take() {
             checkpoint.run(&self.storage)?;
-            self.finish(Work::Checkpoint(checkpoint));
+            self.finish(Work::Checkpoint(checkpoint))?;
         }
         Ok(())
     }
@@ -103,7 +105,7 @@ impl Store {
         self.ready.pop_front().or_else(|| self.reclaimer.poll_punch().map(Work::Punch))
     }
 
-    fn finish(&mut self, work: Work) {
+    fn finish(&mut self, work: Work) -> Result<()> {
         match work {
             Work::Frame(frame) => {
                 self.log.handle_synced();
@@ -118,6 +120,7 @@ impl Store {
             Work::Checkpoint(checkpoint) => {
                 self.schedule.uncompacted = self.frozen.take();
                 self.replicas.finish_checkpoint();
+                self.scrubber.handle_checkpoint();
                 self.stats.checkpoints += 1;
                 self.stats.table_writes += checkpoint.changed.len() as u64;
                 self.count_heap_bytes(checkpoint.written_bytes);
@@ -125,9 +128,26 @@ impl Store {
             }
             Work::Compact(_) => self.schedule.compacting = false,
             Work::Punch(_) => self.reclaimer.handle_punched(),
-            Work::Scrub(step) => self.scrubber.handle_step(step, &self.options),
+            Work::Scrub(step) => {
+                for (inode, fragment) in self.scrubber.handle_step(step, &self.options) {
+                    self.rewrite(inode, fragment)?;
+                }
+            }
             Work::Discard => {}
         }
+        Ok(())
+    }
+
+    /// Writes again cells that the table has, but for those that a layer has changed since.
+    fn rewrite(&mut self, inode: InodeId, mut fragment: Fragment) -> Result<()> {
+        let layers = self.frozen.as_deref().into_iter().chain([&self.active]);
+        for delta in layers.filter_map(|layer| layer.deltas.get(&inode)) {
+            fragment.extents.retain(|extent| !delta.hides_any(extent.stripes.clone()));
+        }
+        if fragment.extents.is_empty() || !self.has_room() {
+            return Ok(());
+        }
+        self.log(inode, Entry::Patch(Patch { fragment, ..Patch::default() }))
     }
 
     fn count_heap_bytes(&mut self, bytes: u64) {

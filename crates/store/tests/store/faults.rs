@@ -8,6 +8,7 @@ use sixfold_proto::record::{Change, Fragment};
 use sixfold_proto::{CELL, InodeId, Instant};
 use sixfold_store::{Disk, Entry, FileName, Job, MemoryDisk, Options, Patch, Store, StoreError};
 
+use crate::model::stripes_of;
 use crate::support::*;
 
 fn open(disk: &MemoryDisk) -> Store {
@@ -185,6 +186,44 @@ fn files_take_little_more_than_their_cells() {
     (10..1010).for_each(|number| store.log(InodeId(number << 12), Entry::Learn(small.clone())).unwrap());
     rest(&mut store, &mut now);
     assert!(disk.used_bytes(is_heap) - appended < 1000 * 110);
+}
+
+/// A file of 400 stripes from which three in every four have been punched out.
+fn thinned() -> (MemoryDisk, Store, Instant) {
+    let (disk, mut store, now) = new();
+    let holes = (0..100).map(|group| 4 * group + 1..4 * group + 4).collect();
+    sync(&mut store, FILE, Entry::Learn(write(1, 0..400)));
+    sync(&mut store, FILE, Entry::Learn(record(2, Change { head: alive(), holes, ..Change::default() })));
+    drop(store);
+    let options = Options { scrub_bytes_per_second: 1 << 30, ..Options::tiny() };
+    let mut store = Store::open(disk.clone(), IDENTITY, options).unwrap();
+    run_jobs(&mut store);
+    (disk, store, now)
+}
+
+#[test]
+fn blocks_that_are_mostly_dead_come_back_too() {
+    let (disk, mut store, mut now) = thinned();
+    let before = stripes_of(&read(&mut store, FILE, 0..400));
+    assert!(disk.used_bytes(is_heap) > 390 * CELL as u64);
+    (0..2).for_each(|_| rest(&mut store, &mut now));
+    assert!(disk.used_bytes(is_heap) < 110 * CELL as u64);
+    assert_eq!(stripes_of(&read(&mut store, FILE, 0..400)), before);
+}
+
+#[test]
+fn moving_cells_never_undoes_a_write() {
+    for is_checkpointed in [false, true] {
+        let (_, mut store, mut now) = thinned();
+        store.tick(now);
+        let scrubbed = store.poll_job().unwrap().run();
+        sync(&mut store, FILE, Entry::Learn(write(3, 0..1)));
+        if is_checkpointed {
+            rest(&mut store, &mut now);
+        }
+        store.handle_done(scrubbed).unwrap();
+        assert_eq!(joined(&read(&mut store, FILE, 0..1)), cells(0..1, 3));
+    }
 }
 
 #[test]

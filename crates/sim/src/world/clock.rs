@@ -49,7 +49,7 @@ impl MachineClock {
     /// A true time by which this clock will show `instant`.
     pub(super) fn true_time_of(&self, instant: Instant) -> Duration {
         let elapsed = u128::from(instant.0.saturating_sub(self.origin));
-        Duration::from_nanos((elapsed * u128::from(MILLION) / u128::from(MILLION + self.drift)) as u64 + 2)
+        Duration::from_nanos_u128(elapsed * u128::from(MILLION) / u128::from(MILLION + self.drift) + 2)
     }
 }
 

@@ -22,7 +22,9 @@ pub(crate) struct Call {
     /// An earlier try may have taken effect, so only its receipt can tell.
     pub(crate) in_doubt: bool,
     /// The transaction that it waits for, and since when.
-    pub(crate) blocked: Option<(OpId, Instant)>,
+    pub(crate) blocker: Option<(OpId, Instant)>,
+    /// It has met that transaction in this tenure, so it is not worth keeping the lock for.
+    pub(crate) blocked: bool,
     /// The transactions that had intents here when a look at a directory was first tried. It waits
     /// for no later ones, or a busy directory would starve it.
     pub(crate) earlier: Option<Vec<OpId>>,
@@ -81,7 +83,8 @@ impl Call {
             serial,
             deadline,
             in_doubt: false,
-            blocked: None,
+            blocker: None,
+            blocked: false,
             earlier: None,
             relayed_until,
             origin,

@@ -1,10 +1,12 @@
 //! Questions that need no lock. Servers ask them of each other to heal, and operators to see.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::head::Head;
 use crate::message::{Data, Space, Want};
-use crate::record::Standing;
+use crate::record::{Record, Standing};
 use crate::{ClientId, InodeId, Stamp};
 
 /// Inodes fall into this many buckets, so that two servers can find where they differ.
@@ -30,6 +32,8 @@ pub enum Query {
     Inspect(Vec<InodeId>),
     /// Part of an inode at a version that will never be dropped, or at a later one that is saved.
     Copy(InodeId, Stamp, Want),
+    /// The barrier that it has pending on an inode.
+    Barrier(InodeId),
 }
 
 /// The answer to a [`Query`].
@@ -47,6 +51,8 @@ pub enum Answer {
     Inspected(Vec<Inspected>),
     /// To [`Query::Copy`]: the version that was read, and the data.
     Copied(Stamp, Data),
+    /// To [`Query::Barrier`].
+    Barrier(Arc<Record>),
     /// The server cannot answer that now.
     Unable,
 }

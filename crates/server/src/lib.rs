@@ -57,6 +57,8 @@ pub struct Stats {
     pub repaired_bytes: u64,
     /// Repairs that ended by learning the records that had arrived meanwhile.
     pub repairs_bridged: u64,
+    /// Barriers on four servers that this one made the fifth copy of, without a grant.
+    pub barriers_learned: u64,
     /// Damaged cells replaced.
     pub mended_cells: u64,
     /// Old copies of deleted inodes thrown away.

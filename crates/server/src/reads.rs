@@ -110,6 +110,10 @@ impl Core {
                 let at = oldest.max(self.store.replica(inode)?.standing.saved);
                 return self.read(link, Asker::Copy { serial, at }, inode, at, want);
             }
+            Query::Barrier(inode) => {
+                let barrier = self.store.replica(inode)?.pending.last().filter(|last| last.is_barrier());
+                barrier.cloned().map_or(Answer::Unable, Answer::Barrier)
+            }
             Query::Compare(_) | Query::Inventory(_) | Query::Inspect(_) => Answer::Unable,
         };
         self.reply(link, Reply::Answer(serial, answer));

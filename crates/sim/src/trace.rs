@@ -72,8 +72,9 @@ fn describe(event: &Event) -> String {
             format!("[{inode}] Promised: saved {:?}, pending {pending:?}", promise.saved)
         }
         Event::Reply(_, Reply::Inode(inode, InodeReply::Granted(_, grant) | InodeReply::CaughtUp(grant))) => {
- format!("[{inode}] Grant {}: {:?}", grant.id.serial, grant.standing) }
- Event::Request(_, Request::Inode(inode, request)) => format!("[{inode}] {request:?}"),
+            format!("[{inode}] Grant {}: {:?}", grant.id.serial, grant.standing)
+        }
+        Event::Request(_, Request::Inode(inode, request)) => format!("[{inode}] {request:?}"),
         Event::Reply(_, Reply::Inode(inode, reply)) => format!("[{inode}] {reply:?}"),
         Event::Request(_, request) => format!("{request:?}"),
         Event::Reply(_, reply) => format!("{reply:?}"),

@@ -84,15 +84,16 @@ impl View<'_> {
             Op::Look(look) => self.look(look, call.earlier.as_deref()),
             Op::Update(update, owners) => self.update(update, owners),
         };
-        let blocked = call.blocked.take();
+        let blocker = call.blocker.take();
+        call.blocked = false;
         let result = match step {
             Ok(outcome) => Ok(outcome),
             Err(Stop::Failed(error)) => Err(error),
             Err(Stop::Missing) => return Tried::Waiting,
             Err(Stop::Blocked(intent)) => {
-                let since = blocked.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
+                let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
                 if self.now - since < INTENT_PATIENCE {
-                    call.blocked = Some((intent.tx, since));
+                    (call.blocker, call.blocked) = (Some((intent.tx, since)), true);
                     return Tried::Waiting;
                 }
                 Ok(Outcome::Blocked(intent))

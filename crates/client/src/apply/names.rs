@@ -88,7 +88,9 @@ impl View<'_> {
     pub(super) fn decide(&mut self, tx: OpId) -> Outcome {
         let head = &self.cache.head;
         let committed = head.commits.iter().any(|commit| commit.tx == tx);
-        if !committed && head.fence < tx.time && matches!(head.life, Life::Alive(_)) {
+        // A commit may be waiting here for the inode's own birth to be resolved.
+        let may_commit = matches!(head.life, Life::Alive(_)) || !head.intents.is_empty();
+        if !committed && head.fence < tx.time && may_commit {
             self.head_mut().fence = tx.time;
         }
         Outcome::Committed(committed)

@@ -200,6 +200,7 @@ impl Inode {
     pub(super) fn begin_serving(&mut self, cx: &Context, saved: bool) {
         let Some(tenure) = &mut self.tenure else { return };
         (tenure.phase, tenure.recalled_at) = (Phase::Serving, None);
+        self.queue.iter_mut().for_each(|call| call.blocked = false);
         (tenure.lock.polite, tenure.lock.cells) = (false, None);
         (self.ticket, self.needs_takeover, self.relays.insist) = (None, false, false);
         if saved {

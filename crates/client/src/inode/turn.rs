@@ -22,7 +22,7 @@ impl Inode {
             self.tenure.as_mut().filter(|tenure| tenure.cutoff.is_none() && tenure.is_recalled())
         {
             let mut bytes = 0;
-            let beyond = self.queue.iter().filter(|call| call.blocked.is_none()).skip_while(|call| {
+            let beyond = self.queue.iter().filter(|call| !call.blocked).skip_while(|call| {
                 let fits = bytes < BATCH_BYTES;
                 bytes += call.bytes();
                 fits
@@ -39,8 +39,7 @@ impl Inode {
         let overdue = cx.now - *tenure.recalled_at.get_or_insert(cx.now) >= TURN_MAX;
         let may_write = tenure.answering(cx).count() >= WRITE_QUORUM;
         let cutoff = tenure.cutoff.unwrap_or(u64::MAX);
-        let owed =
-            |call: &Call| call.serial < cutoff && call.blocked.is_none() && (may_write || !call.is_update());
+        let owed = |call: &Call| call.serial < cutoff && !call.blocked && (may_write || !call.is_update());
         if overdue || !(self.queue.iter().any(owed) || self.ritual.is_under_way()) {
             cx.stats.handoffs += 1;
             self.release(cx);

@@ -63,8 +63,12 @@ impl Backlog {
         self.repairing.insert(inode)
     }
 
+    /// An inode that is still not whole waits for another try.
     pub(super) fn unclaim(&mut self, inode: InodeId) {
         self.repairing.remove(&inode);
+        if self.behind.contains(&inode) || self.damaged.contains_key(&inode) {
+            self.want(inode, false);
+        }
     }
 
     /// Returns the number of a sweep that has not begun yet.

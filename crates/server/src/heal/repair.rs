@@ -4,13 +4,14 @@
 //! the target version, except where later records have touched it. Those records have been parked
 //! here meanwhile, and learning them makes the blend whole, because a record only ever sets values.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_proto::head::{Head, Life};
-use sixfold_proto::query::Inspected;
-use sixfold_proto::record::Standing;
+use sixfold_proto::query::{Answer, Inspected, Query};
+use sixfold_proto::record::{Record, Spare, Standing};
 use sixfold_proto::{
-    DATA_CELLS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM,
+    DATA_CELLS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM, code,
 };
 use sixfold_store::Entry;
 
@@ -48,11 +49,7 @@ impl Healer {
             tracing::debug!(%inode, %setback, "a repair must wait");
             self.client.sleep(RETRY_AFTER).await;
         }
-        let backlog = &mut self.core.lock().backlog;
-        backlog.unclaim(inode);
-        if backlog.behind.contains(&inode) || backlog.damaged.contains_key(&inode) {
-            backlog.want(inode, false);
-        }
+        self.core.lock().backlog.unclaim(inode);
     }
 
     pub(super) async fn repair(&self, inode: InodeId) -> Result<Found> {
@@ -78,8 +75,9 @@ impl Healer {
         let views = self.inspect(&[inode]).await.concat();
         let (target, head) = decided_version(&views).ok_or(Setback::TooFewSources)?;
         let forgotten = views.iter().filter(|(_, view)| has_no_trace(&view.standing)).count() > LACKING_MAX;
+        let saved = views.iter().any(|(_, view)| view.standing.saved == target);
         if head.life == Life::Gone {
-            return self.with_core(|core| core.adopt_tombstone(inode, target, head));
+            return self.with_core(|core| core.adopt_tombstone(inode, target, head, saved));
         }
         if forgotten {
             let once_saved = ours.saved != Stamp::ZERO || ours.partial || heard_of;
@@ -92,6 +90,9 @@ impl Healer {
             return Ok(Found::Level);
         }
         self.core.lock().backlog.behind.insert(inode);
+        if !saved && self.learn_barrier(inode, target, &sources).await? {
+            return Ok(Found::Level);
+        }
         if sources.len() < DATA_CELLS {
             return Err(Setback::TooFewSources);
         }
@@ -100,6 +101,21 @@ impl Healer {
         self.with_core(|core| core.finish_repair(inode, target, head, horizon))?
             .then_some(Found::Level)
             .ok_or(Setback::Moved)
+    }
+
+    /// Takes a barrier that is on four in one step, if this server has what it builds on. The
+    /// server may then be one of the five that keep the last saved version, and must not become partial.
+    async fn learn_barrier(&self, inode: InodeId, stamp: Stamp, holders: &[ServerId]) -> Result<bool> {
+        let mut answers = self.ask_each(holders, Query::Barrier(inode)).await.into_iter();
+        let barrier = answers.find_map(|(_, answer)| match answer {
+            Answer::Barrier(record) if record.stamp == stamp && record.is_well_formed() => Some(record),
+            _ => None,
+        });
+        let mut record = Arc::unwrap_or_clone(barrier.ok_or(Setback::Moved)?);
+        let Spare::Whole(stripes) = &record.spare else { return Err(Setback::TooFewSources) };
+        record.change.runs = code::encode(stripes, inode.cell_index(self.id.slot()));
+        self.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)?;
+        self.with_core(|core| core.learn_barrier(inode, record))
     }
 
     /// Rebuilds the cells of a whole copy that have failed their checksums.
@@ -137,6 +153,22 @@ impl Core {
         Ok(replica.standing.partial || replica.standing.saved < target && !replica.holds(target))
     }
 
+    /// Returns whether the copy has reached the barrier.
+    fn learn_barrier(&mut self, inode: InodeId, barrier: Record) -> core::Result<bool> {
+        self.handle_saved(inode, barrier.prev)?;
+        let Standing { saved, partial, .. } = self.store.replica(inode)?.standing;
+        if partial || saved < barrier.prev {
+            return Ok(false);
+        }
+        if self.is_behind(inode, barrier.stamp)? {
+            self.stats.barriers_learned += 1;
+            self.log_synced(inode, Entry::Learn(Arc::new(barrier)), None)?;
+            self.note_caught_up(inode);
+            self.advance(inode)?;
+        }
+        Ok(true)
+    }
+
     /// Makes a blend of versions from `target` to `horizon` whole, if the records between are parked.
     fn finish_repair(
         &mut self,
@@ -166,8 +198,15 @@ impl Core {
         self.advance(inode)
     }
 
-    fn adopt_tombstone(&mut self, inode: InodeId, stamp: Stamp, head: Head) -> core::Result<Found> {
-        if !has_no_trace(&self.store.replica(inode)?.standing) && self.is_behind(inode, stamp)? {
+    /// A server with nothing to delete needs no tombstone, unless that still lacks its fifth copy.
+    fn adopt_tombstone(
+        &mut self,
+        inode: InodeId,
+        stamp: Stamp,
+        head: Head,
+        saved: bool,
+    ) -> core::Result<Found> {
+        if !(saved && has_no_trace(&self.store.replica(inode)?.standing)) && self.is_behind(inode, stamp)? {
             self.make_whole(inode, stamp, head)?;
         }
         self.parked.remove(&inode);

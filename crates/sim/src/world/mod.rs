@@ -210,7 +210,7 @@ impl World {
         self.nodes[server].drive.damage = Some(damage);
         self.tally.add(&format!("disk.{damage:?}").to_lowercase(), 1);
         self.trace.note(self.time.get(), format_args!("fault: the disk of node {server} suffers {damage:?}"));
-if *budget == Some((server, Damage::FlippedBits)) {
+        if *budget == Some((server, Damage::FlippedBits)) {
             damage = Damage::FlippedBits;
         }
         *budget = Some((server, damage));

@@ -16,7 +16,7 @@ use sixfold_proto::{STRIPE, Stamp};
 /// What an item costs in memory besides its key and value.
 const ITEM_OVERHEAD: usize = 128;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Cache {
     /// The version that all of this belongs to.
     pub(crate) stamp: Stamp,

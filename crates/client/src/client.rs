@@ -101,7 +101,11 @@ impl Client {
     pub(crate) async fn call(&self, inode: InodeId, op: Op) -> Result<Outcome> {
         loop {
             match self.call_once(inode, op.clone()).await? {
-                Outcome::Blocked(intent) => self.resolve_abandoned(inode, &intent).await?,
+                Outcome::Blocked(intent) => {
+                    if let Some(outcome) = self.get_past(inode, *intent, &op).await? {
+                        return Ok(outcome);
+                    }
+                }
                 outcome => return Ok(outcome),
             }
         }

@@ -37,4 +37,6 @@ pub struct Stats {
     pub repeats_stopped: u64,
     /// Other clients' transactions that this one aborted.
     pub transactions_aborted: u64,
+    /// Looks that went by what deciders said, because an intent could not be resolved.
+    pub looks_past_intents: u64,
 }

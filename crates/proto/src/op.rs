@@ -37,6 +37,11 @@ pub enum Look {
     Xattrs,
     /// Gives the [`Outcome::Conflict`] that taking this file lock would meet, if any.
     TestFileLock(FileLock),
+    /// Gives [`Outcome::Committed`] as things stand. Unlike [`Update::Decide`], it settles nothing.
+    Committed(OpId),
+    /// Looks as if these transactions' intents had been carried out (`true`) or dropped. It does not
+    /// wait for other intents, and gives [`Outcome::Outdated`] if one of these is no longer there.
+    Supposing(Vec<(OpId, bool)>, Box<Look>),
 }
 
 /// Operations that may change an inode.

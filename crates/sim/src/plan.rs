@@ -85,7 +85,7 @@ impl Plan {
     }
 }
 
-const LOCKINGS: &[Locking] = &[Locking::PerOp, Locking::Eager, Locking::Eager];
+const LOCKINGS: &[Locking] = &[Locking::PerOp, Locking::Eager, Locking::Combine, Locking::Combine];
 
 impl Scenario {
     /// What a client is owed, unless it is itself the one that is lost.

@@ -107,9 +107,11 @@ impl View<'_> {
 
     fn look(&mut self, look: &Look, earlier: Option<&[OpId]>) -> Step<Outcome> {
         self.wait_for_intents(earlier, |edit| names::hides(edit, look))?;
-        let attrs = self.attrs()?;
+        if !matches!(look, Look::Committed(_) | Look::Supposing(..)) {
+            self.attrs()?;
+        }
         Ok(match look {
-            Look::Stat => Outcome::Attrs(shown(attrs)),
+            Look::Stat => Outcome::Attrs(shown(self.attrs()?)),
             Look::Read(bytes) => Outcome::Bytes(self.read(bytes.clone())?),
             Look::Lookup(name) => Outcome::Entry(self.entry(name)?),
             Look::List(after) => Outcome::Entries(self.list(*after)?),
@@ -117,6 +119,8 @@ impl View<'_> {
             Look::Xattr(name) => Outcome::Bytes(self.item(&Family::Xattr.key(name))?.ok_or(Error::NoXattr)?),
             Look::Xattrs => Outcome::Names(self.xattr_names()?),
             Look::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
+            Look::Committed(tx) => Outcome::Committed(self.has_committed(*tx)),
+            Look::Supposing(verdicts, look) => self.suppose(verdicts, look)?,
         })
     }
 

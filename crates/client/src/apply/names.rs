@@ -8,7 +8,7 @@ use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
 use sixfold_proto::op::{Listed, Look, Outcome};
 use sixfold_proto::{Error, OpId, wire};
 
-use super::{Step, View};
+use super::{Step, Stop, View};
 
 /// A directory up to this size is fetched whole, so that every failed lookup in it is free.
 const SMALL_DIRECTORY: u64 = 500;
@@ -85,9 +85,26 @@ impl View<'_> {
         Ok(Outcome::Done)
     }
 
+    pub(super) fn has_committed(&self, tx: OpId) -> bool {
+        self.cache.head.commits.iter().any(|commit| commit.tx == tx)
+    }
+
+    /// Resolves intents in a copy of the cache, and looks at that.
+    pub(super) fn suppose(&mut self, verdicts: &[(OpId, bool)], look: &Look) -> Step<Outcome> {
+        let is_laid = |tx: OpId| self.cache.head.intents.iter().any(|intent| intent.tx == tx);
+        if !verdicts.iter().all(|(tx, _)| is_laid(*tx)) {
+            return Ok(Outcome::Outdated);
+        }
+        let mut view = View { cache: &mut self.cache.clone(), draft: None, wants: Vec::new(), ..*self };
+        verdicts.iter().for_each(|&(tx, committed)| _ = view.resolve(tx, committed));
+        let step = view.look(look, None);
+        self.wants.append(&mut view.wants);
+        if let Err(Stop::Blocked(intent)) = step { Ok(Outcome::Blocked(intent)) } else { step }
+    }
+
     pub(super) fn decide(&mut self, tx: OpId) -> Outcome {
         let head = &self.cache.head;
-        let committed = head.commits.iter().any(|commit| commit.tx == tx);
+        let committed = self.has_committed(tx);
         // A commit may be waiting here for the inode's own birth to be resolved.
         let may_commit = matches!(head.life, Life::Alive(_)) || !head.intents.is_empty();
         if !committed && head.fence < tx.time && may_commit {

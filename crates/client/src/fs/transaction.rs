@@ -10,9 +10,10 @@
 use std::collections::BTreeMap;
 
 use futures::TryFutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use sixfold_proto::head::{Commit, Edit, Intent};
-use sixfold_proto::op::{Op, Outcome, Update};
+use sixfold_proto::message::Mode;
+use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, InodeId, OpId, Result};
 
 use super::names::nothing_changed;
@@ -104,6 +105,43 @@ impl Client {
         step(inode, Update::Resolve(intent.tx, committed)).await.map(drop)
     }
 
+    /// Deals with an intent that has held `op` up for too long. Without an outcome, try `op` again.
+    pub(crate) async fn get_past(&self, inode: InodeId, intent: Intent, op: &Op) -> Result<Option<Outcome>> {
+        let Op::Look(look) = op else { return self.resolve_abandoned(inode, &intent).await.map(|()| None) };
+        let writable =
+            |inode: InodeId| self.engine().shared.sessions.has_quorum(inode.set(), Mode::Exclusive);
+        if writable(inode) && writable(intent.decider) && self.resolve_abandoned(inode, &intent).await.is_ok()
+        {
+            return Ok(None);
+        }
+        self.look_past(inode, intent, look).await
+    }
+
+    /// Looks without resolving any intent, for four servers are enough to read but not to resolve.
+    ///
+    /// A transaction that has not committed still may, and a commit is forgotten once its intents are
+    /// resolved. So an outcome stands only if a second round finds the same verdicts and intents.
+    async fn look_past(&self, inode: InodeId, intent: Intent, look: &Look) -> Result<Option<Outcome>> {
+        self.engine().shared.stats.looks_past_intents += 1;
+        let (mut intents, mut last_round) = (vec![intent], None);
+        loop {
+            let ask = async |intent: &Intent| {
+                let outcome = self.call_once(intent.decider, Op::Look(Look::Committed(intent.tx))).await?;
+                Ok::<_, Error>((intent.tx, take!(outcome, Committed)?))
+            };
+            let verdicts = try_join_all(intents.iter().map(ask)).await?;
+            let supposing = Look::Supposing(verdicts.clone(), Box::new(look.clone()));
+            match self.call_once(inode, Op::Look(supposing)).await {
+                Ok(Outcome::Outdated) => return Ok(None),
+                Ok(Outcome::Blocked(another)) => intents.push(*another),
+                result => match last_round.replace((verdicts.clone(), result.clone())) {
+                    Some(round) if round == (verdicts, result) => return round.1.map(Some),
+                    _ => {}
+                },
+            }
+        }
+    }
+
     async fn attempt(
         &self,
         transaction: &Transaction,
@@ -141,7 +179,9 @@ impl Client {
                 if ancestor == moved {
                     return Err(Error::Invalid);
                 }
-                ancestor = self.stat(ancestor).await?.parent;
+                // A directory that has been removed still names the parent that it had.
+                let attrs = self.stat(ancestor).await?;
+                ancestor = if attrs.links > 0 { attrs.parent } else { return Err(Error::NotFound) };
             }
         }
         Ok(())

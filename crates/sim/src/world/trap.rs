@@ -29,6 +29,9 @@ pub(crate) enum Bait {
     Prepare,
     Promise,
     Barrier,
+    Relay,
+    /// A combiner's answer.
+    Relayed,
     /// A request by a server that is repairing itself.
     Copy,
 }
@@ -44,6 +47,8 @@ impl Bait {
         Self::Promise,
         Self::Barrier,
         Self::Barrier,
+        Self::Relay,
+        Self::Relayed,
         Self::Copy,
     ];
 
@@ -51,6 +56,7 @@ impl Bait {
         Some(match action {
             Action::Send(_, Request::Inode(_, request)) => match request {
                 InodeRequest::Lock(_) => Self::Lock,
+                InodeRequest::Relay(_) => Self::Relay,
                 InodeRequest::Prepare { .. } => Self::Prepare,
                 InodeRequest::Append { record, .. } if record.is_barrier() => Self::Barrier,
                 InodeRequest::Append { .. } => Self::Record,
@@ -59,6 +65,7 @@ impl Bait {
             Action::Send(_, Request::Query(_, Query::Copy(..))) => Self::Copy,
             Action::Reply(_, Reply::Inode(_, InodeReply::Accepted(_))) => Self::Acceptance,
             Action::Reply(_, Reply::Inode(_, InodeReply::Promised(..))) => Self::Promise,
+            Action::Reply(_, Reply::Inode(_, InodeReply::Relayed(..))) => Self::Relayed,
             _ => return None,
         })
     }

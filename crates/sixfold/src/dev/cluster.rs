@@ -14,9 +14,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use rustix::process::{getegid, geteuid};
 use sixfold_client::Locking;
-use sixfold_net::{Volume, random};
-use sixfold_proto::{SET_SIZE, ServerId, VolumeId};
+use sixfold_net::{Connection, Options, Volume, random};
+use sixfold_proto::op::SetAttrs;
+use sixfold_proto::{InodeId, SET_SIZE, ServerId, VolumeId};
 
 use super::node::{self, Node};
 use crate::mount::clear_dead_mount;
@@ -82,8 +84,13 @@ impl Cluster {
         let volume = self.settle(shape, was_running)?;
         let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
         let clients: Vec<_> = (0..count).map(|index| self.client(index)).collect();
-        let started =
-            self.start_servers().and_then(|_| await_answers(&volume)).and_then(|()| self.mount(&clients));
+        let start = || {
+            self.start_servers()?;
+            await_answers(&volume)?;
+            claim_top_directory(&volume)?;
+            self.mount(&clients)
+        };
+        let started = start();
         if started.is_err() && !was_running {
             self.down()?;
         }
@@ -209,4 +216,18 @@ fn await_answers(volume: &Volume) -> Result<()> {
         health.with_context(|| format!("server {server} has started, but is not serving"))?;
     }
     Ok(())
+}
+
+/// A new volume belongs to root, so an ordinary user who had started one could not write to it.
+fn claim_top_directory(volume: &Volume) -> Result<()> {
+    if geteuid().is_root() {
+        return Ok(());
+    }
+    let connection = Connection::start(volume, Options::default())?;
+    let client = connection.client().clone();
+    let owner =
+        SetAttrs { uid: Some(geteuid().as_raw()), gid: Some(getegid().as_raw()), ..SetAttrs::default() };
+    let claimed = connection.block_on(async move { client.set_attrs(InodeId::ROOT, owner).await });
+    connection.close();
+    claimed.map(drop).context("cannot take ownership of the volume's top directory")
 }

@@ -24,6 +24,9 @@ use crate::error::{Result, StoreError};
 const CACHE_BYTES: u64 = 64 << 20;
 /// Small files keep each compaction short.
 const FILE_BYTES: u64 = 16 << 20;
+/// Each commit adds a run that reads must look at, until a compaction merges it. At this many, commits
+/// wait. The manifest could not count more than 255.
+const RUNS_MAX: usize = 32;
 /// No file of the tree has anything like this many sections.
 const SECTIONS_MAX: u32 = 1000;
 
@@ -33,6 +36,7 @@ pub(super) struct LsmTable {
     reader: Mutex<Arc<Reader>>,
     /// Held while the reader is replaced, so that an older one never replaces a newer.
     publishing: Mutex<()>,
+    compacting: Mutex<()>,
 }
 
 /// One version of the tree. The tree's own reads wait for a lock that it holds through several syncs at
@@ -80,11 +84,24 @@ impl LsmTable {
         let tree =
             opened.map_err(|_| StoreError::Damaged("the table cannot be parsed".into()))?.map_err(reading)?;
         commits.set(tree.get_highest_seqno().map_or(1, |last| last + 1));
-        Ok(Self { reader: Mutex::new(Reader::of(&tree)), publishing: Mutex::default(), tree, commits })
+        let (publishing, compacting) = Default::default();
+        Ok(Self { reader: Mutex::new(Reader::of(&tree)), publishing, compacting, tree, commits })
     }
 
     fn reader(&self) -> Arc<Reader> {
         self.reader.lock().clone()
+    }
+
+    /// Returns whether there was anything to do.
+    fn compact_once(&self) -> Result<bool> {
+        let (_compacting, before) = (self.compacting.lock(), self.commits.get());
+        let strategy = Leveled::default().with_table_target_size(FILE_BYTES);
+        self.tree.compact(Arc::new(strategy), before).map_err(writing)?;
+        // Left to itself, the tree keeps the files that it has just merged until it next merges some.
+        let folder = &self.tree.tree_config().path;
+        self.tree.get_version_history_lock().maintenance(folder, SeqNo::MAX).map_err(writing)?;
+        self.publish();
+        Ok(self.commits.get() != before)
     }
 
     fn publish(&self) {
@@ -104,6 +121,7 @@ impl Table for LsmTable {
     }
 
     fn commit(&self, batch: Batch) -> Result<()> {
+        while self.tree.l0_run_count() >= RUNS_MAX && self.compact_once()? {}
         let mut ingestion = self.tree.ingestion().map_err(writing)?;
         for (key, value) in batch {
             match value {
@@ -118,15 +136,8 @@ impl Table for LsmTable {
     }
 
     fn compact(&self) -> Result<()> {
-        let strategy = Arc::new(Leveled::default().with_table_target_size(FILE_BYTES));
-        loop {
-            let before = self.commits.get();
-            self.tree.compact(strategy.clone(), before).map_err(writing)?;
-            if self.commits.get() == before {
-                return Ok(());
-            }
-            self.publish();
-        }
+        while self.compact_once()? {}
+        Ok(())
     }
 }
 
@@ -187,6 +198,16 @@ mod tests {
     fn rows(table: &LsmTable, keys: impl Iterator<Item = u8>) -> Result<Vec<Option<Bytes>>> {
         let scanned = table.scan(vec![0]..vec![u8::MAX]).map(|row| row.map(|(_, value)| Some(value)));
         scanned.chain(keys.map(|key| table.get(&[key]))).collect()
+    }
+
+    #[test]
+    fn commits_survive_when_compaction_falls_behind() {
+        let folder = tempfile::tempdir().unwrap();
+        let table = LsmTable::open(folder.path()).unwrap();
+        let value = |commit: u16| Some(Bytes::from(commit.to_string()));
+        (0..=300).for_each(|commit| table.commit([(vec![1], value(commit))].into()).unwrap());
+        drop(table);
+        assert_eq!(LsmTable::open(folder.path()).unwrap().get(&[1]).unwrap(), value(300));
     }
 
     #[test]

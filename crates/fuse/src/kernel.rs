@@ -10,13 +10,15 @@ use sixfold_proto::IO_BYTES_MAX;
 pub(crate) const TIMEOUT: Duration = Duration::ZERO;
 
 /// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
-/// Mapped files do use it, and each open empties it.
+/// Mapped files and `sendfile` do use it. Each open empties it, and so does any sight of a new mtime.
 pub(crate) const OPEN_FLAGS: FopenFlags =
     FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
 
 /// Without these the promises would not hold. Linux has had them all since 4.20.
-const NEEDED: InitFlags =
-    InitFlags::FUSE_POSIX_LOCKS.union(InitFlags::FUSE_FLOCK_LOCKS).union(InitFlags::FUSE_MAX_PAGES);
+const NEEDED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
+    .union(InitFlags::FUSE_POSIX_LOCKS)
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_MAX_PAGES);
 
 /// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`.
 const WANTED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC

@@ -12,6 +12,7 @@ mod kernel;
 mod listing;
 mod mount;
 mod names;
+mod nodes;
 mod paths;
 mod reply;
 mod requests;

@@ -61,10 +61,11 @@ impl Mount {
         Ok(join_all(fitting.map(|line| self.with_attrs(line))).await)
     }
 
-    /// A file that cannot be reached, or has just gone, is still listed.
+    /// A file that cannot be reached, or has just gone, is still listed. A directory's attributes are
+    /// kept from the kernel, which would make a node of them.
     async fn with_attrs(&self, line: Listed) -> (Listed, Option<FileAttr>) {
         let inode = line.entry.inode;
         let attrs = if line.position > ABOVE { self.client.stat(inode).await.ok() } else { None };
-        (line, attrs.map(|attrs| file_attr(inode, &attrs)))
+        (line, attrs.filter(|_| !inode.is_directory()).map(|attrs| file_attr(inode, &attrs)))
     }
 }

@@ -12,12 +12,15 @@ use sixfold_proto::head::Attrs;
 
 use crate::attrs::file_attr;
 use crate::file_locks::FileLocks;
+use crate::names::Place;
+use crate::nodes::Nodes;
 use crate::paths::Paths;
 
 /// Shared by the tasks that serve requests. Its methods are spread over the modules, by subject.
 pub(crate) struct Mount {
     pub(crate) client: Client,
     pub(crate) file_locks: Mutex<FileLocks>,
+    pub(crate) nodes: Mutex<Nodes>,
     paths: Mutex<Paths>,
     handles: Mutex<FxHashMap<FileHandle, Handle>>,
     handles_made: AtomicU64,
@@ -35,6 +38,7 @@ impl Mount {
         Self {
             client,
             file_locks: Mutex::default(),
+            nodes: Mutex::default(),
             paths: Mutex::new(Paths::new()),
             handles: Mutex::default(),
             handles_made: AtomicU64::new(0),
@@ -55,9 +59,9 @@ impl Mount {
     }
 
     /// Notes what a name leads to, and puts it in the kernel's terms.
-    pub(crate) fn entry(&self, dir: InodeId, name: &[u8], (inode, attrs): (InodeId, Attrs)) -> FileAttr {
-        self.paths.lock().remember(dir, name, inode);
-        file_attr(inode, &attrs)
+    pub(crate) fn entry(&self, place: Place, (inode, attrs): (InodeId, Attrs)) -> FileAttr {
+        self.paths.lock().remember(place.dir, &place.name, inode);
+        FileAttr { ino: self.nodes.lock().enter((place.node, place.name), inode), ..file_attr(inode, &attrs) }
     }
 
     /// The path by which an inode was opened, or else last reached. For the log only.

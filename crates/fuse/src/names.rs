@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, FileAttr, OpenAccMode, OpenFlags, Owner, RenameFlags};
+use fuser::{Errno, FileAttr, INodeNo, OpenAccMode, OpenFlags, Owner, RenameFlags};
 use sixfold_client::{NewInode, Rename};
 use sixfold_proto::head::{Attrs, Kind};
 use sixfold_proto::item::Name;
@@ -16,33 +16,37 @@ use crate::mount::Mount;
 #[derive(Clone)]
 pub(crate) struct Place {
     pub(crate) dir: InodeId,
+    /// The kernel's number for the directory.
+    pub(crate) node: INodeNo,
     pub(crate) name: Name,
 }
 
 impl Mount {
-    pub(crate) async fn lookup(self: Arc<Self>, Place { dir, name }: Place) -> Result<FileAttr> {
-        Ok(self.entry(dir, &name, self.client.lookup(dir, name.clone()).await?))
+    pub(crate) async fn lookup(self: Arc<Self>, place: Place) -> Result<FileAttr> {
+        let found = self.client.lookup(place.dir, place.name.clone()).await?;
+        Ok(self.entry(place, found))
     }
 
-    pub(crate) async fn make(self: Arc<Self>, Place { dir, name }: Place, new: NewInode) -> Result<FileAttr> {
-        Ok(self.entry(dir, &name, self.client.create(dir, name.clone(), new).await?))
+    pub(crate) async fn make(self: Arc<Self>, place: Place, new: NewInode) -> Result<FileAttr> {
+        let made = self.client.create(place.dir, place.name.clone(), new).await?;
+        Ok(self.entry(place, made))
     }
 
     /// Creates and opens a file that the kernel has just failed to find. Another machine may get there first.
     pub(crate) async fn create(
         self: Arc<Self>,
-        Place { dir, name }: Place,
+        place: Place,
         new: NewInode,
         flags: OpenFlags,
         drop_set_id: bool,
     ) -> Result<(FileAttr, Opened)> {
         loop {
-            match self.client.create(dir, name.clone(), new.clone()).await {
-                Ok(made) => return Ok((self.entry(dir, &name, made), self.opened(made.0, flags))),
+            match self.client.create(place.dir, place.name.clone(), new.clone()).await {
+                Ok(made) => return Ok((self.entry(place, made), self.opened(made.0, flags))),
                 Err(Error::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
             }
-            let (inode, attrs) = match self.client.lookup(dir, name.clone()).await {
+            let (inode, attrs) = match self.client.lookup(place.dir, place.name.clone()).await {
                 Err(Error::NotFound) => continue,
                 found => found?,
             };
@@ -52,17 +56,13 @@ impl Mount {
                 return Err(Errno::ESTALE.into());
             }
             let attrs = self.truncate_on_open(inode, flags, drop_set_id).await?.unwrap_or(attrs);
-            return Ok((self.entry(dir, &name, (inode, attrs)), self.opened(inode, flags)));
+            return Ok((self.entry(place, (inode, attrs)), self.opened(inode, flags)));
         }
     }
 
-    pub(crate) async fn link(
-        self: Arc<Self>,
-        inode: InodeId,
-        Place { dir, name }: Place,
-    ) -> Result<FileAttr> {
-        let attrs = self.client.link(inode, dir, name.clone()).await?;
-        Ok(self.entry(dir, &name, (inode, attrs)))
+    pub(crate) async fn link(self: Arc<Self>, inode: InodeId, place: Place) -> Result<FileAttr> {
+        let attrs = self.client.link(inode, place.dir, place.name.clone()).await?;
+        Ok(self.entry(place, (inode, attrs)))
     }
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place) -> Result<()> {
@@ -80,7 +80,9 @@ impl Mount {
             _ if flags.is_empty() => Rename::Replace,
             _ => return Err(Errno::EINVAL.into()),
         };
-        Ok(self.client.rename(from.dir, from.name, to.dir, to.name, how).await?)
+        self.client.rename(from.dir, from.name.clone(), to.dir, to.name.clone(), how).await?;
+        self.nodes.lock().rename((from.node, from.name), (to.node, to.name), how == Rename::Exchange);
+        Ok(())
     }
 }
 

@@ -29,13 +29,17 @@ pub(crate) struct Requests {
 
 /// What a request is about, for the log.
 enum Subject {
-    Inode(INodeNo),
+    Inode(InodeId),
     Name(Place),
 }
 
 impl Requests {
     pub(crate) fn new(connection: Connection) -> Self {
         Self { mount: Arc::new(Mount::new(connection.client().clone())), connection }
+    }
+
+    fn place(&self, node: INodeNo, name: &OsStr) -> Place {
+        Place { dir: self.mount.nodes.lock().inode(node), node, name: bytes(name) }
     }
 
     /// Serves a request about an inode.
@@ -48,7 +52,8 @@ impl Requests {
     ) where
         T: Future<Output = failure::Result<R::Value>> + Send + 'static,
     {
-        self.spawn(call, Subject::Inode(ino), reply, task(self.mount.clone(), InodeId(ino.0)));
+        let inode = self.mount.nodes.lock().inode(ino);
+        self.spawn(call, Subject::Inode(inode), reply, task(self.mount.clone(), inode));
     }
 
     /// Serves a request about a name.
@@ -79,7 +84,7 @@ impl Requests {
             };
             if let Some(cause) = failure.trouble() {
                 let path = match subject {
-                    Subject::Inode(ino) => mount.path(InodeId(ino.0)).to_string(),
+                    Subject::Inode(inode) => mount.path(inode).to_string(),
                     Subject::Name(place) => paths::join(&mount.path(place.dir), &place.name),
                 };
                 tracing::error!("{call} of {path:?} failed: {cause}");
@@ -91,10 +96,6 @@ impl Requests {
 
 fn bytes(text: &OsStr) -> Bytes {
     Bytes::copy_from_slice(text.as_bytes())
-}
-
-fn place(dir: INodeNo, name: &OsStr) -> Place {
-    Place { dir: InodeId(dir.0), name: bytes(name) }
 }
 
 fn is_root(request: &Request) -> bool {
@@ -121,7 +122,11 @@ impl Filesystem for Requests {
     // Names.
 
     fn lookup(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.on_name("lookup", place(dir, name), reply, Mount::lookup);
+        self.on_name("lookup", self.place(dir, name), reply, Mount::lookup);
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        self.mount.nodes.lock().forget(ino, lookups);
     }
 
     fn create(
@@ -129,7 +134,8 @@ impl Filesystem for Requests {
         drop_set_id: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let new = new_inode(Kind::File, mode.bits(), owner);
-        self.on_name("create", place(dir, name), reply, |mount, at| mount.create(at, new, flags, drop_set_id));
+        let place = self.place(dir, name);
+        self.on_name("create", place, reply, |mount, at| mount.create(at, new, flags, drop_set_id));
     }
 
     fn mknod(
@@ -137,7 +143,7 @@ impl Filesystem for Requests {
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = NewInode { device, ..new_inode(attrs::kind(kind), mode.bits(), owner) };
-        self.on_name("mknod", place(dir, name), reply, |mount, at| mount.make(at, new));
+        self.on_name("mknod", self.place(dir, name), reply, |mount, at| mount.make(at, new));
     }
 
     fn mkdir(
@@ -145,7 +151,7 @@ impl Filesystem for Requests {
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = new_inode(Kind::Directory, mode.bits(), owner);
-        self.on_name("mkdir", place(dir, name), reply, |mount, at| mount.make(at, new));
+        self.on_name("mkdir", self.place(dir, name), reply, |mount, at| mount.make(at, new));
     }
 
     fn symlink(
@@ -153,27 +159,27 @@ impl Filesystem for Requests {
         reply: ReplyEntry,
     ) {
         let new = NewInode { target: bytes(target.as_os_str()), ..new_inode(Kind::Symlink, 0o777, owner) };
-        self.on_name("symlink", place(dir, name), reply, |mount, at| mount.make(at, new));
+        self.on_name("symlink", self.place(dir, name), reply, |mount, at| mount.make(at, new));
     }
 
     fn link(&self, _: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.on_name("link", place(dir, name), reply, |mount, at| mount.link(InodeId(ino.0), at));
+        self.on_name("link", self.place(dir, name), reply, |mount, at| mount.link(InodeId(ino.0), at));
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.on_name("unlink", place(dir, name), reply, Mount::unlink);
+        self.on_name("unlink", self.place(dir, name), reply, Mount::unlink);
     }
 
     fn rmdir(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.on_name("rmdir", place(dir, name), reply, Mount::rmdir);
+        self.on_name("rmdir", self.place(dir, name), reply, Mount::rmdir);
     }
 
     fn rename(
         &self, _: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr, flags: RenameFlags,
         _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        let to = place(to_dir, to_name);
-        self.on_name("rename", place(dir, name), reply, |mount, from| mount.rename(from, to, flags));
+        let to = self.place(to_dir, to_name);
+        self.on_name("rename", self.place(dir, name), reply, |mount, from| mount.rename(from, to, flags));
     }
 
     // Attributes.

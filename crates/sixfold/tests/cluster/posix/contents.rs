@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use memmap2::MmapMut;
-use rustix::fs::{FallocateFlags, OFlags, copy_file_range, fallocate, fcntl_setfl};
+use rustix::fs::{FallocateFlags, OFlags, copy_file_range, fallocate, fcntl_setfl, sendfile};
 use rustix::io::Errno;
 
 use super::together;
@@ -119,7 +119,7 @@ fn the_size_that_the_kernel_last_saw_decides_nothing() {
 }
 
 #[test]
-fn a_copy_takes_the_newest_bytes() {
+fn a_copy_in_the_kernel_takes_the_bytes_that_are_there_after_a_stat() {
     let cluster = Cluster::up("--sets 1 --mounts 2");
     let (source, copy) = (open(&cluster, 0), File::create(cluster.path(0, "copy")).unwrap());
     for seed in 0..2 {
@@ -127,6 +127,11 @@ fn a_copy_takes_the_newest_bytes() {
         source.metadata().unwrap();
         assert_eq!(copy_file_range(&source, Some(&mut 0), &copy, Some(&mut 0), 1 << 30), Ok(50_000));
         assert!(fs::read(cluster.path(1, "copy")).unwrap() == noise(seed, 50_000));
+        assert_eq!(
+            sendfile(File::create(cluster.path(0, "sent")).unwrap(), &source, Some(&mut 0), 1 << 30),
+            Ok(50_000)
+        );
+        assert!(fs::read(cluster.path(1, "sent")).unwrap() == noise(seed, 50_000));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -123,6 +124,26 @@ fn a_directory_that_is_being_exchanged_is_never_missing() {
     read_while_replacing(|cluster| {
         renameat_with(CWD, cluster.path(0, "next"), CWD, cluster.path(0, "current"), RenameFlags::EXCHANGE)
     });
+}
+
+#[test]
+fn a_directory_that_another_machine_has_moved_can_be_moved_on_and_keeps_its_number() {
+    let cluster = cluster();
+    let path = |mount, step: usize, rest| cluster.path(mount, &format!("{}/shot{rest}", step % 3));
+    super::shell(&cluster.path(0, ""), "mkdir -p 0/shot/inner 1 2; touch 0/shot/inner/file");
+    let numbers =
+        |mount, step| ["", "/inner"].map(|rest| fs::metadata(path(mount, step, rest)).unwrap().ino());
+    let first = numbers(0, 0);
+    for step in 0..ROUNDS {
+        let mount = step % MOUNTS;
+        fs::rename(path(mount, step, "/inner/file"), path(mount, step, "/file")).unwrap();
+        fs::rename(path(mount, step, ""), path(mount, step + 1, "")).unwrap();
+        fs::rename(path(mount, step + 1, "/file"), path(mount, step + 1, "/inner/file")).unwrap();
+        assert_eq!(numbers(mount, step + 1), first);
+        let next = (mount + 1) % MOUNTS;
+        fs::rename(path(next, step + 1, ""), path(next, step + 2, "")).unwrap();
+        fs::rename(path(mount, step + 2, ""), path(mount, step + 1, "")).unwrap();
+    }
 }
 
 #[test]

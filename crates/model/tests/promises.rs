@@ -54,6 +54,7 @@ fn every_rule_about_records_is_needed() {
         (NoFencing, NO_FAULT, READS_STAND),
         (BarrierDiscardsPending, TWO_TAKEOVERS, DECODABLE),
         (LearningDropsBarrier, TWO_WRITES, DECODABLE),
+        (RepairToUnsavedBarrier, LOST_DISK, DECODABLE),
         (LevelIgnoresPromise, LOST_DISK, READS_STAND),
         (ReadUndecided, LOST_DISK, READS_STAND),
         (TrustNobody, LOST_DISK, DECIDABLE),

@@ -20,7 +20,7 @@ pub const ONE_CHAIN: Promise = "what is saved or decided stays, in order";
 pub const READS_STAND: Promise = "what was read stays, and what was absent stays absent";
 /// Six servers can decide; so can five unless one restarted, and four that agree.
 pub const DECIDABLE: Promise = "a takeover waits only when it must";
-/// Whenever a takeover must decide, four of its servers have the cells that its barrier builds on.
+/// Four servers have the cells of whatever a repair copies, or a takeover that must decide builds on.
 pub const DECODABLE: Promise = "the saved version can be decoded";
 
 /// The bounds of a search.
@@ -51,6 +51,8 @@ pub enum Flaw {
     BarrierDiscardsPending,
     /// A server that learns a saved stamp drops a pending barrier from a later epoch.
     LearningDropsBarrier,
+    /// A server that could learn a decided barrier in one step makes its copy partial instead.
+    RepairToUnsavedBarrier,
     /// A reader ignores the promises in its grants.
     LevelIgnoresPromise,
     /// A reader serves from any record that is last on four servers.
@@ -100,6 +102,10 @@ impl Model for Records {
             writes_then == log[earlier].writes && (earlier == later || log[earlier].seq < log[later].seq)
         };
         let tips = self.try_takeovers(state)?;
+        // Repair is one step here. In truth every server that lacks a saved version may be partial.
+        let targets = decided.filter(|id| self.is_saved(log, id) || self.has(Flaw::RepairToUnsavedBarrier));
+        let sources = |id| state.servers_where(|server| log.has_cells(server.disk, id)).count();
+        require(targets.iter().all(|id| sources(id) >= DATA_CELLS), DECODABLE)?;
         for earlier in decided.iter() {
             let later = decided.filter(|id| log.stamp(id) > log.stamp(earlier));
             require(later.iter().chain(tips.iter()).all(|id| stands(earlier, id)), ONE_CHAIN)?;
@@ -238,7 +244,7 @@ impl Records {
                     state.server(number).disk = self.hear(log, id, server.disk);
                 });
             } else if self.is_decided(log, id) && !log.has_cells(server.disk, id) {
-                next.step(format_args!("server {number} catches up with barrier {id}"), |state| {
+                next.step(format_args!("server {number} learns barrier {id}"), |state| {
                     state.server(number).disk = self.hear(log, id, server.disk);
                     state.log.count_accept(id);
                 });

@@ -12,6 +12,9 @@ use crate::{ClientId, InodeId, Stamp};
 /// Inodes fall into this many buckets, so that two servers can find where they differ.
 pub const BUCKETS: usize = 4096;
 
+/// The most inodes that one [`Query::Inspect`] may ask about.
+pub const INSPECT_MAX: usize = 512;
+
 /// The bucket of an inode.
 pub fn bucket_of(inode: InodeId) -> u16 {
     (inode.scatter() >> 32) as u16 % BUCKETS as u16

@@ -2,15 +2,12 @@
 
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{Data, InodeReply, Reply, Want};
-use sixfold_proto::query::{Answer, BUCKETS, Health, Inspected, Query};
+use sixfold_proto::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Query};
 use sixfold_proto::time::PIN_LEASE;
 use sixfold_proto::{InodeId, Stamp};
 use sixfold_store::Read;
 
 use crate::core::{Core, Result};
-
-/// The most inodes that one query may ask about.
-pub(crate) const INSPECT_MAX: usize = 512;
 
 /// Disk work, to be done on any thread.
 pub struct Job(Work);

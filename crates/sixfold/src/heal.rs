@@ -5,17 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use sixfold_net::Volume;
 use sixfold_proto::ServerId;
 use sixfold_proto::query::Health;
 
-use crate::process::say;
+use crate::process::{Progress, say};
 use crate::survey::{Outcome, POLL_EVERY, Survey, name_servers, size};
-
-const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -30,7 +28,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args) -> Result<()> {
     let volume = Volume::load(&args.volume)?;
     let (survey, started) = (Survey::start(&volume)?, Instant::now());
-    let mut reported = started;
+    let mut news = Progress::start();
     let mut goals = BTreeMap::<ServerId, u64>::new();
     let mut unasked: BTreeSet<_> = volume.servers().collect();
     loop {
@@ -63,10 +61,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             args.wait,
             progress(&waiting, &health)
         );
-        if reported.elapsed() >= REPORT_EVERY {
-            reported = Instant::now();
-            eprintln!("{:4} s: {}", started.elapsed().as_secs(), progress(&waiting, &health));
-        }
+        news.tell(|| progress(&waiting, &health));
         thread::sleep(POLL_EVERY);
     }
 }

@@ -2,8 +2,10 @@
 
 mod bench;
 mod dev;
+mod fsck;
 mod heal;
 mod mount;
+mod paths;
 mod process;
 mod server;
 mod status;
@@ -31,6 +33,8 @@ enum Command {
     Status(status::Args),
     /// Wait until every server holds everything that has been acknowledged so far.
     Heal(heal::Args),
+    /// Check the tree against what the servers store. Exits with 0 only if it is clean.
+    Fsck(fsck::Args),
     /// Measure a workload on the given mounts, or on a cluster started for the purpose.
     Bench(bench::Args),
 }
@@ -46,6 +50,7 @@ fn main() -> ExitCode {
         Command::Mount(args) => mount::run(&args),
         Command::Status(args) => status::run(&args),
         Command::Heal(args) => heal::run(&args),
+        Command::Fsck(args) => fsck::run(&args),
         Command::Bench(args) => bench::run(args),
     };
     match outcome {

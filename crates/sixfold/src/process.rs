@@ -1,9 +1,11 @@
 //! What every subcommand needs from its process: logs, signals, and a way to end.
 
 use std::io::{self, Write};
+use std::time::Instant;
 use std::{env, panic, process, thread};
 
 use anyhow::{Context, Result};
+use serde::Serialize;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
@@ -51,4 +53,29 @@ pub(crate) fn on_termination(stop: impl FnOnce() + Send + 'static) -> Result<()>
 /// Prints a result. A reader that has gone away, as `head` does, is no failure.
 pub(crate) fn say(text: impl std::fmt::Display) {
     let _ = writeln!(io::stdout(), "{text}");
+}
+
+/// Prints a result for people, or as JSON.
+pub(crate) fn report(result: &(impl Serialize + std::fmt::Display), json: bool) -> Result<()> {
+    say(if json { serde_json::to_string_pretty(result)? } else { result.to_string() });
+    Ok(())
+}
+
+/// Tells how a long command is getting on, once a second, on standard error.
+pub(crate) struct Progress {
+    started: Instant,
+    told: Instant,
+}
+
+impl Progress {
+    pub(crate) fn start() -> Self {
+        Self { started: Instant::now(), told: Instant::now() }
+    }
+
+    pub(crate) fn tell(&mut self, news: impl FnOnce() -> String) {
+        if self.told.elapsed().as_secs() >= 1 {
+            self.told = Instant::now();
+            let _ = writeln!(io::stderr(), "{:4} s: {}", self.started.elapsed().as_secs(), news());
+        }
+    }
 }

@@ -10,7 +10,7 @@ use sixfold_proto::query::Health;
 use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{DATA_CELLS, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
-use crate::process::say;
+use crate::process;
 use crate::survey::{Absence, Outcome, Survey, name_servers, size};
 
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args) -> Result<()> {
     let volume = Volume::load(&args.volume)?;
     let report = Report::new(&volume, Survey::start(&volume)?.health_within(2 * LEASE_MAX));
-    say(if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() });
+    process::report(&report, args.json)?;
     ensure!(report.condition == Condition::Healthy, "not every server is up and level");
     Ok(())
 }

@@ -1,13 +1,15 @@
-//! Asks servers how they are, for `status`, `heal` and `dev`.
+//! Puts questions to servers, for the commands that look at a volume.
 
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use sixfold_client::Client;
 use sixfold_net::{Connection, Options, Volume};
 use sixfold_proto::query::{Answer, Health, Query};
-use sixfold_proto::{Error, ServerId};
+use sixfold_proto::time::LEASE_MAX;
+use sixfold_proto::{Error, SET_SIZE, ServerId, SetId};
 
 /// How often to ask again while waiting for servers to change.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -43,16 +45,9 @@ impl Survey {
         })
     }
 
-    /// Like [`health`](Self::health), but gives silent servers time. One that has just started needs a lease.
+    /// Like [`health`](Self::health), but gives silent servers time.
     pub(crate) fn health_within(&self, patience: Duration) -> Vec<Outcome<Health>> {
-        let started = Instant::now();
-        loop {
-            let health = self.health();
-            if !health.contains(&Err(Absence::Silent)) || started.elapsed() >= patience {
-                return health;
-            }
-            thread::sleep(POLL_EVERY);
-        }
+        until_none_is_silent(patience, || self.health())
     }
 
     /// Starts a sweep on each of `servers`, and gives its number.
@@ -61,6 +56,29 @@ impl Survey {
             Answer::Sweep(number) => Some(number),
             _ => None,
         })
+    }
+
+    pub(crate) fn sets(&self) -> impl Iterator<Item = SetId> {
+        self.servers.iter().step_by(SET_SIZE).map(|server| server.set())
+    }
+
+    /// Uses the volume as any client would.
+    pub(crate) fn run<T, F>(&self, task: impl FnOnce(Client) -> F) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        self.connection.block_on(task(self.connection.client().clone()))
+    }
+
+    /// Gives silent servers time. One that has just started needs a lease.
+    pub(crate) fn ask_patiently<T>(
+        &self,
+        servers: &[ServerId],
+        query: &Query,
+        pick: fn(Answer) -> Option<T>,
+    ) -> Vec<Outcome<T>> {
+        until_none_is_silent(2 * LEASE_MAX, || self.ask(servers, query, pick))
     }
 
     /// Asks all at once, so that any number of silent servers costs one wait.
@@ -85,6 +103,19 @@ impl Survey {
 impl Drop for Survey {
     fn drop(&mut self) {
         self.connection.close();
+    }
+}
+
+fn until_none_is_silent<T>(patience: Duration, ask: impl Fn() -> Vec<Outcome<T>>) -> Vec<Outcome<T>> {
+    let started = Instant::now();
+    loop {
+        let outcomes = ask();
+        if !outcomes.iter().any(|outcome| matches!(outcome, Err(Absence::Silent)))
+            || started.elapsed() >= patience
+        {
+            return outcomes;
+        }
+        thread::sleep(POLL_EVERY);
     }
 }
 

@@ -10,13 +10,12 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use sixfold_proto::head::{Attrs, Life};
 use sixfold_proto::op::Update;
-use sixfold_proto::query::Inspected;
+use sixfold_proto::query::{INSPECT_MAX, Inspected};
 use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, WRITE_QUORUM};
 use sixfold_store::Entry;
 
 use super::repair::has_no_trace;
 use super::{Healer, Result};
-use crate::reads::INSPECT_MAX;
 
 const ROUND: Duration = Duration::from_millis(250);
 /// Longer than a lease, and than a client takes to report an open file.

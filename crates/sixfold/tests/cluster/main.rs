@@ -4,6 +4,7 @@ mod appends;
 mod commands;
 mod disks;
 mod errors;
+mod fsck;
 mod posix;
 mod support;
 mod tree;

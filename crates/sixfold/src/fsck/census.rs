@@ -1,0 +1,149 @@
+//! Everything that the servers store, and the names in every directory, reachable or not.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use serde::Serialize;
+use sixfold_proto::head::{Attrs, Head, Life};
+use sixfold_proto::op::Listed;
+use sixfold_proto::query::{Answer, BUCKETS, INSPECT_MAX, Query};
+use sixfold_proto::record::Standing;
+use sixfold_proto::{InodeId, SET_SIZE, ServerId, SetId};
+
+use crate::paths::list_all;
+use crate::process::Progress;
+use crate::survey::Survey;
+
+/// Few enough that a server's answer holds up its clients only briefly.
+const BUCKETS_AT_ONCE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Census {
+    pub(super) inodes: BTreeMap<InodeId, Stored>,
+    /// The inodes that are not as they were in the census before.
+    pub(super) changed: BTreeSet<InodeId>,
+}
+
+pub(super) struct Stored {
+    /// By slot.
+    pub(super) standings: [Standing; SET_SIZE],
+    /// From the newest whole copy.
+    pub(super) head: Head,
+    pub(super) open: bool,
+    /// A directory's entries, as a client lists them.
+    pub(super) listing: sixfold_proto::Result<Vec<Listed>>,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+pub(super) struct Totals {
+    pub(super) directories: u64,
+    pub(super) files: u64,
+    pub(super) bytes: u64,
+    pub(super) open_without_name: u64,
+    pub(super) changing: usize,
+}
+
+impl Stored {
+    pub(super) fn attrs(&self) -> Option<&Attrs> {
+        if let Life::Alive(attrs) = &self.head.life { Some(attrs) } else { None }
+    }
+
+    pub(super) fn entries(&self) -> &[Listed] {
+        self.listing.as_deref().unwrap_or_default()
+    }
+}
+
+impl Census {
+    /// Reads again whatever has changed.
+    pub(super) fn refresh(&mut self, survey: &Survey, progress: &mut Progress) -> Result<()> {
+        let mut before = std::mem::take(self).inodes;
+        let is_first = before.is_empty();
+        for set in survey.sets() {
+            let mut stale = Vec::new();
+            for (inode, standings) in inventory(survey, set, progress)? {
+                let stored = before.remove(&inode).filter(|stored| stored.standings == standings);
+                self.changed.extend((stored.is_none() && !is_first).then_some(inode));
+                match stored.filter(|stored| !stored.head.has_chores() && stored.listing.is_ok()) {
+                    Some(stored) => _ = self.inodes.insert(inode, stored),
+                    None => stale.push((inode, standings)),
+                }
+            }
+            for (index, batch) in stale.chunks(INSPECT_MAX).enumerate() {
+                progress
+                    .tell(|| format!("set {set}: read {} of {} inodes", index * INSPECT_MAX, stale.len()));
+                self.read(survey, set, batch)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn totals(&self) -> Totals {
+        let mut totals = Totals { changing: self.changed.len(), ..Totals::default() };
+        for (&inode, stored) in &self.inodes {
+            match stored.attrs().filter(|_| inode != InodeId::VOLUME) {
+                None => {}
+                Some(Attrs { links: 0, .. }) => totals.open_without_name += u64::from(stored.open),
+                Some(_) if inode.is_directory() => totals.directories += 1,
+                Some(attrs) => {
+                    totals.files += 1;
+                    totals.bytes = totals.bytes.saturating_add(attrs.size);
+                }
+            }
+        }
+        totals
+    }
+
+    fn read(&mut self, survey: &Survey, set: SetId, batch: &[(InodeId, [Standing; SET_SIZE])]) -> Result<()> {
+        let inodes: Vec<_> = batch.iter().map(|(inode, _)| *inode).collect();
+        let by_slot = ask_set(survey, set, &Query::Inspect(inodes.clone()), |answer| match answer {
+            Answer::Inspected(copies) => Some(copies),
+            _ => None,
+        })?;
+        let listings = survey.run(async move |client| {
+            let list = async |inode: InodeId| {
+                if inode.is_directory() { list_all(&client, inode).await } else { Ok(Vec::new()) }
+            };
+            join_all(inodes.into_iter().map(list)).await
+        });
+        for (index, (&(inode, standings), listing)) in batch.iter().zip(listings).enumerate() {
+            let copies = || by_slot.iter().filter_map(|copies| copies.get(index));
+            let Some(newest) = copies().max_by_key(|copy| (!copy.standing.partial, copy.standing.saved))
+            else {
+                bail!("set {set} says nothing of inode {inode}");
+            };
+            let (head, open) = (newest.head.clone(), copies().any(|copy| copy.pinned));
+            self.inodes.insert(inode, Stored { standings, head, open, listing });
+        }
+        Ok(())
+    }
+}
+
+/// Every inode that any server of the set has, and where each server stands on it.
+fn inventory(
+    survey: &Survey,
+    set: SetId,
+    progress: &mut Progress,
+) -> Result<BTreeMap<InodeId, [Standing; SET_SIZE]>> {
+    let mut inodes = BTreeMap::<_, [Standing; SET_SIZE]>::new();
+    // The root exists before anything has been stored about it.
+    inodes.extend((set == InodeId::ROOT.set()).then(|| (InodeId::ROOT, Default::default())));
+    for buckets in (0..BUCKETS as u16).collect::<Vec<_>>().chunks(BUCKETS_AT_ONCE) {
+        progress.tell(|| format!("set {set}: found {} inodes so far", inodes.len()));
+        let by_slot = ask_set(survey, set, &Query::Inventory(buckets.to_vec()), |answer| match answer {
+            Answer::Inventory(listed) => Some(listed),
+            _ => None,
+        })?;
+        for (slot, listed) in by_slot.into_iter().enumerate() {
+            listed.into_iter().for_each(|(inode, at)| inodes.entry(inode).or_default()[slot] = at);
+        }
+    }
+    Ok(inodes)
+}
+
+fn ask_set<T>(survey: &Survey, set: SetId, query: &Query, pick: fn(Answer) -> Option<T>) -> Result<Vec<T>> {
+    let servers: Vec<ServerId> = set.servers().collect();
+    let needed = |server| format!("a check needs every server (see `sixfold status`), but server {server}");
+    let answers = servers.iter().zip(survey.ask_patiently(&servers, query, pick));
+    answers.map(|(server, answer)| answer.with_context(|| needed(server))).collect()
+}

@@ -1,0 +1,102 @@
+//! `sixfold fsck`: compares the tree with what the servers store. It repairs nothing.
+//!
+//! A `census` is not a snapshot, and the servers need a few seconds to tidy after a dead client. So it
+//! is taken again and again, until the problems have gone or cannot be expected to.
+
+mod census;
+mod problems;
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use sixfold_net::Volume;
+
+use self::census::{Census, Totals};
+use self::problems::Problem;
+use crate::process::{Progress, report};
+use crate::survey::{Survey, size};
+
+const CENSUS_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The volume file.
+    #[arg(long, value_name = "FILE")]
+    volume: PathBuf,
+    /// How long to wait for the servers to tidy away what is only on its way out.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    clean: bool,
+    #[serde(flatten)]
+    totals: Totals,
+    problems: Vec<Problem>,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let survey = Survey::start(&Volume::load(&args.volume)?)?;
+    let (mut census, mut progress) = (Census::default(), Progress::start());
+    census.refresh(&survey, &mut progress)?;
+    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
+    if problems.is_empty() {
+        // What the servers tidied meanwhile may have been hiding something.
+        problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
+    }
+    let clean = problems.is_empty();
+    report(&Report { clean, totals: census.totals(), problems }, args.json)?;
+    ensure!(clean, "the volume is not clean");
+    Ok(())
+}
+
+/// The problems that stay. While the volume changes, only one that every census shows can be believed.
+fn lasting_problems(
+    census: &mut Census,
+    survey: &Survey,
+    progress: &mut Progress,
+    deadline: Instant,
+) -> Result<Vec<Problem>> {
+    let mut suspects = problems::find(census);
+    while !suspects.is_empty() {
+        progress.tell(|| format!("waiting to see which of {} problems last", suspects.len()));
+        thread::sleep(CENSUS_EVERY);
+        census.refresh(survey, progress)?;
+        let before: BTreeSet<_> = suspects.iter().map(Problem::identity).collect();
+        suspects = problems::find(census);
+        let is_still = census.changed.is_empty();
+        suspects.retain(|problem| {
+            is_still || before.contains(&problem.identity()) && !problem.is_blurred(census)
+        });
+        let is_final = is_still && suspects.iter().all(|problem| !problem.kind.may_pass());
+        if is_final || Instant::now() >= deadline {
+            break;
+        }
+    }
+    Ok(suspects)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.problems.iter().try_for_each(|problem| writeln!(f, "{problem}"))?;
+        let Totals { directories, files, bytes, open_without_name, changing } = self.totals;
+        write!(f, "Directories: {directories}. Files: {files}, of {}.", size(bytes))?;
+        if open_without_name > 0 {
+            write!(f, " Deleted but still open: {open_without_name}.")?;
+        }
+        if changing > 0 {
+            write!(f, " Changing, and so not fully checked: {changing}.")?;
+        }
+        if self.clean { write!(f, " Clean.") } else { write!(f, " Problems: {}.", self.problems.len()) }
+    }
+}

@@ -1,0 +1,206 @@
+//! What is wrong with a census.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::Serialize;
+use sixfold_proto::head::Attrs;
+use sixfold_proto::item::Name;
+use sixfold_proto::{InodeId, Stamp};
+
+use super::census::{Census, Stored};
+use crate::survey::name_servers;
+
+#[derive(Clone, Serialize)]
+pub(super) struct Problem {
+    pub(super) kind: Kind,
+    inode: InodeId,
+    /// One of its names, if any leads to it from the root.
+    path: Option<String>,
+    detail: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub(super) enum Kind {
+    Orphan,
+    Loop,
+    DanglingName,
+    WrongLinkCount,
+    WrongEntryCount,
+    WrongParent,
+    Unreadable,
+    LeftoverIntent,
+    LeftoverCommit,
+    LeakedSpace,
+    UnequalCopies,
+}
+
+impl Kind {
+    /// Whether the servers put this right by themselves.
+    pub(super) fn may_pass(self) -> bool {
+        self >= Self::Unreadable
+    }
+}
+
+impl Problem {
+    /// What is the same if the problem is. A busy directory has another intent at every look, which is no
+    /// problem, whereas a count that is wrong stays wrong as it moves.
+    pub(super) fn identity(&self) -> (InodeId, Kind, Option<String>) {
+        let is_particular = self.kind.may_pass() || self.kind == Kind::DanglingName;
+        (self.inode, self.kind, is_particular.then(|| self.detail.clone()))
+    }
+
+    /// A directory's head and its entries are read at different moments, so they agree only if it keeps still.
+    pub(super) fn is_blurred(&self, census: &Census) -> bool {
+        let is_count = matches!(self.kind, Kind::WrongLinkCount | Kind::WrongEntryCount);
+        is_count && self.inode.is_directory() && census.changed.contains(&self.inode)
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let path = self.path.as_ref().map_or(String::new(), |path| format!(" ({path})"));
+        write!(f, "{}: inode {}{path} {}", self.kind, self.inode, self.detail)
+    }
+}
+
+pub(super) fn find(census: &Census) -> Vec<Problem> {
+    let tree = Tree::new(census);
+    let mut problems = Vec::new();
+    for (&inode, stored) in &census.inodes {
+        let mut found = leftovers(inode, stored);
+        if let Some(attrs) = stored.attrs().filter(|_| inode != InodeId::VOLUME) {
+            found.extend(tree.check_place(inode, attrs));
+            found.extend(tree.check_counts(inode, stored, attrs));
+        }
+        let problem = |(kind, detail)| Problem { kind, inode, path: tree.path(inode), detail };
+        problems.extend(found.into_iter().map(problem));
+    }
+    problems
+}
+
+/// What the servers should have tidied or healed.
+fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
+    let mut found = Vec::new();
+    for intent in &stored.head.intents {
+        let detail = format!("waits for inode {} to decide {:?}", intent.decider, intent.tx);
+        found.push((Kind::LeftoverIntent, detail));
+    }
+    for commit in &stored.head.commits {
+        found.push((Kind::LeftoverCommit, format!("has not forgotten {:?}", commit.tx)));
+    }
+    if stored.attrs().is_none_or(|attrs| attrs.links == 0 && !stored.open) {
+        let bytes = stored.attrs().filter(|_| !inode.is_directory()).map_or(0, |attrs| attrs.size);
+        found
+            .push((Kind::LeakedSpace, format!("is neither linked nor open, but is kept with {bytes} bytes")));
+    }
+    let newest = stored.standings.iter().map(|standing| standing.last).max().unwrap_or(Stamp::ZERO);
+    let copies = inode.set().servers().zip(stored.standings);
+    let (servers, stamps): (Vec<_>, Vec<_>) =
+        copies.filter(|(_, at)| at.partial || at.saved != newest).map(|(id, at)| (id, at.saved)).unzip();
+    if !servers.is_empty() {
+        let detail = format!("is behind on {}, at {stamps:?}; try `sixfold heal`", name_servers(servers));
+        found.push((Kind::UnequalCopies, detail));
+    }
+    found
+}
+
+struct Tree<'a> {
+    census: &'a Census,
+    /// For each inode, the directory of every name that leads to it.
+    named_in: BTreeMap<InodeId, Vec<InodeId>>,
+    /// For each inode but the root that can be reached from the root, the last step of one way there.
+    reached_by: BTreeMap<InodeId, (InodeId, &'a Name)>,
+}
+
+impl<'a> Tree<'a> {
+    fn new(census: &'a Census) -> Self {
+        let mut tree = Self { census, named_in: BTreeMap::new(), reached_by: BTreeMap::new() };
+        for (&dir, stored) in &census.inodes {
+            stored.entries().iter().for_each(|to| tree.named_in.entry(to.entry.inode).or_default().push(dir));
+        }
+        let mut unwalked = vec![InodeId::ROOT];
+        while let Some(dir) = unwalked.pop() {
+            for listed in census.inodes.get(&dir).map_or(&[][..], Stored::entries) {
+                let inode = listed.entry.inode;
+                if !tree.is_reached(inode) {
+                    tree.reached_by.insert(inode, (dir, &listed.name));
+                    unwalked.push(inode);
+                }
+            }
+        }
+        tree
+    }
+
+    fn is_reached(&self, inode: InodeId) -> bool {
+        inode == InodeId::ROOT || self.reached_by.contains_key(&inode)
+    }
+
+    fn named_in(&self, inode: InodeId) -> &[InodeId] {
+        self.named_in.get(&inode).map_or(&[], Vec::as_slice)
+    }
+
+    fn path(&self, mut inode: InodeId) -> Option<String> {
+        let mut names = Vec::new();
+        while inode != InodeId::ROOT {
+            let (dir, name) = self.reached_by.get(&inode)?;
+            names.insert(0, String::from_utf8_lossy(name));
+            inode = *dir;
+        }
+        Some(format!("/{}", names.join("/")))
+    }
+
+    /// Of a lost subtree only the top is reported.
+    fn check_place(&self, inode: InodeId, attrs: &Attrs) -> Option<(Kind, String)> {
+        let named_in = self.named_in(inode);
+        if inode.is_directory() && self.is_own_ancestor(inode) {
+            Some((Kind::Loop, "is inside itself".into()))
+        } else if named_in.is_empty() {
+            let detail = || format!("has no name; it was last known in directory {}", attrs.parent);
+            (attrs.links > 0 && inode != InodeId::ROOT).then(|| (Kind::Orphan, detail()))
+        } else {
+            let detail = || format!("has parent {}, but is named in {named_in:?}", attrs.parent);
+            (inode.is_directory() && named_in != [attrs.parent]).then(|| (Kind::WrongParent, detail()))
+        }
+    }
+
+    fn is_own_ancestor(&self, dir: InodeId) -> bool {
+        let (mut seen, mut above) = (BTreeSet::new(), self.named_in(dir).to_vec());
+        while let Some(ancestor) = above.pop() {
+            if seen.insert(ancestor) {
+                above.extend(self.named_in(ancestor));
+            }
+        }
+        seen.contains(&dir)
+    }
+
+    fn check_counts(&self, inode: InodeId, stored: &Stored, attrs: &Attrs) -> Vec<(Kind, String)> {
+        let entries = match &stored.listing {
+            Ok(entries) => entries,
+            Err(error) => return vec![(Kind::Unreadable, format!("cannot be listed: {error}"))],
+        };
+        let mut found = Vec::new();
+        let names = self.named_in(inode).len() + usize::from(inode == InodeId::ROOT);
+        let subdirectories = entries.iter().filter(|listed| listed.entry.inode.is_directory()).count();
+        let links = names + usize::from(inode.is_directory()) + subdirectories;
+        if names > 0 && links != attrs.links as usize {
+            found.push((Kind::WrongLinkCount, format!("counts {} links, but has {links}", attrs.links)));
+        }
+        if inode.is_directory() && entries.len() as u64 != attrs.size {
+            let detail = format!("counts {} entries, but has {}", attrs.size, entries.len());
+            found.push((Kind::WrongEntryCount, detail));
+        }
+        for listed in entries {
+            let (name, to) = (String::from_utf8_lossy(&listed.name), listed.entry);
+            let target = self.census.inodes.get(&to.inode).and_then(Stored::attrs);
+            if target.is_none_or(|target| target.kind != to.kind) {
+                let detail =
+                    format!("has the name {name:?} for {:?} {}, which does not exist", to.kind, to.inode);
+                found.push((Kind::DanglingName, detail));
+            }
+        }
+        found
+    }
+}

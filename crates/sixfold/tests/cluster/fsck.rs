@@ -1,0 +1,143 @@
+//! `fsck` passes a sound volume, and finds each kind of fault that is planted in one.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use serde_json::Value;
+use sixfold_net::{Connection, Options, Volume};
+use sixfold_proto::head::{Commit, Edit, Intent, Kind};
+use sixfold_proto::item::Entry;
+use sixfold_proto::op::{Outcome, Update};
+use sixfold_proto::{ClientId, InodeId, OpId, SetId, WallTime};
+
+use crate::support::{Cluster, Node};
+
+const TX: OpId = OpId { time: WallTime(i64::MAX as i128), client: ClientId(7) };
+
+/// Makes halves of transactions, as no honest client would.
+struct Vandal(Connection);
+
+impl Vandal {
+    fn new(cluster: &Cluster) -> Self {
+        Self(Connection::open(&Volume::load(&cluster.volume_file()).unwrap(), Options::default()).unwrap())
+    }
+
+    fn update(&self, inode: InodeId, update: Update) {
+        let client = self.0.client().clone();
+        assert_eq!(self.0.block_on(async move { client.update(inode, update).await }), Ok(Outcome::Done));
+    }
+
+    fn edit(&self, inode: InodeId, edit: Edit) {
+        self.update(inode, Update::Commit(Commit { tx: TX, others: Vec::new() }, vec![edit]));
+    }
+
+    fn point(&self, dir: InodeId, name: &'static str, from: Option<InodeId>, to: Option<InodeId>) {
+        let entry = |inode: InodeId| Entry {
+            inode,
+            kind: if inode.is_directory() { Kind::Directory } else { Kind::File },
+        };
+        self.edit(dir, Edit::Name { name: name.into(), from: from.map(entry), to: to.map(entry) });
+    }
+}
+
+/// Makes a directory if the name ends in a slash, and otherwise a file.
+fn make(cluster: &Cluster, name: &str) -> InodeId {
+    let path = cluster.path(0, name);
+    if name.ends_with('/') { fs::create_dir(&path) } else { fs::write(&path, name) }.unwrap();
+    InodeId(path.metadata().unwrap().ino())
+}
+
+fn report(cluster: &Cluster, flags: &str) -> Value {
+    let output = cluster.tool(&format!("fsck --json {flags}")).output;
+    let report: Value = serde_json::from_slice(&output.stdout).expect("a report");
+    assert_eq!(report["clean"], output.status.success());
+    report
+}
+
+#[test]
+fn every_planted_fault_is_reported_and_nothing_else() {
+    let cluster = Cluster::up("--mounts 1");
+    let names =
+        ["orphan", "extra", "outer/", "outer/inner/", "stray/", "home/", "intended", "leaked", "sound"];
+    let [orphan, extra, outer, inner, stray, home, intended, leaked, _] =
+        names.map(|name| make(&cluster, name));
+    assert_eq!(report(&cluster, "")["files"], 5);
+
+    // The servers cannot tidy up a transaction that involves a set which does not exist.
+    let (vandal, nowhere) = (Vandal::new(&cluster), InodeId::new(1, SetId(99), false));
+    vandal.point(InodeId::ROOT, "orphan", Some(orphan), None);
+    vandal.edit(extra, Edit::Link);
+    vandal.point(InodeId::ROOT, "outer", Some(outer), None);
+    vandal.point(inner, "outer", None, Some(outer));
+    vandal.edit(stray, Edit::Parent(home));
+    vandal.point(home, "dangling", None, Some(nowhere));
+    vandal.update(intended, Update::Intend(Intent { tx: TX, decider: nowhere, edits: vec![Edit::Link] }));
+    vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
+    vandal.update(leaked, Update::Commit(Commit { tx: TX, others: vec![nowhere] }, vec![Edit::Unlink]));
+
+    let report = report(&cluster, "--wait 15");
+    let problems = report["problems"].as_array().unwrap().iter();
+    let mut found: Vec<_> = problems
+        .map(|one| (one["kind"].as_str().unwrap(), InodeId(one["inode"].as_u64().unwrap())))
+        .collect();
+    let mut planted = [
+        ("orphan", orphan),
+        ("wrong-link-count", extra),
+        ("loop", outer),
+        ("loop", inner),
+        ("wrong-parent", stray),
+        ("dangling-name", home),
+        ("leftover-intent", intended),
+        ("leftover-commit", leaked),
+        ("leaked-space", leaked),
+    ];
+    found.sort();
+    planted.sort();
+    assert_eq!(found, planted);
+    cluster.tool("fsck --wait 0").failed_with(&["(/extra) counts 2 links, but has 1", "not clean"]);
+}
+
+#[test]
+fn what_is_on_its_way_out_is_waited_for_and_an_open_file_is_no_leak() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let [file, _, _] = ["file", "open", "deleted"].map(|name| make(&cluster, name));
+    let _open = File::open(cluster.path(0, "open")).unwrap();
+    ["open", "deleted"].iter().for_each(|name| fs::remove_file(cluster.path(0, name)).unwrap());
+    let intent = Intent { tx: TX, decider: InodeId::ROOT, edits: vec![Edit::Link] };
+    Vandal::new(&cluster).update(file, Update::Intend(intent));
+
+    let report = report(&cluster, "");
+    assert_eq!((&report["clean"], &report["files"]), (&true.into(), &1.into()), "{report}");
+    assert!(report["open_without_name"].as_u64().unwrap() >= 1);
+
+    cluster.kill([Node::Server(3)]);
+    cluster.tool("fsck").failed_with(&["needs every server", "server 3"]);
+}
+
+#[test]
+fn renames_under_way_are_no_fault_and_hide_none() {
+    let cluster = Cluster::up("--mounts 1");
+    let [_, _, _, extra] = ["a/", "b/", "a/moved/", "a/extra"].map(|name| make(&cluster, name));
+    let (ended, [here, there]) =
+        (AtomicBool::new(false), ["a/moved", "b/moved"].map(|to| cluster.path(0, to)));
+    let (sound, faulty) = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !ended.load(Ordering::Relaxed) {
+                fs::rename(&here, &there).and_then(|()| fs::rename(&there, &here)).unwrap();
+            }
+        });
+        let checks = scope.spawn(|| {
+            let sound = cluster.tool("fsck");
+            let vandal = Vandal::new(&cluster);
+            vandal.edit(extra, Edit::Link);
+            (sound, cluster.tool("fsck --wait 2"))
+        });
+        let checks = checks.join();
+        ended.store(true, Ordering::Relaxed);
+        checks.unwrap()
+    });
+    sound.succeeded();
+    faulty.failed_with(&["(/a/extra) counts 2 links"]);
+}

@@ -46,6 +46,11 @@ impl Cache {
         cache
     }
 
+    /// Whether the inode has no record at all: it is about to be born, or was deleted long ago.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.stamp == Stamp::ZERO && self.head == Head::default()
+    }
+
     /// Forgets all items, and all stripes but `kept`.
     pub(crate) fn shed(&mut self, kept: Range<u64>) {
         let old = std::mem::take(self);

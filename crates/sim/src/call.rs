@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_client::{Client, NewInode, Rename};
 use sixfold_proto::head::{Attrs, Kind};
-use sixfold_proto::op::{Allocate, SetAttrs};
+use sixfold_proto::op::{Allocate, SetAttrs, Update};
 use sixfold_proto::{Error, InodeId, Result};
 
 use crate::ink::Ink;
@@ -64,6 +64,8 @@ pub(crate) enum Call {
     Punch(Handle, Range<u64>),
     Xattr(Handle),
     SetXattr(Handle, Ink),
+    /// What a holder does by itself once in thousands of records. Nothing may show for it.
+    Prune(Handle),
     Lookup(Place),
     List(Handle),
     Create(Place, Tag, Kind),
@@ -103,7 +105,7 @@ impl Call {
         match self {
             Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
             Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
-            Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
+            Self::Prune(it) | Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
             Self::Lookup(at) | Self::Create(at, ..) | Self::Unlink(at) | Self::Rmdir(at) => at.dir,
             Self::Rename(from, ..) => from.dir,
         }
@@ -155,6 +157,7 @@ impl Call {
                 client.allocate(inode, Allocate { bytes, zero: true, keep_size: true }).await?;
             }
             Self::SetXattr(_, ink) => client.set_xattr(inode, XATTR, ink.to_bytes(), None).await?,
+            Self::Prune(_) => drop(client.update(inode, Update::Prune).await?),
             Self::Link(_, to) => drop(client.link(inode, to.dir.inode, to.name()).await?),
             Self::Unlink(at) => client.unlink(inode, at.name()).await?,
             Self::Rmdir(at) => client.rmdir(inode, at.name()).await?,

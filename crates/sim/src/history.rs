@@ -77,12 +77,14 @@ impl History {
     pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
         let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
         let running = self.running.remove(&task).expect("a call ends once");
-        let observed = running.end(ending, world)?;
+        let mut observed = running.end(ending, world)?;
+        if observed.ending == Ending::Crashed {
+            // A dead client cannot take back what it has relayed, and nobody else knows of it.
+            observed.end = observed.end.max(world.relayed_until(running.caller.node));
+        }
         world.note(format_args!("node {} ends {observed}", running.caller.node));
         world.tally.add(observed.ending.name(), 1);
-        if matches!(observed.ending, Ending::Ok(_)) {
-            check::quorum_answered(&observed, &world.heard(observed.call.subject().inode.set()))?;
-        }
+        check::quorum_answered(&observed, &world.heard(observed.call.subject().inode.set()))?;
         self.ended.push(observed);
         Ok(self.ended.last().map(|observed| (task, observed)))
     }

@@ -24,6 +24,8 @@ pub(crate) struct Plan {
     /// Calls and faults come in bursts, so that the faults fall among the calls.
     pub(crate) bursts: u32,
     pub(crate) burst_calls: u32,
+    /// How old the copy is, roughly, that a disk is rolled back to.
+    pub(crate) bursts_per_backup: u32,
     pub(crate) cache_bytes: usize,
     pub(crate) network_micros: u64,
     pub(crate) disk_micros: u64,
@@ -78,6 +80,7 @@ impl Plan {
             moves,
             bursts,
             burst_calls,
+            bursts_per_backup: rng.pick(&[2, bursts]),
             cache_bytes: rng.pick(&[16 << 10, 64 << 20]),
             network_micros: rng.scale(100..2_000),
             disk_micros: rng.scale(100..4_000),

@@ -33,6 +33,7 @@ pub(crate) enum Move {
     Punch,
     ReadPart,
     Stat,
+    Prune,
     Create,
     Lookup,
     Mkdir,
@@ -57,6 +58,7 @@ impl Move {
         Self::Punch,
         Self::ReadPart,
         Self::Stat,
+        Self::Prune,
     ];
     pub(crate) const ON_NAMES: &[Self] = &[
         Self::Create,
@@ -123,6 +125,7 @@ impl Workload {
             Move::ReadAll => Call::Read(file, WHOLE_FILE),
             Move::ReadPart => Call::Read(file, self.bytes()),
             Move::Stat => Call::Stat(file),
+            Move::Prune => Call::Prune(file),
             Move::Create => Call::Create(self.place(), self.tag(), Kind::File),
             Move::Mkdir => Call::Create(self.place(), self.tag(), Kind::Directory),
             Move::Lookup => Call::Lookup(self.place()),

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sixfold_proto::head::Life;
+use sixfold_proto::head::{Edit, Life};
 use sixfold_proto::item::{Family, Key};
 use sixfold_proto::op::{Outcome, Update};
 use sixfold_proto::{Error, Result, WallTime, wire};
@@ -49,8 +49,11 @@ impl View<'_> {
     pub(super) fn consult_receipt(&mut self, call: &Call, caller: Caller) -> Option<Tried> {
         let key = Key::receipt(call.id.client);
         let unknown = Err(Error::Unknown { inode: self.inode, down: Vec::new() });
-        if self.cache.head.life == Life::Gone {
-            // The receipts have gone too.
+        let is_birth = |edit: &Edit| matches!(edit, Edit::Birth { .. });
+        let births =
+            matches!(call.update(), Some(Update::Intend(intent)) if intent.edits.iter().any(is_birth));
+        if self.cache.head.life == Life::Gone || self.cache.is_blank() && !births {
+            // The receipts have gone too, and a new one would start the inode's history again.
             return Some(Tried::Done(if call.in_doubt { unknown } else { Err(Error::Gone(self.inode)) }));
         }
         if !caller.clean {

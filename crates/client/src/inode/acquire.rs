@@ -7,6 +7,7 @@ use sixfold_proto::message::{InodeReply, InodeRequest, Lock, Mode};
 use sixfold_proto::record::Standing;
 use sixfold_proto::{Instant, READ_QUORUM, SET_SIZE, Stamp, WRITE_QUORUM};
 
+use super::commit::Pipeline;
 use super::tenure::{Phase, Seat, Tenure};
 use super::{Context, Inode};
 use crate::cache::Cache;
@@ -191,6 +192,10 @@ impl Inode {
     pub(super) fn begin_from(&mut self, stamp: Stamp, head: Head) {
         if self.cache.stamp != stamp || stamp == Stamp::ZERO {
             self.cache = Cache::new(stamp, head);
+        }
+        if stamp == Stamp::ZERO {
+            // If we knew of a saved stamp, the inode has since been deleted and forgotten.
+            self.pipeline = Pipeline::default();
         }
         if let Some(tenure) = &mut self.tenure {
             tenure.start = stamp;

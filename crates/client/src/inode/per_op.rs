@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sixfold_proto::op::Outcome;
 use sixfold_proto::record::Draft;
-use sixfold_proto::{Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
+use sixfold_proto::{GrantId, Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
 
 use super::{Context, Inode};
 use crate::cache::Cache;
@@ -83,13 +83,13 @@ impl Inode {
             let members = self.members(cx);
             self.ritual.step = match (self.ritual.step, members) {
                 (Step::Mark, Some(members)) if self.queue.iter().any(Call::is_update) => {
-                    self.send_draft(cx, Draft::default(), members);
+                    self.send_mark(cx, members);
                     Step::Write
                 }
                 (Step::Mark, _) if self.run_batch(cx, None, 1) == 1 => Step::Unlock,
                 (Step::Write, _) if self.run_batch(cx, members, 1) == 1 => Step::Update,
                 (Step::Update, Some(members)) => {
-                    self.send_draft(cx, Draft::default(), members);
+                    self.send_mark(cx, members);
                     Step::Unlock
                 }
                 (Step::Update, None) => Step::Unlock,
@@ -99,6 +99,13 @@ impl Inode {
                 }
                 _ => return,
             };
+        }
+    }
+
+    /// A record that changes nothing. It must not start the history of a deleted inode again.
+    fn send_mark(&mut self, cx: &mut Context, members: [Option<GrantId>; SET_SIZE]) {
+        if !self.cache.is_blank() {
+            self.send_draft(cx, Draft::default(), members);
         }
     }
 }

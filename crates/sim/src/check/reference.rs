@@ -170,6 +170,7 @@ impl Reference {
                 }
             }
             Call::Stat(_) | Call::Read(..) | Call::Xattr(_) | Call::Lookup(_) | Call::List(_) => {}
+            Call::Prune(_) => {}
         }
         self
     }

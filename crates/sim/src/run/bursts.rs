@@ -102,7 +102,7 @@ impl Run {
             }
             _ => {}
         }
-        if self.rng.one_in(4) {
+        if self.rng.one_in(self.plan.bursts_per_backup) {
             (0..self.world.servers()).for_each(|server| self.world.drive(server).back_up());
         }
     }

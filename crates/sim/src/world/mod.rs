@@ -14,7 +14,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_client::{Client, Config, Locking};
 use sixfold_proto::machine::{Action, Event};
-use sixfold_proto::message::Request;
+use sixfold_proto::message::{InodeRequest, Request};
+use sixfold_proto::op::Op;
 use sixfold_proto::{ClientId, InodeId, SET_SIZE, ServerId, SetId, VolumeId};
 
 use self::clock::{MachineClock, TrueTime};
@@ -130,6 +131,11 @@ impl World {
     /// When another node last got a message from each server of `set`.
     pub(crate) fn heard(&self, set: SetId) -> Vec<Duration> {
         set.servers().map(|server| self.nodes[usize::from(server.0)].heard).collect()
+    }
+
+    /// Until when a combiner may start an update that `node` has handed to it.
+    pub(crate) fn relayed_until(&self, node: NodeId) -> Duration {
+        self.nodes[node].relayed_until
     }
 
     /// Does the next thing, if that is due before `limit`. If not, moves time on and returns false.
@@ -250,15 +256,24 @@ impl World {
                 self.pause(id);
                 return self.news.push(News::Trapped(id));
             }
-            if let Action::Send(_, Request::Inode(inode, _)) = &action {
-                self.inodes.insert(*inode);
-            }
+            self.watch(id, &action);
             if let Action::Connect(server) = action {
                 let Node { process, stop, .. } = &self.nodes[usize::from(server.0)];
                 self.network.connect(id, server, process.is_none().then(|| stop.notice()));
             } else {
                 self.network.perform(id, action);
             }
+        }
+    }
+
+    fn watch(&mut self, id: NodeId, action: &Action) {
+        let Action::Send(server, Request::Inode(inode, request)) = action else { return };
+        self.inodes.insert(*inode);
+        if let InodeRequest::Relay(relay) = request
+            && let Op::Update(..) = relay.op
+        {
+            let deadline = self.nodes[usize::from(server.0)].clock.true_time_of(relay.start_by);
+            self.nodes[id].relayed_until = self.nodes[id].relayed_until.max(deadline);
         }
     }
 

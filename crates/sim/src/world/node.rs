@@ -65,6 +65,8 @@ pub(super) struct Node {
     pub(super) unsent: VecDeque<Action>,
     /// When another node last got a message from it.
     pub(super) heard: Duration,
+    /// Until when a combiner may start an update that this node has handed to it.
+    pub(super) relayed_until: Duration,
 }
 
 impl Node {
@@ -81,6 +83,7 @@ impl Node {
             readable: VecDeque::new(),
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
+            relayed_until: Duration::ZERO,
         }
     }
 

@@ -36,7 +36,7 @@ seen 3 GB/s from the disk itself on this machine.
 ## Blocks that are mostly dead
 
 A block holds four cells, or dozens of small files, and is freed when the last of them dies. After ten seconds of
-random 4 KiB overwrites, files with 64 MiB of cells took 123 MiB of heap. Rewriting whole blocks at each checkpoint
+random 4 KiB overwrites, files with room for 64 MiB of cells took 123 MiB of heap. Rewriting whole blocks at each checkpoint
 would prevent that, at the price of a read for each hot write. Instead the scrub, which reads everything anyway,
 hands back small spans whose blocks are over a fifth dead, and they are logged again as a patch. After one pass
-the same heap took 63 MiB (a few stripes had never been written). Between passes the waste stays.
+the same heap took 63 MiB. Between passes the waste stays.

@@ -97,7 +97,7 @@ impl Draft<'_> {
     fn add_inode(&mut self, inode: InodeId, Changed { state, bucket_digest }: &Changed, below: Below) {
         self.set(row::inode(inode), state.exists.then(|| (inode, state.without_bulk_cells())));
         if state.is_unsettled() || below != Below::Nothing {
-            self.set(row::unsettled(inode), state.is_unsettled().then_some(inode));
+            self.set(row::unsettled(inode), state.is_unsettled().then_some((inode, state.has_bulk())));
         }
         self.set(row::digest(bucket_of(inode)), Some((bucket_of(inode), bucket_digest)));
     }

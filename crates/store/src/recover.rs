@@ -89,8 +89,11 @@ impl Recovered {
             storage,
             mark,
         };
+        // A large deletion may have left millions of tombstones, so not every unsettled inode is loaded.
+        let mut with_bulk = recovered.replicas.load_unsettled()?;
         recovered.replay(&replay.entries)?;
-        for inode in recovered.replicas.unsettled.clone() {
+        with_bulk.extend(recovered.layer.deltas.keys());
+        for inode in with_bulk {
             recovered.load_pending_cells(inode)?;
         }
         Ok(recovered)
@@ -115,7 +118,7 @@ impl Recovered {
     /// Makes pending records whole again. One with a bad cell is forgotten along with those after it,
     /// as if the disk were older, for a takeover must be able to rely on all of a record that it is shown.
     fn load_pending_cells(&mut self, inode: InodeId) -> Result<()> {
-        if self.replicas.get(inode)?.bulk.iter().all(Vec::is_empty) {
+        if !self.replicas.get(inode)?.has_bulk() {
             return Ok(());
         }
         self.layer.deltas.entry(inode).or_default();

@@ -1,6 +1,6 @@
 //! The inodes in memory, and what is known about all inodes without reading the table.
 //!
-//! An inode that is not in memory is exactly as the table has it, and has no pending records.
+//! An inode that is not in memory is exactly as the table has it, and has no records with bulk cells.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -47,14 +47,13 @@ pub(crate) struct Changed {
 }
 
 impl Replicas {
-    /// Reads the summaries of a table that has `count` inodes.
+    /// Reads the digests of a table that has `count` inodes.
     pub(crate) fn open(storage: Arc<Storage>, count: u64, capacity: usize) -> Result<Self> {
         let mut digests = vec![0; BUCKETS];
         for row in storage.values::<(u16, u64)>(row::all(row::Kind::Digest)) {
             let (bucket, digest) = row?;
             digests[usize::from(bucket) % BUCKETS] = digest;
         }
-        let unsettled = storage.values(row::all(row::Kind::Unsettled)).collect::<Result<_>>()?;
         let cache = BTreeMap::new();
         Ok(Self {
             storage,
@@ -64,9 +63,20 @@ impl Replicas {
             begun: 0,
             finished: 0,
             digests,
-            unsettled,
+            unsettled: BTreeSet::new(),
             count,
         })
+    }
+
+    /// Reads which inodes are unsettled, and returns those whose records have bulk cells.
+    pub(crate) fn load_unsettled(&mut self) -> Result<BTreeSet<InodeId>> {
+        let mut with_bulk = BTreeSet::new();
+        for row in self.storage.values::<(InodeId, bool)>(row::all(row::Kind::Unsettled)) {
+            let (inode, has_bulk) = row?;
+            self.unsettled.insert(inode);
+            with_bulk.extend(has_bulk.then_some(inode));
+        }
+        Ok(with_bulk)
     }
 
     pub(crate) fn get(&mut self, inode: InodeId) -> Result<&State> {
@@ -149,7 +159,7 @@ impl Replicas {
     fn thin(&mut self) {
         let (mut idle, from) = (Vec::new(), std::mem::take(&mut self.hand));
         for (&key, cached) in self.cache.range_mut((Excluded(from), Unbounded)).take(THIN_STEP) {
-            let needed = cached.due > self.finished || !cached.state.replica.pending.is_empty();
+            let needed = cached.due > self.finished || cached.state.has_bulk();
             if !std::mem::take(&mut cached.used) && !needed {
                 idle.push(key);
             }

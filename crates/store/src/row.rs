@@ -14,7 +14,7 @@ pub(crate) enum Kind {
     Mark = 1,
     /// A bucket: the bucket and its digest.
     Digest,
-    /// An inode that is unsettled: the inode.
+    /// An inode that is unsettled: the inode, and whether its records have bulk cells.
     Unsettled,
     /// A block of the heap that is partly dead: how many of its bytes are.
     Dead,

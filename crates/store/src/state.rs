@@ -108,6 +108,10 @@ impl State {
         self.drop_passed(dead);
     }
 
+    pub(crate) fn has_bulk(&self) -> bool {
+        self.bulk.iter().any(|spans| !spans.is_empty())
+    }
+
     /// The state as the table has it.
     pub(crate) fn without_bulk_cells(&self) -> Self {
         let mut state = self.clone();

@@ -47,3 +47,6 @@ We put twelve bugs into the store, one at a time: logging before bulk cells are 
 are, punching under a read, replaying what the table already has, and so on. Eleven were caught. Reusing frame
 numbers after a restart was not, although a test was named for it: the stale frames must be in the *other* file to
 do harm. `frames_in_the_other_log_file_never_continue_a_later_run` now catches it.
+
+The random tests (jobs in any order, power cuts, torn writes, flipped bits) were run once with 30,000 seeds each,
+and found nothing. The one serious bug, in [the table](store-table.md), was in a part that they do not simulate.

@@ -52,4 +52,6 @@ the gain divides.
 
 Inode rows sort by bucket, so that a sweep's inventory is one scan. New files therefore land all over the key
 space, and compaction rewrites much: filling ten million files kept one thread compacting for most of seven
-minutes. A read that misses every cache blocks the server for one disk read.
+minutes. Making commits wait for it raised the peak memory of that fill from 150 to 510 MiB, as layers grew
+meanwhile. Deleting merged files at once, which the library puts off, took the table from 1,512 MiB, with its
+backlog, to 788. A read that misses every cache blocks the server for one disk read.

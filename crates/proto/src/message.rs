@@ -245,7 +245,8 @@ pub enum InodeReply {
     CaughtUp(Box<Grant>),
     /// This ticket waits for a grant that the client holds.
     Recall(GrantId, OpId),
-    /// The grant is void: the lease ran out while another client waited.
+    /// The grant is void, and nothing more will be accepted under it. The lease ran out while another
+    /// client waited, or the grant was released while a record still waited for the one before it.
     Revoked(GrantId),
     /// The release has been carried out.
     Released,

@@ -42,6 +42,8 @@ struct Holder {
     grant: GrantId,
     /// The oldest ticket that it has been told of, and when it was first told of any.
     recalled: Option<(OpId, Instant)>,
+    /// How many of the records sent under this grant have not been accepted.
+    unaccepted: usize,
 }
 
 impl Lock {
@@ -49,6 +51,13 @@ impl Lock {
     pub(crate) fn writer(&self, grant: GrantId) -> Option<LinkId> {
         let (link, holder) = self.holders.first_key_value()?;
         (holder.grant == grant && holder.asked.lock.mode == Mode::Exclusive).then_some(*link)
+    }
+
+    /// Counts a record as sent under `grant` (1), or as accepted (-1).
+    pub(crate) fn count_unaccepted(&mut self, grant: Option<GrantId>, change: isize) {
+        if let Some(holder) = self.holders.values_mut().next().filter(|holder| Some(holder.grant) == grant) {
+            holder.unaccepted = holder.unaccepted.saturating_add_signed(change);
+        }
     }
 
     fn admits(&self, mode: Mode) -> bool {
@@ -94,8 +103,13 @@ impl Core {
     }
 
     pub(crate) fn release(&mut self, link: LinkId, inode: InodeId) {
-        if self.locks.get_mut(&inode).and_then(|lock| lock.holders.remove(&link)).is_none() {
-            self.stop_waiting(link, inode);
+        match self.locks.get_mut(&inode).and_then(|lock| lock.holders.remove(&link)) {
+            // A holder lets go without waiting for its records, so it must hear if one has come to nothing.
+            Some(Holder { grant, unaccepted: 1.., .. }) => {
+                self.reply_about(link, inode, InodeReply::Revoked(grant))
+            }
+            Some(_) => {}
+            None => self.stop_waiting(link, inode),
         }
         if let Some(session) = self.sessions.get_mut(link) {
             session.inodes.remove(&inode);
@@ -135,7 +149,7 @@ impl Core {
             };
             self.stats.grants += 1;
             let grant = GrantId { boot: self.boot, serial: self.stats.grants };
-            lock.holders.insert(link, Holder { asked, grant, recalled: None });
+            lock.holders.insert(link, Holder { asked, grant, recalled: None, unaccepted: 0 });
             granted.push(link);
         }
         self.send_grants(inode, &mut lock, &mut granted)?;

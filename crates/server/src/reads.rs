@@ -152,7 +152,7 @@ impl Core {
             barrier_head: replica
                 .pending
                 .last()
-                .filter(|last| last.is_barrier())
+                .filter(|last| last.is_barrier() && !self.unsynced.contains_key(&inode))
                 .map(|last| last.change.head.clone()),
             pinned: !knows_all || self.sessions.is_pinned(inode, self.now),
             absent: lockers

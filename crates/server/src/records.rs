@@ -29,6 +29,7 @@ pub(crate) type Unsynced = VecDeque<(Ticket, Option<(LinkId, InodeReply)>)>;
 
 impl Core {
     pub(crate) fn handle_append(&mut self, inode: InodeId, record: Arc<Record>, saved: Stamp) -> Result<()> {
+        self.count_unaccepted(inode, &record, 1);
         self.parked_mut(inode).park(record);
         self.handle_saved(inode, saved)
     }
@@ -146,6 +147,7 @@ impl Core {
             return Ok(false);
         }
         parked.remove(record.stamp);
+        self.count_unaccepted(inode, &record, -1);
         self.stats.records_accepted += 1;
         let reply = InodeReply::Accepted(record.stamp);
         self.log_synced(inode, Entry::Accept(record), Some((link, reply)))?;
@@ -175,6 +177,12 @@ impl Core {
 
     fn writer(&self, inode: InodeId, grant: Option<GrantId>) -> Option<LinkId> {
         self.locks.get(&inode)?.writer(grant?)
+    }
+
+    fn count_unaccepted(&mut self, inode: InodeId, record: &Record, change: isize) {
+        if let Some(lock) = self.locks.get_mut(&inode) {
+            lock.count_unaccepted(record.members[self.id.slot()], change);
+        }
     }
 
     fn parked_mut(&mut self, inode: InodeId) -> &mut Parked {

@@ -140,6 +140,7 @@ impl View<'_> {
             Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
             Update::Forget(txs) => Ok(self.forget(txs)),
             Update::Reserve => self.reserve(),
+            Update::Reap if self.cache.is_blank() => Ok(Outcome::Done),
             Update::Reap => Ok(self.reap()),
             Update::Prune => self.prune(),
             Update::Settle => Ok(Outcome::Done),

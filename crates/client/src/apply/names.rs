@@ -179,7 +179,7 @@ impl View<'_> {
 
     fn touch_directory(&mut self, edits: &[Edit]) {
         if let Life::Alive(attrs) = self.cache.head.life
-            && edits.iter().any(|edit| matches!(edit, Edit::Name { .. }))
+            && edits.iter().any(|edit| matches!(edit, Edit::Name { from, to, .. } if from != to))
         {
             self.store_attrs(Attrs { mtime: self.wall, ..attrs });
         }

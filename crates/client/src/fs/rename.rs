@@ -45,37 +45,37 @@ impl Client {
         };
         let mut sides = try_join(side(from_dir, &from_name), side(to_dir, &to_name)).await?;
         loop {
-            let verdict = match self.try_rename(&sides.0, &sides.1, how).await {
-                Ok(Some(true)) => return Ok(()),
-                Ok(Some(false)) => None,
-                Ok(None) => Some(Ok(())),
-                Err(error) if may_be_outdated(&error) && sides.0.entry.is_some() => Some(Err(error)),
+            let refusal = match self.try_rename(&sides.0, &sides.1, how).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => None,
+                Err(error) if may_be_outdated(&error) && sides.0.entry.is_some() => Some(error),
                 Err(error) => return Err(error),
             };
-            // The names were looked up one by one. A verdict that changed nothing stands only if
-            // they are still the same, for then there was a moment at which both were as seen.
+            // A refusal stands only if the names still lead to what it was about.
             let seen = std::mem::replace(
                 &mut sides,
                 try_join(side(from_dir, &from_name), side(to_dir, &to_name)).await?,
             );
-            if let Some(verdict) = verdict.filter(|_| seen == sides) {
-                return verdict.map_err(not_found_if_gone);
+            if let Some(error) = refusal.filter(|_| seen == sides) {
+                return Err(not_found_if_gone(error));
             }
         }
     }
 
-    /// Whether it committed, or `None` if there is nothing to do.
-    async fn try_rename(&self, from: &Side, to: &Side, how: Rename) -> Result<Option<bool>> {
+    /// Returns false if the names are no longer as seen.
+    async fn try_rename(&self, from: &Side, to: &Side, how: Rename) -> Result<bool> {
         let moved = from.entry.ok_or(Error::NotFound)?;
         let mut transaction = Transaction::default();
         let mut moves = vec![(moved, to.dir)];
         match (how, to.entry) {
             (Rename::NoReplace, Some(_)) => return Err(Error::Exists),
             (Rename::Exchange, None) => return Err(Error::NotFound),
-            (_, Some(other)) if other == moved => return Ok(None),
+            (_, Some(other)) if other == moved => return self.confirm([from, to]).await,
             (Rename::Exchange, Some(other)) => moves.push((other, from.dir)),
             (Rename::Replace, Some(victim)) => {
-                check_kind(victim, moved.kind == Kind::Directory)?;
+                if let Err(error) = check_kind(victim, moved.kind == Kind::Directory) {
+                    return if self.confirm([from, to]).await? { Err(error) } else { Ok(false) };
+                }
                 transaction.edit(victim.inode, Edit::Unlink);
             }
             (_, None) => {}
@@ -90,6 +90,16 @@ impl Client {
         // Anything else that moves changes only its ctime, which need not wait for the commit.
         let touches =
             moves.iter().map(|(entry, _)| self.update(entry.inode, Update::SetAttrs(SetAttrs::default())));
-        join(self.transact(&transaction), join_all(touches)).await.0.map(Some)
+        join(self.transact(&transaction), join_all(touches)).await.0
+    }
+
+    /// Whether both names are as seen at one moment. Looking again would not show that, since between
+    /// any two looks they may have been exchanged.
+    async fn confirm(&self, sides: [&Side; 2]) -> Result<bool> {
+        let mut transaction = Transaction::default();
+        for Side { dir, name, entry } in sides {
+            transaction.edit(*dir, Edit::Name { name: name.clone(), from: *entry, to: *entry });
+        }
+        self.transact(&transaction).await
     }
 }

@@ -11,10 +11,10 @@ use futures::{StreamExt, stream};
 use sixfold_proto::head::{Attrs, Life};
 use sixfold_proto::op::Update;
 use sixfold_proto::query::{INSPECT_MAX, Inspected};
-use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, WRITE_QUORUM};
+use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM};
 use sixfold_store::Entry;
 
-use super::repair::has_no_trace;
+use super::repair::{has_no_trace, is_forgotten};
 use super::{Healer, Result};
 
 const ROUND: Duration = Duration::from_millis(250);
@@ -89,6 +89,9 @@ impl Healer {
                 _ = self.with_core(|core| core.store.log(inode, Entry::Erase));
             }
             return;
+        }
+        if now.standing.saved != Stamp::ZERO && is_forgotten(&views) {
+            return self.core.lock().backlog.want(inode, false);
         }
         if views.len() + 1 < WRITE_QUORUM {
             return;

@@ -38,6 +38,11 @@ pub(super) fn has_no_trace(standing: &Standing) -> bool {
     standing.last == Stamp::ZERO && !standing.partial
 }
 
+/// Whether too many of the others have no trace of an inode for it to be saved and not deleted.
+pub(super) fn is_forgotten(views: &[(ServerId, Inspected)]) -> bool {
+    views.iter().filter(|(_, view)| has_no_trace(&view.standing)).count() > LACKING_MAX
+}
+
 impl Healer {
     /// Repairs an inode that has been claimed from the backlog.
     pub(super) async fn repair_wanted(self, inode: InodeId) {
@@ -74,12 +79,12 @@ impl Healer {
         })?;
         let views = self.inspect(&[inode]).await.concat();
         let (target, head) = decided_version(&views).ok_or(Setback::TooFewSources)?;
-        let forgotten = views.iter().filter(|(_, view)| has_no_trace(&view.standing)).count() > LACKING_MAX;
+
         let saved = views.iter().any(|(_, view)| view.standing.saved == target);
         if head.life == Life::Gone {
             return self.with_core(|core| core.adopt_tombstone(inode, target, head, saved));
         }
-        if forgotten {
+        if is_forgotten(&views) {
             let once_saved = ours.saved != Stamp::ZERO || ours.partial || heard_of;
             return self.with_core(|core| core.erase_ghost(inode, once_saved, target));
         }

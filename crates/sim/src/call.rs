@@ -180,6 +180,8 @@ pub(crate) enum Ending {
     Failed(Error),
     /// It is whole or absent.
     Unknown(Error),
+    /// It has not ended yet.
+    Pending,
     /// Its client died first, so it too is whole or absent.
     Crashed,
 }
@@ -192,6 +194,7 @@ impl Ending {
             Self::Refused(_) => "calls.refused",
             Self::Failed(_) => "calls.failed",
             Self::Unknown(_) => "calls.unknown",
+            Self::Pending => "calls.pending",
             Self::Crashed => "calls.crashed",
         }
     }

@@ -91,23 +91,28 @@ impl History {
 
     /// Checks that no call that is still under way has taken too long already.
     pub(crate) fn check_waits(&self, world: &World) -> Result<(), String> {
-        self.running.values().try_for_each(|running| running.end(Ending::Crashed, world).map(drop))
+        self.running.values().try_for_each(|running| running.end(Ending::Pending, world).map(drop))
     }
 
     /// Checks each of the `shared` files by itself, and then everything else together.
     pub(crate) fn check_order(&self, shared: &[Handle]) -> Result<(), String> {
+        let pending = self.running.values().map(|running| running.observed(Ending::Pending, Duration::MAX));
+        let calls: Vec<Observed> = pending.chain(self.ended.iter().cloned()).collect();
         let top = |call: &Call| Some(call.subject()).filter(|it| shared.contains(it)).unwrap_or(Handle::ROOT);
         shared.iter().chain([&Handle::ROOT]).try_for_each(|part| {
-            check::linearizable(*part, self.ended.iter().filter(|observed| top(&observed.call) == *part))
+            check::linearizable(*part, calls.iter().filter(|observed| top(&observed.call) == *part))
         })
     }
 }
 
 impl Running {
+    fn observed(&self, ending: Ending, end: Duration) -> Observed {
+        Observed { call: self.call.clone(), ending, start: self.start, end, pinned: self.caller.pinned }
+    }
+
     fn end(&self, ending: Ending, world: &World) -> Result<Observed, String> {
-        let Caller { node, service, pinned, .. } = self.caller;
-        let observed =
-            Observed { call: self.call.clone(), ending, start: self.start, end: world.now(), pinned };
+        let Caller { node, service, .. } = self.caller;
+        let observed = self.observed(ending, world.now());
         service.check(&observed, world.paused(node) - self.paused_before)?;
         Ok(observed)
     }

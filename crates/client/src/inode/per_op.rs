@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use sixfold_proto::op::Outcome;
+use sixfold_proto::op::{Outcome, Update};
 use sixfold_proto::record::Draft;
 use sixfold_proto::{GrantId, Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
 
@@ -75,6 +75,11 @@ impl Ritual {
     }
 }
 
+/// A transaction is one operation, so of all its steps only the commit is marked.
+fn is_marked(update: &Update) -> bool {
+    !matches!(update, Update::Intend(_) | Update::Decide(_) | Update::Resolve(..) | Update::Forget(_))
+}
+
 impl Inode {
     /// Takes the next step, once the one before has been answered.
     pub(super) fn serve_one(&mut self, cx: &mut Context) {
@@ -82,11 +87,13 @@ impl Inode {
         while self.pipeline.is_empty() {
             let members = self.members(cx);
             self.ritual.step = match (self.ritual.step, members) {
-                (Step::Mark, Some(members)) if self.queue.iter().any(Call::is_update) => {
+                (Step::Mark, Some(members))
+                    if self.queue.iter().find_map(Call::update).is_some_and(is_marked) =>
+                {
                     self.send_mark(cx, members);
                     Step::Write
                 }
-                (Step::Mark, _) if self.run_batch(cx, None, 1) == 1 => Step::Unlock,
+                (Step::Mark, _) if self.run_batch(cx, members, 1) == 1 => Step::Unlock,
                 (Step::Write, _) if self.run_batch(cx, members, 1) == 1 => Step::Update,
                 (Step::Update, Some(members)) => {
                     self.send_mark(cx, members);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use sixfold_proto::head::{Attrs, Life};
+use sixfold_proto::head::Life;
 use sixfold_proto::op::Update;
 use sixfold_proto::query::{INSPECT_MAX, Inspected};
 use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM};
@@ -99,7 +99,7 @@ impl Healer {
         let mut updates = Vec::new();
         updates.extend(has_stuck_tail(then, now).then_some(Update::Settle));
         updates.extend(
-            (is_nameless(then) && is_nameless(now) && !now.pinned && others().all(|view| !view.pinned))
+            (stays_nameless(then, now) && !now.pinned && others().all(|view| !view.pinned))
                 .then_some(Update::Reap),
         );
         let absent =
@@ -138,7 +138,7 @@ fn is_abandoned(then: &Inspected, now: &Inspected) -> bool {
     now.standing.partial
         || now.head.life == Life::Gone
         || has_stuck_tail(then, now)
-        || is_nameless(then) && !now.pinned
+        || stays_nameless(then, now) && !now.pinned
         || !now.absent.is_empty()
         || now.head.intents.iter().any(|intent| then.head.intents.contains(intent))
         || now.head.commits.iter().any(|commit| then.head.commits.contains(commit))
@@ -150,6 +150,11 @@ fn has_stuck_tail(then: &Inspected, now: &Inspected) -> bool {
     then.standing == standing && (standing.last != standing.saved || standing.promised > standing.last.epoch)
 }
 
-fn is_nameless(view: &Inspected) -> bool {
-    matches!(view.head.life, Life::Unborn | Life::Alive(Attrs { links: 0, .. }))
+/// Between two looks an inode can be born, opened and unlinked, so both must show the same kind of lack.
+fn stays_nameless(then: &Inspected, now: &Inspected) -> bool {
+    match (&then.head.life, &now.head.life) {
+        (Life::Unborn, Life::Unborn) => now.head.intents.is_empty(),
+        (Life::Alive(then), Life::Alive(now)) => then.links == 0 && now.links == 0,
+        _ => false,
+    }
 }

@@ -148,7 +148,8 @@ fn decided_version(views: &[(ServerId, Inspected)]) -> Option<(Stamp, Head)> {
     let saved = whole().map(|view| (view.standing.saved, &view.head));
     let barriers = whole().filter_map(|view| Some((view.standing.last, view.barrier_head.as_ref()?)));
     let decided = barriers
-        .filter(|(stamp, _)| whole().filter(|view| view.standing.last == *stamp).count() >= READ_QUORUM);
+        .clone()
+        .filter(|(stamp, _)| barriers.clone().filter(|(other, _)| other == stamp).count() >= READ_QUORUM);
     saved.chain(decided).max_by_key(|(stamp, _)| *stamp).map(|(stamp, head)| (stamp, head.clone()))
 }
 

@@ -24,7 +24,7 @@ pub(crate) fn linearizable<'a>(
 ) -> Result<(), String> {
     let matters = |observed: &&Observed| match observed.ending {
         Ending::Ok(_) | Ending::Refused(_) => true,
-        Ending::Unknown(_) | Ending::Crashed => !observed.call.is_look(),
+        Ending::Unknown(_) | Ending::Pending | Ending::Crashed => !observed.call.is_look(),
         Ending::Failed(_) => false,
     };
     let mut calls: Vec<&Observed> = history.into_iter().filter(matters).collect();
@@ -63,7 +63,7 @@ impl Search<'_> {
         if let Some(index) = ready.iter().find(|index| fits(self.calls[**index])) {
             return self.place(*index, state);
         }
-        let may_be_absent = matches!(self.calls[first].ending, Ending::Unknown(_) | Ending::Crashed);
+        let may_be_absent = !matches!(self.calls[first].ending, Ending::Ok(_) | Ending::Refused(_));
         (may_be_absent && self.place(first, state)) || ready.into_iter().any(|index| self.apply(index, state))
     }
 

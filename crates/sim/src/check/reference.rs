@@ -51,7 +51,7 @@ impl Reference {
             Ending::Refused(Error::NotFound) if let Call::List(dir) = call => self.links(dir.tag) == 0,
             Ending::Refused(error) => return refusals.contains(error).then(|| self.clone()),
             Ending::Ok(output) => exists && refusals.is_empty() && self.gives(call, output),
-            Ending::Unknown(_) | Ending::Crashed => exists && refusals.is_empty(),
+            Ending::Unknown(_) | Ending::Pending | Ending::Crashed => exists && refusals.is_empty(),
             Ending::Failed(_) => false,
         };
         possible.then(|| self.clone().changed_by(call))

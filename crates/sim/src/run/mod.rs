@@ -69,8 +69,7 @@ impl Run {
     pub(crate) fn finish(mut self) -> Report {
         let served = self.play();
         // A wrong answer comes first, since it may well be the cause of any other failure.
-        let verdict =
-            if self.history.is_idle() { self.history.check_order(&self.workload.shared) } else { Ok(()) };
+        let verdict = self.history.check_order(&self.workload.shared);
         (0..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));
         self.world.tally.add("world.steps", self.steps);
         self.world.tally.add("world.seconds", self.world.now().as_secs());

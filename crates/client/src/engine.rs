@@ -37,6 +37,8 @@ pub(crate) struct Engine {
     pub(crate) pins: Pins,
     pub(crate) queries: Queries,
     sleepers: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
+    /// Makes the kernel forget attributes that it was lent.
+    pub(crate) call_in: Box<dyn Fn(InodeId) + Send>,
     left: bool,
 }
 
@@ -69,6 +71,7 @@ impl Engine {
             pins: Pins::default(),
             queries: Queries::default(),
             sleepers: BTreeMap::new(),
+            call_in: Box::new(|_| ()),
             left: false,
         }
     }
@@ -103,6 +106,15 @@ impl Engine {
         (&mut self.inodes[&id], cx)
     }
 
+    /// Looks at an inode without giving it a call, if the engine has it.
+    pub(crate) fn with_held<T>(
+        &mut self,
+        id: InodeId,
+        work: impl FnOnce(&mut Inode, &Context) -> Option<T>,
+    ) -> Option<T> {
+        work(self.inodes.to_back(&id)?, &self.shared.context())
+    }
+
     pub(crate) fn sleep(&mut self, duration: Duration) -> oneshot::Receiver<()> {
         let (alarm, woken) = oneshot::channel();
         self.sleepers.insert((self.shared.clock.now() + duration, self.shared.ids.serial()), alarm);
@@ -112,7 +124,7 @@ impl Engine {
     /// Gives up every lock at once. The engine does nothing more afterwards.
     pub(crate) fn leave(&mut self) {
         let mut cx = self.shared.context();
-        self.inodes.drain().for_each(|(_, inode)| inode.close(&mut cx));
+        self.inodes.drain().for_each(|(_, mut inode)| inode.release(&mut cx));
         cx.sessions.servers().for_each(|server| cx.sessions.send(server, Request::Goodbye));
         self.left = true;
     }
@@ -202,6 +214,9 @@ impl Engine {
             } else {
                 inode.advance(&mut cx)
             };
+            if inode.must_call_in(cx.now) {
+                (self.call_in)(id);
+            }
             inode.shed(cx.config.cache_bytes / 4);
             self.cached_bytes += inode.bytes();
             if inode.is_busy() {
@@ -215,11 +230,16 @@ impl Engine {
     /// Forgets the inodes that have gone unused for longest, and gives up their locks.
     fn trim_cache(&mut self) {
         while self.cached_bytes > self.shared.config.cache_bytes
-            && let Some(&id) = self.inodes.keys().find(|id| !self.busy.contains(id))
-            && let Some(inode) = self.inodes.remove(&id)
+            && let mut cx = self.shared.context()
+            && let Some((&id, _)) =
+                self.inodes.iter().find(|(id, inode)| !self.busy.contains(id) && !inode.is_kept(cx.now))
+            && let Some(mut inode) = self.inodes.remove(&id)
         {
             self.cached_bytes -= inode.bytes();
-            inode.close(&mut self.shared.context());
+            inode.release(&mut cx);
+            if inode.must_call_in(cx.now) {
+                (self.call_in)(id);
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use sixfold_proto::message::{Hello, InodeRequest, Mode, Request, Space};
 use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use crate::Config;
+use crate::inode::LOAN_MAX;
 
 /// A server that leaves a ping unanswered this long is not counted on until it speaks again.
 const SUSPECT_AFTER: Duration = Duration::from_millis(250);
@@ -223,7 +224,8 @@ impl Sessions {
         if self[server].state == State::Open {
             tracing::warn!(%server, "lost the session with a server");
         }
-        let retry_at = now + RECONNECT_AFTER;
+        // A new session frees the old one's grants, on which loans may rest.
+        let retry_at = now + if self[server].state == State::Open { LOAN_MAX } else { RECONNECT_AFTER };
         let session = self.get(server);
         (session.state, session.unanswered_since) = (State::Closed { retry_at }, None);
         // What was queued for the old connection must not go out on a new one.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, OpenFlags};
+use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use sixfold_client::Write;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::message::Space;
@@ -13,6 +13,7 @@ use sixfold_proto::{IO_BYTES_MAX, InodeId};
 use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::kernel;
+use crate::loans::Lent;
 use crate::mount::Mount;
 
 const SET_ID: u16 = 0o6000;
@@ -30,12 +31,19 @@ pub(crate) struct Spot {
 }
 
 impl Mount {
-    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId) -> Result<FileAttr> {
-        Ok(file_attr(inode, &self.client.stat(inode).await?))
+    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo) -> Result<Lent> {
+        // A loan is called in by the inode's own number, which would miss an alias.
+        let lendable = inode.is_directory() && node.0 == inode.0;
+        Ok(match lendable.then(|| self.client.lend_attrs(inode)).flatten() {
+            Some((attrs, until)) => {
+                Lent { attr: file_attr(inode, &attrs), loan: Some(self.loan(until, None)) }
+            }
+            None => file_attr(inode, &self.client.stat(inode).await?).into(),
+        })
     }
 
-    pub(crate) async fn set_attrs(self: Arc<Self>, inode: InodeId, changes: SetAttrs) -> Result<FileAttr> {
-        Ok(file_attr(inode, &self.client.set_attrs(inode, changes).await?))
+    pub(crate) async fn set_attrs(self: Arc<Self>, inode: InodeId, changes: SetAttrs) -> Result<Lent> {
+        Ok(file_attr(inode, &self.client.set_attrs(inode, changes).await?).into())
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {

@@ -2,7 +2,7 @@
 //!
 //! One thread reads the kernel's requests and never waits for the cluster. It turns each into a task
 //! on the client (`requests`), and the task answers the kernel itself (`reply`). The kernel checks
-//! permissions, and is allowed to cache nothing that another machine could change (`kernel`).
+//! permissions, and caches nothing (`kernel`) but what the client lends it (`loans`).
 
 mod attrs;
 mod failure;
@@ -10,6 +10,7 @@ mod file_locks;
 mod files;
 mod kernel;
 mod listing;
+mod loans;
 mod mount;
 mod names;
 mod nodes;
@@ -26,6 +27,7 @@ use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, Session
 use parking_lot::Mutex;
 use sixfold_net::Connection;
 
+use crate::loans::Borrower;
 use crate::requests::Requests;
 
 const DEVICE: &str = "/dev/fuse";
@@ -73,9 +75,12 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         MountOption::NoAtime,
         if options.read_only { MountOption::RO } else { MountOption::RW },
     ];
-    let mut session = Session::new(Requests::new(connection), at, &config).map_err(|cause| {
-        if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
-    })?;
+    let (borrower, client) = (Borrower::default(), connection.client().clone());
+    let mut session =
+        Session::new(Requests::new(connection, borrower.clone()), at, &config).map_err(|cause| {
+            if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
+        })?;
+    borrower.attach(session.notifier(), &client);
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
     Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter })
 }

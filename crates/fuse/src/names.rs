@@ -10,6 +10,7 @@ use sixfold_proto::{Error, InodeId};
 
 use crate::failure::Result;
 use crate::files::Opened;
+use crate::loans::Lent;
 use crate::mount::Mount;
 
 /// A name in a directory.
@@ -22,14 +23,20 @@ pub(crate) struct Place {
 }
 
 impl Mount {
-    pub(crate) async fn lookup(self: Arc<Self>, place: Place) -> Result<FileAttr> {
-        let found = self.client.lookup(place.dir, place.name.clone()).await?;
-        Ok(self.entry(place, found))
+    pub(crate) async fn lookup(self: Arc<Self>, place: Place) -> Result<Lent> {
+        let found @ (inode, _) = self.client.lookup(place.dir, place.name.clone()).await?;
+        let until = if inode.is_directory() {
+            self.client.lend_name(place.dir, place.name.clone(), inode).await
+        } else {
+            None
+        };
+        let loan = until.map(|until| self.loan(until, Some(place.clone())));
+        Ok(Lent { attr: self.entry(place, found), loan })
     }
 
-    pub(crate) async fn make(self: Arc<Self>, place: Place, new: NewInode) -> Result<FileAttr> {
+    pub(crate) async fn make(self: Arc<Self>, place: Place, new: NewInode) -> Result<Lent> {
         let made = self.client.create(place.dir, place.name.clone(), new).await?;
-        Ok(self.entry(place, made))
+        Ok(self.entry(place, made).into())
     }
 
     /// Creates and opens a file that the kernel has just failed to find. Another machine may get there first.
@@ -60,9 +67,9 @@ impl Mount {
         }
     }
 
-    pub(crate) async fn link(self: Arc<Self>, inode: InodeId, place: Place) -> Result<FileAttr> {
+    pub(crate) async fn link(self: Arc<Self>, inode: InodeId, place: Place) -> Result<Lent> {
         let attrs = self.client.link(inode, place.dir, place.name.clone()).await?;
-        Ok(self.entry(place, (inode, attrs)))
+        Ok(self.entry(place, (inode, attrs)).into())
     }
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place) -> Result<()> {

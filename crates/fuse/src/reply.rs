@@ -18,6 +18,7 @@ use sixfold_proto::{FILE_BYTES_MAX, STRIPE};
 use crate::attrs::file_type;
 use crate::files::Opened;
 use crate::kernel::TIMEOUT;
+use crate::loans::Lent;
 use crate::xattrs::Measured;
 
 /// Inode ids are never used twice, so they need no generations to tell them apart.
@@ -52,8 +53,11 @@ reply!(ReplyEmpty, |reply, _: ()| reply.ok());
 reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
 reply!(ReplyWrite, |reply, length: u32| reply.written(length));
 reply!(ReplyCopyFileRange, |reply, length: u32| reply.copied(length.into()));
-reply!(ReplyAttr, |reply, attr: FileAttr| reply.attr(&TIMEOUT, &attr));
-reply!(ReplyEntry, |reply, attr: FileAttr| reply.entry(&TIMEOUT, &attr, GENERATION));
+reply!(ReplyAttr, |reply, lent: Lent| lent.send(|timeout, attr| reply.attr(timeout, attr)));
+// Attributes are never lent with a name: a loan could not be called in before the kernel has the inode.
+reply!(ReplyEntry, |reply, lent: Lent| {
+    lent.send(|timeout, attr| reply.entry_with_ttls(&TIMEOUT, timeout, attr, GENERATION))
+});
 reply!(ReplyOpen, |reply, file: Opened| reply.opened(file.handle, file.flags));
 
 reply!(ReplyCreate, |reply, (attr, file): (FileAttr, Opened)| {

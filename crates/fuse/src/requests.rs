@@ -17,6 +17,7 @@ use sixfold_proto::head::{FileLock, Kind};
 
 use crate::file_locks::{SetLock, WHOLE_FILE};
 use crate::files::Spot;
+use crate::loans::Borrower;
 use crate::mount::Mount;
 use crate::names::{Place, new_inode};
 use crate::reply::Reply;
@@ -34,8 +35,8 @@ enum Subject {
 }
 
 impl Requests {
-    pub(crate) fn new(connection: Connection) -> Self {
-        Self { mount: Arc::new(Mount::new(connection.client().clone())), connection }
+    pub(crate) fn new(connection: Connection, borrower: Borrower) -> Self {
+        Self { mount: Arc::new(Mount::new(connection.client().clone(), borrower)), connection }
     }
 
     fn place(&self, node: INodeNo, name: &OsStr) -> Place {
@@ -185,7 +186,7 @@ impl Filesystem for Requests {
     // Attributes.
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.on_inode("stat", ino, reply, Mount::stat);
+        self.on_inode("stat", ino, reply, |mount, inode| mount.stat(inode, ino));
     }
 
     fn setattr(

@@ -103,6 +103,16 @@ impl InodeId {
         self.0 & 1 == 1
     }
 
+    /// A lock that stands for this directory's name. No inode ever has its id.
+    pub fn name_lock(self) -> Self {
+        Self(self.0 | 1 << 63)
+    }
+
+    /// Whether this is a [`name_lock`](Self::name_lock).
+    pub fn is_name_lock(self) -> bool {
+        self == self.name_lock()
+    }
+
     /// An even spread of ids, the same on every machine.
     pub fn scatter(self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes())

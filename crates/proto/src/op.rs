@@ -89,6 +89,8 @@ pub enum Update {
     Reserve,
     /// Deletes an inode that has no names.
     Reap,
+    /// Changes nothing, but needs the lock to itself for a moment.
+    Hold,
     /// Throws away old receipts.
     Prune,
     /// Changes nothing, but goes through a takeover, which clears away whatever a dead holder left.

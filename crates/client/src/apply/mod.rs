@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_proto::head::{Attrs, Edit, FileLockOwner, Head, Intent, Kind, Life};
-use sixfold_proto::item::{Family, Key};
+use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
 use sixfold_proto::message::Want;
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::record::Draft;
-use sixfold_proto::{Error, InodeId, Instant, OpId, Result, STRIPE, WallTime};
+use sixfold_proto::{Error, InodeId, Instant, OpId, Result, STRIPE, WallTime, wire};
 
 pub(crate) use self::receipt::Caller;
 use crate::cache::Cache;
@@ -143,7 +143,7 @@ impl View<'_> {
             Update::Reap if self.cache.is_blank() => Ok(Outcome::Done),
             Update::Reap => Ok(self.reap()),
             Update::Prune => self.prune(),
-            Update::Settle => Ok(Outcome::Done),
+            Update::Hold | Update::Settle => Ok(Outcome::Done),
         }
     }
 
@@ -222,4 +222,20 @@ impl View<'_> {
 /// intents, so it shows a fixed size.
 pub(crate) fn shown(attrs: Attrs) -> Attrs {
     if attrs.kind == Kind::Directory { Attrs { size: STRIPE as u64, ..attrs } } else { attrs }
+}
+
+/// What a stat of this head shows, unless it has to wait or fails.
+pub(crate) fn stat(head: &Head) -> Option<Attrs> {
+    let hidden =
+        head.intents.iter().flat_map(|intent| &intent.edits).any(|edit| names::hides(edit, &Look::Stat));
+    if let (Life::Alive(attrs), false) = (&head.life, hidden) { Some(shown(*attrs)) } else { None }
+}
+
+/// What a lookup finds under `key`, unless it has to wait or fails.
+pub(crate) fn lookup(cache: &Cache, name: &Name, key: &Key) -> Option<Option<Entry>> {
+    let mut edits = cache.head.intents.iter().flat_map(|intent| &intent.edits);
+    let hidden = edits.any(|edit| matches!(edit, Edit::Name { name: edited, .. } if edited == name));
+    let plain = matches!(cache.head.life, Life::Alive(Attrs { kind: Kind::Directory, .. }))
+        && name.len() <= NAME_BYTES_MAX;
+    cache.item(key).filter(|_| plain && !hidden).map(|value| wire::decode(value?).ok())
 }

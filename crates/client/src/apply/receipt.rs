@@ -40,8 +40,8 @@ impl Receipt {
 
 /// Whether doing this update a second time could do harm, or give another answer.
 pub(super) fn is_needed(update: &Update) -> bool {
-    use Update::{Decide, Forget, Prune, Reap, Resolve, Settle};
-    !matches!(update, Decide(_) | Resolve(..) | Forget(_) | Reap | Prune | Settle)
+    use Update::{Decide, Forget, Hold, Prune, Reap, Resolve, Settle};
+    !matches!(update, Decide(_) | Resolve(..) | Forget(_) | Reap | Hold | Prune | Settle)
 }
 
 impl View<'_> {

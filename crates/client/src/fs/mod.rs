@@ -2,6 +2,7 @@
 
 mod file;
 mod file_lock;
+mod loan;
 mod names;
 mod rename;
 mod transaction;
@@ -21,6 +22,7 @@ pub(crate) struct Local {
     /// Inode numbers that are ours to use. It stays locked while more are being reserved.
     numbers: futures::lock::Mutex<Range<u64>>,
     file_locks: parking_lot::Mutex<file_lock::Held>,
+    familiar: parking_lot::Mutex<loan::Familiar>,
 }
 
 /// Takes the expected kind of [`Outcome`] apart.

@@ -66,12 +66,12 @@ impl Client {
     async fn try_rename(&self, from: &Side, to: &Side, how: Rename) -> Result<bool> {
         let moved = from.entry.ok_or(Error::NotFound)?;
         let mut transaction = Transaction::default();
-        let mut moves = vec![(moved, to.dir)];
+        let mut moves = vec![(moved, from.dir, to.dir)];
         match (how, to.entry) {
             (Rename::NoReplace, Some(_)) => return Err(Error::Exists),
             (Rename::Exchange, None) => return Err(Error::NotFound),
             (_, Some(other)) if other == moved => return self.confirm([from, to]).await,
-            (Rename::Exchange, Some(other)) => moves.push((other, from.dir)),
+            (Rename::Exchange, Some(other)) => moves.push((other, to.dir, from.dir)),
             (Rename::Replace, Some(victim)) => {
                 if let Err(error) = check_kind(victim, moved.kind == Kind::Directory) {
                     return if self.confirm([from, to]).await? { Err(error) } else { Ok(false) };
@@ -83,13 +83,12 @@ impl Client {
         let left_behind = to.entry.filter(|_| how == Rename::Exchange);
         transaction.edit(from.dir, Edit::Name { name: from.name.clone(), from: from.entry, to: left_behind });
         transaction.edit(to.dir, Edit::Name { name: to.name.clone(), from: to.entry, to: from.entry });
-        let reparented =
-            moves.extract_if(.., |(entry, _)| entry.kind == Kind::Directory && from.dir != to.dir);
-        reparented.for_each(|(entry, parent)| transaction.edit(entry.inode, Edit::Parent(parent)));
+        let directories = moves.extract_if(.., |(entry, ..)| entry.kind == Kind::Directory);
+        directories.for_each(|(entry, from, to)| transaction.move_directory(entry.inode, from, to));
 
         // Anything else that moves changes only its ctime, which need not wait for the commit.
         let touches =
-            moves.iter().map(|(entry, _)| self.update(entry.inode, Update::SetAttrs(SetAttrs::default())));
+            moves.iter().map(|(entry, ..)| self.update(entry.inode, Update::SetAttrs(SetAttrs::default())));
         join(self.transact(&transaction), join_all(touches)).await.0
     }
 

@@ -44,11 +44,16 @@ impl Transaction {
             _ if inode.is_directory() => Rank::Directory,
             _ => Rank::File,
         };
-        if let Edit::Parent(parent) = edit {
-            self.moves.push((inode, parent));
+        self.edits.entry((rank, inode)).or_default().push(edit);
+    }
+
+    /// Notes that a directory gets another name. Only a new parent can make a loop.
+    pub(super) fn move_directory(&mut self, directory: InodeId, from: InodeId, to: InodeId) {
+        self.edit(directory, Edit::Parent(to));
+        if from != to {
+            self.moves.push((directory, to));
             self.edits.insert((Rank::Volume, InodeId::VOLUME), vec![Edit::Guard]);
         }
-        self.edits.entry((rank, inode)).or_default().push(edit);
     }
 
     fn decider(&self) -> InodeId {
@@ -148,20 +153,19 @@ impl Client {
         tx: OpId,
         others: &mut Vec<InodeId>,
     ) -> Result<Outcome> {
-        let decider = transaction.decider();
+        let (decider, mut last_edits) = (transaction.decider(), Vec::new());
         for (&(rank, inode), edits) in &transaction.edits {
-            if inode == decider {
-                return self
-                    .update(inode, Update::Commit(Commit { tx, others: others.clone() }, edits.clone()))
-                    .await;
+            let loses_name = inode.is_directory()
+                && edits.iter().any(|edit| matches!(edit, Edit::Parent(_) | Edit::Unlink));
+            if inode == decider && !loses_name {
+                last_edits.clone_from(edits);
+                break;
             }
             others.push(inode);
-            match self
-                .update(inode, Update::Intend(Intent { tx, decider, edits: edits.clone() }))
-                .await
-                .map_err(nothing_changed)?
-            {
+            let intend = Update::Intend(Intent { tx, decider, edits: edits.clone() });
+            match self.update(inode, intend).await.map_err(nothing_changed)? {
                 Outcome::Done if rank == Rank::Volume => self.check_moves(&transaction.moves).await?,
+                Outcome::Done if loses_name => self.reclaim_name(inode).await.map_err(nothing_changed)?,
                 Outcome::Done => {}
                 refusal => {
                     others.pop();
@@ -169,7 +173,7 @@ impl Client {
                 }
             }
         }
-        Ok(Outcome::Done)
+        self.update(decider, Update::Commit(Commit { tx, others: others.clone() }, last_edits)).await
     }
 
     /// Refuses to put a directory inside itself. Under the guard, no other directory can move.

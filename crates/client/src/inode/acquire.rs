@@ -90,8 +90,8 @@ impl Inode {
     }
 
     /// Ends the tenure. Records in flight carry on, and the calls that wait ask again.
-    pub(super) fn release(&mut self, cx: &mut Context) {
-        if self.tenure.take().is_some() {
+    pub(crate) fn release(&mut self, cx: &mut Context) {
+        if !self.is_kept(cx.now) && self.tenure.take().is_some() {
             self.tell_saved(cx);
             let confirm = self.ritual.begin_unlock(cx, self.id.set());
             self.send_to_all(cx, InodeRequest::Release { confirm });

@@ -11,7 +11,10 @@ use sixfold_proto::runs::Cells;
 use sixfold_proto::{GrantId, InodeId, Instant, Result, SET_SIZE, Stamp, WRITE_QUORUM, code};
 
 use super::{Context, Inode};
+use crate::apply;
 use crate::call::Call;
+use sixfold_proto::head::Attrs;
+use sixfold_proto::item::Key;
 
 /// Records on their way at once. Calls that arrive meanwhile share the next one.
 const IN_FLIGHT_MAX: usize = 2;
@@ -22,6 +25,9 @@ pub(super) const STALL_MAX: Duration = Duration::from_secs(3);
 /// How long the news of a saved record waits for another record to ride on.
 const NEWS_DELAY: Duration = Duration::from_millis(20);
 
+/// How long after a record was sent a stat may still be answered from before it.
+const OVERTAKE_MAX: Duration = Duration::from_millis(100);
+
 /// The records that have been sent and are not yet saved. They may outlive their tenure.
 #[derive(Default)]
 pub(super) struct Pipeline {
@@ -29,11 +35,17 @@ pub(super) struct Pipeline {
     saved: Stamp,
     /// Since when the servers have been owed the news of `saved`.
     untold_since: Option<Instant>,
+    /// What a stat shows of the last record that we saw saved, if no intent is in its way.
+    saved_stat: Option<(Stamp, Attrs)>,
 }
 
 struct Flight {
     stamp: Stamp,
+    prev: Stamp,
     sent_at: Instant,
+    stat: Option<Attrs>,
+    /// The items that it changes.
+    keys: Vec<Key>,
     shares: [Share; SET_SIZE],
     /// The calls that changed or saw what this record does.
     calls: Vec<(Call, Result<Outcome>)>,
@@ -94,6 +106,17 @@ impl Pipeline {
         self.flights.iter().flat_map(|flight| flight.calls.iter().map(|(call, _)| call))
     }
 
+    /// The attributes from before the records in flight. Those are still concurrent with any look,
+    /// for they are too young for anyone to have been told that they failed.
+    pub(super) fn stat_before_flights(&self, now: Instant) -> Option<Attrs> {
+        let flight = self.flights.front().filter(|flight| now - flight.sent_at < OVERTAKE_MAX)?;
+        self.saved_stat.filter(|(stamp, _)| *stamp == flight.prev).map(|(_, attrs)| attrs)
+    }
+
+    pub(super) fn changes(&self, key: &Key) -> bool {
+        self.flights.iter().any(|flight| flight.keys.contains(key))
+    }
+
     /// `told` says that the servers know already.
     pub(super) fn note_saved(&mut self, stamp: Stamp, told: bool, now: Instant) {
         if stamp > self.saved {
@@ -141,7 +164,15 @@ impl Inode {
             let session = cx.sessions[self.id.set().server(slot)].serial();
             members[slot].map_or(Share::Hopeless, |grant| Share::Awaited { grant, session })
         };
-        let flight = Flight { stamp, sent_at: cx.now, shares: std::array::from_fn(share), calls: Vec::new() };
+        let flight = Flight {
+            stamp,
+            prev,
+            sent_at: cx.now,
+            stat: apply::stat(&draft.head),
+            keys: draft.items.into_keys().collect(),
+            shares: std::array::from_fn(share),
+            calls: Vec::new(),
+        };
         self.pipeline.flights.push_back(flight);
         self.pipeline.untold_since = None;
     }
@@ -159,6 +190,7 @@ impl Inode {
         let synced = |flight: &Flight| flight.shares.iter().filter(|share| **share == Share::Synced).count();
         while let Some(flight) = self.pipeline.flights.pop_front_if(|flight| synced(flight) >= WRITE_QUORUM) {
             self.pipeline.note_saved(flight.stamp, false, cx.now);
+            self.pipeline.saved_stat = flight.stat.map(|attrs| (flight.stamp, attrs));
             flight.calls.into_iter().for_each(|(call, result)| self.finish(cx, call, result));
         }
         let Some(flight) = self.pipeline.flights.front() else { return };

@@ -9,6 +9,7 @@ mod acquire;
 mod combine;
 mod commit;
 mod fetch;
+mod loan;
 mod per_op;
 mod relay;
 mod serve;
@@ -25,6 +26,8 @@ use sixfold_proto::{Error, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
 use self::combine::Heat;
 use self::commit::Pipeline;
 use self::fetch::Fetches;
+pub(crate) use self::loan::LOAN_MAX;
+use self::loan::Loans;
 use self::per_op::Ritual;
 use self::relay::Relays;
 use self::tenure::Tenure;
@@ -60,6 +63,7 @@ pub(crate) struct Inode {
     pipeline: Pipeline,
     relays: Relays,
     heat: Heat,
+    loans: Loans,
     ritual: Ritual,
 }
 
@@ -77,6 +81,7 @@ impl Inode {
             pipeline: Pipeline::default(),
             relays: Relays::default(),
             heat: Heat::default(),
+            loans: Loans::default(),
             ritual: Ritual::default(),
         }
     }
@@ -138,11 +143,6 @@ impl Inode {
     /// Roughly the memory that it takes.
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Self>() + size_of::<Tenure>() + self.cache.bytes
-    }
-
-    /// Gives up the lock of an inode that is about to be forgotten.
-    pub(crate) fn close(mut self, cx: &mut Context) {
-        self.release(cx);
     }
 
     fn has_calls(&self) -> bool {

@@ -62,7 +62,7 @@ impl Inode {
                 && cx.now + SURELY_OVER < call.deadline
         };
         cx.config.locking == Locking::Combine
-            && !(self.relays.insist || self.needs_takeover)
+            && !(self.relays.insist || self.needs_takeover || self.id.is_name_lock())
             && cx.sessions.has_quorum(self.id.set(), Mode::Exclusive)
             && self.queue.iter().all(relayable)
             && self.combiner(cx).is_some()

@@ -1,13 +1,14 @@
 //! Piggybacking: running every waiting call under the lock, into one record.
 
 use sixfold_proto::head::Life;
+use sixfold_proto::item::Key;
 use sixfold_proto::message::{Mode, Relayed};
-use sixfold_proto::op::{Op, Update};
+use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, GrantId, READ_QUORUM, SET_SIZE, WRITE_QUORUM, WallTime};
 
 use super::{Context, Inode};
 use crate::Locking;
-use crate::apply::{Caller, Tried, View};
+use crate::apply::{self, Caller, Tried, View};
 use crate::call::Call;
 
 /// A batch takes no more calls once it has this many bytes, which bounds a record.
@@ -23,10 +24,40 @@ impl Inode {
             self.fix_cutoff(cx);
             match cx.config.locking {
                 Locking::PerOp => self.serve_one(cx),
-                _ => while self.run_batch(cx, self.members(cx), usize::MAX) > 0 && !self.queue.is_empty() {},
+                _ => {
+                    self.overtake(cx);
+                    while !self.queue.is_empty() && self.run_batch(cx, self.members(cx), usize::MAX) > 0 {}
+                }
             }
         }
         self.ritual.answer_if_unlocked(cx);
+    }
+
+    /// Answers the stats and lookups that need not wait for any record. A path through a hot inode
+    /// makes several of them, one after another.
+    fn overtake(&mut self, cx: &mut Context) {
+        let before = if self.pipeline.is_empty() {
+            apply::stat(&self.cache.head)
+        } else {
+            self.pipeline.stat_before_flights(cx.now)
+        };
+        for _ in 0..self.queue.len() {
+            let Some(call) = self.queue.pop_front() else { break };
+            let outcome = match &call.op {
+                Op::Look(Look::Stat) => before.map(Outcome::Attrs),
+                Op::Look(Look::Lookup(name)) => {
+                    let key = Key::entry(name);
+                    apply::lookup(&self.cache, name, &key)
+                        .filter(|_| !self.pipeline.changes(&key))
+                        .map(Outcome::Entry)
+                }
+                _ => None,
+            };
+            match outcome {
+                Some(outcome) => call.answer(cx, Ok(outcome)),
+                None => self.queue.push_back(call),
+            }
+        }
     }
 
     /// The members of the next record, if one can be sent now.

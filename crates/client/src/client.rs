@@ -9,7 +9,7 @@ use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::Relay;
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId};
+use sixfold_proto::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId, SetId};
 
 use crate::engine::Engine;
 use crate::fs::Local;
@@ -73,7 +73,7 @@ impl Client {
     pub async fn ask(&self, server: ServerId, query: Query) -> Result<Answer> {
         let answer = {
             let engine = &mut *self.engine();
-            if usize::from(server.set().0) >= engine.shared.config.sets {
+            if usize::from(server.set().0) >= SetId::COUNT_MAX {
                 return Err(Error::Invalid);
             }
             let now = engine.shared.clock.now();
@@ -138,6 +138,7 @@ impl Machine for Client {
         match event {
             Event::Reply(server, reply) => self.engine().handle_reply(server, reply),
             Event::Lost(server) => self.engine().handle_lost(server),
+            Event::Grown(sets) => self.engine().handle_grown(sets),
             Event::Request(..) | Event::Closed(_) => {}
         }
     }

@@ -45,7 +45,7 @@ impl FromStr for Locking {
 pub struct Config {
     /// The volume to use.
     pub volume: VolumeId,
-    /// How many sets it has.
+    /// How many of its sets take new inodes.
     pub sets: usize,
     /// Must be random, and new at every start.
     pub id: ClientId,

@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Relay, Reply, Request};
 use sixfold_proto::op::{Op, Outcome};
-use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
+use sixfold_proto::{Clock, InodeId, Instant, Result, ServerId};
 
 use crate::call::Call;
 use crate::ids::Ids;
@@ -79,12 +79,8 @@ impl Engine {
     pub(crate) fn submit(&mut self, id: InodeId, op: Op) -> oneshot::Receiver<Result<Outcome>> {
         let mut cx = self.shared.context();
         let (call, answer) = Call::own(&mut cx, op);
-        if usize::from(id.set().0) >= cx.config.sets {
-            call.answer(&mut cx, Err(Error::Gone(id)));
-        } else {
-            cx.stats.calls += 1;
-            self.touch(id).0.submit(call);
-        }
+        cx.stats.calls += 1;
+        self.touch(id).0.submit(call);
         answer
     }
 
@@ -148,6 +144,11 @@ impl Engine {
                 }
             }
         }
+    }
+
+    pub(crate) fn handle_grown(&mut self, sets: usize) {
+        self.shared.config.sets = sets;
+        self.shared.sessions.grow(sets);
     }
 
     pub(crate) fn handle_lost(&mut self, server: ServerId) {

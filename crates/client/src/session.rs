@@ -116,8 +116,18 @@ impl Sessions {
         (0..self.sessions.len() as u16).map(ServerId)
     }
 
+    pub(crate) fn grow(&mut self, sets: usize) {
+        if sets > self.short_since.len() {
+            self.sessions.resize_with(sets * SET_SIZE, Session::default);
+            self.short_since.resize(sets, [None; 2]);
+        }
+    }
+
     /// Connects to a set at its first use, so that a client pays only for the sets that it touches.
+    ///
+    /// An inode can show a new set before news of the set arrives. Its servers seem down until then.
     pub(crate) fn need(&mut self, set: SetId, now: Instant) {
+        self.grow(usize::from(set.0) + 1);
         if self[set.server(0)].state == State::Unused {
             set.servers().for_each(|server| self.connect(server, now));
             self.note_change(set, now);

@@ -10,7 +10,8 @@ use std::thread;
 use std::time::{self, Duration};
 
 use rustix::time::{ClockId, clock_gettime};
-use sixfold_net::{Runtime, Volume, listen};
+use sixfold_net::{Access, Authority, Post, Runtime, Volume, listen};
+use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::message::{Data, InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::record::{Change, Fragment, Record, Spare};
@@ -61,16 +62,19 @@ fn main() {
         if depth == 1 {
             blocking(bytes, trips);
         }
-        runtime(bytes, depth, trips);
+        [true, false].into_iter().for_each(|insecure| runtime(bytes, depth, trips, insecure));
     }
 }
 
-fn runtime(bytes: usize, depth: usize, trips: usize) {
+fn runtime(bytes: usize, depth: usize, trips: usize, insecure: bool) {
     let listener = listen("127.0.0.1:0").unwrap();
     let port = listener.local_addr().unwrap().port();
-    let addresses = (1..=6).map(|host| format!("127.0.0.{host}:{port}")).collect();
-    let volume = Volume::new(VolumeId(0), vec![addresses]).unwrap();
-    let _server = Runtime::start(Echo::default(), &volume, Some(listener)).unwrap();
+    let addresses: Vec<_> = (1..=6).map(|host| format!("127.0.0.{host}:{port}")).collect();
+    let volume = Volume::new(VolumeId(0), &addresses).unwrap().with_insecure(insecure);
+    let authority = Authority::generate(volume.id());
+    let access = |role| Access::new(volume.clone(), authority.lend(role)).unwrap();
+    let post = Post { listener, volume_file: None };
+    let _server = Runtime::start(Echo::default(), &access(Role::Server(SERVER)), Some(post)).unwrap();
 
     let (mut change, zero) = (Change::default(), Stamp::ZERO);
     change.runs.insert(0, vec![7; bytes].into());
@@ -79,8 +83,8 @@ fn runtime(bytes: usize, depth: usize, trips: usize) {
     let (done, finished) = channel();
     let echo =
         Echo { actions: vec![Action::Connect(SERVER)], request, left: trips - depth, done: Some(done) };
-    let client = Runtime::start(echo, &volume, None).unwrap();
-    measure(&format!("runtime, {depth} at once"), bytes, trips, || {
+    let client = Runtime::start(echo, &access(Role::Client), None).unwrap();
+    measure(&format!("{}, {depth} at once", if insecure { "insecure" } else { "TLS" }), bytes, trips, || {
         client.with(|echo| (0..depth).for_each(|_| echo.send()));
         finished.iter().take(depth).for_each(drop);
     });

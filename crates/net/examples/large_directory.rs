@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use sixfold_client::NewInode;
-use sixfold_net::{Connection, Options, Volume};
+use sixfold_net::{Access, Connection, Options};
 use sixfold_proto::InodeId;
+use sixfold_proto::access::Role;
 use sixfold_proto::head::Kind;
 use sixfold_proto::item::Name;
 
@@ -22,8 +23,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [_, volume, entries] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("usage: large_directory VOLUME-FILE ENTRIES".into());
     };
-    let (volume, entries) = (Volume::load(volume.as_ref())?, entries.parse::<u64>()?);
-    let writer = Connection::open(&volume, Options::default())?;
+    let (access, entries) = (Access::load(volume.as_ref(), Role::Client)?, entries.parse::<u64>()?);
+    let writer = Connection::open(&access, Options::default())?;
     let client = writer.client().clone();
     let (dir, _) = writer
         .block_on(async move { client.create(InodeId::ROOT, "large".into(), new(Kind::Directory)).await })?;
@@ -37,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         count = size;
 
         // A new client has nothing cached.
-        let reader = Connection::open(&volume, Options::default())?;
+        let reader = Connection::open(&access, Options::default())?;
         let one_lookup = median(|sample| {
             let client = reader.client().clone();
             reader.block_on(async move { client.lookup(dir, name(sample * size / SAMPLES)).await.map(drop) })

@@ -6,9 +6,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use sixfold_client::{Client, Config, Locking};
-use sixfold_proto::{ClientId, InodeId, ServerId};
+use sixfold_proto::{InodeId, ServerId};
 
-use crate::{Runtime, SystemClock, Volume, random};
+use crate::{Access, Runtime, SystemClock, random};
 
 /// How long a client that is leaving waits to get its goodbyes out.
 const GOODBYE_PATIENCE: Duration = Duration::from_secs(1);
@@ -43,15 +43,15 @@ pub struct Connection {
 
 impl Connection {
     /// Starts a client, and checks that it can read the volume.
-    pub fn open(volume: &Volume, options: Options) -> Result<Self, OpenError> {
-        let connection = Self::start(volume, options)?;
+    pub fn open(access: &Access, options: Options) -> Result<Self, OpenError> {
+        let connection = Self::start(access, options)?;
         let client = connection.client.clone();
         let Err(cause) = connection.block_on(async move { client.stat(InodeId::ROOT).await }) else {
             return Ok(connection);
         };
         let mut faults = String::new();
         for server in InodeId::ROOT.set().servers() {
-            if let Some((address, fault)) = volume.address(server).zip(connection.fault(server)) {
+            if let Some((address, fault)) = access.volume.address(server).zip(connection.fault(server)) {
                 let _ = write!(faults, "\n  server {server} at {address}: {fault}");
             }
         }
@@ -59,12 +59,12 @@ impl Connection {
     }
 
     /// Starts a client, whether or not any server is up.
-    pub fn start(volume: &Volume, options: Options) -> Result<Self, OpenError> {
-        let mut config = client_config(volume, &options.name);
+    pub fn start(access: &Access, options: Options) -> Result<Self, OpenError> {
+        let mut config = client_config(access, &options.name);
         config.locking = options.locking;
         config.cache_bytes = options.cache_bytes.unwrap_or(config.cache_bytes);
         let client = Client::new(config, Arc::new(SystemClock));
-        let runtime = Runtime::start(client.clone(), volume, None).map_err(OpenError::Start)?;
+        let runtime = Runtime::start(client.clone(), access, None).map_err(OpenError::Start)?;
         Ok(Self { client, runtime })
     }
 
@@ -100,8 +100,9 @@ impl Connection {
 }
 
 /// The usual settings for a new client in this process.
-pub(crate) fn client_config(volume: &Volume, name: &str) -> Config {
-    let mut config = Config::new(volume.id(), volume.sets(), ClientId(random()));
+pub(crate) fn client_config(access: &Access, name: &str) -> Config {
+    let mut config =
+        Config::new(access.volume.id(), access.volume.open_sets(), access.badge().client_id(random()));
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     config.name = format!("{host}:{} {name}", std::process::id()).trim_end().into();
     config

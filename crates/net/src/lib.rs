@@ -1,11 +1,17 @@
 //! Runs clients and servers on real sockets, clocks and threads.
 //!
-//! A [`Volume`] says where the servers are. A [`Runtime`] drives any
-//! [`Machine`](sixfold_proto::machine::Machine) over TCP. A program that wants to use a volume without
-//! mounting it starts from [`Connection`], and [`serve`] runs a server.
+//! A [`Volume`] says where the servers are, a [`Credential`] who a node is, and an [`Access`] holds both.
+//! A [`Runtime`] drives any [`Machine`](sixfold_proto::machine::Machine) over TLS. A program that wants to
+//! use a volume without mounting it starts from [`Connection`], and [`serve`] runs a server.
 
+mod access;
+mod channel;
 mod connection;
+mod credential;
+mod door;
+mod fault;
 mod frame;
+mod handshake;
 mod links;
 mod pool;
 mod runtime;
@@ -14,9 +20,11 @@ mod stream;
 mod system;
 mod volume;
 
+pub use access::{Access, AccessError, credential_path};
 pub use connection::{Connection, OpenError, Options};
-pub use links::listen;
-pub use runtime::Runtime;
-pub use service::{ServeError, serve};
-pub use system::{SystemClock, random};
+pub use credential::{Authority, Credential, CredentialError};
+pub use door::listen;
+pub use runtime::{Post, Runtime};
+pub use service::{ServeError, serve, with_kept_volume};
+pub use system::{SystemClock, random, replace_file};
 pub use volume::{Volume, VolumeError};

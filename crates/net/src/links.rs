@@ -2,35 +2,30 @@
 //!
 //! Connections with something to read take turns, so a busy one cannot starve the others. Messages
 //! pile up during a batch and leave in one write for each connection.
+//!
+//! A caller's requests reach the machine only if its badge allows them. Links also spread the volume's
+//! description: servers and administrators send theirs when a link opens and when it changes.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use mio::net::{TcpListener, TcpStream};
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use sixfold_proto::ServerId;
+use sixfold_proto::access::{Badge, Role, Verdict};
 use sixfold_proto::machine::{Action, Event, LinkId};
-use socket2::SockRef;
+use sixfold_proto::message::Reply;
 
-use crate::stream::{Fault, Stream};
-use crate::system::raise_file_limit;
+use crate::channel::{Channel, TURN_BYTES};
+use crate::fault::Fault;
+use crate::frame::Packet;
+use crate::stream::Stream;
+use crate::{Access, Volume};
 
-/// Links count up from zero, so they never reach this.
-const LISTENER: Token = Token(usize::MAX - 1);
 /// A caller that sends no message for this many tidyings is dropped. The machine never knew of it.
 const MUTE_TIDYINGS_MAX: u8 = 10;
-
-/// Opens a server's port, with room for every client to call at the same moment.
-pub fn listen(address: &str) -> io::Result<std::net::TcpListener> {
-    raise_file_limit();
-    // This sets SO_REUSEADDR, so a restarted server need not wait for its old connections to fade.
-    let listener = std::net::TcpListener::bind(address)?;
-    SockRef::from(&listener).listen(i32::MAX)?;
-    Ok(listener)
-}
 
 #[derive(Clone, Copy)]
 enum Peer {
@@ -49,7 +44,10 @@ struct Link {
 
 pub(crate) struct Links {
     registry: Registry,
-    listener: Option<TcpListener>,
+    pub(crate) access: Arc<Access>,
+    /// A newer description of the volume, which has come and is yet to be adopted.
+    pub(crate) news: Option<Volume>,
+    scratch: Vec<u8>,
     links: FxHashMap<LinkId, Link>,
     next_id: u64,
     servers: FxHashMap<ServerId, LinkId>,
@@ -61,15 +59,12 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn new(registry: Registry, listener: Option<std::net::TcpListener>) -> io::Result<Self> {
-        let mut listener = listener.map(TcpListener::from_std);
-        if let Some(listener) = &mut listener {
-            SockRef::from(&*listener).set_nonblocking(true)?;
-            registry.register(listener, LISTENER, Interest::READABLE)?;
-        }
-        Ok(Self {
+    pub(crate) fn new(registry: Registry, access: Access) -> Self {
+        Self {
             registry,
-            listener,
+            access: Arc::new(access),
+            news: None,
+            scratch: vec![0; TURN_BYTES],
             links: FxHashMap::default(),
             next_id: 0,
             servers: FxHashMap::default(),
@@ -77,20 +72,17 @@ impl Links {
             readable: VecDeque::new(),
             unflushed: Vec::new(),
             ended: Vec::new(),
-        })
+        }
     }
 
     /// Takes note that a socket is ready.
     pub(crate) fn handle_ready(&mut self, event: &mio::event::Event) {
-        if event.token() == LISTENER {
-            return self.accept();
-        }
         let id = LinkId(event.token().0 as u64);
         let Some(link) = self.links.get_mut(&id) else { return };
         if link.stream.handle_ready(event) && !std::mem::replace(&mut link.in_readable, true) {
             self.readable.push_back(id);
         }
-        if link.stream.unsent_bytes() > 0 {
+        if !link.stream.is_flushed() {
             self.flush_later(id);
         }
     }
@@ -100,16 +92,39 @@ impl Links {
         for _ in 0..self.readable.len() {
             let Some(id) = self.readable.pop_front() else { break };
             let Some(link) = self.links.get_mut(&id) else { continue };
+            let mut hear = |peer: Badge, volume: Volume| {
+                if peer.role >= Role::Admin
+                    && volume.supersedes(self.news.as_ref().unwrap_or(&self.access.volume))
+                {
+                    self.news = Some(volume);
+                }
+            };
             let more = match link.peer {
-                Peer::Server(server) => link.stream.receive(|reply| {
-                    if self.faults.remove(&server).is_some() {
-                        tracing::info!(%server, "server answers again");
+                Peer::Server(server) => link.stream.receive(&mut self.scratch, |peer, packet| {
+                    match packet {
+                        Packet::Volume(volume) => hear(peer, volume),
+                        Packet::Message(reply) => {
+                            if self.faults.remove(&server).is_some() {
+                                tracing::info!(%server, "server answers again");
+                            }
+                            handle(Event::Reply(server, reply));
+                        }
                     }
-                    handle(Event::Reply(server, reply));
+                    Ok(())
                 }),
-                Peer::Client(_) => link.stream.receive(|request| {
-                    link.mute_for = None;
-                    handle(Event::Request(id, request));
+                Peer::Client(_) => link.stream.receive(&mut self.scratch, |peer, packet| {
+                    match packet {
+                        Packet::Volume(volume) => hear(peer, volume),
+                        Packet::Message(request) => match peer.judge(&request) {
+                            Verdict::Allow => {
+                                link.mute_for = None;
+                                handle(Event::Request(id, request));
+                            }
+                            Verdict::Ignore => {}
+                            Verdict::Refuse(reason) => return Err(Fault::Refused(reason)),
+                        },
+                    }
+                    Ok(())
                 }),
             };
             match more {
@@ -121,21 +136,26 @@ impl Links {
         !self.readable.is_empty()
     }
 
-    /// Carries out an action. After a `Connect`, messages wait until the link is given its address.
-    pub(crate) fn act(&mut self, action: Action) {
+    /// Carries out an action. After a `Connect`, messages wait until the link is given its channel.
+    pub(crate) fn act(
+        &mut self,
+        action: Action,
+        dial: impl FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<()>,
+    ) {
         match action {
             Action::Connect(server) => {
                 self.disconnect(server);
                 let id = self.add(Peer::Server(server), None);
                 self.servers.insert(server, id);
+                dial(id, server, self.access.clone()).unwrap_or_else(|error| self.fail(id, &error.into()));
             }
             Action::Send(server, request) => {
                 if let Some(&id) = self.servers.get(&server) {
-                    self.push(id, &request);
+                    self.push(id, &Packet::Message(request));
                 }
             }
             Action::Disconnect(server) => self.disconnect(server),
-            Action::Reply(id, reply) => self.push(id, &reply),
+            Action::Reply(id, reply) => self.push(id, &Packet::Message(reply)),
             Action::Close(id) => {
                 if let Some(mut link) = self.links.remove(&id) {
                     let _ = link.stream.flush(); // It ends now, however that went.
@@ -144,11 +164,30 @@ impl Links {
         }
     }
 
-    /// Connects the link that is waiting for this server's address, unless it has been dropped meanwhile.
-    pub(crate) fn dial(&mut self, server: ServerId, address: io::Result<SocketAddr>) {
-        if let Some(&id) = self.servers.get(&server) {
-            self.attach(id, address.and_then(TcpStream::connect));
+    /// Takes in a caller that has come through the door.
+    pub(crate) fn admit(&mut self, channel: Channel, address: SocketAddr) {
+        let id = self.add(Peer::Client(address), Some(0));
+        self.attach(id, Ok(channel));
+    }
+
+    /// Gives a link the outcome of its handshake, unless it has been dropped meanwhile.
+    pub(crate) fn attach(&mut self, id: LinkId, channel: Result<Channel, Fault>) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let token = Token(id.0 as usize);
+        match channel.and_then(|channel| Ok(link.stream.attach(channel, &self.registry, token)?)) {
+            Ok(()) => self.greet(id),
+            Err(fault) => self.fail(id, &fault),
         }
+    }
+
+    /// Goes by a newer description from now on, and passes it on.
+    pub(crate) fn adopt(&mut self, volume: Volume) {
+        let moved = |server: ServerId| volume.address(server) != self.access.volume.address(server);
+        let stale: Vec<_> =
+            self.servers.iter().filter(|(server, _)| moved(**server)).map(|(_, id)| *id).collect();
+        stale.into_iter().for_each(|id| self.fail(id, &Fault::Refused("it has a new address".into())));
+        Arc::make_mut(&mut self.access).volume = volume;
+        self.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.greet(id));
     }
 
     /// Sends what the batch has queued.
@@ -173,7 +212,7 @@ impl Links {
         self.ended.drain(..)
     }
 
-    /// Shrinks quiet buffers, drops mute callers, and accepts any that a lack of descriptors held up.
+    /// Shrinks quiet buffers, and drops mute callers.
     pub(crate) fn tidy(&mut self) {
         let mut mute = Vec::new();
         for (&id, link) in &mut self.links {
@@ -182,28 +221,23 @@ impl Links {
             mute.extend((link.mute_for == Some(MUTE_TIDYINGS_MAX)).then_some(id));
         }
         mute.into_iter().for_each(|id| self.fail(id, &Fault::Mute));
-        self.accept();
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
-        self.links.values().all(|link| link.stream.unsent_bytes() == 0)
+        self.links.values().all(|link| link.stream.is_flushed())
     }
 
     pub(crate) fn fault(&self, server: ServerId) -> Option<String> {
         self.faults.get(&server).cloned()
     }
 
-    fn accept(&mut self) {
-        while let Some(listener) = &self.listener {
-            match listener.accept() {
-                Ok((socket, address)) => {
-                    let id = self.add(Peer::Client(address), Some(0));
-                    self.attach(id, Ok(socket));
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                Err(error) => return tracing::error!(%error, "cannot accept connections"),
-            }
+    /// Ends a link whose peer is revoked. Any other is told of the volume, if it would believe us.
+    fn greet(&mut self, id: LinkId) {
+        let Some(peer) = self.links.get(&id).and_then(|link| link.stream.peer()) else { return };
+        match self.access.check_standing(peer) {
+            Err(fault) => self.fail(id, &fault),
+            Ok(()) if self.access.badge().role < Role::Admin => self.flush_later(id),
+            Ok(()) => self.push(id, &Packet::<()>::Volume(self.access.volume.clone())),
         }
     }
 
@@ -215,17 +249,9 @@ impl Links {
         LinkId(self.next_id)
     }
 
-    fn attach(&mut self, id: LinkId, socket: io::Result<TcpStream>) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        match socket.and_then(|socket| link.stream.attach(socket, &self.registry, Token(id.0 as usize))) {
-            Ok(()) => self.flush_later(id),
-            Err(error) => self.fail(id, &error.into()),
-        }
-    }
-
-    fn push(&mut self, id: LinkId, message: &impl Serialize) {
+    fn push(&mut self, id: LinkId, packet: &Packet<impl Serialize>) {
         if let Some(link) = self.links.get_mut(&id) {
-            link.stream.push(message);
+            link.stream.push(packet);
             self.flush_later(id);
         }
     }
@@ -244,7 +270,7 @@ impl Links {
     }
 
     fn fail(&mut self, id: LinkId, fault: &Fault) {
-        let Some(link) = self.links.remove(&id) else { return };
+        let Some(mut link) = self.links.remove(&id) else { return };
         match link.peer {
             Peer::Server(server) => {
                 self.servers.remove(&server);
@@ -261,6 +287,10 @@ impl Links {
                     cause => tracing::warn!(%address, %cause, "dropped a connection"),
                 }
                 self.ended.extend(link.mute_for.is_none().then_some(Event::Closed(id)));
+                if let Fault::Refused(reason) = fault {
+                    link.stream.push(&Packet::Message(Reply::Rejected(reason.clone())));
+                    return drop(link.stream.flush());
+                }
             }
         }
         link.stream.abort();

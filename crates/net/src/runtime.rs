@@ -3,21 +3,25 @@
 //! One mutex guards the machine and its connections. One thread waits for sockets and timers. Any other
 //! thread that has work for the machine takes the mutex, runs the machine and writes to the sockets
 //! itself, so no message waits for a second thread to wake.
+//!
+//! Handshakes cost far more than messages, and none is done under the mutex. A call has a thread of its
+//! own until it is through, and callers are answered at the [`door`].
 
-use std::collections::HashSet;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use sixfold_proto::machine::{Action, Machine};
+use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::{Clock, Instant, ServerId};
 
+use crate::door::{self, Doorstop};
 use crate::links::Links;
 use crate::system::Alarm;
-use crate::{SystemClock, Volume, random};
+use crate::{Access, SystemClock, Volume};
 
 const ALARM: Token = Token(usize::MAX);
 const BATCH_EVENTS_MAX: usize = 256;
@@ -26,16 +30,23 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// A running machine. Clones share it, and it stops when the last of them is dropped.
 pub struct Runtime<M>(Arc<Mutex<Node<M>>>);
 
+/// What a server has and a client has not.
+pub struct Post {
+    /// Where it is called.
+    pub listener: TcpListener,
+    /// Where it keeps each newer description of the volume that it hears of.
+    pub volume_file: Option<PathBuf>,
+}
+
 struct Node<M> {
     machine: M,
-    volume: Volume,
+    volume_file: Option<PathBuf>,
+    door: Option<Doorstop>,
     links: Links,
     alarm: Alarm,
     tidy_at: Instant,
     /// Kept between runs for its capacity.
     actions: Vec<Action>,
-    /// Servers whose host names are being looked up.
-    resolving: HashSet<ServerId>,
     this: Weak<Mutex<Self>>,
 }
 
@@ -46,25 +57,32 @@ impl<M> Clone for Runtime<M> {
 }
 
 impl<M: Machine + 'static> Runtime<M> {
-    /// Starts to drive `machine`, whose clock must be the [`SystemClock`]. A server brings a listener.
-    pub fn start(machine: M, volume: &Volume, listener: Option<TcpListener>) -> io::Result<Self> {
+    /// Starts to drive `machine`, whose clock must be the [`SystemClock`].
+    pub fn start(machine: M, access: &Access, post: Option<Post>) -> io::Result<Self> {
         let poll = Poll::new()?;
-        let links = Links::new(poll.registry().try_clone()?, listener)?;
+        let links = Links::new(poll.registry().try_clone()?, access.clone());
         let alarm = Alarm::new(poll.registry(), ALARM)?;
         let runtime = Self(Arc::new_cyclic(|this| {
             Mutex::new(Node {
                 machine,
-                volume: volume.clone(),
+                volume_file: None,
+                door: None,
                 links,
                 alarm,
                 tidy_at: SystemClock.now() + TIDY_EVERY,
                 actions: Vec::new(),
-                resolving: HashSet::new(),
                 this: this.clone(),
             })
         }));
         let node = Arc::downgrade(&runtime.0);
         thread::Builder::new().name("network".into()).spawn(move || Self::poll_until_dropped(poll, &node))?;
+        if let Some(Post { listener, volume_file }) = post {
+            let (this, mut node) = (Arc::downgrade(&runtime.0), runtime.lock());
+            let admit =
+                move |channel, address| Self::with_links(&this, |links| links.admit(channel, address));
+            node.door = Some(door::open(listener, access.credential.clone(), admit)?);
+            node.volume_file = volume_file;
+        }
         runtime.with(|_| ());
         Ok(runtime)
     }
@@ -101,6 +119,15 @@ impl<M: Machine + 'static> Runtime<M> {
         self.lock().links.fault(server)
     }
 
+    /// For threads that must not keep the node alive.
+    fn with_links(node: &Weak<Mutex<Node<M>>>, work: impl FnOnce(&mut Links)) {
+        if let Some(runtime) = node.upgrade().map(Self) {
+            let mut node = runtime.lock();
+            work(&mut node.links);
+            node.run();
+        }
+    }
+
     fn lock(&self) -> MutexGuard<'_, Node<M>> {
         self.0.lock().expect("the machine has panicked")
     }
@@ -130,8 +157,21 @@ impl<M: Machine + 'static> Node<M> {
             }
         }
         let more = self.links.receive(|event| self.machine.handle(event));
+        if let Some(volume) = self.links.news.take() {
+            self.adopt(volume);
+        }
         self.run();
         more
+    }
+
+    /// The file is synced on the spot: changes are rare, and whoever is told of one may rely on it.
+    fn adopt(&mut self, volume: Volume) {
+        tracing::info!(version = volume.version(), sets = volume.sets(), "the volume has changed");
+        if let Some(Err(error)) = self.volume_file.as_ref().map(|path| volume.save(path)) {
+            tracing::error!(%error, "after a restart, this server will have to hear of the change again");
+        }
+        self.machine.handle(Event::Grown(volume.open_sets()));
+        self.links.adopt(volume);
     }
 
     fn handle_alarm(&mut self) {
@@ -158,40 +198,13 @@ impl<M: Machine + 'static> Node<M> {
     }
 
     fn act(&mut self, action: Action) {
-        let called = if let Action::Connect(server) = action { Some(server) } else { None };
-        self.links.act(action);
-        let Some(server) = called else { return };
-        let Some(address) = self.volume.address(server) else {
-            return self.links.dial(server, Err(io::Error::other("the volume has no such server")));
-        };
-        match address.parse() {
-            Ok(address) => self.links.dial(server, Ok(address)),
-            Err(_) if self.resolving.contains(&server) => {}
-            Err(_) => self.dial_by_name(server, address.to_owned()),
-        }
-    }
-
-    /// A lookup can take seconds, so it has a thread of its own.
-    fn dial_by_name(&mut self, server: ServerId, name: String) {
-        let node = self.this.clone();
-        let lookup = thread::Builder::new().name("resolve".into()).spawn(move || {
-            let address = resolve(&name);
-            let Some(runtime) = node.upgrade().map(Runtime) else { return };
-            let mut node = runtime.lock();
-            node.resolving.remove(&server);
-            node.links.dial(server, address);
-            node.run();
+        self.links.act(action, |id, server, access| {
+            let node = self.this.clone();
+            let call = move || {
+                let channel = access.call(server);
+                Runtime::with_links(&node, |links| links.attach(id, channel));
+            };
+            thread::Builder::new().name("call".into()).spawn(call).map(drop)
         });
-        match lookup {
-            Ok(_) => _ = self.resolving.insert(server),
-            Err(error) => self.links.dial(server, Err(error)),
-        }
     }
-}
-
-/// One of a name's addresses, at random, so that retries find the one on which the server listens.
-fn resolve(name: &str) -> io::Result<SocketAddr> {
-    let addresses: Vec<_> = name.to_socket_addrs()?.collect();
-    let pick = (random() as usize).checked_rem(addresses.len());
-    pick.map(|index| addresses[index]).ok_or_else(|| io::Error::other("the host has no address"))
 }

@@ -16,9 +16,10 @@ use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
 use crate::pool::Pool;
-use crate::{Runtime, SystemClock, Volume, random};
+use crate::{Access, Post, Runtime, SystemClock, Volume, random};
 
 const DISK_THREADS_MAX: usize = 32;
+const KEPT_VOLUME: &str = "sixfold-volume.toml";
 
 /// Why a server cannot start, or cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +38,7 @@ pub enum ServeError {
 /// A store that turns out to be damaged is opened again, and the server starts afresh as if its process
 /// had. Any other failure of the disk ends it.
 pub fn serve(
-    volume: &Volume,
+    access: &Access,
     server: ServerId,
     listener: &TcpListener,
     folder: &Path,
@@ -45,10 +46,12 @@ pub fn serve(
 ) -> Result<Infallible, ServeError> {
     let mut ready = Some(ready);
     loop {
+        let access = &with_kept_volume(access, folder);
+        let volume = access.volume();
         let identity = Identity { volume: volume.id(), server };
         let store = Store::open(FolderDisk::open(folder)?, identity, Options::default())?;
         let mut config = Config {
-            client: client_config(volume, &format!("server {server}")),
+            client: client_config(access, &format!("server {server}")),
             boot: BootId(random() as u32),
         };
         config.client.host = Some(server);
@@ -56,7 +59,9 @@ pub fn serve(
 
         let (failed, failure) = mpsc::sync_channel(1);
         let host = Host { server: Server::new(config, store, Arc::new(SystemClock)), disk: None, failed };
-        let started = listener.try_clone().and_then(|listener| Runtime::start(host, volume, Some(listener)));
+        let post = |listener| Post { listener, volume_file: Some(folder.join(KEPT_VOLUME)) };
+        let started =
+            listener.try_clone().and_then(|listener| Runtime::start(host, access, Some(post(listener))));
         let runtime = started.map_err(ServeError::Network)?;
         runtime.with(|host| host.disk = Some(DiskThreads::new(&runtime)));
         ready.take().into_iter().for_each(|ready| ready());
@@ -69,6 +74,13 @@ pub fn serve(
         drop(runtime.with(|host| host.disk.take()));
         runtime.stop();
     }
+}
+
+/// Goes by the description in a server's data folder, if that is the newer. If it is lost, the other
+/// servers supply it again.
+pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
+    let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| kept.supersedes(&access.volume));
+    Access { volume: kept.unwrap_or_else(|| access.volume.clone()), credential: access.credential.clone() }
 }
 
 enum Failure {

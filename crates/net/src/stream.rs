@@ -1,38 +1,29 @@
-//! One TCP connection that carries messages and never blocks. Only this module reads or writes a socket.
+//! One connection that carries packets and never blocks.
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sixfold_proto::access::Badge;
 use sixfold_proto::wire::MESSAGE_BYTES_MAX;
 use socket2::SockRef;
 
-use crate::frame::{Inbox, Outbox, Violation};
+use crate::channel::Channel;
+use crate::fault::Fault;
+use crate::frame::{Inbox, Outbox, Packet};
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
 const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 
-/// Why a connection ended.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Fault {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Violation(#[from] Violation),
-    #[error("the peer has left more than {UNSENT_BYTES_MAX} bytes unread")]
-    Backlog,
-    #[error("the peer connected and then said nothing")]
-    Mute,
-}
-
 #[derive(Default)]
 pub(crate) struct Stream {
-    /// Absent while the peer's name is being looked up. Messages wait in the outbox meanwhile.
-    socket: Option<TcpStream>,
+    /// Absent until the handshake is over. Packets wait in the outbox meanwhile.
+    channel: Option<Channel>,
     inbox: Inbox,
     outbox: Outbox,
     /// A write would fail now, and the socket will say when that changes.
@@ -44,17 +35,17 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    /// Gives the stream its socket, which may still be connecting.
-    pub(crate) fn attach(
-        &mut self,
-        mut socket: TcpStream,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<()> {
-        socket.set_nodelay(true)?;
-        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        self.socket = Some(socket);
+    pub(crate) fn attach(&mut self, channel: Channel, registry: &Registry, token: Token) -> io::Result<()> {
+        channel.socket.set_nonblocking(true)?;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        registry.register(&mut SourceFd(&channel.socket.as_raw_fd()), token, interest)?;
+        self.channel = Some(channel);
         Ok(())
+    }
+
+    /// Who is at the other end, once that is known.
+    pub(crate) fn peer(&self) -> Option<Badge> {
+        self.channel.as_ref().map(|channel| channel.peer)
     }
 
     /// Takes note of what the socket can do, and says whether there is something to receive.
@@ -64,43 +55,47 @@ impl Stream {
         self.ending || event.is_readable()
     }
 
-    /// Delivers one turn's worth of messages, and says whether the stream needs another turn.
-    pub(crate) fn receive<T: DeserializeOwned>(&mut self, mut deliver: impl FnMut(T)) -> Result<bool, Fault> {
-        let Some(socket) = &self.socket else { return Ok(false) };
-        let more = match self.inbox.fill(socket) {
+    /// Delivers one turn's worth of packets, and says whether the stream needs another turn.
+    pub(crate) fn receive<M: DeserializeOwned>(
+        &mut self,
+        scratch: &mut [u8],
+        mut deliver: impl FnMut(Badge, Packet<M>) -> Result<(), Fault>,
+    ) -> Result<bool, Fault> {
+        let Some(channel) = &mut self.channel else { return Ok(false) };
+        let more = match channel.read(scratch, |bytes| self.inbox.push(bytes)) {
             Ok(more) => more || self.ending,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => false,
-            Err(error) => return Err(self.write_error.take().unwrap_or(error).into()),
+            Err(Fault::Io(error)) if error.kind() == ErrorKind::WouldBlock => false,
+            Err(fault) => return Err(self.write_error.take().map_or(fault, Fault::Io)),
         };
-        while let Some(message) = self.inbox.pop()? {
-            deliver(message);
+        while let Some(packet) = self.inbox.pop()? {
+            deliver(channel.peer, packet)?;
         }
         Ok(more)
     }
 
-    /// Queues a message for the next [`flush`](Self::flush).
-    pub(crate) fn push(&mut self, message: &impl Serialize) {
-        self.outbox.push(message);
+    /// Queues a packet for the next [`flush`](Self::flush).
+    pub(crate) fn push(&mut self, packet: &Packet<impl Serialize>) {
+        self.outbox.push(packet);
     }
 
     /// Sends all that the socket will take.
     pub(crate) fn flush(&mut self) -> Result<(), Fault> {
-        if let Some(socket) = self.socket.as_ref().filter(|_| !self.full && self.write_error.is_none()) {
-            match self.outbox.drain(socket) {
+        if let Some(channel) = self.channel.as_mut().filter(|_| !self.full && self.write_error.is_none()) {
+            match self.outbox.drain(&mut *channel) {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.full = true,
                 Err(error) => {
                     self.write_error = Some(error);
                     // This makes the reading side end. If it fails, that side has ended already.
-                    let _ = socket.shutdown(Shutdown::Both);
+                    let _ = channel.socket.shutdown(Shutdown::Both);
                 }
             }
         }
-        if self.unsent_bytes() > UNSENT_BYTES_MAX { Err(Fault::Backlog) } else { Ok(()) }
+        if self.outbox.unsent_bytes() > UNSENT_BYTES_MAX { Err(Fault::Backlog) } else { Ok(()) }
     }
 
-    pub(crate) fn unsent_bytes(&self) -> usize {
-        self.outbox.unsent_bytes()
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.outbox.unsent_bytes() == 0 && self.channel.as_ref().is_none_or(Channel::is_flushed)
     }
 
     /// Gives back memory that has not been needed since the last call.
@@ -111,7 +106,7 @@ impl Stream {
 
     /// Closes the connection, and makes the kernel too discard what it has not yet sent.
     pub(crate) fn abort(self) {
-        if let Some(socket) = &self.socket {
+        if let Some(Channel { socket, .. }) = &self.channel {
             // The network can deliver late in any case, so the protocol does not depend on this.
             let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
         }

@@ -1,7 +1,10 @@
-//! What the operating system gives a node: time, chance and file descriptors.
+//! What the operating system gives a node: time, chance, files and descriptors.
 
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -68,6 +71,15 @@ impl Alarm {
 /// A number from the kernel's generator, for ids that must never repeat.
 pub fn random() -> u64 {
     getrandom::u64().expect("Linux always has random numbers")
+}
+
+/// Gives a file these contents and permissions. A power cut leaves the old file or the new.
+pub fn replace_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    let draft = std::path::absolute(path)?.with_extension(format!("{:x}.draft", random()));
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    draft.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 /// Lifts the limit on open files as far as allowed: the usual 1,024 is less than a socket for each client.

@@ -1,22 +1,34 @@
-//! The volume file, which tells every node who the servers are.
+//! The volume's description, which tells every node who the servers are and who is no longer welcome.
 //!
 //! ```toml
 //! id = "5f0c2a9e41d7b368"
+//! version = 3
 //! sets = [["a:7400", "b:7400", "c:7400", "d:7400", "e:7400", "f:7400"]]
+//! revoked = ["9d1e6a0b7c55f2e4"]
 //! ```
+//!
+//! Every change raises the version, and a node goes by the highest that it has heard of.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use sixfold_proto::{SET_SIZE, ServerId, SetId, VolumeId};
+use sixfold_proto::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
 
-/// A volume's name, and the address of each of its servers.
-#[derive(Clone, Debug, PartialEq, Eq)]
+use crate::replace_file;
+
+/// One version of a volume's description.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Text", into = "Text")]
 pub struct Volume {
     id: VolumeId,
+    version: u64,
     addresses: Vec<String>,
+    /// The last few sets, whose servers may not be running yet.
+    waiting_sets: usize,
+    revoked: BTreeSet<CredentialId>,
+    insecure: bool,
 }
 
 /// Why there is no volume to use.
@@ -29,7 +41,7 @@ pub enum VolumeError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
-    #[error("the id {0:?} is not 16 hexadecimal digits")]
+    #[error("{0}")]
     Id(String),
     #[error("a volume has 1 to {max} sets, not {0}", max = SetId::COUNT_MAX)]
     SetCount(usize),
@@ -41,16 +53,24 @@ pub enum VolumeError {
     SharedAddress(String),
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct Text {
     id: String,
+    version: u64,
     sets: Vec<Vec<String>>,
+    waiting_sets: usize,
+    revoked: Vec<String>,
+    insecure: bool,
 }
 
 impl Volume {
-    /// A volume on servers at these addresses. Each is `HOST:PORT`, and each set has six.
-    pub fn new(id: VolumeId, sets: Vec<Vec<String>>) -> Result<Self, VolumeError> {
+    /// A volume on servers at these addresses. Each is `HOST:PORT`, and each six in a row are a set.
+    pub fn new(id: VolumeId, addresses: &[String]) -> Result<Self, VolumeError> {
+        Self::from_sets(id, &in_sets(addresses))
+    }
+
+    fn from_sets(id: VolumeId, sets: &[Vec<String>]) -> Result<Self, VolumeError> {
         if !(1..=SetId::COUNT_MAX).contains(&sets.len()) {
             return Err(VolumeError::SetCount(sets.len()));
         }
@@ -68,7 +88,7 @@ impl Volume {
                 return Err(VolumeError::SharedAddress(address.clone()));
             }
         }
-        Ok(Self { id, addresses })
+        Ok(Self { id, version: 1, addresses, waiting_sets: 0, revoked: BTreeSet::new(), insecure: false })
     }
 
     /// Reads a volume file.
@@ -79,10 +99,60 @@ impl Volume {
 
     /// Writes a volume file, and syncs it.
     pub fn save(&self, path: &Path) -> Result<(), VolumeError> {
-        let sets = self.addresses.chunks(SET_SIZE).map(<[String]>::to_vec).collect();
-        let text = toml::to_string_pretty(&Text { id: self.id.to_string(), sets }).expect("strings encode");
-        let saved = fs::write(path, text).and_then(|()| fs::File::open(path)?.sync_all());
-        saved.map_err(|cause| VolumeError::from(cause).in_file(path))
+        let text = toml::to_string_pretty(self).expect("strings and numbers encode");
+        replace_file(path, &text, 0o644).map_err(|cause| VolumeError::from(cause).in_file(path))
+    }
+
+    /// The next version, in which the servers have these addresses. Sets beyond the old ones wait.
+    pub fn with_addresses(&self, addresses: &[String]) -> Result<Self, VolumeError> {
+        let checked = Self::new(self.id, addresses)?;
+        let waiting_sets = checked.sets().saturating_sub(self.open_sets());
+        Ok(Self { addresses: checked.addresses, waiting_sets, ..self.next() })
+    }
+
+    /// The next version, in which every set takes new inodes.
+    pub fn with_sets_open(&self) -> Self {
+        Self { waiting_sets: 0, ..self.next() }
+    }
+
+    /// The next version, in which a credential is good for nothing.
+    pub fn with_revoked(&self, credential: CredentialId) -> Self {
+        Self { revoked: self.revoked.iter().copied().chain([credential]).collect(), ..self.next() }
+    }
+
+    /// The next version, in which traffic is or is not in the clear. A node reads this only at its start.
+    pub fn with_insecure(&self, insecure: bool) -> Self {
+        Self { insecure, ..self.next() }
+    }
+
+    /// Whether this is a later description of the same volume.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.id == other.id && self.version > other.version && self.open_sets() >= other.open_sets()
+    }
+
+    /// Rises with every change.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Whether a credential is good for nothing.
+    pub fn has_revoked(&self, credential: CredentialId) -> bool {
+        self.revoked.contains(&credential)
+    }
+
+    /// Whether connections go on unencrypted after their handshake. That is only for measuring.
+    pub fn is_insecure(&self) -> bool {
+        self.insecure
+    }
+
+    /// How many of its sets take new inodes. They are the first.
+    pub fn open_sets(&self) -> usize {
+        self.sets() - self.waiting_sets
+    }
+
+    /// Where each server listens, in order.
+    pub fn addresses(&self) -> &[String] {
+        &self.addresses
     }
 
     /// Its name.
@@ -106,11 +176,38 @@ impl Volume {
     }
 
     fn parse(text: &str) -> Result<Self, VolumeError> {
-        let Text { id, sets } = toml::from_str(text)?;
-        match u64::from_str_radix(&id, 16) {
-            Ok(number) if id.len() == 16 => Self::new(VolumeId(number), sets),
-            _ => Err(VolumeError::Id(id)),
+        toml::from_str::<Text>(text)?.try_into()
+    }
+
+    fn next(&self) -> Self {
+        Self { version: self.version.saturating_add(1), ..self.clone() }
+    }
+}
+
+fn in_sets(addresses: &[String]) -> Vec<Vec<String>> {
+    addresses.chunks(SET_SIZE).map(<[String]>::to_vec).collect()
+}
+
+impl TryFrom<Text> for Volume {
+    type Error = VolumeError;
+
+    fn try_from(
+        Text { id, version, sets, waiting_sets, revoked, insecure }: Text,
+    ) -> Result<Self, VolumeError> {
+        let volume = Self::from_sets(id.parse().map_err(VolumeError::Id)?, &sets)?;
+        let revoked =
+            revoked.iter().map(|id| id.parse()).collect::<Result<_, _>>().map_err(VolumeError::Id)?;
+        if waiting_sets >= volume.sets() {
+            return Err(VolumeError::SetCount(0));
         }
+        Ok(Self { version, waiting_sets, revoked, insecure, ..volume })
+    }
+}
+
+impl From<Volume> for Text {
+    fn from(Volume { id, version, addresses, waiting_sets, revoked, insecure }: Volume) -> Self {
+        let revoked = revoked.iter().map(ToString::to_string).collect();
+        Self { id: id.to_string(), version, sets: in_sets(&addresses), waiting_sets, revoked, insecure }
     }
 }
 

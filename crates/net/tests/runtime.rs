@@ -2,16 +2,20 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use sixfold_net::{Runtime, SystemClock, Volume, listen};
+use sixfold_net::{Access, Authority, Post, Runtime, SystemClock, Volume, listen};
+use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Reply, Request};
 use sixfold_proto::{Clock, InodeId, Instant, ServerId, VolumeId};
 
 const SERVER: ServerId = ServerId(0);
 const PATIENCE: Duration = Duration::from_secs(30);
+
+static AUTHORITY: LazyLock<Authority> = LazyLock::new(|| Authority::generate(VolumeId(1)));
 
 struct Puppet {
     events: Sender<Event>,
@@ -39,12 +43,14 @@ struct Node {
 impl Node {
     fn start(server_address: &str, listener: Option<TcpListener>) -> Self {
         let others = (1..6).map(|port| format!("127.0.0.1:{port}"));
-        let volume =
-            Volume::new(VolumeId(1), vec![[server_address.into()].into_iter().chain(others).collect()])
-                .unwrap();
+        let addresses: Vec<_> = [server_address.into()].into_iter().chain(others).collect();
+        let role = if listener.is_some() { Role::Server(SERVER) } else { Role::Client };
+        let access =
+            Access::new(Volume::new(VolumeId(1), &addresses).unwrap(), AUTHORITY.lend(role)).unwrap();
+        let post = listener.map(|listener| Post { listener, volume_file: None });
         let (sender, events) = channel();
         let puppet = Puppet { events: sender, orders: Vec::new() };
-        Self { runtime: Runtime::start(puppet, &volume, listener).unwrap(), events }
+        Self { runtime: Runtime::start(puppet, &access, post).unwrap(), events }
     }
 
     fn server() -> (Self, String) {

@@ -47,6 +47,10 @@ number!(
     ClientId(u64), "{:016x}"
 );
 number!(
+    /// Chosen at random when a credential is issued.
+    CredentialId(u64), "{:016x}"
+);
+number!(
     /// One client's one spell with one inode's lock. Chosen at random.
     TenureId(u64), "{:016x}"
 );
@@ -54,6 +58,21 @@ number!(
     /// Names an inode for ever, and says where it lives: number, then set, then a directory bit.
     InodeId(u64), "{}"
 );
+
+macro_rules! hexadecimal {
+    ($($name:ident),*) => {$(
+        impl std::str::FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+                number.map(Self).ok_or_else(|| format!("the id {text:?} is not 16 hexadecimal digits"))
+            }
+        }
+    )*};
+}
+
+hexadecimal!(VolumeId, CredentialId);
 
 impl SetId {
     /// The most sets that inode ids can name.

@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a clock or a disk. Start with [`record`], which says what an inode
 //! is, then [`message`], which says how it is locked and changed.
 
+pub mod access;
 pub mod code;
 pub mod error;
 pub mod head;
@@ -18,7 +19,9 @@ pub mod time;
 pub mod wire;
 
 pub use error::{Error, Result};
-pub use id::{BootId, ClientId, GrantId, InodeId, OpId, ServerId, SetId, Stamp, TenureId, VolumeId};
+pub use id::{
+    BootId, ClientId, CredentialId, GrantId, InodeId, OpId, ServerId, SetId, Stamp, TenureId, VolumeId,
+};
 pub use time::{Clock, Instant, WallTime};
 
 /// Servers in a set, and cells in a stripe.

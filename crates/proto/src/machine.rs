@@ -20,6 +20,8 @@ pub enum Event {
     Request(LinkId, Request),
     /// A client's connection has broken.
     Closed(LinkId),
+    /// The volume has grown, and this many sets now take new inodes.
+    Grown(usize),
 }
 
 /// Something that a node wants done, in the order given.

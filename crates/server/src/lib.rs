@@ -140,7 +140,7 @@ impl Machine for Server {
             }
             Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
             Event::Closed(link) => self.core.lock().handle_closed(link),
-            Event::Reply(..) | Event::Lost(_) => self.client.handle(event),
+            Event::Reply(..) | Event::Lost(_) | Event::Grown(_) => self.client.handle(event),
         }
     }
 

@@ -27,6 +27,9 @@ pub(crate) struct Args {
     /// Sets of six servers in its own cluster [default: 2].
     #[arg(long, conflicts_with = "mounts")]
     sets: Option<u16>,
+    /// Leave its own cluster's traffic unencrypted, to see what encryption costs.
+    #[arg(long, conflicts_with = "mounts")]
+    insecure: bool,
     /// Make its own cluster inside this folder, whose disk is thus the one measured.
     #[arg(long, conflicts_with = "mounts", default_value = "/var/tmp")]
     dir: PathBuf,
@@ -63,6 +66,7 @@ fn run_on(cluster: &Cluster, args: Args) -> Result<Report> {
         host: Some(Ipv4Addr::new(127, second, third, 6).into()),
         base_port: Some(BASE_PORT),
         locking: args.locking,
+        insecure: args.insecure,
     })?;
     // The whole cluster is about to go, so removing the files one by one would only waste time.
     let load = sixfold_bench::Args { keep: true, ..args.load };

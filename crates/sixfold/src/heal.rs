@@ -3,12 +3,10 @@
 //! Servers heal by themselves. This asks each for a fresh sweep, and watches for that sweep's end.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::thread;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use sixfold_net::Volume;
 use sixfold_proto::ServerId;
 use sixfold_proto::query::Health;
 
@@ -17,17 +15,17 @@ use crate::survey::{Outcome, POLL_EVERY, Survey, name_servers, size};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The volume file.
-    #[arg(long, value_name = "FILE")]
-    volume: PathBuf,
+    #[command(flatten)]
+    access: crate::access::Args,
     /// Give up after this long. The servers carry on healing.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let volume = Volume::load(&args.volume)?;
-    let (survey, started) = (Survey::start(&volume)?, Instant::now());
+    let access = args.access.as_admin()?;
+    let volume = access.volume();
+    let (survey, started) = (Survey::start(&access)?, Instant::now());
     let mut news = Progress::start();
     let mut goals = BTreeMap::<ServerId, u64>::new();
     let mut unasked: BTreeSet<_> = volume.servers().collect();

@@ -1,5 +1,6 @@
 //! The one Sixfold program. Each subcommand has a module.
 
+mod access;
 mod bench;
 mod dev;
 mod fsck;
@@ -8,6 +9,7 @@ mod mount;
 mod paths;
 mod process;
 mod server;
+mod setup;
 mod status;
 mod survey;
 
@@ -25,6 +27,10 @@ enum Command {
     /// Run a whole cluster on this machine, to try Sixfold or to work on it.
     #[command(subcommand)]
     Dev(dev::Command),
+    /// Make a volume, replace a server, or add a set.
+    Volume(setup::Args<setup::volume::Command>),
+    /// Issue, list and revoke credentials.
+    Credential(setup::Args<setup::credential::Command>),
     /// Run one server, until it is told to stop.
     Server(server::Args),
     /// Mount a volume, until it is unmounted or told to stop.
@@ -46,6 +52,8 @@ fn main() -> ExitCode {
     process::start_logging(if is_node { LevelFilter::INFO } else { LevelFilter::OFF });
     let outcome = match command {
         Command::Dev(command) => dev::run(command),
+        Command::Volume(args) => setup::volume::run(args),
+        Command::Credential(args) => setup::credential::run(args),
         Command::Server(args) => server::run(&args),
         Command::Mount(args) => mount::run(&args),
         Command::Status(args) => status::run(&args),

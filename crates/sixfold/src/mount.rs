@@ -9,22 +9,22 @@ use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 use sixfold_client::Locking;
-use sixfold_net::{Connection, Options, Volume};
+use sixfold_net::{Connection, Options};
+use sixfold_proto::access::Role;
 
 use crate::process::{on_termination, say};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The volume file.
-    #[arg(long, value_name = "FILE")]
-    volume: PathBuf,
+    #[command(flatten)]
+    access: crate::access::Args,
     /// How to take locks. Every mode keeps every promise.
     #[arg(long, value_name = "MODE", default_value_t)]
     locking: Locking,
     /// The most memory to use for cached data.
     #[arg(long, value_name = "MIB")]
     cache: Option<u32>,
-    /// Refuse every change.
+    /// Refuse every change, as a mount with a read-only credential always does.
     #[arg(long)]
     read_only: bool,
     /// Let other users in, as a mount by root always does.
@@ -36,21 +36,22 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let (volume, at) = (Volume::load(&args.volume)?, args.at.display());
+    let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     clear_dead_mount(&args.at)?;
     let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
     let connection =
-        Connection::open(&volume, Options { locking: args.locking, cache_bytes, name: at.to_string() })?;
+        Connection::open(&access, Options { locking: args.locking, cache_bytes, name: at.to_string() })?;
 
     let (end, ended) = mpsc::channel();
     let signalled = end.clone();
     on_termination(move || drop(signalled.send(None)))?;
-    let options = sixfold_fuse::Options { allow_other: args.allow_other, read_only: args.read_only };
+    let read_only = args.read_only || access.badge().role == Role::ReadOnly;
+    let options = sixfold_fuse::Options { allow_other: args.allow_other, read_only };
     let mounted =
         sixfold_fuse::mount(connection.clone(), &args.at, options).inspect_err(|_| connection.close())?;
     let unmounter = mounted.unmounter();
     thread::Builder::new().name("session".into()).spawn(move || end.send(Some(mounted.wait())))?;
-    tracing::info!(%at, volume = %volume.id(), client = %connection.client().id(), locking = %args.locking, "mounted");
+    tracing::info!(%at, volume = %access.volume().id(), client = %connection.client().id(), locking = %args.locking, "mounted");
     say(format_args!("Mounted at {at}."));
 
     // A signal does not wait for open files to be closed. They lose nothing: no write is ever held back.

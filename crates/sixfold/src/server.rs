@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use sixfold_net::Volume;
+use anyhow::{Context, Result, bail, ensure};
+use sixfold_net::{Access, Credential, Volume, credential_path, with_kept_volume};
 use sixfold_proto::ServerId;
+use sixfold_proto::access::{Badge, Role};
 
 use crate::process::{on_termination, say};
 
@@ -13,9 +14,12 @@ pub(crate) struct Args {
     /// The volume file.
     #[arg(long, value_name = "FILE")]
     volume: PathBuf,
-    /// Which server this is, counted from 0 in the order of the volume file.
-    #[arg(long)]
-    id: u16,
+    /// The server's credential, which says which server it is.
+    #[arg(long, value_name = "FILE", required_unless_present = "id")]
+    credential: Option<PathBuf>,
+    /// Use this server's credential from the folder `credentials` beside the volume file.
+    #[arg(long, conflicts_with = "credential")]
+    id: Option<u16>,
     /// The folder for all that this server stores. An empty one is filled from the other servers.
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
@@ -25,7 +29,15 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let (volume, server) = (Volume::load(&args.volume)?, ServerId(args.id));
+    let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
+    let access = Access::new(
+        Volume::load(&args.volume)?,
+        Credential::load(args.credential.as_ref().unwrap_or(&kept))?,
+    )?;
+    let access = with_kept_volume(&access, &args.data);
+    let (volume, Badge { role, credential, .. }) = (access.volume(), access.badge());
+    let Role::Server(server) = role else { bail!("a server needs a server's credential, not a {role} one") };
+    ensure!(!volume.has_revoked(credential), "this credential for server {server} is revoked");
     let address = volume.address(server).with_context(|| {
         format!("the volume has no server {server}: its servers are 0 to {}", volume.servers().count() - 1)
     })?;
@@ -36,6 +48,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // All that has been acknowledged is synced already, so there is nothing to finish.
     on_termination(|| std::process::exit(0))?;
     let ready = || say(format_args!("Server {server} is listening on {address}."));
-    let Err(error) = sixfold_net::serve(&volume, server, &listener, &args.data, ready);
+    let Err(error) = sixfold_net::serve(&access, server, &listener, &args.data, ready);
     Err(error).with_context(|| format!("server {server} cannot run on {}", args.data.display()))
 }

@@ -1,7 +1,6 @@
 //! `sixfold status`: whether the data is safe, what is degraded, and what to do next.
 
 use std::fmt;
-use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
@@ -15,17 +14,17 @@ use crate::survey::{Absence, Outcome, Survey, name_servers, size};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The volume file.
-    #[arg(long, value_name = "FILE")]
-    volume: PathBuf,
+    #[command(flatten)]
+    access: crate::access::Args,
     /// Print everything that the servers said, as JSON.
     #[arg(long)]
     json: bool,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let volume = Volume::load(&args.volume)?;
-    let report = Report::new(&volume, Survey::start(&volume)?.health_within(2 * LEASE_MAX));
+    let access = args.access.as_admin()?;
+    let volume = access.volume();
+    let report = Report::new(volume, Survey::start(&access)?.health_within(2 * LEASE_MAX));
     process::report(&report, args.json)?;
     ensure!(report.condition == Condition::Healthy, "not every server is up and level");
     Ok(())
@@ -173,7 +172,7 @@ mod tests {
     #[test]
     fn a_volume_is_as_well_as_its_worst_set() {
         let addresses = |host| (1..=SET_SIZE).map(|port| format!("{host}:{port}")).collect();
-        let volume = Volume::new(VolumeId(1), vec![addresses("a"), addresses("b")]).unwrap();
+        let volume = Volume::new(VolumeId(1), &["a", "b"].map::<_, Vec<_>>(addresses).concat()).unwrap();
         for (down, behind, expected) in [
             (&[][..], 0, Condition::Healthy),
             (&[], 1, Condition::Healing),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use sixfold_client::Client;
-use sixfold_net::{Connection, Options, Volume};
+use sixfold_net::{Access, Connection, Options};
 use sixfold_proto::query::{Answer, Health, Query};
 use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{Error, SET_SIZE, ServerId, SetId};
@@ -32,9 +32,9 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
-    pub(crate) fn start(volume: &Volume) -> Result<Self> {
-        let connection = Connection::start(volume, Options { name: "survey".into(), ..Options::default() })?;
-        Ok(Self { connection, servers: volume.servers().collect() })
+    pub(crate) fn start(access: &Access) -> Result<Self> {
+        let connection = Connection::start(access, Options { name: "survey".into(), ..Options::default() })?;
+        Ok(Self { connection, servers: access.volume().servers().collect() })
     }
 
     /// The health of every server, in order.

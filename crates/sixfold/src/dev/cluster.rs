@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! volume.toml               the volume
+//! credentials/              one for each role and server
 //! locking                   the mode in which it is mounted
 //! server/I/{pid,log,data}   server I
 //! client/I/{pid,log}        the process that mounts mnt/I
@@ -16,12 +17,14 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rustix::process::{getegid, geteuid};
 use sixfold_client::Locking;
-use sixfold_net::{Connection, Options, Volume, random};
+use sixfold_net::{Access, Connection, Options, Volume, random};
+use sixfold_proto::access::Role;
 use sixfold_proto::op::SetAttrs;
 use sixfold_proto::{InodeId, SET_SIZE, ServerId, VolumeId};
 
 use super::node::{self, Node};
 use crate::mount::clear_dead_mount;
+use crate::setup::Office;
 use crate::survey::Survey;
 
 const FIRST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7400);
@@ -45,6 +48,9 @@ pub(crate) struct Shape {
     /// How the mounts take locks.
     #[arg(long, value_name = "MODE")]
     pub(crate) locking: Option<Locking>,
+    /// Leave traffic unencrypted after each handshake, to see what encryption costs. It is never remembered.
+    #[arg(long)]
+    pub(crate) insecure: bool,
 }
 
 pub(crate) struct Cluster {
@@ -81,13 +87,14 @@ impl Cluster {
     /// Starts whatever is not running, and gives the mount points once writes work.
     pub(crate) fn up(&self, shape: &Shape) -> Result<Vec<PathBuf>> {
         let was_running = self.servers().iter().chain(&self.clients()).any(Node::is_running);
-        let volume = self.settle(shape, was_running)?;
+        self.settle(shape, was_running)?;
+        let access = Access::load(&self.volume_file(), Role::Admin)?;
         let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
         let clients: Vec<_> = (0..count).map(|index| self.client(index)).collect();
         let start = || {
             self.start_servers()?;
-            await_answers(&volume)?;
-            claim_top_directory(&volume)?;
+            await_answers(&access)?;
+            claim_top_directory(&access)?;
             self.mount(&clients)
         };
         let started = start();
@@ -136,23 +143,28 @@ impl Cluster {
     }
 
     /// Writes down the cluster's settings. Its servers may move while it is down, but their number is fixed.
-    fn settle(&self, shape: &Shape, is_running: bool) -> Result<Volume> {
+    fn settle(&self, shape: &Shape, is_running: bool) -> Result<()> {
         let old = self.volume_file().exists().then(|| self.volume()).transpose()?;
-        let volume = shape.volume(old.as_ref())?;
+        let mut volume = shape.volume(old.as_ref())?;
+        if volume.is_insecure() != shape.insecure {
+            volume = volume.with_insecure(shape.insecure);
+        }
         let locking = shape.locking.unwrap_or(self.locking());
         ensure!(
             !is_running || (old.as_ref() == Some(&volume) && locking == self.locking()),
             "the cluster in {} is running with other settings; stop it first with `sixfold dev down`",
             self.dir.display()
         );
-        if old.as_ref() != Some(&volume) {
+        if old.is_none() {
+            Office::create(&self.volume_file(), volume)?;
+        } else if old.as_ref() != Some(&volume) {
             volume.save(&self.volume_file())?;
         }
         if locking != self.locking() {
             fs::write(self.dir.join("locking"), locking.to_string())
                 .context("cannot save the locking mode")?;
         }
-        Ok(volume)
+        Ok(())
     }
 
     fn locking(&self) -> Locking {
@@ -205,25 +217,30 @@ impl Shape {
         let ports = (base_port..=u16::MAX).take(sets * SET_SIZE);
         let addresses: Vec<_> = ports.map(|port| SocketAddr::new(host, port).to_string()).collect();
         ensure!(addresses.len() == sets * SET_SIZE, "there are too few ports above {base_port}");
-        let id = old.map_or_else(|| VolumeId(random()), Volume::id);
-        Ok(Volume::new(id, addresses.chunks(SET_SIZE).map(<[String]>::to_vec).collect())?)
+        Ok(match old {
+            Some(old) if old.addresses() == addresses => old.clone(),
+            Some(old) => old.with_addresses(&addresses)?,
+            None => Volume::new(VolumeId(random()), &addresses)?,
+        })
     }
 }
 
 /// A server that has just started is silent for a lease. Once it answers, it takes writes.
-fn await_answers(volume: &Volume) -> Result<()> {
-    for (server, health) in volume.servers().zip(Survey::start(volume)?.health_within(START_PATIENCE)) {
+fn await_answers(access: &Access) -> Result<()> {
+    for (server, health) in
+        access.volume().servers().zip(Survey::start(access)?.health_within(START_PATIENCE))
+    {
         health.with_context(|| format!("server {server} has started, but is not serving"))?;
     }
     Ok(())
 }
 
 /// A new volume belongs to root, so an ordinary user who had started one could not write to it.
-fn claim_top_directory(volume: &Volume) -> Result<()> {
+fn claim_top_directory(access: &Access) -> Result<()> {
     if geteuid().is_root() {
         return Ok(());
     }
-    let connection = Connection::start(volume, Options::default())?;
+    let connection = Connection::start(access, Options::default())?;
     let client = connection.client().clone();
     let owner =
         SetAttrs { uid: Some(geteuid().as_raw()), gid: Some(getegid().as_raw()), ..SetAttrs::default() };

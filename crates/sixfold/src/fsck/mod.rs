@@ -8,13 +8,11 @@ mod problems;
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use sixfold_net::Volume;
 
 use self::census::{Census, Totals};
 use self::problems::Problem;
@@ -25,9 +23,8 @@ const CENSUS_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The volume file.
-    #[arg(long, value_name = "FILE")]
-    volume: PathBuf,
+    #[command(flatten)]
+    access: crate::access::Args,
     /// How long to wait for the servers to tidy away what is only on its way out.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
@@ -45,7 +42,7 @@ struct Report {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let survey = Survey::start(&Volume::load(&args.volume)?)?;
+    let survey = Survey::start(&args.access.as_admin()?)?;
     let (mut census, mut progress) = (Census::default(), Progress::start());
     census.refresh(&survey, &mut progress)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());

@@ -6,6 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use sixfold_proto::access::Role;
 use sixfold_proto::wire::VERSION;
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
@@ -32,9 +33,12 @@ fn altered_volume(cluster: &Cluster, from: &str, to: &str) -> PathBuf {
     path
 }
 
+/// Another volume with the cluster's addresses, and credentials of its own.
 fn other_volume(cluster: &Cluster) -> PathBuf {
-    let id = sixfold_net::Volume::load(&cluster.volume_file()).unwrap().id();
-    altered_volume(cluster, &id.to_string(), "0123456789abcdef")
+    let (path, addresses) =
+        (cluster.dir.join("other/volume.toml"), cluster.access(Role::Admin).volume().addresses().join(" "));
+    sixfold(&format!("volume create --volume {{}} {addresses}"), &[&path]).succeeded();
+    path
 }
 
 #[test]
@@ -43,7 +47,7 @@ fn a_wrong_address_or_volume_is_named() {
         let mount = |volume: &Path| sixfold("mount --volume {} {}", &[volume, &cluster.dir.join("client")]);
         let nowhere = altered_volume(cluster, ":274", ":275");
         mount(&nowhere).failed_with(&[&format!("server 0 at {}:27500", cluster.host), "refused"]);
-        mount(&other_volume(cluster)).failed_with(&["turned this client away", "volume"]);
+        mount(&other_volume(cluster)).failed_with(&["not issued for the same volume"]);
         mount(Path::new("/no/such.toml")).failed_with(&["/no/such.toml", "No such file"]);
 
         let elsewhere = altered_volume(cluster, &cluster.host.to_string(), "192.0.2.1");
@@ -51,7 +55,7 @@ fn a_wrong_address_or_volume_is_named() {
             sixfold(&format!("server --id {id} --volume {{}} --data {{}}"), &[&elsewhere, &cluster.data(0)])
         };
         server(0).failed_with(&["cannot listen on 192.0.2.1:27400"]);
-        server(6).failed_with(&["no server 6"]);
+        server(6).failed_with(&["server-6.pem", "No such file"]);
     });
 }
 
@@ -103,8 +107,7 @@ fn a_malformed_message_is_logged_and_ends_only_its_connection() {
         for (bytes, complaint) in [
             (noise(2, 500), "does not speak Sixfold's protocol"),
             (preamble(999), "speaks version 999"),
-            ([preamble(VERSION), vec![255; 4]].concat(), "claims 4294967295 bytes"),
-            ([preamble(VERSION), vec![2, 0, 0, 0, 99, 99]].concat(), "malformed message"),
+            ([preamble(VERSION), vec![2, 0, 0, 0, 2, 99, 99]].concat(), "TLS failed"),
         ] {
             let mut socket = TcpStream::connect((cluster.host, BASE_PORT)).unwrap();
             socket.write_all(&bytes).unwrap();

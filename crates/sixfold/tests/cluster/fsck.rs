@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use serde_json::Value;
-use sixfold_net::{Connection, Options, Volume};
+use sixfold_net::{Connection, Options};
+use sixfold_proto::access::Role;
 use sixfold_proto::head::{Commit, Edit, Intent, Kind};
 use sixfold_proto::item::Entry;
 use sixfold_proto::op::{Outcome, Update};
@@ -21,7 +22,7 @@ struct Vandal(Connection);
 
 impl Vandal {
     fn new(cluster: &Cluster) -> Self {
-        Self(Connection::open(&Volume::load(&cluster.volume_file()).unwrap(), Options::default()).unwrap())
+        Self(Connection::open(&cluster.access(Role::Admin), Options::default()).unwrap())
     }
 
     fn update(&self, inode: InodeId, update: Update) {

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
+use sixfold_net::Access;
+use sixfold_proto::access::Role;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_sixfold");
 pub(crate) const BASE_PORT: u16 = 27400;
@@ -93,6 +95,10 @@ impl Cluster {
 
     pub(crate) fn volume_file(&self) -> PathBuf {
         self.dir.join("volume.toml")
+    }
+
+    pub(crate) fn access(&self, role: Role) -> Access {
+        Access::load(&self.volume_file(), role).unwrap()
     }
 
     /// The path of `name` through one of the mounts.

@@ -20,6 +20,8 @@ use crate::error::{Result, StoreError};
 /// All files are one level down, so that one rename sets them aside.
 const LIVE: &str = "sixfold-store";
 const ASIDE: &str = "sixfold-damaged";
+/// The server keeps the volume's description beside the store, under this name and some extension.
+const SERVERS_OWN: &str = "sixfold-volume";
 
 /// A data folder, locked against other servers.
 pub struct FolderDisk {
@@ -43,7 +45,9 @@ impl FolderDisk {
         let disk = Self { path, lock, direct: AtomicBool::new(true), named: Mutex::default() };
         for entry in fs::read_dir(&disk.path)? {
             let entry = entry?;
-            if ![LIVE, ASIDE, "lost+found"].iter().any(|&name| entry.file_name() == name) {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if ![LIVE, ASIDE, SERVERS_OWN, "lost+found"].contains(&name.split('.').next().unwrap_or_default())
+            {
                 return Err(StoreError::Unrelated(entry.path()));
             }
         }

@@ -98,7 +98,7 @@ fn an_ordinary_user_can_mount() {
     let script = format!(
         "chmod 777 mnt/0; home=$(mktemp -d); trap 'rmdir $home' EXIT; export home
          unshare --mount bash -euc '
-             mount -t tmpfs none $home; cp {PROGRAM:?} volume.toml $home; cd $home; chmod a+rX *
+             mount -t tmpfs none $home; cp -r {PROGRAM:?} volume.toml credentials $home; cd $home; chmod -R a+rX *
              mknod -m 666 fuse c 10 229; mount --bind fuse /dev/fuse; install -d -o 65534 at
              {AS_NOBODY} ./sixfold mount --volume volume.toml at | {{
                  read -r mounted

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
 
-use sixfold_net::{Connection, Volume};
+use sixfold_net::Connection;
+use sixfold_proto::access::Role;
 use sixfold_proto::time::PIN_LEASE;
 use sixfold_proto::{Error, InodeId};
 
@@ -28,8 +29,7 @@ fn bytes_on_disk(cluster: &Cluster) -> usize {
 fn is_deleted_after(cluster: &Cluster, file: File, end: impl FnOnce(File)) {
     let (inode, before) = (InodeId(file.metadata().unwrap().ino()), bytes_on_disk(cluster));
     end(file);
-    let connection =
-        Connection::open(&Volume::load(&cluster.volume_file()).unwrap(), <_>::default()).unwrap();
+    let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
     eventually("the file is deleted", || {
         let client = connection.client().clone();
         connection.block_on(async move { client.stat(inode).await }) == Err(Error::Gone(inode))

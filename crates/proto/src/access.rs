@@ -1,0 +1,136 @@
+//! Who may say what to a server. `docs/SECURITY.md` gives the reasons.
+//!
+//! Every request passes [`Badge::judge`] before a server sees it. The matches here name each variant, so
+//! a new kind of request does not compile until somebody has decided who may make it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::message::{InodeRequest, Mode, Request};
+use crate::op::Op;
+use crate::query::Query;
+use crate::{ClientId, CredentialId, ServerId, VolumeId};
+
+/// The bits of a client's id that are its credential's. The rest are random.
+const CREDENTIAL_BITS: u64 = !0 << 48;
+
+/// What a credential allows. Each role may ask for all that those before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Reads files.
+    ReadOnly,
+    /// Changes files.
+    Client,
+    /// Looks into servers, and tells them of changes to the volume.
+    Admin,
+    /// Is this server, and no other.
+    Server(ServerId),
+}
+
+/// What the volume's authority has certified about the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Badge {
+    /// The volume that it belongs to.
+    pub volume: VolumeId,
+    /// The name under which it can be revoked.
+    pub credential: CredentialId,
+    /// What it may do.
+    pub role: Role,
+}
+
+/// What to do with a request.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Pass it on to the server.
+    Allow,
+    /// It is a hint that an honest client may give, but that only a writer is believed about.
+    Ignore,
+    /// End the session, for this reason.
+    Refuse(String),
+}
+
+impl Query {
+    /// The lowest role that may ask this.
+    pub fn role(&self) -> Role {
+        match self {
+            Self::Health => Role::ReadOnly,
+            Self::Sweep
+            | Self::Compare(_)
+            | Self::Inventory(_)
+            | Self::Inspect(_)
+            | Self::Copy(..)
+            | Self::Barrier(_) => Role::Admin,
+        }
+    }
+}
+
+impl Badge {
+    /// An id that only holders of this credential may use. A session under an id ends the earlier ones
+    /// and frees their locks, so nobody must be able to borrow another's.
+    pub fn client_id(&self, random: u64) -> ClientId {
+        ClientId(self.credential.0 & CREDENTIAL_BITS | random & !CREDENTIAL_BITS)
+    }
+
+    /// Whether the holder may make this request.
+    pub fn judge(&self, request: &Request) -> Verdict {
+        let needed = match request {
+            Request::Hello(hello) if !self.owns(hello.client) => {
+                return Verdict::Refuse(format!("the id {} goes with another credential", hello.client));
+            }
+            Request::Hello(hello) if hello.host.is_some_and(|host| self.role != Role::Server(host)) => {
+                return Verdict::Refuse(format!("a {} credential is not that server's", self.role));
+            }
+            Request::Hello(_) | Request::Ping(_) | Request::Goodbye | Request::Pin { .. } => Role::ReadOnly,
+            Request::Query(_, query) => query.role(),
+            Request::Inode(_, request) => match request {
+                InodeRequest::Saved(_) | InodeRequest::CatchUp(_) if self.role == Role::ReadOnly => {
+                    return Verdict::Ignore;
+                }
+                InodeRequest::Lock(lock) if lock.mode == Mode::Shared => Role::ReadOnly,
+                InodeRequest::Relay(relay) if matches!(relay.op, Op::Look(_)) => Role::ReadOnly,
+                InodeRequest::Yield(_) | InodeRequest::Release { .. } | InodeRequest::Fetch { .. } => {
+                    Role::ReadOnly
+                }
+                InodeRequest::Lock(_)
+                | InodeRequest::Relay(_)
+                | InodeRequest::Prepare { .. }
+                | InodeRequest::Append { .. }
+                | InodeRequest::Saved(_)
+                | InodeRequest::CatchUp(_) => Role::Client,
+            },
+        };
+        if self.role >= needed {
+            Verdict::Allow
+        } else {
+            Verdict::Refuse(format!("that takes the role {needed}, and this credential has {}", self.role))
+        }
+    }
+
+    fn owns(&self, client: ClientId) -> bool {
+        self.client_id(client.0) == client
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::ReadOnly => f.write_str("read-only"),
+            Self::Client => f.write_str("client"),
+            Self::Admin => f.write_str("admin"),
+            Self::Server(server) => write!(f, "server-{server}"),
+        }
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let server = text.strip_prefix("server-").and_then(|number| number.parse().ok());
+        [Self::ReadOnly, Self::Client, Self::Admin]
+            .into_iter()
+            .chain(server.map(|number| Self::Server(ServerId(number))))
+            .find(|role| role.to_string() == text)
+            .ok_or("choose one of: read-only, client, admin, server-NUMBER")
+    }
+}

@@ -1,0 +1,51 @@
+//! The options by which a command finds a volume, and proves who runs it.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use sixfold_net::{Access, Credential, Volume, credential_path};
+use sixfold_proto::access::Role;
+
+const USUAL_PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub(crate) struct Args {
+    /// The volume file.
+    #[arg(long, value_name = "FILE", required_unless_present = "server")]
+    volume: Option<PathBuf>,
+    /// Learn the volume from a server instead. Give several, with commas, in case one is down.
+    #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = address)]
+    #[arg(conflicts_with = "volume", requires = "credential")]
+    server: Vec<String>,
+    /// The credential [default: the usual one, in the folder `credentials` beside the volume file].
+    #[arg(long, value_name = "FILE")]
+    credential: Option<PathBuf>,
+}
+
+impl Args {
+    /// For a command that only an administrator may run.
+    pub(crate) fn as_admin(&self) -> Result<Access> {
+        let access = self.load(Role::Admin)?;
+        let role = access.badge().role;
+        ensure!(role >= Role::Admin, "this command takes an admin credential, not a {role} one");
+        Ok(access)
+    }
+
+    /// Unless a credential has been named, it is the one that is kept for the role `usual`.
+    pub(crate) fn load(&self, usual: Role) -> Result<Access> {
+        let volume = self.volume.as_deref().map(Volume::load).transpose()?;
+        let kept = self.volume.as_ref().map(|file| credential_path(file, usual));
+        let credential = Credential::load(&self.credential.clone().or(kept).context("name a credential")?)?;
+        Ok(match volume {
+            Some(volume) => Access::new(volume, credential)?,
+            None => Access::fetch(&self.server, credential)?,
+        })
+    }
+}
+
+/// Reads a server's address from the command line, where the port may be left out.
+pub(crate) fn address(text: &str) -> Result<String> {
+    let has_port = text.contains(':') && !text.ends_with(']');
+    Ok(if has_port { text.into() } else { format!("{text}:{USUAL_PORT}") })
+}

@@ -27,6 +27,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(32);
 pub(crate) struct FileLocks {
     /// Each owner, and the open file through which it last took a lock.
     owners: FxHashMap<InodeId, Vec<(FileLockOwner, FileHandle)>>,
+    /// Open files whose locks are being freed after their last `close` has returned.
+    releases: FxHashMap<FileHandle, InodeId>,
     /// Each request that may wait, and whether a signal has interrupted it.
     waits: FxHashMap<RequestId, bool>,
 }
@@ -84,6 +86,7 @@ impl Mount {
         inode: InodeId,
         lock: FileLock,
     ) -> Result<Option<FileLock>> {
+        self.wait_for_releases(inode).await;
         let conflict = self.client.test_file_lock(inode, lock).await?;
         // Another machine's process id would name an innocent process here.
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
@@ -113,16 +116,30 @@ impl Mount {
 
     pub(crate) async fn free_locks_taken_through(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
         let owners = self.file_locks.lock().extract(inode, |_, through| through == handle);
-        self.free_all(inode, owners).await
+        self.file_locks.lock().releases.insert(handle, inode);
+        let result = self.free_all(inode, owners).await;
+        self.file_locks.lock().releases.remove(&handle);
+        result
+    }
+
+    /// A program that closes a file and locks it again must neither meet its old lock nor lose its new one.
+    async fn wait_for_releases(&self, inode: InodeId) {
+        while self.file_locks.lock().releases.values().any(|released| *released == inode) {
+            self.client.sleep(PAUSE_MIN).await;
+        }
     }
 
     async fn take(&self, request: SetLock) -> Result<()> {
         let SetLock { inode, handle, owner, bytes, kind, pid, wait } = request;
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid };
         loop {
+            self.wait_for_releases(inode).await;
+            // From here on, a late release of the owner's earlier file leaves its locks alone.
+            self.file_locks.lock().note(inode, owner, handle);
             // An attempt always runs to its end. Dropped halfway, it might take a lock that nobody frees.
             let attempt = self.client.try_file_lock(inode, lock.clone()).await;
             if !matches!(attempt, Ok(Some(_))) {
+                // Again, because another thread's close may have struck the owner off meanwhile.
                 self.file_locks.lock().note(inode, owner, handle);
                 return Ok(attempt.map(drop)?);
             }

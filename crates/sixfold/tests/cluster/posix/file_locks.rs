@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 use sixfold_proto::time::PIN_LEASE;
 
-use super::{errno, together};
+use super::{errno, shell, together};
 use crate::support::{Cluster, Node, eventually};
 
 type Lock = fn(&File, FlockOperation) -> Result<(), Errno>;
@@ -99,6 +99,12 @@ fn closing_a_file_frees_its_locks() {
     BOTH_KINDS.iter().for_each(|lock| lock(&file, TRY).unwrap());
     drop(File::open(cluster.path(0, "file")).unwrap());
     assert_eq!(BOTH_KINDS.map(|lock| lock(&theirs, TRY)), [Err(Errno::AGAIN), Ok(())]);
+}
+
+#[test]
+fn on_its_own_machine_a_lock_is_free_as_soon_as_its_holder_has_exited() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.path(0, ""), "for round in {1..200}; do flock --nonblock file true; done");
 }
 
 #[test]

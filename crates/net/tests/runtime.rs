@@ -151,14 +151,16 @@ fn another_version_is_refused_by_name() {
 }
 
 #[test]
-fn a_stranger_loses_only_its_own_connection() {
+fn a_stranger_or_a_mute_caller_loses_only_its_own_connection() {
     let (server, address) = Node::server();
     let client = Node::client(&address);
     let link = server.next_caller();
-    let mut stranger = TcpStream::connect(&address).unwrap();
-    stranger.set_read_timeout(Some(PATIENCE)).unwrap();
-    stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
-    assert_eq!(stranger.read_to_end(&mut Vec::new()).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    for words in ["GET / HTTP/1.1\r\n\r\n", ""] {
+        let mut caller = TcpStream::connect(&address).unwrap();
+        caller.set_read_timeout(Some(PATIENCE)).unwrap();
+        caller.write_all(words.as_bytes()).unwrap();
+        assert_eq!(caller.read_to_end(&mut Vec::new()).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
     client.act([Action::Send(SERVER, Request::Goodbye)]);
     assert_eq!(server.next_caller(), link);
 }

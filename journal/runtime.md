@@ -87,6 +87,15 @@ A panic aborts the process, since a node that has lost a thread would only hang.
 every thread, which would have defeated the store: it catches the panic of a table too damaged to parse.
 I found that by reading. Stores open on the main thread, which now unwinds as usual.
 
+## A test that was wrong
+
+The test that scribbles on a running server's table assumed that the server would soon read it. On two cores
+it failed: the server never noticed. A table that small is wholly cached after the first sweep, so the server
+was serving right answers from memory. In five of six trials by hand, the damage was found only at the
+second or third checkpoint, when the table merged its files. The test now causes checkpoints until that
+happens, and demands all that it did before. It also shows a limit: damage to a cached part of the table
+goes unseen until a merge or a restart reads it.
+
 ## Not done
 
 A message is copied once when it is encoded and once when it is decoded, and both happen under the mutex.

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
 
 use rustix::process::Signal;
 
@@ -40,7 +41,7 @@ fn scribble(folder: &Path) {
 fn a_server_that_finds_its_table_damaged_starts_afresh_and_heals() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     write_files(&cluster);
-    // A restart moves everything from the log to the table, and leaves none of it in memory.
+    // A restart moves everything from the log to the table.
     cluster.dev("down").succeeded();
     cluster.dev("up").succeeded();
 
@@ -48,8 +49,13 @@ fn a_server_that_finds_its_table_damaged_starts_afresh_and_heals() {
     cluster.signal(Node::Server(0), Signal::STOP);
     scribble(&cluster.data(0).join("sixfold-store/table"));
     cluster.signal(Node::Server(0), Signal::CONT);
-    write_files(&cluster);
-    eventually("the damage is found", || cluster.log(Node::Server(0)).contains("starting afresh"));
+    // So small a table may be wholly cached. But each pause brings a checkpoint, and after a few of those
+    // the table merges its files, which it reads from the disk.
+    eventually("the damage is found", || {
+        write_files(&cluster);
+        thread::sleep(sixfold_store::Options::default().idle * 3 / 2);
+        cluster.log(Node::Server(0)).contains("starting afresh")
+    });
     assert_server_0_has_its_share(&cluster);
     assert_eq!(cluster.pid(Node::Server(0)), pid);
 }

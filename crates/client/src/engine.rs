@@ -31,6 +31,8 @@ pub(crate) struct Engine {
     /// Inodes that have had a call or a reply since they last advanced.
     touched: BTreeSet<InodeId>,
     busy: BTreeSet<InodeId>,
+    /// Inodes that may owe the servers news of a saved record.
+    with_news: BTreeSet<InodeId>,
     cached_bytes: usize,
     next_tick: Instant,
     next_ping: Instant,
@@ -65,6 +67,7 @@ impl Engine {
             inodes: LinkedHashMap::default(),
             touched: BTreeSet::new(),
             busy: BTreeSet::new(),
+            with_news: BTreeSet::new(),
             cached_bytes: 0,
             next_tick: Instant(0),
             next_ping: Instant(0),
@@ -191,8 +194,12 @@ impl Engine {
             self.next_ping = now + config.lease() / 3;
             self.pins.tell_changes(sessions);
             sessions.servers().for_each(|server| sessions.ping(server, now));
+            let mut cx = self.shared.context();
+            for id in std::mem::take(&mut self.with_news) {
+                self.inodes.get_mut(&id).into_iter().for_each(|inode| inode.tell_saved(&mut cx));
+            }
         }
-        if std::mem::take(&mut sessions.changed) {
+        if std::mem::take(&mut self.shared.sessions.changed) {
             self.touched.extend(&self.busy);
         }
     }
@@ -215,6 +222,9 @@ impl Engine {
             } else {
                 inode.advance(&mut cx)
             };
+            if inode.has_news() {
+                self.with_news.insert(id);
+            }
             if inode.must_call_in(cx.now) {
                 (self.call_in)(id);
             }

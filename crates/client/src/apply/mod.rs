@@ -67,6 +67,8 @@ pub(crate) struct View<'a> {
     pub(crate) cache: &'a mut Cache,
     /// What the batch has changed, if anything. Its head is filled in when it is sent.
     pub(crate) draft: Option<Draft>,
+    /// Whether the draft has been changed since this was last cleared.
+    pub(crate) changed: bool,
     /// What must be fetched before the waiting operations can run.
     pub(crate) wants: Vec<Want>,
 }
@@ -197,6 +199,7 @@ impl View<'_> {
 
     /// The draft, which from now on must be sent.
     fn draft(&mut self) -> &mut Draft {
+        self.changed = true;
         self.draft.get_or_insert_default()
     }
 

@@ -2,6 +2,7 @@
 
 mod file;
 mod file_lock;
+mod hints;
 mod loan;
 mod names;
 mod rename;
@@ -22,6 +23,7 @@ pub(crate) struct Local {
     /// Inode numbers that are ours to use. It stays locked while more are being reserved.
     numbers: futures::lock::Mutex<Range<u64>>,
     file_locks: parking_lot::Mutex<file_lock::Held>,
+    hints: parking_lot::Mutex<hints::Hints>,
     familiar: parking_lot::Mutex<loan::Familiar>,
 }
 

@@ -37,7 +37,9 @@ pub struct NewInode {
 impl Client {
     /// What a name leads to.
     pub async fn lookup(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
-        let mut entry = self.existing(dir, &name).await?;
+        let found = self.entry(dir, &name).await?;
+        self.leave_hint(dir, &name, found);
+        let mut entry = found.ok_or(Error::NotFound)?;
         loop {
             match self.stat(entry.inode).await {
                 // It may have been replaced, and deleted, since we looked.

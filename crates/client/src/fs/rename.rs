@@ -40,6 +40,15 @@ impl Client {
         how: Rename,
     ) -> Result<()> {
         check_name(&from_name).and(check_name(&to_name))?;
+        let hinted =
+            |dir, name: &Name| Some(Side { dir, name: name.clone(), entry: self.take_hint(dir, name)? });
+        if let (Some(from), Some(to)) = (hinted(from_dir, &from_name), hinted(to_dir, &to_name)) {
+            match self.try_rename(&from, &to, how).await {
+                Ok(true) => return Ok(()),
+                Err(error) if !may_be_outdated(&error) => return Err(error),
+                _ => {}
+            }
+        }
         let side = async |dir, name: &Name| {
             Ok(Side { dir, name: name.clone(), entry: self.entry(dir, name).await? })
         };

@@ -91,8 +91,9 @@ impl Inode {
 
     /// Ends the tenure. Records in flight carry on, and the calls that wait ask again.
     pub(crate) fn release(&mut self, cx: &mut Context) {
+        self.tell_saved(cx);
         if !self.is_kept(cx.now) && self.tenure.take().is_some() {
-            self.tell_saved(cx);
+            self.drop_deferred();
             let confirm = self.ritual.begin_unlock(cx, self.id.set());
             self.send_to_all(cx, InodeRequest::Release { confirm });
             self.fetches.cancel();
@@ -160,7 +161,7 @@ impl Inode {
                 if agreed.stamp == Stamp::ZERO { Head::initial(self.id) } else { head },
             );
             self.take_offers(offers);
-            self.begin_serving(cx, agreed.saved);
+            self.begin_serving(agreed.saved);
         } else if !all_in && cx.now - *disagreeing_since.get_or_insert(cx.now) < GRACE {
             self.stand_aside(cx);
         } else if exclusive {
@@ -202,7 +203,7 @@ impl Inode {
         }
     }
 
-    pub(super) fn begin_serving(&mut self, cx: &Context, saved: bool) {
+    pub(super) fn begin_serving(&mut self, saved: bool) {
         let Some(tenure) = &mut self.tenure else { return };
         (tenure.phase, tenure.recalled_at) = (Phase::Serving, None);
         self.queue.iter_mut().for_each(|call| call.blocked = false);
@@ -210,7 +211,7 @@ impl Inode {
         (self.ticket, self.needs_takeover, self.relays.insist) = (None, false, false);
         if saved {
             let known = tenure.held().any(|(_, held)| held.standing.saved == tenure.start);
-            self.pipeline.note_saved(tenure.start, known, cx.now);
+            self.pipeline.note_saved(tenure.start, known);
         }
     }
 
@@ -219,9 +220,12 @@ impl Inode {
         let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.is_serving()) else { return };
         let in_step = (0..SET_SIZE).filter(|&slot| tenure.is_in_step(slot)).count();
         if in_step >= WRITE_QUORUM {
-            self.pipeline.note_saved(tenure.start, false, cx.now);
+            self.pipeline.note_saved(tenure.start, false);
         }
-        if self.queue.is_empty() || tenure.lock.mode == Mode::Shared || self.cache.head.life == Life::Gone {
+        if self.queue.is_empty() && self.deferred.is_none()
+            || tenure.lock.mode == Mode::Shared
+            || self.cache.head.life == Life::Gone
+        {
             return;
         }
         let short = tenure.members(cx).iter().flatten().count() < WRITE_QUORUM;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_proto::message::{InodeReply, InodeRequest};
-use sixfold_proto::op::Outcome;
+use sixfold_proto::op::{Op, Outcome, Update};
 use sixfold_proto::record::{Draft, Record, Spare};
 use sixfold_proto::runs::Cells;
 use sixfold_proto::{GrantId, InodeId, Instant, Result, SET_SIZE, Stamp, WRITE_QUORUM, code};
@@ -22,8 +22,8 @@ const IN_FLIGHT_MAX: usize = 2;
 const SPARE_RUN_MAX: u64 = 15;
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
 pub(super) const STALL_MAX: Duration = Duration::from_secs(3);
-/// How long the news of a saved record waits for another record to ride on.
-const NEWS_DELAY: Duration = Duration::from_millis(20);
+/// Receipts are pruned once in this many records.
+const PRUNE_EVERY: u64 = 8192;
 
 /// How long after a record was sent a stat may still be answered from before it.
 const OVERTAKE_MAX: Duration = Duration::from_millis(100);
@@ -33,8 +33,8 @@ const OVERTAKE_MAX: Duration = Duration::from_millis(100);
 pub(super) struct Pipeline {
     flights: VecDeque<Flight>,
     saved: Stamp,
-    /// Since when the servers have been owed the news of `saved`.
-    untold_since: Option<Instant>,
+    /// The servers are owed the news of `saved`.
+    untold: bool,
     /// What a stat shows of the last record that we saw saved, if no intent is in its way.
     saved_stat: Option<(Stamp, Attrs)>,
 }
@@ -93,10 +93,6 @@ impl Pipeline {
         self.flights.len() < IN_FLIGHT_MAX
     }
 
-    pub(super) fn has_news(&self) -> bool {
-        self.untold_since.is_some()
-    }
-
     /// The newest stamp known to be saved.
     pub(super) fn saved(&self) -> Stamp {
         self.saved
@@ -118,9 +114,9 @@ impl Pipeline {
     }
 
     /// `told` says that the servers know already.
-    pub(super) fn note_saved(&mut self, stamp: Stamp, told: bool, now: Instant) {
+    pub(super) fn note_saved(&mut self, stamp: Stamp, told: bool) {
         if stamp > self.saved {
-            (self.saved, self.untold_since) = (stamp, (!told).then_some(now));
+            (self.saved, self.untold) = (stamp, !told);
         }
     }
 
@@ -174,7 +170,10 @@ impl Inode {
             calls: Vec::new(),
         };
         self.pipeline.flights.push_back(flight);
-        self.pipeline.untold_since = None;
+        self.pipeline.untold = false;
+        if stamp.seq.is_multiple_of(PRUNE_EVERY) {
+            self.queue.push_back(Call::own(cx, Op::Update(Update::Prune, Vec::new())).0);
+        }
     }
 
     /// Answers these calls as soon as everything that they can have seen is saved.
@@ -189,7 +188,13 @@ impl Inode {
     pub(super) fn commit(&mut self, cx: &mut Context) {
         let synced = |flight: &Flight| flight.shares.iter().filter(|share| **share == Share::Synced).count();
         while let Some(flight) = self.pipeline.flights.pop_front_if(|flight| synced(flight) >= WRITE_QUORUM) {
-            self.pipeline.note_saved(flight.stamp, false, cx.now);
+            self.pipeline.note_saved(flight.stamp, false);
+            // A server that was not a member has only parked the record, so its news should not wait.
+            for slot in (0..SET_SIZE)
+                .filter(|&slot| flight.shares[slot] == Share::Hopeless && self.pipeline.is_empty())
+            {
+                cx.sessions.send_about(self.id, slot, InodeRequest::Saved(flight.stamp));
+            }
             self.pipeline.saved_stat = flight.stat.map(|attrs| (flight.stamp, attrs));
             flight.calls.into_iter().for_each(|(call, result)| self.finish(cx, call, result));
         }
@@ -207,23 +212,29 @@ impl Inode {
     /// The next tenure will decide what became of these records, and the receipts will tell their calls.
     fn abandon_flights(&mut self, cx: &mut Context) {
         cx.stats.records_failed += self.pipeline.flights.len() as u64;
-        for (mut call, _) in self.pipeline.flights.drain(..).flat_map(|flight| flight.calls).rev() {
-            call.in_doubt |= call.is_update();
-            self.queue.push_front(call);
-        }
-        // An intent that these records resolved may be back, and a look must wait for it after all.
-        self.queue.iter_mut().for_each(|call| call.earlier = None);
+        let results = self.pipeline.flights.drain(..).flat_map(|flight| flight.calls).collect();
+        self.requeue(results);
         self.release(cx);
     }
 
-    pub(super) fn tell_saved_if_idle(&mut self, cx: &mut Context) {
-        if self.pipeline.untold_since.is_some_and(|since| cx.now - since >= NEWS_DELAY) {
-            self.tell_saved(cx);
+    /// Takes back calls whose results may not stand.
+    pub(super) fn requeue(&mut self, results: Vec<(Call, Result<Outcome>)>) {
+        for (mut call, _) in results.into_iter().rev() {
+            call.in_doubt |= call.is_update();
+            self.queue.push_front(call);
         }
+        // An intent that a look saw resolved may be back.
+        self.queue.iter_mut().for_each(|call| call.earlier = None);
     }
 
-    pub(super) fn tell_saved(&mut self, cx: &mut Context) {
-        if self.pipeline.untold_since.take().is_some() {
+    /// Whether the servers have yet to hear that the last record is saved. If no other record carries
+    /// the news, it goes with the next ping.
+    pub(crate) fn has_news(&self) -> bool {
+        self.pipeline.untold
+    }
+
+    pub(crate) fn tell_saved(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.pipeline.untold) {
             self.send_to_all(cx, InodeRequest::Saved(self.pipeline.saved));
         }
     }

@@ -202,7 +202,7 @@ impl Inode {
     pub(crate) fn shed(&mut self, limit: usize) {
         // Calls that wait may need several fetches to be there at once.
         let slack = if self.queue.is_empty() { 0 } else { 2 * READ_AHEAD_MAX as usize };
-        if self.cache.bytes > limit + slack {
+        if self.cache.bytes > limit + slack && self.deferred.is_none() {
             let next = self.fetches.streak.end;
             self.cache.shed(stripes_of(next..next.saturating_add(READ_AHEAD_MAX)));
             // Only the cache knew what has been written since those began.

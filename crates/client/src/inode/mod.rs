@@ -8,6 +8,7 @@
 mod acquire;
 mod combine;
 mod commit;
+mod defer;
 mod fetch;
 mod loan;
 mod per_op;
@@ -25,6 +26,7 @@ use sixfold_proto::{Error, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
 
 use self::combine::Heat;
 use self::commit::Pipeline;
+use self::defer::Deferred;
 use self::fetch::Fetches;
 pub(crate) use self::loan::LOAN_MAX;
 use self::loan::Loans;
@@ -60,6 +62,7 @@ pub(crate) struct Inode {
     needs_takeover: bool,
     cache: Cache,
     fetches: Fetches,
+    deferred: Option<Box<Deferred>>,
     pipeline: Pipeline,
     relays: Relays,
     heat: Heat,
@@ -78,6 +81,7 @@ impl Inode {
             needs_takeover: false,
             cache: Cache::default(),
             fetches: Fetches::default(),
+            deferred: None,
             pipeline: Pipeline::default(),
             relays: Relays::default(),
             heat: Heat::default(),
@@ -129,7 +133,7 @@ impl Inode {
         if self.has_calls() {
             cx.sessions.probe(self.id.set(), cx.now);
         }
-        self.tell_saved_if_idle(cx);
+
         self.advance(cx);
     }
 
@@ -137,7 +141,7 @@ impl Inode {
     pub(crate) fn is_busy(&self) -> bool {
         let unsettled =
             self.tenure.as_ref().is_some_and(|tenure| !tenure.is_serving() || tenure.is_recalled());
-        self.has_calls() || unsettled || self.pipeline.has_news() || !self.fetches.is_empty()
+        self.has_calls() || unsettled || self.deferred.is_some() || !self.fetches.is_empty()
     }
 
     /// Roughly the memory that it takes.

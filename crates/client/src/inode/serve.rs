@@ -1,11 +1,14 @@
 //! Piggybacking: running every waiting call under the lock, into one record.
 
+use std::collections::VecDeque;
+
 use sixfold_proto::head::Life;
 use sixfold_proto::item::Key;
 use sixfold_proto::message::{Mode, Relayed};
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{Error, GrantId, READ_QUORUM, SET_SIZE, WRITE_QUORUM, WallTime};
+use sixfold_proto::op::{Look, Op, Outcome};
+use sixfold_proto::{Error, GrantId, READ_QUORUM, Result, SET_SIZE, WRITE_QUORUM, WallTime};
 
+use super::defer::{Deferred, can_wait};
 use super::{Context, Inode};
 use crate::Locking;
 use crate::apply::{self, Caller, Tried, View};
@@ -13,8 +16,6 @@ use crate::call::Call;
 
 /// A batch takes no more calls once it has this many bytes, which bounds a record.
 pub(super) const BATCH_BYTES: usize = 2 << 20;
-/// Receipts are pruned once in this many records.
-const PRUNE_EVERY: u64 = 8192;
 
 impl Inode {
     pub(super) fn serve(&mut self, cx: &mut Context) {
@@ -27,6 +28,7 @@ impl Inode {
                 _ => {
                     self.overtake(cx);
                     while !self.queue.is_empty() && self.run_batch(cx, self.members(cx), usize::MAX) > 0 {}
+                    self.send_deferred_if_due(cx);
                 }
             }
         }
@@ -78,52 +80,40 @@ impl Inode {
         let cutoff = self.tenure.as_ref().and_then(|tenure| tenure.cutoff).unwrap_or(u64::MAX);
         let own = self.own_caller();
         let (inode, full) = (self.id, cx.sessions.is_full(self.id.set()));
+        let (draft, mut riders, since) = match self.deferred.take().map(|deferred| *deferred) {
+            Some(Deferred { draft, results, since }) => (Some(draft), results, since),
+            None => (None, Vec::new(), cx.now),
+        };
         let cache = &mut self.cache;
         let mut view =
-            View { inode, now: cx.now, wall: cx.wall, full, cache, draft: None, wants: Vec::new() };
-        let (mut results, mut bytes) = (Vec::new(), 0);
+            View { inode, now: cx.now, wall: cx.wall, full, cache, draft, changed: false, wants: Vec::new() };
+        let (mut results, mut count, mut bytes) = (Vec::new(), 0, 0);
+        let mut urgent = false;
         for _ in 0..self.queue.len() {
-            let Some(mut call) = self.queue.pop_front() else { break };
+            let Some(call) = self.queue.pop_front() else { break };
             // Nothing can change a deleted inode, so an update of one needs no record.
             let allowed = !call.is_update() || members.is_some() || view.cache.head.life == Life::Gone;
-            let fits = call.serial < cutoff && results.len() < limit && bytes < BATCH_BYTES;
-            let caller =
-                call.guest().map_or(own, |guest| Caller { confirmed: guest.confirmed, clean: false });
-            let result = match (allowed && fits).then(|| view.run(&mut call, caller)) {
-                Some(Tried::Done(result)) => Some(result),
-                Some(Tried::Repeated(result)) => {
-                    cx.stats.repeats_stopped += 1;
-                    Some(result)
-                }
-                Some(Tried::BelowFloor(_)) if call.in_doubt => {
-                    Some(Err(Error::Unknown { inode, down: Vec::new() }))
-                }
-                Some(Tried::BelowFloor(floor)) if let Some(guest) = call.guest() => {
-                    guest.tell(cx, Relayed::BelowFloor(floor));
-                    continue;
-                }
-                Some(Tried::BelowFloor(floor)) => {
-                    call.rename_after(cx, floor);
-                    None
-                }
-                Some(Tried::Waiting) | None => None,
-            };
-            match result {
-                Some(result) => {
-                    bytes += call.bytes();
-                    results.push((call, result));
-                }
-                None => self.queue.push_back(call),
+            if !(allowed && call.serial < cutoff && count < limit && bytes < BATCH_BYTES) {
+                self.queue.push_back(call);
+            } else if let Some((call, result)) = try_call(cx, &mut view, call, own, &mut self.queue) {
+                (count, bytes) = (count + 1, bytes + call.bytes());
+                let rides = can_wait(&call) && cx.config.locking != Locking::PerOp;
+                urgent |= std::mem::take(&mut view.changed) && !rides;
+                if rides { &mut riders } else { &mut results }.push((call, result));
             }
         }
         let View { draft, wants, .. } = view;
-        if let (Some(draft), Some(members)) = (draft, members) {
-            self.send_draft(cx, draft, members);
-            self.prune_now_and_then(cx);
+        match (draft, members.filter(|_| urgent)) {
+            (Some(draft), Some(members)) => self.send_draft(cx, draft, members),
+            (Some(draft), None) => {
+                self.deferred =
+                    Some(Box::new(Deferred { draft, results: std::mem::take(&mut riders), since }))
+            }
+            (None, _) => {}
         }
         wants.into_iter().for_each(|want| self.fetch(cx, want));
         results.iter().for_each(|(call, _)| self.read_ahead(cx, &call.op));
-        let count = results.len();
+        results.append(&mut riders);
         self.answer_when_saved(cx, results);
         count
     }
@@ -135,10 +125,34 @@ impl Inode {
         let confirmed = waiting().chain(tried()).map(|call| call.id.time).min().unwrap_or(WallTime(0));
         Caller { confirmed, clean: tried().next().is_none() && waiting().all(|call| !call.in_doubt) }
     }
+}
 
-    fn prune_now_and_then(&mut self, cx: &mut Context) {
-        if self.cache.stamp.seq.is_multiple_of(PRUNE_EVERY) {
-            self.queue.push_back(Call::own(cx, Op::Update(Update::Prune, Vec::new())).0);
+/// Runs one call, or puts it back in the queue.
+fn try_call(
+    cx: &mut Context,
+    view: &mut View,
+    mut call: Call,
+    own: Caller,
+    queue: &mut VecDeque<Call>,
+) -> Option<(Call, Result<Outcome>)> {
+    let caller = call.guest().map_or(own, |guest| Caller { confirmed: guest.confirmed, clean: false });
+    match view.run(&mut call, caller) {
+        Tried::Done(result) => return Some((call, result)),
+        Tried::Repeated(result) => {
+            cx.stats.repeats_stopped += 1;
+            return Some((call, result));
         }
+        Tried::BelowFloor(_) if call.in_doubt => {
+            return Some((call, Err(Error::Unknown { inode: view.inode, down: Vec::new() })));
+        }
+        Tried::BelowFloor(floor) if let Some(guest) = call.guest() => {
+            guest.tell(cx, Relayed::BelowFloor(floor))
+        }
+        Tried::BelowFloor(floor) => {
+            call.rename_after(cx, floor);
+            queue.push_back(call);
+        }
+        Tried::Waiting => queue.push_back(call),
     }
+    None
 }

@@ -17,6 +17,7 @@ const STRAGGLERS: Duration = Duration::from_millis(300);
 impl Inode {
     pub(super) fn begin_takeover(&mut self, cx: &mut Context) {
         self.fetches.cancel();
+        self.drop_deferred();
         let Some(tenure) = &mut self.tenure else { return };
         let promised = tenure.held().map(|(_, held)| held.standing.promised.max(held.standing.last.epoch));
         let epoch = promised.fold(tenure.start.epoch, u32::max) + 1;
@@ -62,7 +63,7 @@ impl Inode {
             }
             Phase::Deciding { since } => {
                 if (0..SET_SIZE).filter(|&slot| tenure.is_in_step(slot)).count() >= READ_QUORUM {
-                    self.begin_serving(cx, false);
+                    self.begin_serving(false);
                 } else if tenure.answering(cx).count() < READ_QUORUM || cx.now - *since >= STALL_MAX {
                     self.back_off(cx);
                 }

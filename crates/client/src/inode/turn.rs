@@ -40,7 +40,11 @@ impl Inode {
         let may_write = tenure.answering(cx).count() >= WRITE_QUORUM;
         let cutoff = tenure.cutoff.unwrap_or(u64::MAX);
         let owed = |call: &Call| call.serial < cutoff && !call.blocked && (may_write || !call.is_update());
-        if !self.is_kept(cx.now) && (overdue || !(self.queue.iter().any(owed) || self.ritual.is_under_way()))
+        if !self.is_kept(cx.now)
+            && (overdue
+                || !(self.queue.iter().any(owed)
+                    || self.ritual.is_under_way()
+                    || may_write && self.deferred.is_some()))
         {
             cx.stats.handoffs += 1;
             self.release(cx);

@@ -1,0 +1,57 @@
+//! Changes that nobody is waiting for ride on the next record, instead of costing one of their own.
+//!
+//! Resolving an intent or forgetting a commit only writes down what is decided already. Others may see
+//! it at once, and if it is lost it can be done again. So the first write to a new file carries the
+//! resolution of its birth, and the next create in a directory carries the forgetting of the last.
+
+use std::time::Duration;
+
+use sixfold_proto::op::{Outcome, Update};
+use sixfold_proto::record::Draft;
+use sixfold_proto::{Instant, Result};
+
+use super::commit::STALL_MAX;
+use super::{Context, Inode};
+use crate::cache::Cache;
+use crate::call::Call;
+
+/// How long such a change waits for a record to ride on.
+const DEFER_MAX: Duration = Duration::from_millis(50);
+
+/// Changes that are in the cache, but in no record yet.
+pub(super) struct Deferred {
+    pub(super) draft: Draft,
+    /// The calls that made them, which are answered once they are saved.
+    pub(super) results: Vec<(Call, Result<Outcome>)>,
+    pub(super) since: Instant,
+}
+
+pub(super) fn can_wait(call: &Call) -> bool {
+    matches!(call.update(), Some(Update::Resolve(..) | Update::Forget(_)))
+}
+
+impl Inode {
+    /// Sends what has waited long enough, or is in the way of a handoff.
+    pub(super) fn send_deferred_if_due(&mut self, cx: &mut Context) {
+        let recalled = self.tenure.as_ref().is_some_and(|tenure| tenure.is_recalled());
+        let Some(waited) = self.deferred.as_ref().map(|deferred| cx.now - deferred.since) else { return };
+        if waited >= STALL_MAX {
+            // No record can be sent. Back in the queue, the calls will find out why.
+            self.release(cx);
+        } else if (recalled || waited >= DEFER_MAX)
+            && let Some(members) = self.members(cx)
+            && let Some(deferred) = self.deferred.take()
+        {
+            self.send_draft(cx, deferred.draft, members);
+            self.answer_when_saved(cx, deferred.results);
+        }
+    }
+
+    /// The tenure is over, so the calls must run again.
+    pub(super) fn drop_deferred(&mut self) {
+        if let Some(deferred) = self.deferred.take() {
+            self.cache = Cache::default();
+            self.requeue(deferred.results);
+        }
+    }
+}

@@ -4,6 +4,7 @@ mod appends;
 mod commands;
 mod disks;
 mod errors;
+mod faults;
 mod fsck;
 mod posix;
 mod support;

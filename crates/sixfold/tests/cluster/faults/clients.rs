@@ -1,0 +1,62 @@
+//! A client that dies or stalls with a lock holds the others up only until its lease ends.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use rustix::process::Signal;
+
+use super::cluster_for_load;
+use super::history::MOUNT_DIED;
+use super::load::{BUSY, Load};
+use crate::support::{Cluster, Node};
+
+/// With no combiner, the clients themselves hold every lock.
+const MODES: [&str; 2] = ["--locking eager", "--locking combine"];
+
+#[test]
+fn the_others_carry_on_as_clients_are_killed() {
+    for mode in MODES {
+        let cluster = cluster_for_load(mode);
+        let load = Load::start(&cluster, &MOUNT_DIED);
+        for victim in [0, 1] {
+            cluster.kill([Node::Client(victim)]);
+            load.await_progress(&BUSY[victim + 1..]);
+        }
+        load.check();
+    }
+}
+
+#[test]
+fn no_call_fails_while_each_client_in_turn_is_paused() {
+    for mode in MODES {
+        let cluster = cluster_for_load(mode);
+        let load = Load::start(&cluster, &[]);
+        for victim in BUSY {
+            cluster.signal(Node::Client(victim), Signal::STOP);
+            load.await_progress(&BUSY.into_iter().filter(|&mount| mount != victim).collect::<Vec<_>>());
+            cluster.signal(Node::Client(victim), Signal::CONT);
+            load.await_progress(&BUSY);
+        }
+        load.check();
+    }
+}
+
+#[test]
+fn a_holder_that_wakes_after_its_lease_trusts_nothing_that_it_had_cached() {
+    let cluster = Cluster::up("--sets 1");
+    let open = |mount| File::options().create(true).append(true).open(cluster.path(mount, "log")).unwrap();
+    let mut sleeper = open(0);
+    sleeper.write_all(b"before ").unwrap();
+    assert_eq!(fs::read_to_string(cluster.path(0, "log")).unwrap(), "before ");
+    assert!(!cluster.path(0, "new").try_exists().unwrap());
+
+    cluster.signal(Node::Client(0), Signal::STOP);
+    open(1).write_all(b"during ").unwrap();
+    fs::write(cluster.path(1, "new"), "").unwrap();
+    cluster.signal(Node::Client(0), Signal::CONT);
+
+    assert_eq!(sleeper.metadata().unwrap().len(), 14);
+    assert!(cluster.path(0, "new").try_exists().unwrap());
+    sleeper.write_all(b"after").unwrap();
+    assert_eq!(fs::read_to_string(cluster.path(1, "log")).unwrap(), "before during after");
+}

@@ -1,0 +1,61 @@
+//! Full disks refuse new data, lose none of the old, and still let files be deleted.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::process::Command;
+
+use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, noise};
+
+const PIECE: usize = 1 << 19;
+const PIECES_PER_FILE: u64 = 16;
+
+/// Gives each server a small disk of its own, in a mount namespace that ends with the servers.
+fn cluster_on_small_disks() -> Cluster {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    cluster.kill((0..6).map(Node::Server));
+    let mut command = Command::new("unshare");
+    if !rustix::process::geteuid().is_root() {
+        command.arg("--map-root-user");
+    }
+    let script = r#"for data in "$1"/server/*/data; do mount -t tmpfs -o size=64m none "$data"; done
+                    exec "$0" dev start --servers --dir "$1""#;
+    Ran::new(command.args(["--mount", "sh", "-ec", script, PROGRAM]).arg(&cluster.dir)).succeeded();
+    cluster.dev("up").succeeded();
+    cluster
+}
+
+/// Appends a numbered piece to the file where it belongs.
+fn write_piece(cluster: &Cluster, piece: u64) -> std::io::Result<()> {
+    let path = cluster.path(0, &(piece / PIECES_PER_FILE).to_string());
+    File::options().create(true).append(true).open(path)?.write_all(&noise(piece, PIECE))
+}
+
+fn assert_holds(cluster: &Cluster, pieces: std::ops::Range<u64>) {
+    for pieces in pieces.collect::<Vec<_>>().chunks(PIECES_PER_FILE as usize) {
+        let name = (pieces[0] / PIECES_PER_FILE).to_string();
+        let expected: Vec<_> = pieces.iter().flat_map(|&piece| noise(piece, PIECE)).collect();
+        assert!(fs::read(cluster.path(1, &name)).unwrap() == expected, "file {name}");
+    }
+}
+
+#[test]
+fn full_disks_give_enospc_and_deleting_makes_room() {
+    const DELETED: u64 = 8;
+    let cluster = cluster_on_small_disks();
+    let failure = (0..1000).find_map(|piece| Some((piece, write_piece(&cluster, piece).err()?)));
+    let (saved, error) = failure.expect("the disks never filled");
+    assert_eq!(error.kind(), ErrorKind::StorageFull);
+    assert!(saved > DELETED * PIECES_PER_FILE, "full after only {saved} pieces");
+    assert_holds(&cluster, 0..saved);
+
+    (0..DELETED).for_each(|file| fs::remove_file(cluster.path(0, &file.to_string())).unwrap());
+    let end = saved + DELETED * PIECES_PER_FILE / 2;
+    for piece in saved..end {
+        eventually("there is room", || {
+            write_piece(&cluster, piece)
+                .map_err(|error| assert_eq!(error.kind(), ErrorKind::StorageFull))
+                .is_ok()
+        });
+    }
+    assert_holds(&cluster, DELETED * PIECES_PER_FILE..end);
+}

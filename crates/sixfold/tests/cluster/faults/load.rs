@@ -1,0 +1,151 @@
+//! Programs that write and read through several mounts while a test does its damage. Every call is kept.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, panic};
+
+use rustix::io::Errno;
+
+use super::history::{self, Call, MOUNT_DIED, Outcome};
+use super::subject::{Kind, Reader, Subject, Writer};
+use crate::support::{Cluster, eventually};
+
+/// The mounts that carry the load. Each writes its own subjects, and reads those of the next.
+pub(super) const BUSY: [usize; 3] = [0, 1, 2];
+/// The mount that is used only to look at what the others have left.
+pub(super) const COLD: usize = BUSY.len();
+/// Between two calls of one program, so that a small machine has time for the servers.
+const REST: Duration = Duration::from_millis(10);
+
+pub(super) struct Load<'a> {
+    cluster: &'a Cluster,
+    calls: Arc<Mutex<Vec<Call>>>,
+    stopping: Arc<AtomicBool>,
+    programs: Vec<JoinHandle<()>>,
+    excused: Vec<Errno>,
+}
+
+impl<'a> Load<'a> {
+    /// Returns once every program is at work. Any error but the `excused` will fail the test.
+    pub(super) fn start(cluster: &'a Cluster, excused: &[Errno]) -> Self {
+        let (calls, stopping, programs) = Default::default();
+        let mut load = Self { cluster, calls, stopping, programs, excused: excused.into() };
+        for subject in Subject::all(BUSY.len()) {
+            let (writer, mut version) = (Writer::create(subject, &cluster.path(subject.writer, "")), 0);
+            let mount = (subject.writer + 1) % BUSY.len();
+            let mut reader = Reader::open(subject, &cluster.path(mount, "")).unwrap();
+            load.repeat(mount, subject, move || Outcome::Read(reader.read().map_err(errno)));
+            load.repeat(subject.writer, subject, move || {
+                version += 1;
+                Outcome::Wrote(version, writer.write(version).map_err(errno))
+            });
+        }
+        load.await_progress(&BUSY);
+        load
+    }
+
+    /// Waits until every program on these mounts has had several more calls succeed.
+    #[track_caller]
+    pub(super) fn await_progress(&self, mounts: &[usize]) {
+        let since = Instant::now();
+        let has_progressed = |mount, kind, is_write| {
+            let calls = self.calls_since(since).into_iter().filter(|call| call.error().is_none());
+            calls
+                .filter(|call| (call.mount, call.subject.kind, call.is_write()) == (mount, kind, is_write))
+                .count()
+                >= 10
+        };
+        for (&mount, Subject { kind, .. }) in mounts.iter().flat_map(|m| Subject::all(1).map(move |s| (m, s)))
+        {
+            eventually(&format!("mount {mount} writes and reads {kind:?}"), || {
+                has_progressed(mount, kind, true) && has_progressed(mount, kind, false)
+            });
+        }
+    }
+
+    /// Waits until a write of every subject has failed, and demands that none begun from now on succeeds.
+    pub(super) fn await_refusals(&self) {
+        let since = Instant::now();
+        let writes = || self.calls_since(since).into_iter().filter(Call::is_write);
+        for subject in Subject::all(BUSY.len()) {
+            eventually(&format!("{subject:?} is refused"), || writes().any(|call| call.subject == subject));
+        }
+        assert_eq!(writes().find(|call| call.error().is_none()).map(|call| call.subject), None);
+    }
+
+    /// Reads every subject through the cold mount.
+    pub(super) fn read_cold(&self) -> Vec<(Subject, Result<Reader, Errno>)> {
+        let read = |subject| {
+            let began = Instant::now();
+            let read = Reader::open(subject, &self.cluster.path(COLD, ""))
+                .and_then(|mut reader| Ok((reader.read()?, reader)))
+                .map_err(errno);
+            let outcome = Outcome::Read(read.as_ref().map(|(version, _)| *version).map_err(|error| *error));
+            self.calls.lock().unwrap().push(Call {
+                mount: COLD,
+                subject,
+                began,
+                ended: Instant::now(),
+                outcome,
+            });
+            (subject, read.map(|(_, reader)| reader))
+        };
+        Subject::all(BUSY.len()).map(read).collect()
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.stopping.store(true, Ordering::SeqCst);
+        eventually("every call returns", || self.programs.iter().all(JoinHandle::is_finished));
+        self.programs
+            .drain(..)
+            .for_each(|program| program.join().unwrap_or_else(|e| panic::resume_unwind(e)));
+    }
+
+    /// Ends the load, reads what it has left through a new mount, and checks the whole history.
+    pub(super) fn check(mut self) {
+        self.stop();
+        self.cluster.crash_and_remount(COLD);
+        let readers = self.read_cold();
+        let calls = self.calls.lock().unwrap();
+        history::check(&calls, &self.excused).unwrap();
+        for (subject, reader) in readers {
+            let reader = reader.unwrap_or_else(|error| panic!("{subject:?} cannot be read: {error}"));
+            if subject.kind == Kind::Append {
+                history::check_log(&calls, subject, &reader.appended).unwrap();
+            }
+        }
+    }
+
+    fn calls_since(&self, since: Instant) -> Vec<Call> {
+        self.calls.lock().unwrap().iter().filter(|call| call.began >= since).copied().collect()
+    }
+
+    /// Starts a program, which lasts as long as the load and its mount.
+    fn repeat(&mut self, mount: usize, subject: Subject, mut call: impl FnMut() -> Outcome + Send + 'static) {
+        let (calls, stopping) = (self.calls.clone(), self.stopping.clone());
+        self.programs.push(thread::spawn(move || {
+            while !stopping.load(Ordering::SeqCst) {
+                let (began, outcome) = (Instant::now(), call());
+                let call = Call { mount, subject, began, ended: Instant::now(), outcome };
+                calls.lock().unwrap().push(call);
+                if call.error().is_some_and(|error| MOUNT_DIED.contains(&error)) {
+                    break;
+                }
+                thread::sleep(REST);
+            }
+        }));
+    }
+}
+
+impl Drop for Load<'_> {
+    /// Does not wait, since a test that has failed may have left a mount paused.
+    fn drop(&mut self) {
+        self.stopping.store(true, Ordering::SeqCst);
+    }
+}
+
+fn errno(error: io::Error) -> Errno {
+    Errno::from_io_error(&error).unwrap_or_else(|| panic!("{error}"))
+}

@@ -1,0 +1,83 @@
+//! Losing servers may cost time, or writes for a while, but never a right answer.
+
+use std::fs;
+
+use rustix::io::Errno;
+use rustix::process::Signal;
+
+use super::load::{BUSY, COLD, Load};
+use super::{cluster_for_load, revive};
+use crate::support::Node;
+
+/// Going round the set also hits the combiner of every hot file.
+#[test]
+fn no_call_fails_while_each_server_in_turn_is_killed() {
+    let cluster = cluster_for_load("");
+    let load = Load::start(&cluster, &[]);
+    for server in (0..6).map(Node::Server) {
+        cluster.kill([server]);
+        load.await_progress(&BUSY);
+        revive(&cluster);
+    }
+    load.check();
+}
+
+/// A paused combiner wakes with operations that have been run elsewhere since.
+#[test]
+fn no_call_fails_or_happens_twice_while_each_server_in_turn_is_paused() {
+    let cluster = cluster_for_load("");
+    let load = Load::start(&cluster, &[]);
+    for server in (0..6).map(Node::Server) {
+        cluster.signal(server, Signal::STOP);
+        load.await_progress(&BUSY);
+        cluster.signal(server, Signal::CONT);
+        revive(&cluster);
+    }
+    load.check();
+}
+
+#[test]
+fn open_files_ride_out_a_restart_of_all_servers() {
+    let cluster = cluster_for_load("");
+    // On a slow machine the restart may outlast a call's patience.
+    let load = Load::start(&cluster, &[Errno::IO, Errno::ROFS]);
+    for _ in 0..3 {
+        cluster.kill((0..6).map(Node::Server));
+        cluster.dev("start --servers").succeeded();
+        load.await_progress(&BUSY);
+    }
+    load.check();
+}
+
+#[test]
+fn four_servers_refuse_writes_and_give_a_cold_mount_what_was_being_written() {
+    let cluster = cluster_for_load("");
+    let load = Load::start(&cluster, &[Errno::IO, Errno::ROFS]);
+    cluster.kill([1, 4].map(Node::Server));
+    load.await_refusals();
+    for (subject, read) in load.read_cold() {
+        assert_eq!(read.err(), None, "{subject:?}");
+    }
+    let refusal = fs::write(cluster.path(COLD, "new"), "text").unwrap_err();
+    assert_eq!(Errno::from_io_error(&refusal), Some(Errno::ROFS));
+
+    revive(&cluster);
+    load.await_progress(&BUSY);
+    assert!(!cluster.path(0, "new").try_exists().unwrap());
+    load.check();
+}
+
+#[test]
+fn three_servers_give_an_error_and_never_a_hang_or_a_false_absence() {
+    let cluster = cluster_for_load("");
+    let load = Load::start(&cluster, &[Errno::IO, Errno::ROFS]);
+    cluster.kill([0, 2, 5].map(Node::Server));
+    load.await_refusals();
+    for (subject, read) in load.read_cold() {
+        assert_eq!(read.err(), Some(Errno::IO), "{subject:?}");
+    }
+
+    revive(&cluster);
+    load.await_progress(&BUSY);
+    load.check();
+}

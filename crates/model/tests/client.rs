@@ -99,6 +99,7 @@ fn data(log: &Log, from: Id, to: Id) -> Stripes {
 fn promise(state: &State, slot: usize) -> message::Promise {
     let server = &state.servers[slot];
     message::Promise {
+        parked: Vec::new(),
         boot: BootId(server.restarted.into()),
         saved: stamp(&state.log, server.disk.saved),
         head: Head::default(),

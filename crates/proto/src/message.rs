@@ -284,4 +284,6 @@ pub struct Promise {
     pub head: Head,
     /// Its pending records, in order.
     pub pending: Vec<Arc<Record>>,
+    /// Records that it was sent but could not accept. They count for nothing, but have cells to decode from.
+    pub parked: Vec<Arc<Record>>,
 }

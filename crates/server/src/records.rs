@@ -21,6 +21,8 @@ const GAP_MAX: Duration = Duration::from_millis(50);
 /// A record that nothing has followed for this long is dropped.
 const PARKED_MAX: Duration = Duration::from_secs(4);
 const PARKED_BYTES_MAX: usize = 256 << 20;
+/// Bounds the size of a promise, and still covers all that the last few holders had in flight.
+const PARKED_SHOWN_MAX: usize = 8;
 /// Far more than an honest holder has in flight.
 const PENDING_MAX: usize = 32;
 
@@ -43,11 +45,13 @@ impl Core {
         let writer = self.writer(inode, Some(grant));
         let Replica { standing, head, pending, .. } = self.store.replica(inode)?;
         if let Some(link) = writer.filter(|_| epoch > standing.promised && !standing.partial) {
+            let parked = self.parked.get(&inode).into_iter().flat_map(Parked::unsaved);
             let promise = Promise {
                 boot: self.boot,
                 saved: standing.saved,
                 head: head.clone(),
                 pending: pending.clone(),
+                parked: parked.take(PARKED_SHOWN_MAX).cloned().collect(),
             };
             self.log_synced(
                 inode,

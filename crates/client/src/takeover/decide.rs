@@ -71,7 +71,7 @@ pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
         let successors: BTreeSet<Stamp> =
             pending().filter(|record| record.prev == tip).map(|record| record.stamp).collect();
         let copies = successors.iter().map(|&stamp| Copies::of(stamp, promises));
-        match copies.clone().find_map(|copies| copies.kept(inode)) {
+        match copies.clone().find_map(|copies| copies.kept(inode, promises)) {
             Some((stamp, change)) => {
                 tip = stamp;
                 draft.absorb(change);
@@ -100,10 +100,13 @@ impl<'a> Copies<'a> {
     }
 
     /// The record in whole stripes, if it is to be kept.
-    fn kept(&self, inode: InodeId) -> Option<(Stamp, Draft)> {
+    fn kept(&self, inode: InodeId, promises: &Promises) -> Option<(Stamp, Draft)> {
         let record = self.holders().nth(KEEP_QUORUM - 1)?;
         let mut cells: [Option<&Cells>; SET_SIZE] = [None; SET_SIZE];
-        for (slot, share) in self.0.iter().enumerate().filter_map(|(slot, share)| Some((slot, (*share)?))) {
+        for (slot, promise) in promises.iter().enumerate() {
+            // Three holders of a bulk record need the cells of a fourth server, which may not be a member.
+            let mut shares = promise.iter().flat_map(|promise| promise.pending.iter().chain(&promise.parked));
+            let Some(share) = shares.find(|share| share.stamp == record.stamp) else { continue };
             let index = inode.cell_index(slot);
             cells[index] = Some(&share.change.runs);
             if let Spare::Neighbour(spare) = &share.spare {
@@ -134,5 +137,34 @@ impl<'a> Copies<'a> {
             }
         }
         self.holders().count() + silent + FORGETFUL_MAX.min(restarted) >= WRITE_QUORUM
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sixfold_proto::head::Head;
+    use sixfold_proto::{BootId, GrantId, STRIPE};
+
+    use super::*;
+
+    #[test]
+    fn a_bulk_record_on_three_of_four_servers_is_kept_if_the_fourth_has_it_parked() {
+        let (inode, boot, stamp) = (InodeId(1), BootId(1), Stamp { seq: 1, ..Stamp::ZERO });
+        let draft = Draft { runs: [(0, vec![7; STRIPE].into())].into_iter().collect(), ..Draft::default() };
+        let members = std::array::from_fn(|slot| (slot > 0).then_some(GrantId { boot, serial: 0 }));
+        let mut promises: Promises = std::array::from_fn(|slot| {
+            let change = draft.with_runs(code::encode(&draft.runs, inode.cell_index(slot)));
+            let share =
+                vec![Arc::new(Record { stamp, prev: Stamp::ZERO, members, change, spare: Spare::None })];
+            let (pending, parked) = if members[slot].is_some() { (share, vec![]) } else { (vec![], share) };
+            let promise = Promise { boot, saved: Stamp::ZERO, head: Head::default(), pending, parked };
+            (slot < READ_QUORUM).then_some(promise)
+        });
+        assert_eq!(decide(inode, &promises).map(|verdict| verdict.draft), Some(draft));
+
+        promises.iter_mut().flatten().for_each(|promise| promise.parked.clear());
+        assert_eq!(decide(inode, &promises), None);
     }
 }

@@ -23,8 +23,16 @@ const FAMILIAR_LOOKUPS: u32 = 4;
 const FAMILIAR_AFTER: Duration = Duration::from_secs(1);
 const FAMILIAR_MAX: usize = 4096;
 
-/// By directory: where it was last found, since when, and how often.
-pub(super) type Familiar = FxHashMap<InodeId, ((InodeId, Name), Instant, u32)>;
+/// What is known of each directory that has been looked up lately.
+pub(super) type Familiar = FxHashMap<InodeId, Sighting>;
+
+/// Where a directory was last found, since when, and how often.
+pub(super) struct Sighting {
+    place: (InodeId, Name),
+    since: Instant,
+    lookups: u32,
+    is_lent: bool,
+}
 
 impl Client {
     /// The time on the clock by which loans end.
@@ -48,8 +56,9 @@ impl Client {
         if self.engine().shared.config.locking == Locking::PerOp || !self.is_familiar(dir, &name, found) {
             return None;
         }
-        let keep = || self.engine().with_held(found.name_lock(), |lock, cx| lock.keep(cx));
-        let Some(until) = keep() else {
+        let kept = self.engine().with_held(found.name_lock(), |lock, cx| lock.keep(cx));
+        self.note_loan(found, kept.is_some());
+        let Some(until) = kept else {
             // There is nothing in it to see, but the look leaves us holding it for next time.
             let client = self.clone();
             self.spawn(async move { _ = client.stat(found.name_lock()).await });
@@ -65,17 +74,27 @@ impl Client {
         self.update(directory.name_lock(), Update::Hold).await.map(drop)
     }
 
+    /// A directory whose name has been reclaimed is a stranger again, even if it comes back to its place.
+    fn note_loan(&self, found: InodeId, is_lent: bool) {
+        let familiar = &mut *self.local().familiar.lock();
+        match familiar.get_mut(&found) {
+            Some(seen) if is_lent || !seen.is_lent => seen.is_lent = is_lent,
+            _ => _ = familiar.remove(&found),
+        }
+    }
+
     fn is_familiar(&self, dir: InodeId, name: &Name, found: InodeId) -> bool {
         let (now, place) = (self.now(), (dir, name.clone()));
         let familiar = &mut *self.local().familiar.lock();
         if familiar.len() >= FAMILIAR_MAX {
             familiar.clear();
         }
-        let (seen_at, since, lookups) = familiar.entry(found).or_insert((place.clone(), now, 0));
-        if *seen_at != place {
-            (*seen_at, *since, *lookups) = (place, now, 0);
+        let first = || Sighting { place: place.clone(), since: now, lookups: 0, is_lent: false };
+        let seen = familiar.entry(found).or_insert_with(first);
+        if seen.place != place {
+            *seen = first();
         }
-        *lookups = lookups.saturating_add(1);
-        *lookups >= FAMILIAR_LOOKUPS && now - *since >= FAMILIAR_AFTER
+        seen.lookups = seen.lookups.saturating_add(1);
+        seen.lookups >= FAMILIAR_LOOKUPS && now - seen.since >= FAMILIAR_AFTER
     }
 }

@@ -1,0 +1,213 @@
+//! What each operation costs in messages, counted on a network that moves in lockstep.
+//!
+//! In one round the clients send, the servers do all that they can, disks included, and the replies
+//! arrive. So a call takes as many rounds as it has round trips.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_client::{Client, Config, Locking, NewInode};
+use sixfold_proto::head::Kind;
+use sixfold_proto::machine::{Action, Event, LinkId, Machine};
+use sixfold_proto::message::{InodeRequest, Request};
+use sixfold_proto::time::LEASE_MAX;
+use sixfold_proto::{
+    BootId, ClientId, Clock, Error, InodeId, Instant, SET_SIZE, STRIPE, ServerId, VolumeId, WallTime,
+};
+use sixfold_server::Server;
+use sixfold_store::{Identity, MemoryDisk, Options, Store};
+
+const VOLUME: VolumeId = VolumeId(1);
+const ROUND: Duration = Duration::from_millis(1);
+const UNTIL_CHECKPOINT: Duration = Duration::from_secs(5);
+const NAME: Bytes = Bytes::from_static(b"file");
+
+/// The kinds of the requests about inodes that were sent in one round.
+type Round = Vec<&'static str>;
+
+struct Time(AtomicU64);
+
+impl Clock for Time {
+    fn now(&self) -> Instant {
+        Instant(self.0.load(Ordering::Relaxed))
+    }
+
+    fn wall(&self) -> WallTime {
+        WallTime(self.now().0.into())
+    }
+}
+
+struct Lockstep {
+    time: Arc<Time>,
+    servers: Vec<Server>,
+    clients: [Client; 2],
+    /// Three stripes long, and last written by client 0.
+    file: InodeId,
+}
+
+impl Lockstep {
+    fn new(locking: Locking) -> Self {
+        let time = Arc::new(Time(1_000_000_000_000.into()));
+        let config = |id| Config { locking, ..Config::new(VOLUME, 1, ClientId(id)) };
+        let server = |server: ServerId| {
+            let identity = Identity { volume: VOLUME, server };
+            let store = Store::open(MemoryDisk::new(), identity, Options::default()).unwrap();
+            let client = Config { host: Some(server), ..config(100 + u64::from(server.0)) };
+            Server::new(sixfold_server::Config { client, boot: BootId(1) }, store, time.clone())
+        };
+        let servers = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
+        let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
+        let mut world = Self { time, servers, clients, file: InodeId::ROOT };
+        world.pass(2 * LEASE_MAX);
+        let new = NewInode { kind: Kind::File, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+        world.file = world.call(0, async |client, root| client.create(root, NAME, new).await).0.unwrap().0;
+        world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
+        world.write(0, 0, 3 * STRIPE);
+        world.pass(UNTIL_CHECKPOINT);
+        world
+    }
+
+    fn pass(&mut self, time: Duration) {
+        (0..time.as_nanos() / ROUND.as_nanos()).for_each(|_| drop(self.round()));
+    }
+
+    /// Makes a call about the file, and lists the rounds that passed before its answer.
+    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        client: usize,
+        call: impl FnOnce(Client, InodeId) -> F,
+    ) -> (T, Vec<Round>) {
+        let (call, (answer, answered)) = (call(self.clients[client].clone(), self.file), mpsc::channel());
+        self.clients[client].spawn(async move { answer.send(call.await).unwrap() });
+        let mut rounds = Vec::new();
+        while rounds.len() < 1000 {
+            let round = self.round();
+            if let Ok(answer) = answered.try_recv() {
+                // What goes out together with the answer is counted too.
+                rounds.extend((!round.is_empty()).then_some(round));
+                return (answer, rounds);
+            }
+            rounds.push(round);
+        }
+        panic!("no answer after {rounds:?}");
+    }
+
+    fn write(&mut self, client: usize, offset: usize, length: usize) -> Vec<Round> {
+        let data = Bytes::from(vec![7; length]);
+        self.call(client, async move |client, file| client.write(file, offset as u64, data).await.unwrap()).1
+    }
+
+    fn round(&mut self) -> Round {
+        self.time.0.fetch_add(ROUND.as_nanos() as u64, Ordering::Relaxed);
+        let mut round = Round::new();
+        for (link, client) in (0..).map(LinkId).zip(&mut self.clients) {
+            for action in run(client) {
+                let Action::Send(server, request) = action else { continue };
+                round.extend(kind(&request));
+                self.servers[server.slot()].handle(Event::Request(link, request));
+            }
+        }
+        for (id, server) in (0..).map(ServerId).zip(&mut self.servers) {
+            let mut actions = run(server);
+            while let Some(job) = server.poll_job() {
+                server.handle_done(job.run());
+                actions.extend(run(server));
+            }
+            // Nothing here needs the servers to reach each other.
+            for action in actions {
+                let Action::Reply(link, reply) = action else { continue };
+                self.clients[link.0 as usize].handle(Event::Reply(id, reply));
+            }
+        }
+        round
+    }
+
+    fn table_writes(&self) -> u64 {
+        self.servers.iter().map(|server| server.stats().store.table_writes).sum()
+    }
+}
+
+fn run(machine: &mut impl Machine) -> Vec<Action> {
+    let mut actions = Vec::new();
+    machine.run(&mut actions);
+    actions
+}
+
+/// `None` for what only keeps a session going.
+fn kind(request: &Request) -> Option<&'static str> {
+    Some(match request {
+        Request::Hello(_) | Request::Ping(_) => return None,
+        Request::Inode(_, InodeRequest::Lock(_)) => "lock",
+        Request::Inode(_, InodeRequest::Append { .. }) => "append",
+        Request::Inode(_, InodeRequest::Saved(_)) => "saved",
+        Request::Inode(_, InodeRequest::Release { .. }) => "release",
+        Request::Inode(_, InodeRequest::Fetch { .. }) => "fetch",
+        _ => "other",
+    })
+}
+
+fn to_all(kinds: &[&'static str]) -> Round {
+    kinds.iter().flat_map(|kind| [*kind; SET_SIZE]).collect()
+}
+
+#[test]
+fn under_a_kept_lock_a_write_is_one_round_trip_and_leaves_the_table_alone() {
+    for locking in [Locking::Eager, Locking::Combine] {
+        let mut world = Lockstep::new(locking);
+        let table_writes = world.table_writes();
+        for length in [STRIPE, 64 * STRIPE].repeat(10) {
+            assert_eq!(world.write(0, STRIPE, length), [to_all(&["append"])]);
+            let append = async |client: Client, file| client.append(file, vec![9; 100].into()).await.unwrap();
+            assert_eq!(world.call(0, append).1, [to_all(&["append"])]);
+        }
+        assert_eq!(world.table_writes(), table_writes);
+        world.pass(UNTIL_CHECKPOINT);
+        assert_eq!(
+            world.table_writes(),
+            table_writes + SET_SIZE as u64,
+            "one checkpoint stands for them all"
+        );
+    }
+}
+
+#[test]
+fn under_per_op_locking_a_write_is_five_round_trips() {
+    let mut world = Lockstep::new(Locking::PerOp);
+    let expected = [&["lock"][..], &["append"], &["append"], &["append"], &["saved", "release"]];
+    assert_eq!(world.write(0, STRIPE, STRIPE), expected.map(to_all));
+}
+
+#[test]
+fn a_small_unaligned_write_after_a_handoff_fetches_nothing() {
+    let mut world = Lockstep::new(Locking::Eager);
+    // Cells come with a grant only while the servers have them in memory, as they do under contention.
+    world.write(0, 0, 2 * STRIPE);
+    for client in [1, 0, 1, 0] {
+        // It straddles two stripes, and needs the old bytes of both.
+        let mut rounds = world.write(client, STRIPE - 100, 300);
+        // The last holder's news goes with its release, unless a ping has taken it.
+        rounds.iter_mut().for_each(|round| round.retain(|kind| *kind != "saved"));
+        assert_eq!(rounds, [["lock"], ["release"], ["append"]].map(|kinds| to_all(&kinds)));
+    }
+}
+
+#[test]
+fn looking_again_at_what_has_not_changed_sends_nothing() {
+    let look = async |client: Client, file| {
+        assert_eq!(client.lookup(InodeId::ROOT, NAME).await.unwrap().0, file);
+        assert_eq!(client.lookup(InodeId::ROOT, "absent".into()).await, Err(Error::NotFound));
+        assert_eq!(client.stat(file).await.unwrap().size, 3 * STRIPE as u64);
+        assert_eq!(client.read(file, 0, 4 * STRIPE).await.unwrap(), vec![7; 3 * STRIPE]);
+    };
+    for locking in [Locking::Eager, Locking::Combine] {
+        let mut world = Lockstep::new(locking);
+        assert!(!world.call(1, look).1.is_empty());
+        world.call(0, look);
+        for client in [0, 1, 0, 1] {
+            world.pass(LEASE_MAX);
+            assert_eq!(world.call(client, look).1, [] as [Round; 0]);
+        }
+    }
+}

@@ -137,6 +137,7 @@ impl Engine {
                 self.pins.tell_new_session(cx.sessions, server);
             }
             Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
+            Reply::Evicted => cx.sessions.handle_evicted(server, cx.now),
             Reply::Pong { sent, clock } => cx.sessions.handle_pong(server, sent, clock, cx.now),
             Reply::Space(space) => cx.sessions.handle_space(server, space),
             Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),

@@ -230,6 +230,11 @@ impl Sessions {
         self.handle_lost(server, now);
     }
 
+    pub(crate) fn handle_evicted(&mut self, server: ServerId, now: Instant) {
+        self.handle_rejected(server, "an administrator has evicted it; mount the volume again".into(), now);
+        self.get(server).state = State::Closed { retry_at: Instant(u64::MAX) };
+    }
+
     pub(crate) fn handle_lost(&mut self, server: ServerId, now: Instant) {
         if self[server].state == State::Open {
             tracing::warn!(%server, "lost the session with a server");

@@ -1,5 +1,7 @@
 //! Counts of what a client has done.
 
+use sixfold_proto::histogram::Histogram;
+
 /// Counts since the client started.
 #[derive(Clone, Debug, Default, serde::Serialize)]
 pub struct Stats {
@@ -17,6 +19,9 @@ pub struct Stats {
     pub combined: u64,
     /// Records sent.
     pub records: u64,
+    /// How many operations each saved record answered.
+    #[serde(skip)]
+    pub batches: Histogram,
     /// Records that did not reach five servers, so that their operations were tried again.
     pub records_failed: u64,
     /// Reads from the servers.

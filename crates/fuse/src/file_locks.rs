@@ -132,6 +132,7 @@ impl Mount {
     async fn take(&self, request: SetLock) -> Result<()> {
         let SetLock { inode, handle, owner, bytes, kind, pid, wait } = request;
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid };
+        let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
         loop {
             self.wait_for_releases(inode).await;
             // From here on, a late release of the owner's earlier file leaves its locks alone.

@@ -91,12 +91,15 @@ impl Mount {
     }
 
     pub(crate) async fn read(self: Arc<Self>, from: Spot, length: u32) -> Result<Bytes> {
-        Ok(self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?)
+        let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
+        self.meter.note(|usage| usage.read_bytes += data.len() as u64);
+        Ok(data)
     }
 
     pub(crate) async fn write(self: Arc<Self>, inode: InodeId, write: Write) -> Result<u32> {
         let length = write.data.len() as u32;
         self.client.write_with(inode, write).await?;
+        self.meter.note(|usage| usage.written_bytes += u64::from(length));
         Ok(length)
     }
 

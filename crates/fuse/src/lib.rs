@@ -11,6 +11,7 @@ mod files;
 mod kernel;
 mod listing;
 mod loans;
+mod meter;
 mod mount;
 mod names;
 mod nodes;
@@ -28,6 +29,7 @@ use parking_lot::Mutex;
 use sixfold_net::Connection;
 
 use crate::loans::Borrower;
+pub use crate::meter::{Meter, Totals};
 use crate::requests::Requests;
 
 const DEVICE: &str = "/dev/fuse";
@@ -76,22 +78,29 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         if options.read_only { MountOption::RO } else { MountOption::RW },
     ];
     let (borrower, client) = (Borrower::default(), connection.client().clone());
-    let mut session =
-        Session::new(Requests::new(connection, borrower.clone()), at, &config).map_err(|cause| {
-            if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
-        })?;
+    let requests = Requests::new(connection, borrower.clone());
+    let meter = requests.meter();
+    let mut session = Session::new(requests, at, &config).map_err(|cause| {
+        if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
+    })?;
     borrower.attach(session.notifier(), &client);
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
-    Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter })
+    Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter })
 }
 
 /// A volume that is mounted. Dropping this unmounts it.
 pub struct Mounted {
     session: BackgroundSession,
     unmounter: Unmounter,
+    meter: Meter,
 }
 
 impl Mounted {
+    /// What programs ask of it.
+    pub fn meter(&self) -> Meter {
+        self.meter.clone()
+    }
+
     /// A way for another thread to unmount the volume.
     pub fn unmounter(&self) -> Unmounter {
         self.unmounter.clone()

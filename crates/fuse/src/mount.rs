@@ -13,6 +13,7 @@ use sixfold_proto::{InodeId, Instant};
 use crate::attrs::file_attr;
 use crate::file_locks::FileLocks;
 use crate::loans::{Borrower, Loan};
+use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
 use crate::paths::Paths;
@@ -23,6 +24,7 @@ pub(crate) struct Mount {
     pub(crate) file_locks: Mutex<FileLocks>,
     pub(crate) nodes: Mutex<Nodes>,
     borrower: Borrower,
+    pub(crate) meter: Meter,
     paths: Mutex<Paths>,
     handles: Mutex<FxHashMap<FileHandle, Handle>>,
     handles_made: AtomicU64,
@@ -42,6 +44,7 @@ impl Mount {
             borrower,
             file_locks: Mutex::default(),
             nodes: Mutex::default(),
+            meter: Meter::default(),
             paths: Mutex::new(Paths::new()),
             handles: Mutex::default(),
             handles_made: AtomicU64::new(0),

@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::*;
@@ -18,6 +19,7 @@ use sixfold_proto::head::{FileLock, Kind};
 use crate::file_locks::{SetLock, WHOLE_FILE};
 use crate::files::Spot;
 use crate::loans::Borrower;
+use crate::meter::Meter;
 use crate::mount::Mount;
 use crate::names::{Place, new_inode};
 use crate::reply::Reply;
@@ -36,7 +38,13 @@ enum Subject {
 
 impl Requests {
     pub(crate) fn new(connection: Connection, borrower: Borrower) -> Self {
-        Self { mount: Arc::new(Mount::new(connection.client().clone(), borrower)), connection }
+        let mount = Arc::new(Mount::new(connection.client().clone(), borrower));
+        connection.spawn(mount.clone().report_for_ever());
+        Self { mount, connection }
+    }
+
+    pub(crate) fn meter(&self) -> Meter {
+        self.mount.meter.clone()
     }
 
     fn place(&self, node: INodeNo, name: &OsStr) -> Place {
@@ -77,20 +85,24 @@ impl Requests {
         reply: R,
         task: impl Future<Output = failure::Result<R::Value>> + Send + 'static,
     ) {
-        let mount = self.mount.clone();
+        let (mount, began) = (self.mount.clone(), Instant::now());
         self.connection.spawn(async move {
-            let failure = match task.await {
-                Ok(value) => return reply.succeed(value),
-                Err(failure) => failure,
-            };
-            if let Some(cause) = failure.trouble() {
-                let path = match subject {
-                    Subject::Inode(inode) => mount.path(inode).to_string(),
-                    Subject::Name(place) => paths::join(&mount.path(place.dir), &place.name),
-                };
-                tracing::error!("{call} of {path:?} failed: {cause}");
+            let (Subject::Inode(inode) | Subject::Name(Place { dir: inode, .. })) = subject;
+            match task.await {
+                Ok(value) => reply.succeed(value),
+                Err(failure) => {
+                    if let Some(cause) = failure.trouble() {
+                        let path = match subject {
+                            Subject::Inode(_) => mount.path(inode).to_string(),
+                            Subject::Name(place) => paths::join(&mount.path(inode), &place.name),
+                        };
+                        tracing::error!("{call} of {path:?} failed: {cause}");
+                        mount.meter.note(|usage| usage.failures += 1);
+                    }
+                    reply.fail(failure.errno());
+                }
             }
-            reply.fail(failure.errno());
+            mount.meter.note_request(call, inode, began.elapsed());
         });
     }
 }

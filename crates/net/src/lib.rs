@@ -25,6 +25,6 @@ pub use connection::{Connection, OpenError, Options};
 pub use credential::{Authority, Credential, CredentialError};
 pub use door::listen;
 pub use runtime::{Post, Runtime};
-pub use service::{ServeError, serve, with_kept_volume};
+pub use service::{Probe, ServeError, serve, with_kept_volume};
 pub use system::{SystemClock, random, replace_file};
 pub use volume::{Volume, VolumeError};

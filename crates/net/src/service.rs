@@ -7,11 +7,12 @@ use std::convert::Infallible;
 use std::io;
 use std::net::TcpListener;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, Instant, ServerId};
-use sixfold_server::{Config, Job, Server};
+use sixfold_server::{Config, Job, Server, Stats};
 use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
@@ -42,9 +43,9 @@ pub fn serve(
     server: ServerId,
     listener: &TcpListener,
     folder: &Path,
-    ready: impl FnOnce(),
+    ready: impl FnOnce(Probe),
 ) -> Result<Infallible, ServeError> {
-    let mut ready = Some(ready);
+    let (mut ready, probe) = (Some(ready), Probe::default());
     loop {
         let access = &with_kept_volume(access, folder);
         let volume = access.volume();
@@ -64,7 +65,8 @@ pub fn serve(
             listener.try_clone().and_then(|listener| Runtime::start(host, access, Some(post(listener))));
         let runtime = started.map_err(ServeError::Network)?;
         runtime.with(|host| host.disk = Some(DiskThreads::new(&runtime)));
-        ready.take().into_iter().for_each(|ready| ready());
+        probe.point_at(Some(runtime.clone()));
+        ready.take().into_iter().for_each(|ready| ready(probe.clone()));
 
         match failure.recv().expect("the runtime holds the sender") {
             Failure::Final(cause) => return Err(ServeError::Failed(cause)),
@@ -72,6 +74,7 @@ pub fn serve(
         }
         // The folder stays locked until the store and all its jobs are gone.
         drop(runtime.with(|host| host.disk.take()));
+        probe.point_at(None);
         runtime.stop();
     }
 }
@@ -81,6 +84,21 @@ pub fn serve(
 pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
     let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| kept.supersedes(&access.volume));
     Access { volume: kept.unwrap_or_else(|| access.volume.clone()), credential: access.credential.clone() }
+}
+
+/// Reads a running server's counts, from any thread.
+#[derive(Clone, Default)]
+pub struct Probe(Arc<Mutex<Option<Runtime<Host>>>>);
+
+impl Probe {
+    /// What it has done and how it is, unless it is starting afresh.
+    pub fn read(&self) -> Option<(Stats, Health)> {
+        Some(self.0.lock().ok()?.as_ref()?.with(|host| (host.server.stats(), host.server.health())))
+    }
+
+    fn point_at(&self, runtime: Option<Runtime<Host>>) {
+        *self.0.lock().expect("the server has panicked") = runtime;
+    }
 }
 
 enum Failure {

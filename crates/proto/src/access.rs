@@ -53,13 +53,16 @@ impl Query {
     /// The lowest role that may ask this.
     pub fn role(&self) -> Role {
         match self {
-            Self::Health => Role::ReadOnly,
+            Self::Health | Self::Report(_) => Role::ReadOnly,
             Self::Sweep
             | Self::Compare(_)
             | Self::Inventory(_)
             | Self::Inspect(_)
             | Self::Copy(..)
-            | Self::Barrier(_) => Role::Admin,
+            | Self::Barrier(_)
+            | Self::Activity
+            | Self::Claims(_)
+            | Self::Evict(_) => Role::Admin,
         }
     }
 }

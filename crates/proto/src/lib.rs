@@ -4,9 +4,11 @@
 //! is, then [`message`], which says how it is locked and changed.
 
 pub mod access;
+pub mod activity;
 pub mod code;
 pub mod error;
 pub mod head;
+pub mod histogram;
 pub mod id;
 pub mod item;
 pub mod machine;

@@ -208,6 +208,8 @@ pub enum Reply {
     Welcome,
     /// The session is refused, for this reason.
     Rejected(String),
+    /// An administrator has evicted the client. It must not come back, even if the server forgets this.
+    Evicted,
     /// Every grant of this session that has not been revoked still stands.
     Pong {
         /// The time in the ping.

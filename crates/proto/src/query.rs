@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::{Activity, Claim, Usage};
 use crate::head::Head;
 use crate::message::{Data, Space, Want};
 use crate::record::{Record, Standing};
@@ -37,6 +38,14 @@ pub enum Query {
     Copy(InodeId, Stamp, Want),
     /// The barrier that it has pending on an inode.
     Barrier(InodeId),
+    /// Keep this for operators to see, in place of the client's last report.
+    Report(Box<Usage>),
+    /// What is it doing, and for whom?
+    Activity,
+    /// Who holds this inode's lock, and who waits?
+    Claims(InodeId),
+    /// End this client's session, and give it no other.
+    Evict(ClientId),
 }
 
 /// The answer to a [`Query`].
@@ -56,6 +65,12 @@ pub enum Answer {
     Copied(Stamp, Data),
     /// To [`Query::Barrier`].
     Barrier(Arc<Record>),
+    /// To [`Query::Activity`].
+    Activity(Box<Activity>),
+    /// To [`Query::Claims`]: the holders, then the waiters in order.
+    Claims(Vec<Claim>),
+    /// To [`Query::Report`] and [`Query::Evict`].
+    Done,
     /// The server cannot answer that now.
     Unable,
 }

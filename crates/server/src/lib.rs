@@ -8,6 +8,7 @@
 mod core;
 mod heal;
 mod locks;
+mod operator;
 mod parked;
 mod reads;
 mod records;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sixfold_client::{Client, Locking};
+use sixfold_proto::histogram::Histogram;
 use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::message::{InodeRequest, Request};
 use sixfold_proto::query::Health;
@@ -65,6 +67,12 @@ pub struct Stats {
     pub ghosts_erased: u64,
     /// Things done on behalf of clients that had gone.
     pub chores: u64,
+    /// How long requests for a lock waited for their grants.
+    #[serde(skip)]
+    pub lock_waits: Histogram,
+    /// How long group commits took.
+    #[serde(skip)]
+    pub flushes: Histogram,
     /// Of the client inside.
     #[serde(skip)]
     pub client: sixfold_client::Stats,

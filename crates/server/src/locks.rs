@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use sixfold_proto::activity::Claim;
 use sixfold_proto::head::Life;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{self, Grant, InodeReply, Mode, Needed};
@@ -35,6 +36,8 @@ struct Asked {
     lock: message::Lock,
     /// It comes from the client inside a server, which runs others' operations too.
     by_server: bool,
+    /// Since when it has waited, or has held.
+    since: Instant,
 }
 
 struct Holder {
@@ -88,8 +91,10 @@ impl Core {
             return self.reply_about(link, inode, InodeReply::Hot(request.tenure));
         }
         session.inodes.insert(inode);
-        lock.waiters
-            .insert((request.ticket, link), Asked { lock: request, by_server: session.hello.host.is_some() });
+        lock.waiters.insert(
+            (request.ticket, link),
+            Asked { lock: request, by_server: session.hello.host.is_some(), since: self.now },
+        );
     }
 
     pub(crate) fn handle_yield(&mut self, link: LinkId, inode: InodeId, grant: GrantId) {
@@ -97,7 +102,7 @@ impl Core {
             && lock.holders.get(&link).is_some_and(|holder| holder.grant == grant)
             && let Some(Holder { asked, .. }) = lock.holders.remove(&link)
         {
-            lock.waiters.insert((asked.lock.ticket, link), asked);
+            lock.waiters.insert((asked.lock.ticket, link), Asked { since: self.now, ..asked });
             self.touched.insert(inode);
         }
     }
@@ -124,6 +129,18 @@ impl Core {
         }
     }
 
+    pub(crate) fn claims(&self, inode: InodeId) -> Vec<Claim> {
+        let Some(lock) = self.locks.get(&inode) else { return Vec::new() };
+        let holders = lock.holders.values().map(|holder| (&holder.asked, true));
+        let claim = |(Asked { lock, since, .. }, held): (&Asked, bool)| Claim {
+            client: lock.ticket.client,
+            mode: lock.mode,
+            held,
+            time: self.now - *since,
+        };
+        holders.chain(lock.waiters.values().map(|asked| (asked, false))).map(claim).collect()
+    }
+
     /// Revokes, grants and recalls as the queue now requires.
     pub(crate) fn review_lock(&mut self, inode: InodeId) -> Result<()> {
         let Some(mut lock) = self.locks.remove(&inode) else { return Ok(()) };
@@ -142,12 +159,13 @@ impl Core {
                 self.send_grants(inode, &mut lock, &mut granted)?;
                 self.revoke_expired(inode, &mut lock);
             }
-            let Some(((_, link), asked)) =
+            let Some(((_, link), mut asked)) =
                 (synced && lock.admits(mode)).then(|| lock.waiters.pop_first()).flatten()
             else {
                 break;
             };
             self.stats.grants += 1;
+            self.stats.lock_waits.add_time(self.now - std::mem::replace(&mut asked.since, self.now));
             let grant = GrantId { boot: self.boot, serial: self.stats.grants };
             lock.holders.insert(link, Holder { asked, grant, recalled: None, unaccepted: 0 });
             granted.push(link);

@@ -4,7 +4,7 @@ use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{Data, InodeReply, Reply, Want};
 use sixfold_proto::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Query};
 use sixfold_proto::time::PIN_LEASE;
-use sixfold_proto::{InodeId, Stamp};
+use sixfold_proto::{InodeId, Instant, Stamp};
 use sixfold_store::Read;
 
 use crate::core::{Core, Result};
@@ -13,7 +13,8 @@ use crate::core::{Core, Result};
 pub struct Job(Work);
 
 enum Work {
-    Store(sixfold_store::Job),
+    /// A group commit comes with the time at which it began.
+    Store(sixfold_store::Job, Option<Instant>),
     Read(LinkId, Asker, Read),
 }
 
@@ -21,7 +22,7 @@ enum Work {
 pub struct Done(Finished);
 
 enum Finished {
-    Store(sixfold_store::Done),
+    Store(sixfold_store::Done, Option<Instant>),
     Read(LinkId, Reply),
 }
 
@@ -47,7 +48,7 @@ impl Job {
     /// Does the work. It blocks.
     pub fn run(self) -> Done {
         Done(match self.0 {
-            Work::Store(job) => Finished::Store(job.run()),
+            Work::Store(job, began) => Finished::Store(job.run(), began),
             Work::Read(link, asker, read) => {
                 Finished::Read(link, asker.reply(Some(Data::Cells(read.load()))))
             }
@@ -56,18 +57,25 @@ impl Job {
 
     /// Whether this is a sync of the log, which must never queue behind other work.
     pub fn is_urgent(&self) -> bool {
-        matches!(&self.0, Work::Store(job) if job.is_urgent())
+        matches!(&self.0, Work::Store(job, _) if job.is_urgent())
     }
 }
 
 impl Core {
     pub(crate) fn poll_job(&mut self) -> Option<Job> {
-        self.store.poll_job().map(|job| Job(Work::Store(job))).or_else(|| self.jobs.pop_front())
+        let Some(job) = self.store.poll_job() else { return self.jobs.pop_front() };
+        let began = job.is_urgent().then_some(self.now);
+        Some(Job(Work::Store(job, began)))
     }
 
     pub(crate) fn handle_done(&mut self, Done(finished): Done) -> Result<()> {
         match finished {
-            Finished::Store(done) => self.store.handle_done(done)?,
+            Finished::Store(done, began) => {
+                if let Some(began) = began {
+                    self.stats.flushes.add_time(self.now - began);
+                }
+                self.store.handle_done(done)?;
+            }
             Finished::Read(link, reply) => self.reply(link, reply),
         }
         Ok(())
@@ -111,6 +119,10 @@ impl Core {
                 let barrier = self.store.replica(inode)?.pending.last().filter(|last| last.is_barrier());
                 barrier.cloned().map_or(Answer::Unable, Answer::Barrier)
             }
+            Query::Report(usage) => self.handle_report(link, usage),
+            Query::Activity => Answer::Activity(Box::new(self.activity())),
+            Query::Claims(inode) => Answer::Claims(self.claims(inode)),
+            Query::Evict(client) => self.handle_evict(client),
             Query::Compare(_) | Query::Inventory(_) | Query::Inspect(_) => Answer::Unable,
         };
         self.reply(link, Reply::Answer(serial, answer));

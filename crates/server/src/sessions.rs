@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use sixfold_proto::activity::Usage;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Hello, Relay, Reply};
 use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
@@ -28,15 +29,18 @@ pub(crate) struct Sessions {
     pins: BTreeSet<(InodeId, LinkId)>,
     /// What the clients were last told about the disk.
     told_full: bool,
+    pub(crate) evicted: BTreeSet<ClientId>,
 }
 
 pub(crate) struct Session {
     pub(crate) hello: Hello,
     state: State,
-    pinged_at: Instant,
+    pub(crate) pinged_at: Instant,
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
     pinned: FxHashSet<InodeId>,
+    /// Its last report, and when that came.
+    pub(crate) usage: Option<(Instant, Box<Usage>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,6 +54,10 @@ enum State {
 impl Sessions {
     pub(crate) fn get_mut(&mut self, link: LinkId) -> Option<&mut Session> {
         self.by_link.get_mut(&link)
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Session> {
+        self.by_link.values()
     }
 
     pub(crate) fn is_open(&self, link: LinkId) -> bool {
@@ -90,7 +98,7 @@ impl Sessions {
             .any(|session| session.hello.client == client && now - session.pinged_at < PIN_LEASE)
     }
 
-    fn links(&self, chosen: impl Fn(&Session) -> bool) -> Vec<LinkId> {
+    pub(crate) fn links(&self, chosen: impl Fn(&Session) -> bool) -> Vec<LinkId> {
         self.by_link.iter().filter(|(_, session)| chosen(session)).map(|(link, _)| *link).collect()
     }
 }
@@ -100,14 +108,18 @@ impl Core {
         if let Err(reason) = self.check_hello(link, &hello) {
             return self.reject(link, reason);
         }
+        if self.sessions.evicted.contains(&hello.client) {
+            return self.turn_out(link);
+        }
         for earlier in self.sessions.links(|session| session.hello.client == hello.client) {
             self.close(earlier);
             self.release_all(earlier);
         }
-        let (inodes, pinned) = Default::default();
-        self.sessions
-            .by_link
-            .insert(link, Session { hello, state: State::Waiting, pinged_at: self.now, inodes, pinned });
+        let (inodes, pinned, usage) = Default::default();
+        self.sessions.by_link.insert(
+            link,
+            Session { hello, state: State::Waiting, pinged_at: self.now, inodes, pinned, usage },
+        );
         self.welcome_if_ready(link);
     }
 

@@ -61,6 +61,7 @@ fn run_on(cluster: &Cluster, args: Args) -> Result<Report> {
     // With a loopback address to itself, it cannot collide with another cluster.
     let [second, third, ..] = random().to_le_bytes();
     let mounts = cluster.up(&Shape {
+        metrics_port: None,
         sets: args.sets,
         mounts: Some(count),
         host: Some(Ipv4Addr::new(127, second, third, 6).into()),

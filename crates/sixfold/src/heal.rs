@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use serde_json::json;
 use sixfold_proto::ServerId;
 use sixfold_proto::query::Health;
 
@@ -20,6 +21,9 @@ pub(crate) struct Args {
     /// Give up after this long. The servers carry on healing.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
+    /// Print the outcome as JSON.
+    #[arg(long)]
+    json: bool,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -49,16 +53,16 @@ pub(crate) fn run(args: &Args) -> Result<()> {
                 waiting.push(server);
             }
         }
-        if waiting.is_empty() {
-            say(format_args!("Healed in {:.1?}: every server holds everything.", started.elapsed()));
+        let (healed, seconds) = (waiting.is_empty(), started.elapsed().as_secs_f64());
+        if healed || seconds >= args.wait as f64 {
+            if args.json {
+                say(json!({ "healed": healed, "seconds": seconds, "waiting_for": waiting }));
+            } else if healed {
+                say(format_args!("Healed in {seconds:.1} s: every server holds everything."));
+            }
+            ensure!(healed, "not healed after {} s: {}", args.wait, progress(&waiting, &health));
             return Ok(());
         }
-        ensure!(
-            started.elapsed().as_secs() < args.wait,
-            "not healed after {} s: {}",
-            args.wait,
-            progress(&waiting, &health)
-        );
         news.tell(|| progress(&waiting, &health));
         thread::sleep(POLL_EVERY);
     }

@@ -2,9 +2,13 @@
 
 mod access;
 mod bench;
+mod callers;
 mod dev;
+mod evict;
 mod fsck;
 mod heal;
+mod locks;
+mod metrics;
 mod mount;
 mod paths;
 mod process;
@@ -12,6 +16,7 @@ mod server;
 mod setup;
 mod status;
 mod survey;
+mod top;
 
 use std::process::ExitCode;
 
@@ -37,6 +42,12 @@ enum Command {
     Mount(mount::Args),
     /// Say whether the data is safe. Exits with 0 only if every server is up and level.
     Status(status::Args),
+    /// Watch rates, latency, the hottest files and the busiest clients.
+    Top(top::Args),
+    /// Show who holds a file, who waits for it, and for how long.
+    Locks(locks::Args),
+    /// Remove a stuck client, and free all that it holds. Its programs get errors until it is mounted again.
+    Evict(evict::Args),
     /// Wait until every server holds everything that has been acknowledged so far.
     Heal(heal::Args),
     /// Check the tree against what the servers store. Exits with 0 only if it is clean.
@@ -57,6 +68,9 @@ fn main() -> ExitCode {
         Command::Server(args) => server::run(&args),
         Command::Mount(args) => mount::run(&args),
         Command::Status(args) => status::run(&args),
+        Command::Top(args) => top::run(&args),
+        Command::Locks(args) => locks::run(&args),
+        Command::Evict(args) => evict::run(&args),
         Command::Heal(args) => heal::run(&args),
         Command::Fsck(args) => fsck::run(&args),
         Command::Bench(args) => bench::run(args),

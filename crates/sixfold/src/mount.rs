@@ -12,6 +12,7 @@ use sixfold_client::Locking;
 use sixfold_net::{Connection, Options};
 use sixfold_proto::access::Role;
 
+use crate::metrics::{self, Page};
 use crate::process::{on_termination, say};
 
 #[derive(clap::Args)]
@@ -30,6 +31,8 @@ pub(crate) struct Args {
     /// Let other users in, as a mount by root always does.
     #[arg(long)]
     allow_other: bool,
+    #[command(flatten)]
+    metrics: metrics::Args,
     /// The directory to mount on.
     #[arg(value_name = "MOUNT")]
     at: PathBuf,
@@ -37,6 +40,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
+    let metrics = args.metrics.listen()?;
     clear_dead_mount(&args.at)?;
     let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
     let connection =
@@ -49,6 +53,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let options = sixfold_fuse::Options { allow_other: args.allow_other, read_only };
     let mounted =
         sixfold_fuse::mount(connection.clone(), &args.at, options).inspect_err(|_| connection.close())?;
+    let (meter, client) = (mounted.meter(), connection.client().clone());
+    metrics.serve(move || Some(Page::of_mount(&meter.totals(), &client.stats())));
     let unmounter = mounted.unmounter();
     thread::Builder::new().name("session".into()).spawn(move || end.send(Some(mounted.wait())))?;
     tracing::info!(%at, volume = %access.volume().id(), client = %connection.client().id(), locking = %args.locking, "mounted");

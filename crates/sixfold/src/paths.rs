@@ -1,8 +1,12 @@
 //! Between names and inodes, for commands that have no mount.
 
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
 use sixfold_client::Client;
 use sixfold_proto::op::Listed;
-use sixfold_proto::{InodeId, Result};
+use sixfold_proto::{Error, InodeId, Result};
 
 /// Every entry of a directory.
 pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed>> {
@@ -14,4 +18,30 @@ pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed
         }
         entries.extend(page);
     }
+}
+
+/// A path from the top of the volume, given one like that or one under a mount on this machine.
+pub(crate) fn in_volume(path: &Path) -> PathBuf {
+    let absolute = std::path::absolute(path).unwrap_or_else(|_| path.into());
+    let mounts = fs::read_to_string("/proc/self/mounts").unwrap_or_default();
+    let under_mount = mounts.lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+        ["sixfold", at, ..] => absolute.strip_prefix(at.replace("\\040", " ")).ok(),
+        _ => None,
+    });
+    Path::new("/").join(under_mount.unwrap_or(path))
+}
+
+/// The inode at a path. Its own lock is left alone, and symlinks are not followed.
+pub(crate) async fn resolve(client: Client, path: PathBuf) -> Result<InodeId> {
+    let mut inode = InodeId::ROOT;
+    for component in path.components() {
+        inode = match component {
+            Component::Normal(name) => {
+                client.entry(inode, &name.as_bytes().to_vec().into()).await?.ok_or(Error::NotFound)?.inode
+            }
+            Component::ParentDir => client.stat(inode).await?.parent,
+            _ => inode,
+        };
+    }
+    Ok(inode)
 }

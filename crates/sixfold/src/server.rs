@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use sixfold_net::{Access, Credential, Volume, credential_path, with_kept_volume};
+use sixfold_net::{Access, Credential, Probe, Volume, credential_path, with_kept_volume};
 use sixfold_proto::ServerId;
 use sixfold_proto::access::{Badge, Role};
 
+use crate::metrics::{self, Page};
 use crate::process::{on_termination, say};
 
 #[derive(clap::Args)]
@@ -26,6 +27,8 @@ pub(crate) struct Args {
     /// Listen here, and not at this server's address in the volume file.
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
+    #[command(flatten)]
+    metrics: metrics::Args,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -44,10 +47,14 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let address = args.listen.as_deref().unwrap_or(address);
     let listener = sixfold_net::listen(address)
         .with_context(|| format!("server {server} cannot listen on {address}"))?;
+    let metrics = args.metrics.listen()?;
 
     // All that has been acknowledged is synced already, so there is nothing to finish.
     on_termination(|| std::process::exit(0))?;
-    let ready = || say(format_args!("Server {server} is listening on {address}."));
+    let ready = |probe: Probe| {
+        metrics.serve(move || probe.read().map(|(stats, health)| Page::of_server(server, &stats, &health)));
+        say(format_args!("Server {server} is listening on {address}."));
+    };
     let Err(error) = sixfold_net::serve(&access, server, &listener, &args.data, ready);
     Err(error).with_context(|| format!("server {server} cannot run on {}", args.data.display()))
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use sixfold_client::Client;
 use sixfold_net::{Access, Connection, Options};
+use sixfold_proto::activity::Activity;
 use sixfold_proto::query::{Answer, Health, Query};
 use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{Error, SET_SIZE, ServerId, SetId};
@@ -50,6 +51,14 @@ impl Survey {
         until_none_is_silent(patience, || self.health())
     }
 
+    /// What every server is doing, in order.
+    pub(crate) fn activity(&self) -> Vec<Outcome<Activity>> {
+        self.ask(&self.servers, &Query::Activity, |answer| match answer {
+            Answer::Activity(activity) => Some(*activity),
+            _ => None,
+        })
+    }
+
     /// Starts a sweep on each of `servers`, and gives its number.
     pub(crate) fn sweep(&self, servers: &[ServerId]) -> Vec<Outcome<u64>> {
         self.ask(servers, &Query::Sweep, |answer| match answer {
@@ -82,7 +91,12 @@ impl Survey {
     }
 
     /// Asks all at once, so that any number of silent servers costs one wait.
-    fn ask<T>(&self, servers: &[ServerId], query: &Query, pick: fn(Answer) -> Option<T>) -> Vec<Outcome<T>> {
+    pub(crate) fn ask<T>(
+        &self,
+        servers: &[ServerId],
+        query: &Query,
+        pick: fn(Answer) -> Option<T>,
+    ) -> Vec<Outcome<T>> {
         let asked = servers.iter().map(|&server| {
             let (client, query) = (self.connection.client().clone(), query.clone());
             let (sender, answer) = mpsc::channel();

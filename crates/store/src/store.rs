@@ -57,9 +57,10 @@ pub struct Store {
 }
 
 /// What a store holds, and what it has done since it was opened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Stats {
     /// Inodes stored, tombstones included.
+    #[serde(skip)]
     pub inodes: u64,
     /// Entries logged.
     pub entries: u64,

@@ -133,7 +133,8 @@ impl Client {
         }
     }
 
-    pub(super) async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<Entry>> {
+    /// What a name leads to, if anything. Unlike a lookup, it takes no lock on what it finds.
+    pub async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<Entry>> {
         take!(self.look(dir, Look::Lookup(name.clone())).await.map_err(not_found_if_gone)?, Entry)
     }
 

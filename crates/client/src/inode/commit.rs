@@ -189,6 +189,7 @@ impl Inode {
         let synced = |flight: &Flight| flight.shares.iter().filter(|share| **share == Share::Synced).count();
         while let Some(flight) = self.pipeline.flights.pop_front_if(|flight| synced(flight) >= WRITE_QUORUM) {
             self.pipeline.note_saved(flight.stamp, false);
+            cx.stats.batches.add(flight.calls.len() as u64);
             // A server that was not a member has only parked the record, so its news should not wait.
             for slot in (0..SET_SIZE)
                 .filter(|&slot| flight.shares[slot] == Share::Hopeless && self.pipeline.is_empty())

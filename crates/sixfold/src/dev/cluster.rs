@@ -4,6 +4,7 @@
 //! volume.toml               the volume
 //! credentials/              one for each role and server
 //! locking                   the mode in which it is mounted
+//! metrics                   the first address for metrics, if they are wanted
 //! server/I/{pid,log,data}   server I
 //! client/I/{pid,log}        the process that mounts mnt/I
 //! ```
@@ -51,6 +52,9 @@ pub(crate) struct Shape {
     /// Leave traffic unencrypted after each handshake, to see what encryption costs. It is never remembered.
     #[arg(long)]
     pub(crate) insecure: bool,
+    /// Serve metrics from nodes that start from now on: the servers' from this port up, and then the mounts'.
+    #[arg(long, value_name = "PORT")]
+    pub(crate) metrics_port: Option<u16>,
 }
 
 pub(crate) struct Cluster {
@@ -95,7 +99,7 @@ impl Cluster {
             self.start_servers()?;
             await_answers(&access)?;
             claim_top_directory(&access)?;
-            self.mount(&clients)
+            self.mount(0, &clients)
         };
         let started = start();
         if started.is_err() && !was_running {
@@ -111,13 +115,14 @@ impl Cluster {
             command
                 .args(["server", "--id", &index.to_string(), "--volume"])
                 .arg(self.volume_file())
+                .args(self.metrics_flag(index))
                 .arg("--data");
         })
     }
 
     /// Starts a client unless it is running, and gives its mount point.
     pub(crate) fn remount(&self, index: usize) -> Result<PathBuf> {
-        self.mount(&[self.client(index)])?;
+        self.mount(index, &[self.client(index)])?;
         Ok(self.client(index).subject)
     }
 
@@ -129,15 +134,18 @@ impl Cluster {
         unmounted.and(node::stop_all(&self.servers()))
     }
 
-    fn mount(&self, clients: &[Node]) -> Result<()> {
+    /// `first` is the index of the first of `clients`.
+    fn mount(&self, first: usize, clients: &[Node]) -> Result<()> {
+        let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
         for client in clients.iter().filter(|client| !client.is_running()) {
             clear_dead_mount(&client.subject)?;
             fs::create_dir_all(&client.subject)
                 .with_context(|| format!("cannot make the mount point {}", client.subject.display()))?;
         }
-        node::start_all(clients, |_, command| {
+        node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
+            command.args(self.metrics_flag(first_place + index));
         })?;
         Ok(())
     }
@@ -164,7 +172,17 @@ impl Cluster {
             fs::write(self.dir.join("locking"), locking.to_string())
                 .context("cannot save the locking mode")?;
         }
+        if let Some(port) = shape.metrics_port {
+            let first = SocketAddr::new(first_address(Some(&self.volume()?)).ip(), port);
+            fs::write(self.dir.join("metrics"), first.to_string()).context("cannot save the metrics port")?;
+        }
         Ok(())
+    }
+
+    /// The flag for the metrics of the node that comes this far after server 0, if they are wanted.
+    fn metrics_flag(&self, place: usize) -> Option<String> {
+        let first: SocketAddr = fs::read_to_string(self.dir.join("metrics")).ok()?.parse().ok()?;
+        Some(format!("--metrics={}", SocketAddr::new(first.ip(), (first.port()..=u16::MAX).nth(place)?)))
     }
 
     fn locking(&self) -> Locking {
@@ -212,7 +230,7 @@ impl Shape {
                 return Ok(old.clone());
             }
         }
-        let first = old.and_then(|old| old.address(ServerId(0))?.parse().ok()).unwrap_or(FIRST_ADDRESS);
+        let first = first_address(old);
         let (host, base_port) = (self.host.unwrap_or(first.ip()), self.base_port.unwrap_or(first.port()));
         let ports = (base_port..=u16::MAX).take(sets * SET_SIZE);
         let addresses: Vec<_> = ports.map(|port| SocketAddr::new(host, port).to_string()).collect();
@@ -223,6 +241,10 @@ impl Shape {
             None => Volume::new(VolumeId(random()), &addresses)?,
         })
     }
+}
+
+fn first_address(volume: Option<&Volume>) -> SocketAddr {
+    volume.and_then(|volume| volume.address(ServerId(0))?.parse().ok()).unwrap_or(FIRST_ADDRESS)
 }
 
 /// A server that has just started is silent for a lease. Once it answers, it takes writes.

@@ -6,6 +6,8 @@ mod disks;
 mod errors;
 mod faults;
 mod fsck;
+mod monitoring;
 mod posix;
+mod seeing;
 mod support;
 mod tree;

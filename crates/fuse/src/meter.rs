@@ -1,0 +1,123 @@
+//! Counts what programs ask of the mount: in all, for metrics, and lately, for `sixfold top`.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use sixfold_proto::activity::{FileLockWait, FileUsage, Usage};
+use sixfold_proto::histogram::Histogram;
+use sixfold_proto::query::Query;
+use sixfold_proto::{InodeId, SET_SIZE};
+
+use crate::mount::Mount;
+
+/// The requests of one mount. Clones share the counts.
+#[derive(Clone, Default)]
+pub struct Meter(Arc<Mutex<Counts>>);
+
+/// Counts since the volume was mounted.
+#[derive(Clone, Default)]
+pub struct Totals {
+    /// By kind of request, how many there were and how long they took together.
+    pub calls: FxHashMap<&'static str, (u64, Duration)>,
+    /// How long requests took, but for those that take file locks, which wait as long as programs like.
+    pub latency: Histogram,
+    /// Requests that failed through a fault of the cluster.
+    pub failures: u64,
+    /// Bytes that programs read.
+    pub read_bytes: u64,
+    /// Bytes that programs wrote.
+    pub written_bytes: u64,
+}
+
+#[derive(Default)]
+struct Counts {
+    /// Each usage is added to these as it is taken, so they lag by a second at most.
+    totals: Totals,
+    usage: Usage,
+    files: FxHashMap<InodeId, (u64, Duration)>,
+    waits: Vec<Wait>,
+}
+
+type Wait = (InodeId, u32, Instant);
+
+/// A program waits for a file lock as long as this lives.
+pub(crate) struct Waiting(Meter, Wait);
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.0.lock().waits.retain(|wait| *wait != self.1);
+    }
+}
+
+impl Meter {
+    /// What has been counted so far.
+    pub fn totals(&self) -> Totals {
+        self.0.lock().totals.clone()
+    }
+
+    pub(crate) fn note_request(&self, call: &'static str, inode: InodeId, time: Duration) {
+        let counts = &mut *self.0.lock();
+        let add = |(count, sum): &mut (u64, Duration)| (*count, *sum) = (*count + 1, *sum + time);
+        add(counts.totals.calls.entry(call).or_default());
+        if !matches!(call, "flock" | "fcntl") {
+            add(counts.files.entry(inode).or_default());
+            counts.usage.latency.add_time(time);
+        }
+    }
+
+    pub(crate) fn note(&self, count: impl FnOnce(&mut Usage)) {
+        count(&mut self.0.lock().usage);
+    }
+
+    pub(crate) fn note_wait(&self, inode: InodeId, pid: u32) -> Waiting {
+        let wait = (inode, pid, Instant::now());
+        self.0.lock().waits.push(wait);
+        Waiting(self.clone(), wait)
+    }
+}
+
+impl Mount {
+    /// An idle mount sends nothing.
+    pub(crate) async fn report_for_ever(self: Arc<Self>) {
+        // Every client talks to the root's set anyway.
+        let (mut slot, mut since) = ((self.client.id().0 % SET_SIZE as u64) as usize, Instant::now());
+        loop {
+            self.client.sleep(Usage::EVERY).await;
+            let usage = self.take_usage(std::mem::replace(&mut since, Instant::now()).elapsed());
+            if usage.files.is_empty() && usage.waits.is_empty() {
+                continue;
+            }
+            let server = InodeId::ROOT.set().server(slot);
+            if self.client.ask(server, Query::Report(Box::new(usage))).await.is_err() {
+                slot = (slot + 1) % SET_SIZE;
+            }
+        }
+    }
+
+    fn take_usage(&self, span: Duration) -> Usage {
+        let Counts { totals, usage, files, waits } = &mut *self.meter.0.lock();
+        totals.latency.merge(&usage.latency);
+        totals.failures += usage.failures;
+        totals.read_bytes += usage.read_bytes;
+        totals.written_bytes += usage.written_bytes;
+
+        let mut files: Vec<_> = files.drain().collect();
+        files.sort_unstable_by_key(|(_, (_, time))| Reverse(*time));
+        let file = |(inode, (requests, time))| FileUsage {
+            inode,
+            path: self.path(inode).to_string(),
+            requests,
+            time,
+        };
+        let wait = |&(inode, pid, since): &Wait| FileLockWait { inode, pid, time: since.elapsed() };
+        Usage {
+            span,
+            files: files.into_iter().take(Usage::LISTED_MAX).map(file).collect(),
+            waits: waits.iter().take(Usage::LISTED_MAX).map(wait).collect(),
+            ..std::mem::take(usage)
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Showing operators what is going on, and evicting a client at their word.
+//!
+//! Eviction only ends a session, as a broken connection would. The client may not have heard, and may still
+//! trust its cache, so its grants stand until its lease has run out.
+
+use sixfold_proto::ClientId;
+use sixfold_proto::activity::{Activity, Caller, Usage};
+use sixfold_proto::machine::LinkId;
+use sixfold_proto::message::Reply;
+use sixfold_proto::query::Answer;
+
+use crate::core::Core;
+use crate::sessions::Session;
+
+/// A client chooses its own name, and must not swell the answers with it.
+const NAME_LETTERS_MAX: usize = 256;
+
+impl Core {
+    pub(crate) fn activity(&self) -> Activity {
+        let claims = self.contended.iter().flat_map(|&inode| self.claims(inode));
+        let waits: Vec<_> = claims.filter(|claim| !claim.held).map(|claim| claim.time).collect();
+        Activity {
+            health: self.health(),
+            records: self.stats.records_accepted,
+            recalls: self.stats.recalls,
+            flushes: self.stats.flushes.clone(),
+            waiters: waits.len() as u64,
+            longest_wait: waits.into_iter().max().unwrap_or_default(),
+            callers: self.sessions.all().map(|session| self.caller(session)).collect(),
+        }
+    }
+
+    fn caller(&self, session: &Session) -> Caller {
+        let usage = session.usage.as_ref().filter(|(at, _)| self.now - *at < Usage::EVERY * 3 / 2);
+        Caller {
+            client: session.hello.client,
+            name: session.hello.name.chars().take(NAME_LETTERS_MAX).collect(),
+            host: session.hello.host,
+            silent: self.now - session.pinged_at,
+            usage: usage.map(|(_, usage)| usage.clone()),
+        }
+    }
+
+    pub(crate) fn handle_report(&mut self, link: LinkId, usage: Box<Usage>) -> Answer {
+        let Some(session) = self.sessions.get_mut(link).filter(|_| usage.is_well_formed()) else {
+            return Answer::Unable;
+        };
+        session.usage = Some((self.now, usage));
+        Answer::Done
+    }
+
+    pub(crate) fn handle_evict(&mut self, client: ClientId) -> Answer {
+        // A server without its own client could never heal.
+        if self.sessions.all().any(|session| session.hello.client == client && session.hello.host.is_some()) {
+            return Answer::Unable;
+        }
+        if self.sessions.evicted.insert(client) {
+            tracing::warn!(%client, "evicting a client");
+        }
+        for link in self.sessions.links(|session| session.hello.client == client) {
+            self.turn_out(link);
+        }
+        Answer::Done
+    }
+
+    pub(crate) fn turn_out(&mut self, link: LinkId) {
+        self.reply(link, Reply::Evicted);
+        self.close(link);
+    }
+}

@@ -1,0 +1,49 @@
+//! The clients of a volume, pieced together from what each server knows.
+
+use std::collections::BTreeMap;
+
+use sixfold_proto::ClientId;
+use sixfold_proto::activity::{Activity, Caller, Usage};
+
+use crate::survey::Outcome;
+
+pub(crate) struct Callers(pub(crate) BTreeMap<ClientId, Caller>);
+
+impl Callers {
+    pub(crate) fn new(activities: &[Outcome<Activity>]) -> Self {
+        let mut callers = BTreeMap::new();
+        for caller in activities.iter().flatten().flat_map(|activity| &activity.callers) {
+            let known = callers.entry(caller.client).or_insert_with(|| Caller {
+                name: printable(&caller.name),
+                usage: None,
+                ..*caller
+            });
+            known.silent = known.silent.min(caller.silent);
+            known.usage = known.usage.take().or_else(|| caller.usage.clone());
+        }
+        Self(callers)
+    }
+
+    pub(crate) fn name(&self, client: ClientId) -> String {
+        self.0.get(&client).map_or("a client that has gone".into(), |caller| caller.name.clone())
+    }
+
+    /// The busy mounts, and their reports.
+    pub(crate) fn usages(&self) -> impl Iterator<Item = (&Caller, &Usage)> {
+        self.0.values().filter_map(|caller| Some((caller, &**caller.usage.as_ref()?)))
+    }
+}
+
+/// Clients choose their own names and their files', and must not steer an administrator's terminal with them.
+pub(crate) fn printable(text: &str) -> String {
+    text.replace(char::is_control, "?")
+}
+
+/// A time as people say it.
+pub(crate) fn seconds(seconds: f64) -> String {
+    match seconds {
+        ..0.001 => format!("{:.0} µs", seconds * 1e6),
+        ..1.0 => format!("{:.1} ms", seconds * 1e3),
+        _ => format!("{seconds:.1} s"),
+    }
+}

@@ -1,0 +1,85 @@
+//! `sixfold evict`: ends a client's sessions for good. To everybody else it is as if it had crashed.
+
+use std::fmt;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use serde::Serialize;
+use sixfold_proto::activity::Caller;
+use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::{READ_QUORUM, SET_SIZE, ServerId};
+
+use crate::callers::Callers;
+use crate::process::{self, Progress};
+use crate::survey::{POLL_EVERY, Survey, name_servers};
+
+/// Far longer than the leases that have to run out.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    access: crate::access::Args,
+    /// Print the outcome as JSON.
+    #[arg(long)]
+    json: bool,
+    /// The client's id or its HOST:PID, as `top` and `locks` show them.
+    client: String,
+}
+
+#[derive(Serialize)]
+struct Report {
+    client: String,
+    name: String,
+    silent_servers: Vec<ServerId>,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let access = args.access.as_admin()?;
+    let (survey, servers) = (Survey::start(&access)?, access.volume().servers().collect::<Vec<_>>());
+    let Caller { client, name, .. } = choose(Callers::new(&survey.activity()), &args.client)?;
+    let told = survey
+        .ask_patiently(&servers, &Query::Evict(client), |answer| (answer == Answer::Done).then_some(()));
+    let untold: Vec<_> =
+        servers.into_iter().zip(told).filter(|(_, told)| told.is_err()).map(|(id, _)| id).collect();
+    ensure!(
+        untold.chunk_by(|a, b| a.set() == b.set()).all(|untold| untold.len() < READ_QUORUM),
+        "{} could not be told, and the client needs only {READ_QUORUM} of a set's {SET_SIZE}; try again",
+        name_servers(untold)
+    );
+
+    let (started, mut progress) = (Instant::now(), Progress::start());
+    while Callers::new(&survey.activity()).0.contains_key(&client) {
+        ensure!(started.elapsed() < PATIENCE, "a server still has a session with {client}; try again");
+        progress.tell(|| format!("waiting for the leases of {client} to run out"));
+        thread::sleep(POLL_EVERY);
+    }
+    process::report(&Report { client: client.to_string(), name, silent_servers: untold }, args.json)
+}
+
+fn choose(callers: Callers, wanted: &str) -> Result<Caller> {
+    let is_wanted =
+        |one: &Caller| one.client.to_string() == wanted || one.name.split(' ').next() == Some(wanted);
+    match &callers.0.into_values().filter(is_wanted).collect::<Vec<_>>()[..] {
+        [] => bail!(
+            "no server that answers knows a client {wanted:?}; `sixfold top` and `sixfold locks` name them"
+        ),
+        [Caller { host: Some(server), .. }] => {
+            bail!("that is a part of server {server}; restart the server instead")
+        }
+        [one] => Ok(one.clone()),
+        many => bail!("{} clients are called {wanted}; give an id", many.len()),
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Evicted {} ({}). ", self.client, self.name)?;
+        write!(f, "Its locks are free, and its programs' file locks will be within a few seconds.")?;
+        if !self.silent_servers.is_empty() {
+            write!(f, "\nNo answer from {}.", name_servers(self.silent_servers.iter().copied()))?;
+        }
+        write!(f, "\nNext: on its machine, unmount the volume and mount it again.")
+    }
+}

@@ -1,0 +1,216 @@
+//! `sixfold locks`: who holds a file, who waits for it, and for how long. It takes no lock on the file.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use sixfold_proto::activity::Claim;
+use sixfold_proto::head::FileLock;
+use sixfold_proto::message::Mode;
+use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::time::LEASE_MAX;
+use sixfold_proto::{ClientId, FILE_BYTES_MAX, InodeId, ServerId};
+
+use crate::callers::{Callers, seconds};
+use crate::survey::{Survey, name_servers};
+use crate::{paths, process};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    access: crate::access::Args,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+    /// A file or directory, under a mount on this machine or from the top of the volume.
+    path: PathBuf,
+}
+
+#[derive(Serialize)]
+struct Report {
+    path: String,
+    inode: InodeId,
+    silent_servers: Vec<ServerId>,
+    /// Holders first, then waiters, the longest first.
+    claims: Vec<Of<Claimed>>,
+    file_locks: Vec<Of<Locked>>,
+    file_lock_waits: Vec<Of<Waited>>,
+    /// The mounts that were busy with it in the last second. They need no claim if they relay.
+    users: Vec<Of<Used>>,
+}
+
+/// A fact about one client.
+#[derive(Serialize)]
+struct Of<T> {
+    client: String,
+    name: String,
+    #[serde(flatten)]
+    fact: T,
+}
+
+#[derive(Serialize)]
+struct Claimed {
+    held: bool,
+    exclusive: bool,
+    seconds: f64,
+    servers: usize,
+    /// The holder is a server's own client, which runs operations for others.
+    combiner: bool,
+    /// It has not asked for a lease for longer than one lasts.
+    silent: bool,
+}
+
+#[derive(Serialize)]
+struct Locked {
+    call: &'static str,
+    exclusive: bool,
+    pid: u32,
+    bytes: Range<u64>,
+}
+
+#[derive(Serialize)]
+struct Waited {
+    pid: u32,
+    seconds: f64,
+}
+
+#[derive(Serialize)]
+struct Used {
+    requests_per_second: f64,
+    mean_seconds: f64,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let (survey, path) = (Survey::start(&args.access.as_admin()?)?, paths::in_volume(&args.path));
+    let inode = survey.run(|client| paths::resolve(client, path.clone()));
+    let inode = inode.with_context(|| format!("cannot find {} in the volume", path.display()))?;
+    let servers: Vec<_> = inode.set().servers().collect();
+    let claims = survey.ask(&servers, &Query::Claims(inode), |answer| match answer {
+        Answer::Claims(claims) => Some(claims),
+        _ => None,
+    });
+    ensure!(claims.iter().any(Result::is_ok), "no server of set {} will say", inode.set());
+    let copies = survey.ask(&servers, &Query::Inspect(vec![inode]), |answer| match answer {
+        Answer::Inspected(mut copies) => copies.pop(),
+        _ => None,
+    });
+    let newest = copies.into_iter().flatten().max_by_key(|copy| copy.standing.saved);
+    let callers = Callers::new(&survey.activity());
+
+    let silent = servers.into_iter().zip(&claims).filter(|(_, claims)| claims.is_err());
+    let mut report = Report {
+        path: path.display().to_string(),
+        inode,
+        silent_servers: silent.map(|(server, _)| server).collect(),
+        claims: merge(&callers, claims.into_iter().flatten().flatten().collect()),
+        file_locks: newest
+            .iter()
+            .flat_map(|copy| &copy.head.file_locks)
+            .map(|lock| locked(&callers, lock))
+            .collect(),
+        file_lock_waits: Vec::new(),
+        users: Vec::new(),
+    };
+    for (caller, usage) in callers.usages() {
+        for wait in usage.waits.iter().filter(|wait| wait.inode == inode) {
+            let waited = Waited { pid: wait.pid, seconds: wait.time.as_secs_f64() };
+            report.file_lock_waits.push(Of::new(&callers, caller.client, waited));
+        }
+        for file in usage.files.iter().filter(|file| file.inode == inode) {
+            let requests_per_second = file.requests as f64 / usage.span.as_secs_f64();
+            let used =
+                Used { requests_per_second, mean_seconds: file.time.as_secs_f64() / file.requests as f64 };
+            report.users.push(Of::new(&callers, caller.client, used));
+        }
+    }
+    process::report(&report, args.json)
+}
+
+/// Six lock tables need not agree at any one moment, so each line says on how many it stands.
+fn merge(callers: &Callers, mut claims: Vec<Claim>) -> Vec<Of<Claimed>> {
+    claims.sort_by_key(|claim| (claim.held, claim.client, claim.time));
+    let alike = claims.chunk_by(|a, b| (a.held, a.client) == (b.held, b.client));
+    let mut merged: Vec<_> = alike.map(|claims| (&claims[claims.len() - 1], claims.len())).collect();
+    merged.sort_by_key(|(claim, _)| std::cmp::Reverse((claim.held, claim.time)));
+    let claimed = |(claim, servers): (&Claim, usize)| {
+        let caller = callers.0.get(&claim.client);
+        let claimed = Claimed {
+            held: claim.held,
+            exclusive: claim.mode == Mode::Exclusive,
+            seconds: claim.time.as_secs_f64(),
+            servers,
+            combiner: caller.is_some_and(|caller| caller.host.is_some()),
+            silent: caller.is_some_and(|caller| caller.silent > LEASE_MAX),
+        };
+        Of::new(callers, claim.client, claimed)
+    };
+    merged.into_iter().map(claimed).collect()
+}
+
+fn locked(callers: &Callers, lock: &FileLock) -> Of<Locked> {
+    let FileLock { owner, bytes, exclusive, pid } = lock.clone();
+    Of::new(
+        callers,
+        owner.client,
+        Locked { call: if owner.flock { "flock" } else { "fcntl" }, exclusive, pid, bytes },
+    )
+}
+
+impl<T> Of<T> {
+    fn new(callers: &Callers, client: ClientId, fact: T) -> Self {
+        Self { client: client.to_string(), name: callers.name(client), fact }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} is inode {}, on set {}.", self.path, self.inode, self.inode.set())?;
+        if !self.silent_servers.is_empty() {
+            write!(f, " No answer from {}.", name_servers(self.silent_servers.iter().copied()))?;
+        }
+        let purpose = |exclusive| if exclusive { "write" } else { "read" };
+        if self.claims.is_empty() {
+            write!(f, "\nNobody holds its lock.")?;
+        }
+        section(f, "Its lock, which a holder keeps until another asks", &self.claims, |claim| {
+            let (verb, time) = (if claim.held { "has held" } else { "has waited" }, seconds(claim.seconds));
+            let combiner =
+                if claim.combiner { "; it runs the operations that others relay to it" } else { "" };
+            let silent = if claim.silent { "; it has gone silent" } else { "" };
+            let (purpose, servers) = (purpose(claim.exclusive), claim.servers);
+            format!("{verb} for {time}, to {purpose}, on {servers} servers{combiner}{silent}")
+        })?;
+        section(f, "Programs' file locks", &self.file_locks, |Locked { call, exclusive, pid, bytes }| {
+            let end = if bytes.end > FILE_BYTES_MAX { "the end".into() } else { bytes.end.to_string() };
+            format!(
+                "process {pid} holds {call} to {}, from byte {} to {end}",
+                purpose(*exclusive),
+                bytes.start
+            )
+        })?;
+        section(f, "Waiting for a file lock", &self.file_lock_waits, |wait| {
+            format!("process {} has waited for {}", wait.pid, seconds(wait.seconds))
+        })?;
+        section(f, "In use", &self.users, |used| {
+            format!(
+                "{:.0} requests a second, taking {} each",
+                used.requests_per_second,
+                seconds(used.mean_seconds)
+            )
+        })
+    }
+}
+
+fn section<T>(
+    f: &mut fmt::Formatter,
+    title: &str,
+    lines: &[Of<T>],
+    say: impl Fn(&T) -> String,
+) -> fmt::Result {
+    if !lines.is_empty() {
+        write!(f, "\n{title}:")?;
+    }
+    lines.iter().try_for_each(|Of { client, name, fact }| write!(f, "\n  {client} ({name}): {}", say(fact)))
+}

@@ -1,0 +1,60 @@
+//! `sixfold top`: a live view of the volume. `sample` works out the figures, and `screen` draws them.
+
+mod sample;
+mod screen;
+
+use std::io::{IsTerminal, stdout};
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use ratatui::DefaultTerminal;
+use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
+use sixfold_proto::activity::Usage;
+
+use self::sample::Sampler;
+use crate::process::say;
+use crate::survey::Survey;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    access: crate::access::Args,
+    /// Print one second's figures as JSON, and exit.
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    ensure!(args.json || stdout().is_terminal(), "top needs a terminal; scripts can use --json");
+    let mut sampler = Sampler::start(Survey::start(&args.access.as_admin()?)?);
+    if args.json {
+        thread::sleep(Usage::EVERY);
+        say(serde_json::to_string_pretty(&sampler.take())?);
+        return Ok(());
+    }
+    let outcome = watch(&mut ratatui::try_init()?, &mut sampler);
+    ratatui::restore();
+    outcome
+}
+
+fn watch(terminal: &mut DefaultTerminal, sampler: &mut Sampler) -> Result<()> {
+    loop {
+        let (sample, next) = (sampler.take(), Instant::now() + Usage::EVERY);
+        // Any other event may be a change of size, so it draws again.
+        loop {
+            terminal.draw(|frame| screen::draw(frame, &sample))?;
+            if !event::poll(next.saturating_duration_since(Instant::now()))? {
+                break;
+            }
+            if let Event::Key(key) = event::read()?
+                && matches!(
+                    (key.code, key.modifiers),
+                    (KeyCode::Char('q') | KeyCode::Esc, _) | (KeyCode::Char('c'), KeyModifiers::CONTROL)
+                )
+            {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! One second of a volume's life. Rates are for each second, and times are in seconds.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use serde::Serialize;
+use sixfold_proto::activity::{Activity, Usage};
+use sixfold_proto::histogram::Histogram;
+use sixfold_proto::{InodeId, ServerId};
+
+use crate::callers::{Callers, printable};
+use crate::survey::{Outcome, Survey};
+
+#[derive(Serialize)]
+pub(super) struct Sample {
+    pub(super) total: Load,
+    /// Those on which programs spend most time come first.
+    pub(super) files: Vec<File>,
+    /// The busy mounts, the busiest first.
+    pub(super) clients: Vec<Client>,
+    pub(super) servers: Vec<Server>,
+}
+
+/// What programs ask of one mount, or of all.
+#[derive(Serialize)]
+pub(super) struct Load {
+    pub(super) requests: f64,
+    pub(super) failures: f64,
+    pub(super) read_bytes: f64,
+    pub(super) written_bytes: f64,
+    pub(super) p50: Option<f64>,
+    pub(super) p99: Option<f64>,
+    pub(super) file_lock_waits: usize,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct File {
+    pub(super) inode: InodeId,
+    pub(super) path: String,
+    pub(super) clients: usize,
+    pub(super) requests: f64,
+    /// How many requests wait on it at a time, on average.
+    pub(super) in_flight: f64,
+}
+
+#[derive(Serialize)]
+pub(super) struct Client {
+    pub(super) id: String,
+    pub(super) name: String,
+    #[serde(flatten)]
+    pub(super) load: Load,
+}
+
+#[derive(Serialize)]
+pub(super) struct Server {
+    pub(super) id: ServerId,
+    pub(super) fault: Option<String>,
+    #[serde(flatten)]
+    pub(super) work: Option<Work>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Work {
+    pub(super) records: f64,
+    pub(super) recalls: f64,
+    pub(super) flushes: f64,
+    pub(super) mean_flush: Option<f64>,
+    pub(super) waiters: u64,
+    pub(super) longest_wait: f64,
+    pub(super) behind: u64,
+    pub(super) free_bytes: u64,
+}
+
+pub(super) struct Sampler {
+    survey: Survey,
+    before: Vec<Outcome<Activity>>,
+    at: Instant,
+}
+
+impl Sampler {
+    pub(super) fn start(survey: Survey) -> Self {
+        Self { before: survey.activity(), at: Instant::now(), survey }
+    }
+
+    pub(super) fn take(&mut self) -> Sample {
+        let now = self.survey.activity();
+        let span = std::mem::replace(&mut self.at, Instant::now()).elapsed().as_secs_f64();
+        let server = |(id, (now, before)): (u16, (&Outcome<Activity>, &Outcome<Activity>))| Server {
+            id: ServerId(id),
+            fault: now.as_ref().err().map(|absence| printable(&absence.to_string())),
+            work: now.as_ref().ok().map(|now| Work::new(now, before.as_ref().unwrap_or(now), span)),
+        };
+        let servers = (0..).zip(now.iter().zip(&self.before)).map(server).collect();
+        let callers = Callers::new(&now);
+        self.before = now;
+
+        let mut clients: Vec<_> = (callers.usages())
+            .map(|(caller, usage)| Client {
+                id: caller.client.to_string(),
+                name: caller.name.clone(),
+                load: Load::new(&[usage]),
+            })
+            .collect();
+        clients.sort_by(|a, b| b.load.requests.total_cmp(&a.load.requests));
+        let usages: Vec<_> = callers.usages().map(|(_, usage)| usage).collect();
+        Sample { total: Load::new(&usages), files: files(&usages), clients, servers }
+    }
+}
+
+fn files(usages: &[&Usage]) -> Vec<File> {
+    let mut files = BTreeMap::<InodeId, File>::new();
+    for usage in usages {
+        for used in &usage.files {
+            let file = files.entry(used.inode).or_insert(File { inode: used.inode, ..File::default() });
+            // A mount that has forgotten a path gives one that does not begin at the root.
+            if !file.path.starts_with('/') {
+                file.path = printable(&used.path);
+            }
+            file.clients += 1;
+            file.requests += used.requests as f64 / usage.span.as_secs_f64();
+            file.in_flight += used.time.div_duration_f64(usage.span);
+        }
+    }
+    let mut files: Vec<_> = files.into_values().collect();
+    files.sort_by(|a, b| b.in_flight.total_cmp(&a.in_flight));
+    files
+}
+
+impl Load {
+    fn new(usages: &[&Usage]) -> Self {
+        let rate = |count: fn(&Usage) -> u64| {
+            usages.iter().fold(0.0, |sum, usage| sum + count(usage) as f64 / usage.span.as_secs_f64())
+        };
+        let mut latency = Histogram::default();
+        usages.iter().for_each(|usage| latency.merge(&usage.latency));
+        let [p50, p99] = [0.5, 0.99].map(|share| latency.quantile(share).map(|micros| micros / 1e6));
+        Self {
+            requests: rate(|usage| usage.latency.count()),
+            failures: rate(|usage| usage.failures),
+            read_bytes: rate(|usage| usage.read_bytes),
+            written_bytes: rate(|usage| usage.written_bytes),
+            p50,
+            p99,
+            file_lock_waits: usages.iter().map(|usage| usage.waits.len()).sum(),
+        }
+    }
+}
+
+impl Work {
+    fn new(now: &Activity, before: &Activity, span: f64) -> Self {
+        // A restart sets the counts back.
+        let rate = |count: fn(&Activity) -> u64| count(now).saturating_sub(count(before)) as f64 / span;
+        let flushes = rate(|at| at.flushes.count());
+        Self {
+            records: rate(|at| at.records),
+            recalls: rate(|at| at.recalls),
+            flushes,
+            mean_flush: (flushes > 0.0).then(|| rate(|at| at.flushes.sum) / flushes / 1e6),
+            waiters: now.waiters,
+            longest_wait: now.longest_wait.as_secs_f64(),
+            behind: now.health.behind,
+            free_bytes: now.health.space.free_bytes,
+        }
+    }
+}

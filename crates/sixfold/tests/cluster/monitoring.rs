@@ -1,0 +1,101 @@
+//! A real Prometheus scrapes a real cluster, and the shipped rules and dashboard work on what it finds.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, Node, Ran, eventually};
+
+const FIRST_PORT: u16 = 29740;
+
+fn shipped(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/monitoring").join(name)
+}
+
+struct Prometheus {
+    process: Child,
+    address: String,
+}
+
+impl Prometheus {
+    /// Watches a cluster of six servers and two mounts.
+    fn start(cluster: &Cluster) -> Self {
+        let job = |name: &str, places: Range<u16>| {
+            let targets: Vec<_> =
+                places.map(|place| format!("{}:{}", cluster.host, FIRST_PORT + place)).collect();
+            json!({ "job_name": name, "static_configs": [{ "targets": targets }] })
+        };
+        let config = json!({
+            "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
+            "rule_files": [shipped("alerts.yml")],
+            "scrape_configs": [job("sixfold-server", 0..6), job("sixfold-mount", 6..8)],
+        });
+        fs::write(cluster.dir.join("prometheus.yml"), config.to_string()).unwrap();
+        let address = format!("{}:{}", cluster.host, FIRST_PORT - 1);
+        let mut command = Command::new("prometheus");
+        command.args([
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=series",
+            "--web.listen-address",
+            &address,
+        ]);
+        command.current_dir(&cluster.dir).stderr(File::create(cluster.dir.join("prometheus.log")).unwrap());
+        Self { process: command.spawn().expect("Prometheus is installed"), address }
+    }
+
+    /// Whether a query gives some series, and a number for each.
+    fn has_data(&self, query: &str) -> bool {
+        let url = format!("http://{}", self.address);
+        let output = Command::new("promtool").args(["query", "instant", &url, query]).output().unwrap();
+        let series = String::from_utf8(output.stdout).unwrap();
+        series.contains("=>") && !series.contains("NaN")
+    }
+}
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+#[test]
+fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
+    Ran::new(Command::new("promtool").args(["check", "config"]).arg(shipped("prometheus.yml"))).succeeded();
+    let cluster = Cluster::up(&format!("--sets 1 --mounts 2 --metrics-port {FIRST_PORT}"));
+    let prometheus = Prometheus::start(&cluster);
+    let await_data = |query: &str| {
+        eventually(&format!("{query} has data"), || {
+            // A new file each time, for the lock of a hot one would stay with its combiner.
+            let name = fastrand::u64(..).to_string();
+            fs::write(cluster.path(0, &name), "work").unwrap();
+            fs::read(cluster.path(1, &name)).unwrap();
+            prometheus.has_data(query)
+        });
+    };
+    await_data("sum(up) == 8");
+
+    let dashboard: Value = serde_json::from_slice(&fs::read(shipped("dashboard.json")).unwrap()).unwrap();
+    for panel in dashboard["panels"].as_array().unwrap() {
+        for target in panel["targets"].as_array().unwrap() {
+            await_data(&target["expr"].as_str().unwrap().replace("$__rate_interval", "1m"));
+        }
+    }
+    // A rule about a metric that does not exist would pass every check, and never fire.
+    let rules = fs::read_to_string(shipped("alerts.yml")).unwrap();
+    let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    words.filter(|word| word.starts_with("sixfold_")).for_each(await_data);
+    for counted in ["mount_read_bytes_total", "mount_written_bytes_total", "client_handoffs_total"] {
+        await_data(&format!("sixfold_{counted} > 0"));
+    }
+
+    let is_raised = |alert: &str| prometheus.has_data(&format!("ALERTS{{alertname=\"Sixfold{alert}\"}}"));
+    assert!(!is_raised("ProgramsGetErrors"));
+    cluster.kill([Node::Server(0), Node::Server(1)]);
+    fs::write(cluster.path(0, "shared"), "refused").unwrap_err();
+    for alert in ["ServerDown", "SetCannotWrite", "ProgramsGetErrors"] {
+        eventually(&format!("{alert} is raised"), || is_raised(alert));
+    }
+}

@@ -1,0 +1,58 @@
+# Each alert names its section of docs/RUNBOOK.md.
+groups:
+  - name: sixfold
+    rules:
+      - alert: SixfoldServerDown
+        expr: up{job="sixfold-server"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The server at {{ $labels.instance }} is down. One more failure in its set would stop writes."
+          runbook: A dead server
+      - alert: SixfoldSetCannotWrite
+        expr: count by (set) (sixfold_server_info) < 5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Set {{ $labels.set }} has {{ $value }} servers up. Writes need 5, and reads 4."
+          runbook: A dead server
+      - alert: SixfoldHealingIsSlow
+        expr: sixfold_server_level == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The server at {{ $labels.instance }} has been behind the others for half an hour."
+          runbook: A dead disk
+      - alert: SixfoldDiskIsDamaged
+        expr: increase(sixfold_store_damaged_cells_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Data at {{ $labels.instance }} has failed its checksum. It is rebuilt, but the disk is suspect."
+          runbook: A dead disk
+      - alert: SixfoldDiskIsSlow
+        expr: rate(sixfold_server_flush_seconds_sum[5m]) / rate(sixfold_server_flush_seconds_count[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A flush at {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          runbook: A dead disk
+      - alert: SixfoldDiskIsNearlyFull
+        expr: sixfold_server_free_bytes / sixfold_server_disk_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk at {{ $labels.instance }} has {{ $value | humanizePercentage }} left."
+          runbook: A full volume
+      - alert: SixfoldProgramsGetErrors
+        expr: increase(sixfold_mount_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Programs at {{ $labels.instance }} get errors. The mount's log names the files and the cause."
+          runbook: First steps
+      - alert: SixfoldProgramsWait
+        expr: histogram_quantile(0.99, sum by (le) (rate(sixfold_mount_latency_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One request in a hundred takes more than {{ $value | humanizeDuration }}."
+          runbook: A slow file

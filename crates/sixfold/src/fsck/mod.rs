@@ -47,8 +47,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     census.refresh(&survey, &mut progress)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
-    if problems.is_empty() {
+    if problems.is_empty() && !census.changed.is_empty() {
         // What the servers tidied meanwhile may have been hiding something.
+        census.refresh(&survey, &mut progress)?;
         problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
     }
     let clean = problems.is_empty();

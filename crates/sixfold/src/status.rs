@@ -125,12 +125,13 @@ fn advice(sets: &[Set]) -> Vec<String> {
     if !down.is_empty() {
         let down = name_servers(down);
         advice.push(format!("start {down}, or mend the network. Keep each data folder if you can."));
+        advice.push("if a machine is gone for good, use `sixfold volume replace`.".into());
     }
     if servers().any(|server| server.health.is_some() && !server.level) {
         advice.push("let the servers catch up; `sixfold heal` shows their progress.".into());
     }
     for set in sets.iter().filter(|set| set.free_bytes == Some(0)) {
-        advice.push(format!("delete some files, for a server of set {} is full.", set.id));
+        advice.push(format!("delete some files or add a set, for a server of set {} is full.", set.id));
     }
     advice
 }

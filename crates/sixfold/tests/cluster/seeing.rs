@@ -5,6 +5,10 @@ use std::process::Command;
 use std::thread;
 
 use serde_json::Value;
+use sixfold_net::{Access, Connection, Options};
+use sixfold_proto::access::Role;
+use sixfold_proto::query::Query;
+use sixfold_proto::{ClientId, Error, InodeId, ServerId};
 
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold};
 
@@ -88,6 +92,13 @@ fn evicting_a_client_frees_its_file_lock_and_it_stays_out_even_after_the_servers
     assert!(is_mount(holder, 0));
     assert!(cluster.tool("locks /queue").succeeded().contains("holds flock to write"));
 
+    let client = Access::load(&cluster.volume_file(), Role::Client).unwrap();
+    for query in [Query::Activity, Query::Claims(InodeId::ROOT), Query::Evict(ClientId(1))] {
+        let connection = Connection::open(&client, Options::default()).unwrap();
+        let client = connection.client().clone();
+        let answer = connection.block_on(async move { client.ask(ServerId(0), query).await });
+        assert!(matches!(answer, Err(Error::Rejected { .. })), "only an administrator may: {answer:?}");
+    }
     cluster.tool("evict nobody").failed_with(&["knows a client \"nobody\""]);
     let evicted = json(cluster.tool(&format!("evict --json {}", holder["client"].as_str().unwrap())));
     assert!(is_mount(&evicted, 0));

@@ -23,6 +23,16 @@ pub(crate) struct Args {
     credential: Option<PathBuf>,
 }
 
+/// The options of every command that tells an administrator something.
+#[derive(clap::Args)]
+pub(crate) struct Inquiry {
+    #[command(flatten)]
+    pub(crate) access: Args,
+    /// Print one report as JSON, for a script.
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
 impl Args {
     /// For a command that only an administrator may run.
     pub(crate) fn as_admin(&self) -> Result<Access> {

@@ -20,10 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    access: crate::access::Args,
-    /// Print the outcome as JSON.
-    #[arg(long)]
-    json: bool,
+    inquiry: crate::access::Inquiry,
     /// The client's id or its HOST:PID, as `top` and `locks` show them.
     client: String,
 }
@@ -36,7 +33,7 @@ struct Report {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let access = args.access.as_admin()?;
+    let access = args.inquiry.access.as_admin()?;
     let (survey, servers) = (Survey::start(&access)?, access.volume().servers().collect::<Vec<_>>());
     let Caller { client, name, .. } = choose(Callers::new(&survey.activity()), &args.client)?;
     let told = survey
@@ -55,7 +52,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         progress.tell(|| format!("waiting for the leases of {client} to run out"));
         thread::sleep(POLL_EVERY);
     }
-    process::report(&Report { client: client.to_string(), name, silent_servers: untold }, args.json)
+    process::report(&Report { client: client.to_string(), name, silent_servers: untold }, args.inquiry.json)
 }
 
 fn choose(callers: Callers, wanted: &str) -> Result<Caller> {

@@ -17,17 +17,14 @@ use crate::survey::{Outcome, POLL_EVERY, Survey, name_servers, size};
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    access: crate::access::Args,
+    inquiry: crate::access::Inquiry,
     /// Give up after this long. The servers carry on healing.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
-    /// Print the outcome as JSON.
-    #[arg(long)]
-    json: bool,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let access = args.access.as_admin()?;
+    let access = args.inquiry.access.as_admin()?;
     let volume = access.volume();
     let (survey, started) = (Survey::start(&access)?, Instant::now());
     let mut news = Progress::start();
@@ -55,7 +52,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         }
         let (healed, seconds) = (waiting.is_empty(), started.elapsed().as_secs_f64());
         if healed || seconds >= args.wait as f64 {
-            if args.json {
+            if args.inquiry.json {
                 say(json!({ "healed": healed, "seconds": seconds, "waiting_for": waiting }));
             } else if healed {
                 say(format_args!("Healed in {seconds:.1} s: every server holds everything."));

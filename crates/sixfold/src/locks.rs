@@ -20,10 +20,7 @@ use crate::{paths, process};
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    access: crate::access::Args,
-    /// Print the report as JSON.
-    #[arg(long)]
-    json: bool,
+    inquiry: crate::access::Inquiry,
     /// A file or directory, under a mount on this machine or from the top of the volume.
     path: PathBuf,
 }
@@ -83,7 +80,7 @@ struct Used {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let (survey, path) = (Survey::start(&args.access.as_admin()?)?, paths::in_volume(&args.path));
+    let (survey, path) = (Survey::start(&args.inquiry.access.as_admin()?)?, paths::in_volume(&args.path));
     let inode = survey.run(|client| paths::resolve(client, path.clone()));
     let inode = inode.with_context(|| format!("cannot find {} in the volume", path.display()))?;
     let servers: Vec<_> = inode.set().servers().collect();
@@ -125,7 +122,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             report.users.push(Of::new(&callers, caller.client, used));
         }
     }
-    process::report(&report, args.json)
+    process::report(&report, args.inquiry.json)
 }
 
 /// Six lock tables need not agree at any one moment, so each line says on how many it stands.

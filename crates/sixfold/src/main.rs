@@ -41,9 +41,9 @@ enum Command {
     /// Mount a volume, until it is unmounted or told to stop.
     Mount(mount::Args),
     /// Say whether the data is safe. Exits with 0 only if every server is up and level.
-    Status(status::Args),
+    Status(access::Inquiry),
     /// Watch rates, latency, the hottest files and the busiest clients.
-    Top(top::Args),
+    Top(access::Inquiry),
     /// Show who holds a file, who waits for it, and for how long.
     Locks(locks::Args),
     /// Remove a stuck client, and free all that it holds. Its programs get errors until it is mounted again.

@@ -9,19 +9,11 @@ use sixfold_proto::query::Health;
 use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{DATA_CELLS, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
+use crate::access::Inquiry;
 use crate::process;
 use crate::survey::{Absence, Outcome, Survey, name_servers, size};
 
-#[derive(clap::Args)]
-pub(crate) struct Args {
-    #[command(flatten)]
-    access: crate::access::Args,
-    /// Print everything that the servers said, as JSON.
-    #[arg(long)]
-    json: bool,
-}
-
-pub(crate) fn run(args: &Args) -> Result<()> {
+pub(crate) fn run(args: &Inquiry) -> Result<()> {
     let access = args.access.as_admin()?;
     let volume = access.volume();
     let report = Report::new(volume, Survey::start(&access)?.health_within(2 * LEASE_MAX));

@@ -24,13 +24,10 @@ const CENSUS_EVERY: Duration = Duration::from_millis(500);
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    access: crate::access::Args,
+    inquiry: crate::access::Inquiry,
     /// How long to wait for the servers to tidy away what is only on its way out.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
-    /// Print the report as JSON.
-    #[arg(long)]
-    json: bool,
 }
 
 #[derive(Serialize)]
@@ -42,7 +39,7 @@ struct Report {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let survey = Survey::start(&args.access.as_admin()?)?;
+    let survey = Survey::start(&args.inquiry.access.as_admin()?)?;
     let (mut census, mut progress) = (Census::default(), Progress::start());
     census.refresh(&survey, &mut progress)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
@@ -53,7 +50,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
     }
     let clean = problems.is_empty();
-    report(&Report { clean, totals: census.totals(), problems }, args.json)?;
+    report(&Report { clean, totals: census.totals(), problems }, args.inquiry.json)?;
     ensure!(clean, "the volume is not clean");
     Ok(())
 }

@@ -13,19 +13,11 @@ use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use sixfold_proto::activity::Usage;
 
 use self::sample::Sampler;
+use crate::access::Inquiry;
 use crate::process::say;
 use crate::survey::Survey;
 
-#[derive(clap::Args)]
-pub(crate) struct Args {
-    #[command(flatten)]
-    access: crate::access::Args,
-    /// Print one second's figures as JSON, and exit.
-    #[arg(long)]
-    json: bool,
-}
-
-pub(crate) fn run(args: &Args) -> Result<()> {
+pub(crate) fn run(args: &Inquiry) -> Result<()> {
     ensure!(args.json || stdout().is_terminal(), "top needs a terminal; scripts can use --json");
     let mut sampler = Sampler::start(Survey::start(&args.access.as_admin()?)?);
     if args.json {

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::thread;
 
 use serde_json::Value;
-use sixfold_net::{Access, Connection, Options};
+use sixfold_net::{Connection, Options};
 use sixfold_proto::access::Role;
 use sixfold_proto::query::Query;
 use sixfold_proto::{ClientId, Error, InodeId, ServerId};
@@ -92,7 +92,7 @@ fn evicting_a_client_frees_its_file_lock_and_it_stays_out_even_after_the_servers
     assert!(is_mount(holder, 0));
     assert!(cluster.tool("locks /queue").succeeded().contains("holds flock to write"));
 
-    let client = Access::load(&cluster.volume_file(), Role::Client).unwrap();
+    let client = cluster.access(Role::Client);
     for query in [Query::Activity, Query::Claims(InodeId::ROOT), Query::Evict(ClientId(1))] {
         let connection = Connection::open(&client, Options::default()).unwrap();
         let client = connection.client().clone();

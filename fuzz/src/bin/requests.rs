@@ -1,0 +1,125 @@
+//! Whatever a caller asks of a whole set of servers, none of them panics, stops or runs out of memory.
+//!
+//! The input is a row of steps. Zeros are added to it, so that most inputs decode and reach the servers.
+
+#![no_main]
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use sixfold_proto::machine::{Action, Event, LinkId, Machine};
+use sixfold_proto::message::{Hello, InodeRequest, Request};
+use sixfold_proto::time::LEASE_MAX;
+use sixfold_proto::{BootId, ClientId, Clock, InodeId, Instant, ServerId, SetId, VolumeId, WallTime};
+use sixfold_server::{Config, Server};
+use sixfold_store::{Identity, MemoryDisk, Options, Store};
+
+/// Links 0 to 5 are the servers' own.
+const CALLER: LinkId = LinkId(6);
+const STEPS_MAX: usize = 24;
+
+/// One bit for each server that is spared the request, and the pause after it in hundredths of a second.
+type Step = (Request, u8, u8);
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let (padded, mut set) = ([bytes, &[0; 8192]].concat(), Set::start());
+    let mut rest = padded.as_slice();
+    for _ in 0..STEPS_MAX {
+        let Ok(((mut request, spared, pause), after)) = postcard::take_from_bytes::<Step>(rest) else { break };
+        if let Request::Inode(inode, request) = &mut request {
+            *inode = InodeId::new(inode.0 >> 1, SetId(0), inode.is_directory());
+            if let InodeRequest::Relay(relay) = request {
+                relay.start_by = set.clock.now() + LEASE_MAX;
+            }
+        }
+        set.ask(|server| (spared >> server.0 & 1 == 0).then(|| request.clone()));
+        set.wait(Duration::from_millis(10) * pause.into());
+        rest = after;
+        if padded.len() - rest.len() >= bytes.len() {
+            break;
+        }
+    }
+});
+
+#[derive(Default)]
+struct Time(AtomicU64);
+
+impl Clock for Time {
+    fn now(&self) -> Instant {
+        Instant(self.0.load(Ordering::Relaxed))
+    }
+
+    fn wall(&self) -> WallTime {
+        WallTime(self.now().0.into())
+    }
+}
+
+struct Set {
+    clock: Arc<Time>,
+    servers: Vec<Server>,
+    events: VecDeque<(usize, Event)>,
+}
+
+impl Set {
+    fn start() -> Self {
+        let (clock, volume) = (Arc::<Time>::default(), VolumeId(0));
+        let servers = SetId(0).servers().map(|server| {
+            let store = Store::open(MemoryDisk::new(), Identity { volume, server }, Options::tiny()).unwrap();
+            let mut client = sixfold_client::Config::new(volume, 1, ClientId(1 + u64::from(server.0)));
+            client.host = Some(server);
+            Server::new(Config { client, boot: BootId(0) }, store, clock.clone())
+        });
+        let mut set = Self { servers: servers.collect(), clock, events: VecDeque::new() };
+        set.wait(2 * LEASE_MAX);
+        let (client, lease) = (ClientId(0), LEASE_MAX);
+        let hello = |server| Hello { volume, server, client, serial: 0, lease, host: None, name: String::new() };
+        set.ask(|server| Some(Request::Hello(hello(server))));
+        set
+    }
+
+    fn ask(&mut self, request: impl Fn(ServerId) -> Option<Request>) {
+        for server in SetId(0).servers() {
+            self.events.extend(request(server).map(|request| (server.slot(), Event::Request(CALLER, request))));
+        }
+        self.settle();
+    }
+
+    fn wait(&mut self, pause: Duration) {
+        self.clock.0.fetch_add(pause.as_nanos() as u64, Ordering::Relaxed);
+        self.settle();
+    }
+
+    /// Runs the servers until they have nothing more to say to each other.
+    fn settle(&mut self) {
+        loop {
+            while let Some((slot, event)) = self.events.pop_front() {
+                self.servers[slot].handle(event);
+            }
+            (0..self.servers.len()).for_each(|slot| self.run(slot));
+            if self.events.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn run(&mut self, slot: usize) {
+        let (server, mut actions) = (&mut self.servers[slot], Vec::new());
+        server.run(&mut actions);
+        while let Some(job) = server.poll_job() {
+            server.handle_done(job.run());
+            server.run(&mut actions);
+        }
+        assert!(server.failure().is_none(), "{:?}", server.failure());
+        self.events.extend(actions.into_iter().filter_map(|action| match action {
+            Action::Send(to, request) if to.set() == SetId(0) => {
+                Some((to.slot(), Event::Request(LinkId(slot as u64), request)))
+            }
+            Action::Reply(link, reply) if link != CALLER => {
+                Some((link.0 as usize, Event::Reply(ServerId(slot as u16), reply)))
+            }
+            _ => None,
+        }));
+    }
+}

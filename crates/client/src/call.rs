@@ -103,7 +103,7 @@ impl Call {
 
     pub(crate) fn update(&self) -> Option<&Update> {
         match &self.op {
-            Op::Look(_) => None,
+            Op::Look(_) | Op::Supposing(..) => None,
             Op::Update(update, _) => Some(update),
         }
     }

@@ -55,6 +55,8 @@ pub struct Config {
     pub locking: Locking,
     /// The server that this client runs in, if it does.
     pub host: Option<ServerId>,
+    /// The servers would take no change from it, so it tries none, and leaves takeovers to them.
+    pub read_only: bool,
     /// The most memory for cached stripes and items, and for kept locks.
     pub cache_bytes: usize,
 }
@@ -63,7 +65,16 @@ impl Config {
     /// The usual settings.
     pub fn new(volume: VolumeId, sets: usize, id: ClientId) -> Self {
         let name = id.to_string();
-        Self { volume, sets, id, name, locking: Locking::default(), host: None, cache_bytes: 64 << 20 }
+        Self {
+            volume,
+            sets,
+            id,
+            name,
+            locking: Locking::default(),
+            host: None,
+            read_only: false,
+            cache_bytes: 64 << 20,
+        }
     }
 
     /// Losing a server may hold others up for a second at most, so a client inside one has a short

@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Relay, Reply, Request};
 use sixfold_proto::op::{Op, Outcome};
-use sixfold_proto::{Clock, InodeId, Instant, Result, ServerId};
+use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
 use crate::call::Call;
 use crate::ids::Ids;
@@ -82,8 +82,12 @@ impl Engine {
     pub(crate) fn submit(&mut self, id: InodeId, op: Op) -> oneshot::Receiver<Result<Outcome>> {
         let mut cx = self.shared.context();
         let (call, answer) = Call::own(&mut cx, op);
-        cx.stats.calls += 1;
-        self.touch(id).0.submit(call);
+        if cx.config.read_only && call.is_update() {
+            call.answer(&mut cx, Err(Error::NotPermitted));
+        } else {
+            cx.stats.calls += 1;
+            self.touch(id).0.submit(call);
+        }
         answer
     }
 

@@ -16,6 +16,8 @@ const CLOSE_AFTER: Duration = Duration::from_secs(3);
 /// A server that has said nothing for this long is pinged early if an operation is held up.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// The same after two rejections in a row, so that a revoked farm does not keep the servers shaking hands.
+const REAPPLY_AFTER: Duration = Duration::from_secs(5);
 /// Calls wait this long for a set that is short of servers, which rides out a restart. After that
 /// they are refused at once.
 const OUTAGE_GRACE: Duration = Duration::from_secs(5);
@@ -222,12 +224,12 @@ impl Sessions {
     }
 
     pub(crate) fn handle_rejected(&mut self, server: ServerId, reason: String, now: Instant) {
-        if self[server].rejected.is_none() {
-            tracing::error!(%server, reason, "a server turned this client away");
-        }
-        self.get(server).rejected = Some(reason);
         self.actions.push(Action::Disconnect(server));
         self.handle_lost(server, now);
+        match self.get(server).rejected.replace(reason.clone()) {
+            None => tracing::error!(%server, reason, "a server turned this client away"),
+            Some(_) => self.get(server).state = State::Closed { retry_at: now + REAPPLY_AFTER },
+        }
     }
 
     pub(crate) fn handle_evicted(&mut self, server: ServerId, now: Instant) {

@@ -83,13 +83,16 @@ impl Access {
 
     /// Offers this description to every server, and gives the one that each then holds, or why it did not say.
     pub fn publish(&self) -> Vec<Result<Volume, String>> {
-        let offer = |server| describe(self.call(server)?, Some(&self.volume));
         thread::scope(|scope| {
             let offers: Vec<_> =
-                self.volume.servers().map(|server| scope.spawn(move || offer(server))).collect();
+                self.volume.servers().map(|server| scope.spawn(move || self.offer(server))).collect();
             let answers = offers.into_iter().map(|offer| offer.join().expect("an offer does not panic"));
             answers.map(|answer| answer.map_err(|fault| fault.to_string())).collect()
         })
+    }
+
+    pub(crate) fn offer(&self, server: ServerId) -> Result<Volume, Fault> {
+        describe(self.call(server)?, Some(&self.volume))
     }
 
     /// Connects to a server, and makes sure that it is that very one. It blocks.

@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use sixfold_client::{Client, Config, Locking};
+use sixfold_proto::access::Role;
 use sixfold_proto::{InodeId, ServerId};
 
 use crate::{Access, Runtime, SystemClock, random};
@@ -103,6 +104,7 @@ impl Connection {
 pub(crate) fn client_config(access: &Access, name: &str) -> Config {
     let mut config =
         Config::new(access.volume.id(), access.volume.open_sets(), access.badge().client_id(random()));
+    config.read_only = access.badge().role == Role::ReadOnly;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     config.name = format!("{host}:{} {name}", std::process::id()).trim_end().into();
     config

@@ -18,7 +18,7 @@ use socket2::SockRef;
 
 use crate::Credential;
 use crate::channel::Channel;
-use crate::fault::Fault;
+use crate::fault::{Complaints, Fault};
 use crate::handshake::{HANDSHAKE_MAX, Handshake};
 use crate::system::raise_file_limit;
 
@@ -28,8 +28,6 @@ const CALLERS_MAX: usize = 1024;
 /// Those already at the door get their turn after this many new callers.
 const ACCEPTS_MAX: usize = 64;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
-/// The most lines about failed callers between two tidyings.
-const COMPLAINTS_MAX: u32 = 10;
 
 /// Opens a server's port, with room for every client to call at the same moment.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
@@ -63,7 +61,14 @@ pub(crate) fn open(
     listener.set_nonblocking(true)?;
     poll.registry().register(&mut SourceFd(&listener.as_raw_fd()), LISTENER, Interest::READABLE)?;
     let (waker, watched) = (Waker::new(poll.registry(), LISTENER)?, Arc::downgrade(&is_open));
-    let door = Door { poll, listener, credential, callers: BTreeMap::new(), last: LISTENER, complaints: 0 };
+    let door = Door {
+        poll,
+        listener,
+        credential,
+        callers: BTreeMap::new(),
+        last: LISTENER,
+        complaints: Complaints::default(),
+    };
     thread::Builder::new().name("door".into()).spawn(move || door.run(&watched, admit))?;
     Ok(Doorstop { waker, is_open: Some(is_open) })
 }
@@ -75,7 +80,7 @@ struct Door {
     /// The oldest first.
     callers: BTreeMap<Token, Caller>,
     last: Token,
-    complaints: u32,
+    complaints: Complaints,
 }
 
 struct Caller {
@@ -108,14 +113,14 @@ impl Door {
         for _ in 0..ACCEPTS_MAX {
             match self.listener.accept() {
                 Ok((socket, address)) => {
-                    self.add(socket, address).unwrap_or_else(|fault| self.complain(address, &fault));
+                    self.add(socket, address).unwrap_or_else(|fault| self.complaints.note(address, &fault));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // Most likely there are no descriptors left.
                 Err(error) if self.make_room() => tracing::debug!(%error, "dropped a caller for another"),
                 Err(error) => {
-                    if self.may_complain() {
+                    if self.complaints.allow() {
                         tracing::error!(%error, "cannot accept connections");
                     }
                     return false;
@@ -131,6 +136,8 @@ impl Door {
         }
         self.last.0 += 1;
         socket.set_nonblocking(true)?;
+        // A stranger that is dropped leaves nothing behind in the kernel either.
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), self.last, interest)?;
         let handshake = Handshake::answer(socket, &self.credential)?;
@@ -156,32 +163,21 @@ impl Door {
         let Caller { handshake, address, .. } = self.callers.remove(&token)?;
         let finished = advanced.and_then(|_| {
             self.poll.registry().deregister(&mut SourceFd(&handshake.socket.as_raw_fd()))?;
+            SockRef::from(&handshake.socket).set_linger(None)?;
             handshake.finish()
         });
-        finished.map(|channel| (channel, address)).inspect_err(|fault| self.complain(address, fault)).ok()
+        finished
+            .map(|channel| (channel, address))
+            .inspect_err(|fault| self.complaints.note(address, fault))
+            .ok()
     }
 
     fn tidy(&mut self) {
-        if let unlogged @ 1.. = std::mem::take(&mut self.complaints).saturating_sub(COMPLAINTS_MAX) {
-            tracing::warn!(unlogged, "turned more callers away");
-        }
+        self.complaints.tidy();
         while let Some(late) = self.callers.first_entry().filter(|oldest| oldest.get().is_late()) {
             let address = late.remove().address;
-            self.complain(address, &Fault::Mute);
+            self.complaints.note(address, &Fault::Mute);
         }
-    }
-
-    fn complain(&mut self, address: SocketAddr, cause: &Fault) {
-        if matches!(cause, Fault::Io(_)) {
-            tracing::debug!(%address, %cause, "a caller went away");
-        } else if self.may_complain() {
-            tracing::warn!(%address, %cause, "turned a caller away");
-        }
-    }
-
-    fn may_complain(&mut self) -> bool {
-        self.complaints += 1;
-        self.complaints <= COMPLAINTS_MAX
     }
 }
 

@@ -1,9 +1,13 @@
 //! Why a connection ended, in words for an operator.
 
 use std::io;
+use std::net::SocketAddr;
 
 use rustls::{AlertDescription, CertificateError};
 use sixfold_proto::wire::{MESSAGE_BYTES_MAX, Malformed, VERSION};
+
+/// The most lines about callers between two tidyings.
+const COMPLAINTS_MAX: u64 = 10;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
@@ -42,6 +46,31 @@ impl From<rustls::Error> for Fault {
             rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)
             | rustls::Error::AlertReceived(AlertDescription::UnknownCA) => Self::Foreign,
             error => Self::Tls(error),
+        }
+    }
+}
+
+/// Logs why callers were dropped, without letting them fill the log.
+#[derive(Default)]
+pub(crate) struct Complaints(u64);
+
+impl Complaints {
+    pub(crate) fn note(&mut self, address: SocketAddr, cause: &Fault) {
+        if matches!(cause, Fault::Io(_)) {
+            tracing::debug!(%address, %cause, "connection ended");
+        } else if self.allow() {
+            tracing::warn!(%address, %cause, "dropped a connection");
+        }
+    }
+
+    pub(crate) fn allow(&mut self) -> bool {
+        self.0 += 1;
+        self.0 <= COMPLAINTS_MAX
+    }
+
+    pub(crate) fn tidy(&mut self) {
+        if let count @ 1.. = std::mem::take(&mut self.0).saturating_sub(COMPLAINTS_MAX) {
+            tracing::warn!(count, "dropped more connections");
         }
     }
 }

@@ -19,7 +19,7 @@ use sixfold_proto::machine::{Action, Event, LinkId};
 use sixfold_proto::message::Reply;
 
 use crate::channel::{Channel, TURN_BYTES};
-use crate::fault::Fault;
+use crate::fault::{Complaints, Fault};
 use crate::frame::Packet;
 use crate::stream::Stream;
 use crate::{Access, Volume};
@@ -56,6 +56,7 @@ pub(crate) struct Links {
     readable: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
     ended: Vec<Event>,
+    complaints: Complaints,
 }
 
 impl Links {
@@ -72,6 +73,7 @@ impl Links {
             readable: VecDeque::new(),
             unflushed: Vec::new(),
             ended: Vec::new(),
+            complaints: Complaints::default(),
         }
     }
 
@@ -221,6 +223,7 @@ impl Links {
             mute.extend((link.mute_for == Some(MUTE_TIDYINGS_MAX)).then_some(id));
         }
         mute.into_iter().for_each(|id| self.fail(id, &Fault::Mute));
+        self.complaints.tidy();
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
@@ -282,10 +285,7 @@ impl Links {
                 self.ended.push(Event::Lost(server));
             }
             Peer::Client(address) => {
-                match fault {
-                    Fault::Io(cause) => tracing::debug!(%address, %cause, "connection ended"),
-                    cause => tracing::warn!(%address, %cause, "dropped a connection"),
-                }
+                self.complaints.note(address, fault);
                 self.ended.extend(link.mute_for.is_none().then_some(Event::Closed(id)));
                 if let Fault::Refused(reason) = fault {
                     link.stream.push(&Packet::Message(Reply::Rejected(reason.clone())));

@@ -6,8 +6,10 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::query::Health;
@@ -20,6 +22,7 @@ use crate::pool::Pool;
 use crate::{Access, Post, Runtime, SystemClock, Volume, random};
 
 const DISK_THREADS_MAX: usize = 32;
+const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 const KEPT_VOLUME: &str = "sixfold-volume.toml";
 
 /// Why a server cannot start, or cannot go on.
@@ -46,6 +49,7 @@ pub fn serve(
     ready: impl FnOnce(Probe),
 ) -> Result<Infallible, ServeError> {
     let (mut ready, probe) = (Some(ready), Probe::default());
+    let _gossiping = gossip(access.clone(), folder.to_owned());
     loop {
         let access = &with_kept_volume(access, folder);
         let volume = access.volume();
@@ -84,6 +88,21 @@ pub fn serve(
 pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
     let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| kept.supersedes(&access.volume));
     Access { volume: kept.unwrap_or_else(|| access.volume.clone()), credential: access.credential.clone() }
+}
+
+/// A set's servers tell each other of changes at once, but sets need not talk at all. So each server now
+/// and then offers what it knows to any other, in case a whole set was away. Dropping the result ends it.
+fn gossip(access: Access, folder: PathBuf) -> mpsc::Sender<()> {
+    let (running, stopped) = mpsc::channel();
+    thread::spawn(move || {
+        while stopped.recv_timeout(GOSSIP_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+            let access = with_kept_volume(&access, &folder);
+            if access.volume.version() > 1 {
+                let _ = access.offer(ServerId((random() % access.volume.addresses().len() as u64) as u16));
+            }
+        }
+    });
+    running
 }
 
 /// Reads a running server's counts, from any thread.

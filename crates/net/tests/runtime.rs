@@ -4,13 +4,15 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread;
 use std::time::Duration;
 
 use sixfold_net::{Access, Authority, Post, Runtime, SystemClock, Volume, listen};
 use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Reply, Request};
-use sixfold_proto::{Clock, InodeId, Instant, ServerId, VolumeId};
+use sixfold_proto::message::{Hello, InodeRequest, Reply, Request};
+use sixfold_proto::query::Query;
+use sixfold_proto::{ClientId, Clock, InodeId, Instant, ServerId, Stamp, VolumeId};
 
 const SERVER: ServerId = ServerId(0);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -41,25 +43,24 @@ struct Node {
 }
 
 impl Node {
-    fn start(server_address: &str, listener: Option<TcpListener>) -> Self {
-        let others = (1..6).map(|port| format!("127.0.0.1:{port}"));
-        let addresses: Vec<_> = [server_address.into()].into_iter().chain(others).collect();
-        let role = if listener.is_some() { Role::Server(SERVER) } else { Role::Client };
-        let access =
-            Access::new(Volume::new(VolumeId(1), &addresses).unwrap(), AUTHORITY.lend(role)).unwrap();
+    fn start(access: &Access, listener: Option<TcpListener>) -> Self {
         let post = listener.map(|listener| Post { listener, volume_file: None });
         let (sender, events) = channel();
         let puppet = Puppet { events: sender, orders: Vec::new() };
-        Self { runtime: Runtime::start(puppet, &access, post).unwrap(), events }
+        Self { runtime: Runtime::start(puppet, access, post).unwrap(), events }
     }
 
     fn server() -> (Self, String) {
         let (listener, address) = port();
-        (Self::start(&address, Some(listener)), address)
+        (Self::start(&access(volume(&address), Role::Server(SERVER)), Some(listener)), address)
     }
 
     fn client(address: &str) -> Self {
-        let client = Self::start(address, None);
+        Self::caller(&access(volume(address), Role::Client))
+    }
+
+    fn caller(access: &Access) -> Self {
+        let client = Self::start(access, None);
         client.act([Action::Connect(SERVER), Action::Send(SERVER, Request::Goodbye)]);
         client
     }
@@ -83,6 +84,15 @@ impl Node {
         assert!(matches!(self.next(), Event::Lost(SERVER)));
         self.runtime.fault(SERVER).unwrap()
     }
+}
+
+fn volume(server_address: &str) -> Volume {
+    let others = (1..6).map(|port| format!("127.0.0.1:{port}"));
+    Volume::new(VolumeId(1), &[server_address.into()].into_iter().chain(others).collect::<Vec<_>>()).unwrap()
+}
+
+fn access(volume: Volume, role: Role) -> Access {
+    Access::new(volume, AUTHORITY.lend(role)).unwrap()
 }
 
 fn port() -> (TcpListener, String) {
@@ -172,4 +182,91 @@ fn a_peer_that_stops_reading_is_dropped() {
     let pin = Request::Pin { add: vec![InodeId(u64::MAX); 100_000], remove: Vec::new() };
     (0..100).for_each(|_| client.act([Action::Send(SERVER, pin.clone())]));
     assert!(client.next_fault().contains("unread"));
+}
+
+#[test]
+fn a_request_beyond_the_callers_badge_never_reaches_the_server() {
+    let (server, address) = Node::server();
+    let hello = |client, host| {
+        let (volume, lease, name) = (VolumeId(1), PATIENCE, String::new());
+        Request::Hello(Hello { volume, server: SERVER, client, serial: 1, lease, host, name })
+    };
+    let refusal = |role, request: &dyn Fn(ClientId) -> Request| {
+        let access = access(volume(&address), role);
+        let client = Node::caller(&access);
+        let link = server.next_caller();
+        client.act([Action::Send(SERVER, request(access.badge().client_id(1)))]);
+        assert!(matches!(server.next(), Event::Closed(closed) if closed == link));
+        let Event::Reply(_, Reply::Rejected(reason)) = client.next() else { panic!("no reason is given") };
+        reason
+    };
+    assert!(refusal(Role::Client, &|own| hello(ClientId(!own.0), None)).contains("another credential"));
+    assert!(refusal(Role::Admin, &|own| hello(own, Some(SERVER))).contains("not that server's"));
+    assert!(
+        refusal(Role::Server(ServerId(1)), &|own| hello(own, Some(SERVER))).contains("not that server's")
+    );
+    assert!(refusal(Role::Client, &|_| Request::Query(1, Query::Sweep)).contains("takes the role admin"));
+
+    let reader = Node::caller(&access(volume(&address), Role::ReadOnly));
+    let link = server.next_caller();
+    let news = Request::Inode(InodeId::ROOT, InodeRequest::Saved(Stamp::ZERO));
+    reader.act([news, Request::Goodbye].map(|request| Action::Send(SERVER, request)));
+    assert_eq!(server.next_caller(), link);
+}
+
+#[test]
+fn nobody_can_pose_as_a_server() {
+    for (role, complaint) in
+        [(Role::Server(ServerId(1)), "it is server-1"), (Role::Admin, "not valid for name")]
+    {
+        let (listener, address) = port();
+        let _impostor = Node::start(&access(volume(&address), role), Some(listener));
+        let fault = Node::client(&address).next_fault();
+        assert!(fault.contains(complaint), "{fault}");
+    }
+}
+
+#[test]
+fn an_insecure_end_cannot_talk_a_secure_one_into_the_clear() {
+    for (server_is_insecure, client_is_insecure) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let ((listener, address), (tap, tap_address)) = (port(), port());
+        let server = access(volume(&address).with_insecure(server_is_insecure), Role::Server(SERVER));
+        let server = Node::start(&server, Some(listener));
+        let client =
+            Node::caller(&access(volume(&tap_address).with_insecure(client_is_insecure), Role::Client));
+
+        let (near, far) = (tap.accept().unwrap().0, TcpStream::connect(&address).unwrap());
+        let (mut from, mut to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+        thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let tapped = thread::spawn(move || {
+            let (mut seen, mut byte) = (Vec::new(), [0]);
+            while (&far).read_exact(&mut byte).and_then(|()| (&near).write_all(&byte)).is_ok() {
+                seen.extend(byte);
+            }
+            seen
+        });
+        let link = server.next_caller();
+        server.act([Action::Reply(link, text(40)), Action::Close(link)]);
+        assert!(matches!(client.next(), Event::Reply(SERVER, reply) if reply == text(40)));
+        let is_readable = tapped.join().unwrap().windows(40).any(|bytes| bytes == [b'x'; 40]);
+        assert_eq!(is_readable, server_is_insecure && client_is_insecure);
+    }
+}
+
+#[test]
+fn only_an_administrator_or_a_server_is_believed_about_the_volume() {
+    let (server, address) = Node::server();
+    let client = Node::client(&address);
+    let link = server.next_caller();
+    let newer = volume(&address).with_sets_open();
+    let forger = access(newer.clone(), Role::Client);
+    // The server has nothing new to say to this offer, so it waits in vain.
+    assert!(forger.publish()[0].is_err());
+    assert_eq!(access(newer.clone(), Role::Admin).publish()[0], Ok(newer));
+    assert!(matches!(server.next(), Event::Grown(1)));
+    assert!(matches!(client.next(), Event::Grown(1)));
+    client.act([Action::Send(SERVER, Request::Goodbye)]);
+    assert_eq!(server.next_caller(), link);
 }

@@ -90,7 +90,9 @@ impl Badge {
                     return Verdict::Ignore;
                 }
                 InodeRequest::Lock(lock) if lock.mode == Mode::Shared => Role::ReadOnly,
-                InodeRequest::Relay(relay) if matches!(relay.op, Op::Look(_)) => Role::ReadOnly,
+                InodeRequest::Relay(relay) if matches!(relay.op, Op::Look(_) | Op::Supposing(..)) => {
+                    Role::ReadOnly
+                }
                 InodeRequest::Yield(_) | InodeRequest::Release { .. } | InodeRequest::Fetch { .. } => {
                     Role::ReadOnly
                 }

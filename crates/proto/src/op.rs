@@ -14,6 +14,9 @@ use crate::{ClientId, OpId, WallTime};
 pub enum Op {
     /// One that changes nothing, and needs only a shared lock.
     Look(Look),
+    /// Looks as if these transactions' intents had been carried out (`true`) or dropped. It does not
+    /// wait for other intents, and gives [`Outcome::Outdated`] if one of these is no longer there.
+    Supposing(Vec<(OpId, bool)>, Look),
     /// One that may change the inode. It fails unless each of these owners still has a file lock here.
     Update(Update, Vec<FileLockOwner>),
 }
@@ -39,9 +42,6 @@ pub enum Look {
     TestFileLock(FileLock),
     /// Gives [`Outcome::Committed`] as things stand. Unlike [`Update::Decide`], it settles nothing.
     Committed(OpId),
-    /// Looks as if these transactions' intents had been carried out (`true`) or dropped. It does not
-    /// wait for other intents, and gives [`Outcome::Outdated`] if one of these is no longer there.
-    Supposing(Vec<(OpId, bool)>, Box<Look>),
 }
 
 /// Operations that may change an inode.

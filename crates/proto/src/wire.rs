@@ -1,4 +1,6 @@
 //! How values become bytes, on the wire and on disk.
+//!
+//! No type that is encoded may contain itself, or a peer could nest it until the decoder's stack overflows.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -20,7 +20,7 @@ mod top;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use tracing::level_filters::LevelFilter;
 
 /// A shared file store that keeps every file on six servers, any four of which can read it.
@@ -54,6 +54,11 @@ enum Command {
     Fsck(fsck::Args),
     /// Measure a workload on the given mounts, or on a cluster started for the purpose.
     Bench(bench::Args),
+    /// Print the script with which a shell completes these commands.
+    Completions {
+        /// The shell.
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
@@ -74,6 +79,7 @@ fn main() -> ExitCode {
         Command::Heal(args) => heal::run(&args),
         Command::Fsck(args) => fsck::run(&args),
         Command::Bench(args) => bench::run(args),
+        Command::Completions { shell } => completions(shell),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
@@ -82,4 +88,11 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "sixfold", &mut script);
+    process::say(String::from_utf8(script)?);
+    Ok(())
 }

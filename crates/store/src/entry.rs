@@ -10,7 +10,8 @@ use sixfold_proto::head::Head;
 use sixfold_proto::item::Key;
 use sixfold_proto::record::{Fragment, Record, Standing};
 use sixfold_proto::runs::Cells;
-use sixfold_proto::{InodeId, Stamp};
+use sixfold_proto::wire::MESSAGE_BYTES_MAX;
+use sixfold_proto::{CELL, InodeId, STRIPE, Stamp};
 
 use crate::span::{Place, Span};
 
@@ -99,6 +100,24 @@ pub(crate) struct Logged {
     pub inode: InodeId,
     pub entry: Entry,
     pub bulk: Vec<Span>,
+}
+
+impl Logged {
+    /// A good checksum shows only that these bytes were written. This checks that replaying them is safe.
+    pub(crate) fn is_sound(&self, heap_end_max: u64) -> bool {
+        let is_placed = |span: &Span| {
+            let count = span.stripes.end.saturating_sub(span.stripes.start);
+            matches!(span.place, Place::Heap { address, tail } if address < heap_end_max && usize::from(tail) <= CELL)
+                && (1..=(MESSAGE_BYTES_MAX / CELL) as u64).contains(&count)
+                && span.stripes.end <= u64::MAX / STRIPE as u64 + count
+        };
+        let cells = match &self.entry {
+            Entry::Accept(record) | Entry::Learn(record) => &record.change.runs,
+            Entry::Patch(patch) => &patch.fragment.cells,
+            _ => return self.bulk.is_empty(),
+        };
+        cells.is_well_formed() && self.bulk.iter().all(is_placed)
+    }
 }
 
 impl Entry {

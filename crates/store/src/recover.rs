@@ -21,6 +21,9 @@ use crate::state::State;
 use crate::storage::Storage;
 use crate::{Identity, Options, Store, read, row};
 
+/// How far beyond the heap's files the log may point, as it does when the last of them have been lost.
+const LOST_HEAP_BYTES_MAX: u64 = 1 << 36;
+
 /// A store's state as of the last good entry in its log.
 pub(crate) struct Recovered {
     pub storage: Arc<Storage>,
@@ -102,7 +105,11 @@ impl Recovered {
     fn replay(&mut self, entries: &[&[u8]]) -> Result<()> {
         let mut placed: Vec<Range<u64>> = Vec::new();
         for bytes in entries {
-            let Logged { serial, inode, entry, bulk } = self.storage.decode(bytes)?;
+            let logged: Logged = self.storage.decode(bytes)?;
+            if !logged.is_sound(self.heap_end + LOST_HEAP_BYTES_MAX) {
+                return Err(self.storage.damaged("an entry in the log makes no sense".into()));
+            }
+            let Logged { serial, inode, entry, bulk } = logged;
             if serial > self.mark.serial {
                 placed.extend(bulk.iter().filter_map(Span::addresses));
                 self.replicas.update(inode, |state| state.apply(inode, entry, bulk, &mut self.layer))?;

@@ -25,7 +25,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let mut log = vec![0; disk.length(file).unwrap() as usize];
         disk.read(file, 0, &mut log, Cache::Use).unwrap();
         for &[block, offset, byte] in edits.as_chunks().0 {
-            log.get_mut(usize::from(block % 8) * BLOCK + usize::from(offset)).into_iter().for_each(|old| *old = byte);
+            log.get_mut(usize::from(block % 8) * BLOCK + usize::from(offset))
+                .into_iter()
+                .for_each(|old| *old = byte);
         }
         if mend_checksums & 1 == 1 {
             (0..log.len()).step_by(BLOCK).for_each(|offset| mend_checksum(&mut log[offset..], offset));
@@ -50,7 +52,13 @@ fn written_disk() -> MemoryDisk {
         change.items.insert(Key::all().start, Some("value".into()));
         change.punch(seq..seq + 2);
         change.runs.insert(seq, vec![7; cells * CELL].into());
-        Arc::new(Record { stamp: stamp(seq), prev: stamp(seq - 1), members: [None; 6], change, spare: Spare::None })
+        Arc::new(Record {
+            stamp: stamp(seq),
+            prev: stamp(seq - 1),
+            members: [None; 6],
+            change,
+            spare: Spare::None,
+        })
     };
     let [first, second] = INODES;
     for (inode, entry) in [

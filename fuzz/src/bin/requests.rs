@@ -27,7 +27,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (padded, mut set) = ([bytes, &[0; 8192]].concat(), Set::start());
     let mut rest = padded.as_slice();
     for _ in 0..STEPS_MAX {
-        let Ok(((mut request, spared, pause), after)) = postcard::take_from_bytes::<Step>(rest) else { break };
+        let Ok(((mut request, spared, pause), after)) = postcard::take_from_bytes::<Step>(rest) else {
+            break;
+        };
         if let Request::Inode(inode, request) = &mut request {
             *inode = InodeId::new(inode.0 >> 1, SetId(0), inode.is_directory());
             if let InodeRequest::Relay(relay) = request {
@@ -74,14 +76,16 @@ impl Set {
         let mut set = Self { servers: servers.collect(), clock, events: VecDeque::new() };
         set.wait(2 * LEASE_MAX);
         let (client, lease) = (ClientId(0), LEASE_MAX);
-        let hello = |server| Hello { volume, server, client, serial: 0, lease, host: None, name: String::new() };
+        let hello =
+            |server| Hello { volume, server, client, serial: 0, lease, host: None, name: String::new() };
         set.ask(|server| Some(Request::Hello(hello(server))));
         set
     }
 
     fn ask(&mut self, request: impl Fn(ServerId) -> Option<Request>) {
         for server in SetId(0).servers() {
-            self.events.extend(request(server).map(|request| (server.slot(), Event::Request(CALLER, request))));
+            self.events
+                .extend(request(server).map(|request| (server.slot(), Event::Request(CALLER, request))));
         }
         self.settle();
     }

@@ -84,6 +84,7 @@ impl View<'_> {
         }
         let step = match &call.op {
             Op::Look(look) => self.look(look, call.earlier.as_deref()),
+            Op::Supposing(verdicts, look) => self.suppose(verdicts, look),
             Op::Update(update, owners) => self.update(update, owners),
         };
         let blocker = call.blocker.take();
@@ -109,7 +110,7 @@ impl View<'_> {
 
     fn look(&mut self, look: &Look, earlier: Option<&[OpId]>) -> Step<Outcome> {
         self.wait_for_intents(earlier, |edit| names::hides(edit, look))?;
-        if !matches!(look, Look::Committed(_) | Look::Supposing(..)) {
+        if !matches!(look, Look::Committed(_)) {
             self.attrs()?;
         }
         Ok(match look {
@@ -122,7 +123,6 @@ impl View<'_> {
             Look::Xattrs => Outcome::Names(self.xattr_names()?),
             Look::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
             Look::Committed(tx) => Outcome::Committed(self.has_committed(*tx)),
-            Look::Supposing(verdicts, look) => self.suppose(verdicts, look)?,
         })
     }
 

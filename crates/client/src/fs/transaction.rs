@@ -135,8 +135,8 @@ impl Client {
                 Ok::<_, Error>((intent.tx, take!(outcome, Committed)?))
             };
             let verdicts = try_join_all(intents.iter().map(ask)).await?;
-            let supposing = Look::Supposing(verdicts.clone(), Box::new(look.clone()));
-            match self.call_once(inode, Op::Look(supposing)).await {
+            let supposing = Op::Supposing(verdicts.clone(), look.clone());
+            match self.call_once(inode, supposing).await {
                 Ok(Outcome::Outdated) => return Ok(None),
                 Ok(Outcome::Blocked(another)) => intents.push(*another),
                 result => match last_round.replace((verdicts.clone(), result.clone())) {

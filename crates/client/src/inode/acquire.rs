@@ -74,7 +74,9 @@ impl Inode {
                 self.release(cx);
             }
         }
-        if !self.queue.is_empty() && cx.sessions.has_quorum(self.id.set(), Mode::Shared) {
+        if !(self.queue.is_empty() || self.relays.forced)
+            && cx.sessions.has_quorum(self.id.set(), Mode::Shared)
+        {
             let mode = if self.needs_takeover { Mode::Exclusive } else { self.mode_for_calls(cx) };
             if self.tenure.as_ref().is_none_or(|tenure| tenure.lock.mode < mode) && cx.now >= self.retry_at {
                 self.begin_tenure(cx, mode);
@@ -166,6 +168,10 @@ impl Inode {
             self.stand_aside(cx);
         } else if exclusive {
             self.begin_takeover(cx);
+        } else if cx.config.read_only {
+            self.relays.forced = true;
+            self.release(cx);
+            self.relay(cx);
         } else {
             self.needs_takeover = true;
             self.begin_tenure(cx, Mode::Exclusive);

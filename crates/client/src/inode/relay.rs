@@ -31,6 +31,8 @@ pub(super) struct Relays {
     hot: bool,
     /// A combiner has called the inode quiet, so the next request for the lock is not polite.
     pub(super) insist: bool,
+    /// The waiting calls need a takeover, which a read-only client has to leave to a combiner.
+    pub(super) forced: bool,
     /// By serial. Only the answer to a call's latest try is heeded.
     sent: BTreeMap<u64, Sent>,
     shunned_until: [Instant; SET_SIZE],
@@ -80,11 +82,9 @@ impl Inode {
 
     pub(super) fn relay(&mut self, cx: &mut Context) {
         let idle = self.tenure.is_none() && !self.queue.is_empty();
-        let Some(slot) =
-            (self.relays.hot && idle && self.would_relay(cx)).then(|| self.combiner(cx)).flatten()
-        else {
-            return;
-        };
+        let wanted = idle && (self.relays.forced || self.relays.hot && self.would_relay(cx));
+        let Some(slot) = wanted.then(|| self.combiner(cx)).flatten() else { return };
+        self.relays.forced = false;
         let combiner = &cx.sessions[self.id.set().server(slot)];
         let (session, start_by) = (combiner.serial(), combiner.their_time(cx.now) + START_WITHIN);
         let confirmed = self.own_caller().confirmed;

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use sixfold_net::{Volume, credential_path, random};
 use sixfold_proto::access::Role;
 use sixfold_proto::{SET_SIZE, ServerId, VolumeId};
@@ -11,7 +13,10 @@ use sixfold_proto::{SET_SIZE, ServerId, VolumeId};
 use super::{Args, Office};
 use crate::access::address;
 use crate::process::say;
-use crate::survey::name_servers;
+use crate::survey::{POLL_EVERY, name_servers};
+
+/// How long new servers get to start listening.
+const START_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -103,14 +108,16 @@ fn add_set(file: &Path, addresses: &[String]) -> Result<()> {
 }
 
 fn open(mut office: Office) -> Result<()> {
-    let (held, volume) = (office.synchronize()?, &office.volume);
-    ensure!(volume.open_sets() < volume.sets(), "every set is open already");
-    for (server, held) in volume.servers().zip(held).skip(volume.open_sets() * SET_SIZE) {
-        if let Err(cause) = held {
-            bail!("server {server} is not ready: {cause}");
-        }
+    let started = Instant::now();
+    loop {
+        let (held, volume) = (office.synchronize()?, &office.volume);
+        ensure!(volume.open_sets() < volume.sets(), "every set is open already");
+        let mut waiting = volume.servers().zip(held).skip(volume.open_sets() * SET_SIZE);
+        let Some((server, Err(cause))) = waiting.find(|(_, held)| held.is_err()) else { break };
+        ensure!(started.elapsed() < START_PATIENCE, "server {server} is not ready: {cause}");
+        thread::sleep(POLL_EVERY);
     }
-    office.adopt(volume.with_sets_open())?;
+    office.adopt(office.volume.with_sets_open())?;
     office.publish()
 }
 

@@ -4,12 +4,11 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use sixfold_proto::access::Role;
 use sixfold_proto::wire::VERSION;
 
-use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
+use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold, unshare};
 
 /// Makes mistakes on a cluster that holds a file, and then checks that every server still has its share.
 fn harms_no_data(mistakes: impl FnOnce(&Cluster)) {
@@ -86,16 +85,8 @@ fn a_data_folder_that_is_in_use_or_belongs_to_another_is_refused() {
 #[test]
 fn a_missing_fuse_device_is_named() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
-    let mut command = Command::new("unshare");
-    if !rustix::process::geteuid().is_root() {
-        command.arg("--map-root-user");
-    }
-    command.args([
-        "--mount",
-        "sh",
-        "-c",
-        r#"mount -t tmpfs none /dev && exec "$0" mount --volume "$1" "$2""#,
-    ]);
+    let mut command = unshare("--mount sh -c");
+    command.arg(r#"mount -t tmpfs none /dev && exec "$0" mount --volume "$1" "$2""#);
     command.arg(PROGRAM).arg(cluster.volume_file()).arg(cluster.dir.join("server"));
     Ran::new(&mut command).failed_with(&["/dev/fuse is missing", "modprobe"]);
 }

@@ -1,7 +1,9 @@
 //! Tests with real processes, sockets, disks and mounts. `support` starts clusters and hurts them.
 
 mod appends;
+mod changes;
 mod commands;
+mod credentials;
 mod disks;
 mod errors;
 mod faults;

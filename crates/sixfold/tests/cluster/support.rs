@@ -22,6 +22,14 @@ pub(crate) fn sixfold(line: &str, paths: &[&Path]) -> Ran {
     Ran::new(Command::new(PROGRAM).args(words))
 }
 
+/// A command that runs as root in namespaces of its own. `line` is split at spaces.
+pub(crate) fn unshare(line: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+    command.args(line.split_whitespace());
+    command
+}
+
 /// A command that has ended.
 pub(crate) struct Ran {
     command: String,
@@ -97,6 +105,10 @@ impl Cluster {
         self.dir.join("volume.toml")
     }
 
+    pub(crate) fn credential(&self, name: &str) -> PathBuf {
+        sixfold_net::credential_path(&self.volume_file(), name)
+    }
+
     pub(crate) fn access(&self, role: Role) -> Access {
         Access::load(&self.volume_file(), role).unwrap()
     }
@@ -120,6 +132,18 @@ impl Cluster {
 
     pub(crate) fn signal(&self, node: Node, signal: Signal) {
         kill_process(self.pid(node).unwrap_or_else(|| panic!("{node:?} is not running")), signal).unwrap();
+    }
+
+    /// Stops a node, and waits until the signal has reached all its threads.
+    pub(crate) fn pause(&self, node: Node) {
+        self.signal(node, Signal::STOP);
+        let threads = format!("/proc/{}/task", self.pid(node).unwrap().as_raw_nonzero());
+        let runs = |thread: PathBuf| {
+            fs::read_to_string(thread.join("stat")).is_ok_and(|stat| !stat.contains(") T "))
+        };
+        eventually("it stops", || {
+            !fs::read_dir(&threads).unwrap().any(|thread| runs(thread.unwrap().path()))
+        });
     }
 
     /// Kills the nodes at once, and waits until they are gone.

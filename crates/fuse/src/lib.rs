@@ -18,6 +18,7 @@ mod nodes;
 mod paths;
 mod reply;
 mod requests;
+mod trails;
 mod xattrs;
 
 use std::io;

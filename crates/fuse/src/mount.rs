@@ -17,12 +17,14 @@ use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
 use crate::paths::Paths;
+use crate::trails::Trails;
 
 /// Shared by the tasks that serve requests. Its methods are spread over the modules, by subject.
 pub(crate) struct Mount {
     pub(crate) client: Client,
     pub(crate) file_locks: Mutex<FileLocks>,
     pub(crate) nodes: Mutex<Nodes>,
+    pub(crate) trails: Mutex<Trails>,
     borrower: Borrower,
     pub(crate) meter: Meter,
     paths: Mutex<Paths>,
@@ -45,6 +47,7 @@ impl Mount {
             file_locks: Mutex::default(),
             nodes: Mutex::default(),
             meter: Meter::default(),
+            trails: Mutex::default(),
             paths: Mutex::new(Paths::new()),
             handles: Mutex::default(),
             handles_made: AtomicU64::new(0),

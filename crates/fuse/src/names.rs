@@ -8,13 +8,14 @@ use sixfold_proto::head::{Attrs, Kind};
 use sixfold_proto::item::Name;
 use sixfold_proto::{Error, InodeId};
 
+use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::files::Opened;
 use crate::loans::Lent;
 use crate::mount::Mount;
 
 /// A name in a directory.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Place {
     pub(crate) dir: InodeId,
     /// The kernel's number for the directory.
@@ -23,8 +24,16 @@ pub(crate) struct Place {
 }
 
 impl Mount {
-    pub(crate) async fn lookup(self: Arc<Self>, place: Place) -> Result<Lent> {
+    pub(crate) async fn lookup(self: Arc<Self>, place: Place, thread: u32) -> Result<Lent> {
+        let before = self.trails.lock().before(thread, &place);
         let found @ (inode, _) = self.client.lookup(place.dir, place.name.clone()).await?;
+        self.trails.lock().note(thread, (place.clone(), inode), before.clone());
+        if let Some((old, _)) = before.filter(|(_, other)| *other == inode && !inode.is_directory())
+            && !self.client.lookup(old.dir, old.name).await.is_ok_and(|(still, _)| still == inode)
+        {
+            let ino = self.nodes.lock().enter_moved_file((place.node, place.name), inode);
+            return Ok(FileAttr { ino, ..file_attr(inode, &found.1) }.into());
+        }
         let until = if inode.is_directory() {
             self.client.lend_name(place.dir, place.name.clone(), inode).await
         } else {
@@ -73,6 +82,7 @@ impl Mount {
     }
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place) -> Result<()> {
+        self.trails.lock().erase(&place);
         Ok(self.client.unlink(place.dir, place.name).await?)
     }
 
@@ -88,6 +98,7 @@ impl Mount {
             _ => return Err(Errno::EINVAL.into()),
         };
         self.client.rename(from.dir, from.name.clone(), to.dir, to.name.clone(), how).await?;
+        self.trails.lock().erase(&from);
         self.nodes.lock().rename((from.node, from.name), (to.node, to.name), how == Rename::Exchange);
         Ok(())
     }

@@ -1,12 +1,14 @@
-//! The numbers by which the kernel knows directories.
+//! The numbers by which the kernel knows inodes.
 //!
 //! A node's number is normally its inode's id. But the kernel keeps a directory in one place only. Told
 //! that it is somewhere else, because another machine has moved it, the kernel *tries* for its rename
 //! lock, and fails the call with `ESTALE` if any rename here holds that, even the call itself.
 //!
-//! So a directory that turns up under a new parent gets an **alias**, and the kernel takes it for another
+//! So a directory that turns up under a new name gets an **alias**, and the kernel takes it for another
 //! directory. `stat` still shows the true number, provided that the kernel does not keep the attributes
 //! that came with an alias.
+//!
+//! An alias also keeps the kernel from skipping a rename, as `trails` explains. A file gets one only for that.
 
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
@@ -19,7 +21,7 @@ const ALIAS_MIN: u64 = 1 << 63;
 /// A name in a directory, as the kernel sees it.
 pub(crate) type Dentry = (INodeNo, Name);
 
-/// The directories that the kernel remembers.
+/// The directories and aliases that the kernel remembers.
 #[derive(Default)]
 pub(crate) struct Nodes {
     nodes: FxHashMap<INodeNo, Node>,
@@ -47,15 +49,17 @@ impl Nodes {
         }
         let number = match (before, self.nodes.get(&plain)) {
             (Some(number), _) if self.inode(number) == inode => number,
-            (_, Some(elsewhere)) if elsewhere.dentry.0 != dentry.0 => {
-                self.aliases_made += 1;
-                INodeNo(ALIAS_MIN + self.aliases_made)
-            }
+            (_, Some(elsewhere)) if elsewhere.dentry != dentry => self.new_alias(),
             _ => plain,
         };
-        let lookups = self.remove(number).map_or(0, |node| node.lookups) + 1;
-        self.insert(number, Node { inode, dentry, lookups });
-        number
+        self.count_lookup(number, dentry, inode)
+    }
+
+    /// An alias for a file that the caller has just seen under another name, which it no longer has.
+    pub(crate) fn enter_moved_file(&mut self, dentry: Dentry, inode: InodeId) -> INodeNo {
+        let known = self.dentries.get(&dentry).copied().filter(|&number| self.inode(number) == inode);
+        let number = known.unwrap_or_else(|| self.new_alias());
+        self.count_lookup(number, dentry, inode)
     }
 
     /// Follows a rename on this machine, after which the kernel moves its own nodes.
@@ -75,6 +79,17 @@ impl Nodes {
             Some(node) if node.lookups > lookups => node.lookups -= lookups,
             _ => drop(self.remove(number)),
         }
+    }
+
+    fn new_alias(&mut self) -> INodeNo {
+        self.aliases_made += 1;
+        INodeNo(ALIAS_MIN + self.aliases_made)
+    }
+
+    fn count_lookup(&mut self, number: INodeNo, dentry: Dentry, inode: InodeId) -> INodeNo {
+        let lookups = self.remove(number).map_or(0, |node| node.lookups) + 1;
+        self.insert(number, Node { inode, dentry, lookups });
+        number
     }
 
     fn insert(&mut self, number: INodeNo, node: Node) {
@@ -103,17 +118,16 @@ mod tests {
     }
 
     #[test]
-    fn only_a_move_to_another_parent_by_another_machine_makes_an_alias() {
+    fn only_a_move_by_another_machine_makes_an_alias() {
         let mut nodes = Nodes::default();
         assert_eq!(nodes.enter(at(3, "a"), DIR), PLAIN);
-        assert_eq!(nodes.enter(at(3, "b"), DIR), PLAIN);
-        nodes.rename(at(5, "c"), at(3, "b"), true);
+        nodes.rename(at(5, "c"), at(3, "a"), true);
         assert_eq!(nodes.enter(at(5, "c"), DIR), PLAIN);
 
-        let alias = nodes.enter(at(7, "c"), DIR);
+        let alias = nodes.enter(at(5, "b"), DIR);
         assert_ne!(alias, PLAIN);
         assert_eq!(nodes.inode(alias), DIR);
-        nodes.rename(at(7, "c"), at(9, "d"), false);
+        nodes.rename(at(5, "b"), at(9, "d"), false);
         assert_eq!(nodes.enter(at(9, "d"), DIR), alias);
     }
 

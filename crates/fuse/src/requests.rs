@@ -47,8 +47,12 @@ impl Requests {
         self.mount.meter.clone()
     }
 
+    fn inode(&self, node: INodeNo) -> InodeId {
+        self.mount.nodes.lock().inode(node)
+    }
+
     fn place(&self, node: INodeNo, name: &OsStr) -> Place {
-        Place { dir: self.mount.nodes.lock().inode(node), node, name: bytes(name) }
+        Place { dir: self.inode(node), node, name: bytes(name) }
     }
 
     /// Serves a request about an inode.
@@ -61,7 +65,7 @@ impl Requests {
     ) where
         T: Future<Output = failure::Result<R::Value>> + Send + 'static,
     {
-        let inode = self.mount.nodes.lock().inode(ino);
+        let inode = self.inode(ino);
         self.spawn(call, Subject::Inode(inode), reply, task(self.mount.clone(), inode));
     }
 
@@ -134,8 +138,8 @@ impl Filesystem for Requests {
 
     // Names.
 
-    fn lookup(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.on_name("lookup", self.place(dir, name), reply, Mount::lookup);
+    fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.on_name("lookup", self.place(dir, name), reply, |mount, at| mount.lookup(at, request.pid()));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
@@ -176,7 +180,7 @@ impl Filesystem for Requests {
     }
 
     fn link(&self, _: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.on_name("link", self.place(dir, name), reply, |mount, at| mount.link(InodeId(ino.0), at));
+        self.on_name("link", self.place(dir, name), reply, |mount, at| mount.link(self.inode(ino), at));
     }
 
     fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -264,7 +268,7 @@ impl Filesystem for Requests {
         &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, _: FileHandle,
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
-        let from = Spot { inode: InodeId(from.0), offset: from_offset };
+        let from = Spot { inode: self.inode(from), offset: from_offset };
         self.on_inode("copy", to, reply, |mount, inode| {
             mount.copy(from, Spot { inode, offset }, length, !is_root(request))
         });

@@ -69,6 +69,26 @@ fn a_rename_that_may_not_replace_has_one_winner() {
     assert_one_winner(&cluster, rounds);
 }
 
+/// As workers claim a job. They set off a little apart, so that one's rename falls inside another's.
+#[test]
+fn a_rename_of_one_name_to_one_other_has_one_winner() {
+    let cluster = cluster();
+    for (make, to) in [("touch", "taken/"), ("touch", "taken-"), ("mkdir", "taken/"), ("mkdir", "taken-")] {
+        let script = format!("rm -rf *; mkdir taken; {make} $(seq 0 {ROUNDS})");
+        super::shell(&cluster.path(0, ""), &script);
+        let rounds = race(|mount, round| {
+            std::thread::sleep(std::time::Duration::from_micros(fastrand::u64(..3000)));
+            let path = |prefix| cluster.path(mount, &format!("{prefix}{round}"));
+            rustix::fs::rename(path(""), path(to))
+        });
+        for results in rounds {
+            let count = |outcome| results.iter().filter(|result| **result == outcome).count();
+            let counts = (count(Ok(())), count(Err(Errno::NOENT)));
+            assert_eq!(counts, (1, MOUNTS - 1), "{make}, to {to}: {results:?}");
+        }
+    }
+}
+
 #[test]
 fn the_losers_of_a_plain_create_open_the_winners_file() {
     let cluster = cluster();

@@ -1,7 +1,8 @@
 //! A server on real sockets and a real disk.
 //!
 //! Disk jobs run on pools of threads. The thread that finishes a job runs the server and sends the
-//! replies itself. Log syncs have a pool of their own, so no number of reads can hold one up.
+//! replies itself. Log syncs have a pool of their own, so no number of reads can hold one up. While only
+//! one client is talking there is nobody to hold up, and a sync is done without waking another thread.
 
 use std::convert::Infallible;
 use std::io;
@@ -11,16 +12,21 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::machine::{Action, Event, LinkId, Machine};
+use sixfold_proto::message::Request;
 use sixfold_proto::query::Health;
-use sixfold_proto::{BootId, Instant, ServerId};
-use sixfold_server::{Config, Job, Server, Stats};
+use sixfold_proto::{BootId, Clock, Instant, ServerId};
+use sixfold_server::{Config, Done, Job, Server, Stats};
 use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
 use crate::pool::Pool;
 use crate::{Access, Post, Runtime, SystemClock, Volume, random};
 
+/// A client counts as the only one once no other has asked for anything for this long.
+const ALONE_AFTER: Duration = Duration::from_millis(5);
+/// The server stands still for a sync only while its disk is at least this quick.
+const QUICK_SYNC: Duration = Duration::from_millis(1);
 const DISK_THREADS_MAX: usize = 32;
 const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 const KEPT_VOLUME: &str = "sixfold-volume.toml";
@@ -63,7 +69,13 @@ pub fn serve(
         tracing::info!(%server, volume = %volume.id(), boot = %config.boot, "serving");
 
         let (failed, failure) = mpsc::sync_channel(1);
-        let host = Host { server: Server::new(config, store, Arc::new(SystemClock)), disk: None, failed };
+        let host = Host {
+            server: Server::new(config, store, Arc::new(SystemClock)),
+            disk: None,
+            failed,
+            caller: (LinkId(0), Instant(0)),
+            last_sync: QUICK_SYNC,
+        };
         let post = |listener| Post { listener, volume_file: Some(folder.join(KEPT_VOLUME)) };
         let started =
             listener.try_clone().and_then(|listener| Runtime::start(host, access, Some(post(listener))));
@@ -131,10 +143,35 @@ struct Host {
     /// These refer to the runtime, so they are added after it starts and removed before it stops.
     disk: Option<DiskThreads>,
     failed: mpsc::SyncSender<Failure>,
+    /// The last client to ask about an inode, and since when no other has.
+    caller: (LinkId, Instant),
+    last_sync: Duration,
+}
+
+impl Host {
+    fn finish(&mut self, (done, sync): (Done, Option<Duration>)) {
+        self.last_sync = sync.unwrap_or(self.last_sync);
+        self.server.handle_done(done);
+    }
+
+    fn may_stand_still(&self) -> bool {
+        self.last_sync < QUICK_SYNC && SystemClock.now() - self.caller.1 >= ALONE_AFTER
+    }
+}
+
+/// Runs a job, and times it if it is a sync of the log.
+fn run_job(job: Job) -> (Done, Option<Duration>) {
+    let started = job.is_urgent().then(|| SystemClock.now());
+    (job.run(), started.map(|started| SystemClock.now() - started))
 }
 
 impl Machine for Host {
     fn handle(&mut self, event: Event) {
+        if let Event::Request(link, Request::Inode(..)) = event
+            && link != self.caller.0
+        {
+            self.caller = (link, SystemClock.now());
+        }
         self.server.handle(event);
     }
 
@@ -143,12 +180,22 @@ impl Machine for Host {
         if let Some(error) = self.server.failure() {
             let kind = if let StoreError::Damaged(_) = error { Failure::Damage } else { Failure::Final };
             let _ = self.failed.try_send(kind(error.to_string())); // Once is enough.
-        } else if let Some(disk) = &mut self.disk {
-            while let Some(job) = self.server.poll_job() {
-                if job.is_urgent() { disk.log.submit(job) } else { disk.other.submit(job) }
+            return wake_at;
+        }
+        let mut here = None;
+        let may_stand_still = actions.is_empty() && self.may_stand_still();
+        while let Some(disk) = &mut self.disk
+            && let Some(job) = self.server.poll_job()
+        {
+            match job.is_urgent() {
+                true if may_stand_still => here = Some(job),
+                true => disk.log.submit(job),
+                false => disk.other.submit(job),
             }
         }
-        wake_at
+        let Some(sync) = here else { return wake_at };
+        self.finish(run_job(sync));
+        self.run(actions)
     }
 }
 
@@ -162,8 +209,8 @@ impl DiskThreads {
         let pool = |name| {
             let runtime = runtime.clone();
             Pool::new(name, DISK_THREADS_MAX, move |job: Job| {
-                let done = job.run();
-                runtime.with(|host| host.server.handle_done(done));
+                let done = run_job(job);
+                runtime.with(|host| host.finish(done));
             })
         };
         Self { log: pool("log"), other: pool("disk") }

@@ -18,6 +18,7 @@ pub(crate) struct Call {
     pub(crate) op: Op,
     /// Its place in the order of arrival.
     pub(crate) serial: u64,
+    pub(crate) arrived_at: Instant,
     pub(crate) deadline: Instant,
     /// An earlier try may have taken effect, so only its receipt can tell.
     pub(crate) in_doubt: bool,
@@ -59,8 +60,8 @@ impl Guest {
 impl Call {
     /// A call of this client's own, and where its answer will arrive.
     pub(crate) fn own(cx: &mut Context, op: Op) -> (Self, oneshot::Receiver<Result<Outcome>>) {
-        let (reply, answer) = oneshot::channel();
-        (Self::new(cx.ids.op(cx.wall), op, cx.ids.serial(), cx.now + PATIENCE, Origin::Own(reply)), answer)
+        let ((reply, answer), id) = (oneshot::channel(), cx.ids.op(cx.wall));
+        (Self::new(id, op, cx, Origin::Own(reply)), answer)
     }
 
     pub(crate) fn for_guest(
@@ -72,21 +73,21 @@ impl Call {
     ) -> Self {
         let Relay { serial, id, op, in_doubt, confirmed, start_by } = relay;
         let origin = Origin::Guest(Guest { link, inode, serial, confirmed, quiet });
-        Self { in_doubt, ..Self::new(id, op, cx.ids.serial(), start_by.min(cx.now + PATIENCE), origin) }
+        Self { in_doubt, deadline: start_by.min(cx.now + PATIENCE), ..Self::new(id, op, cx, origin) }
     }
 
-    fn new(id: OpId, op: Op, serial: u64, deadline: Instant, origin: Origin) -> Self {
-        let relayed_until = Instant(0);
+    fn new(id: OpId, op: Op, cx: &mut Context, origin: Origin) -> Self {
         Self {
             id,
             op,
-            serial,
-            deadline,
+            serial: cx.ids.serial(),
+            arrived_at: cx.now,
+            deadline: cx.now + PATIENCE,
             in_doubt: false,
             blocker: None,
             blocked: false,
             earlier: None,
-            relayed_until,
+            relayed_until: Instant(0),
             origin,
         }
     }

@@ -21,7 +21,7 @@ use crate::session::Sessions;
 use crate::{Config, Stats};
 
 /// How often busy inodes look at the time. No healthy operation waits for it.
-const TICK: Duration = Duration::from_millis(25);
+const TICK: Duration = Duration::from_millis(50);
 
 pub(crate) struct Engine {
     /// Everything but the inodes, so that one of them can borrow it.

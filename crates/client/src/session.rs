@@ -14,7 +14,7 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(250);
 /// After this long the connection is dropped, and with it all that was queued for the server.
 const CLOSE_AFTER: Duration = Duration::from_secs(3);
 /// A server that has said nothing for this long is pinged early if an operation is held up.
-const PROBE_AFTER: Duration = Duration::from_millis(50);
+const PROBE_AFTER: Duration = Duration::from_millis(100);
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 /// The same after two rejections in a row, so that a revoked farm does not keep the servers shaking hands.
 const REAPPLY_AFTER: Duration = Duration::from_secs(5);

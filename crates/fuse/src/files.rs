@@ -32,14 +32,8 @@ pub(crate) struct Spot {
 
 impl Mount {
     pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo) -> Result<Lent> {
-        // A loan is called in by the inode's own number, which would miss an alias.
-        let lendable = inode.is_directory() && node.0 == inode.0;
-        Ok(match lendable.then(|| self.client.lend_attrs(inode)).flatten() {
-            Some((attrs, until)) => {
-                Lent { attr: file_attr(inode, &attrs), loan: Some(self.loan(until, None)) }
-            }
-            None => file_attr(inode, &self.client.stat(inode).await?).into(),
-        })
+        let attr = file_attr(inode, &self.client.stat(inode).await?);
+        Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
     }
 
     pub(crate) async fn set_attrs(self: Arc<Self>, inode: InodeId, changes: SetAttrs) -> Result<Lent> {

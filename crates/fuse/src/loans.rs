@@ -12,6 +12,9 @@ use fuser::{FileAttr, INodeNo, Notifier};
 use sixfold_client::Client;
 use sixfold_proto::{InodeId, Instant};
 
+use crate::attrs::file_attr;
+use crate::kernel::TIMEOUT;
+use crate::mount::Mount;
 use crate::names::Place;
 
 /// The kernel counts a timeout from when the caller next runs, and rounds it up to a tick.
@@ -21,18 +24,16 @@ const MARGIN: Duration = Duration::from_millis(100);
 #[derive(Clone, Default)]
 pub(crate) struct Borrower(Arc<OnceLock<Notifier>>);
 
-/// Attributes for the kernel, with the loan of them or of their name, if there is one.
+/// Attributes for the kernel, and what it may remember.
 pub(crate) struct Lent {
-    pub(crate) attr: FileAttr,
-    pub(crate) loan: Option<Loan>,
+    attr: FileAttr,
+    loans: Option<Loans>,
 }
 
-pub(crate) struct Loan {
-    pub(crate) client: Client,
-    pub(crate) borrower: Borrower,
-    pub(crate) until: Instant,
-    /// The name that is lent. Without one, the attributes are.
-    pub(crate) name: Option<Place>,
+struct Loans {
+    mount: Arc<Mount>,
+    attrs_until: Option<Instant>,
+    name_until: Option<(Instant, Place)>,
 }
 
 impl Borrower {
@@ -43,7 +44,7 @@ impl Borrower {
     }
 
     /// This takes no lock that a caller can hold, and also voids an answer that is on its way.
-    fn forget_attrs(&self, inode: InodeId) {
+    pub(crate) fn forget_attrs(&self, inode: InodeId) {
         // It fails only if the kernel has forgotten the inode altogether.
         _ = self.0.get().map(|kernel| kernel.inval_inode(INodeNo(inode.0), -1, 0));
     }
@@ -57,26 +58,46 @@ impl Borrower {
     }
 }
 
+impl Mount {
+    /// Adds the loans that can be had to an answer about a directory. `settled` says that the kernel has
+    /// its node already, under the inode's own number. Otherwise a loan of the attributes could not be
+    /// called in.
+    pub(crate) fn lend(
+        self: Arc<Self>,
+        attr: FileAttr,
+        settled: bool,
+        name_until: Option<(Instant, Place)>,
+    ) -> Lent {
+        let inode = InodeId(attr.ino.0);
+        let lent = settled.then(|| self.client.lend_attrs(inode)).flatten();
+        let attr = lent.map_or(attr, |(attrs, _)| file_attr(inode, &attrs));
+        Lent {
+            attr,
+            loans: Some(Loans { mount: self, attrs_until: lent.map(|(_, until)| until), name_until }),
+        }
+    }
+}
+
 impl From<FileAttr> for Lent {
     fn from(attr: FileAttr) -> Self {
-        Self { attr, loan: None }
+        Self { attr, loans: None }
     }
 }
 
 impl Lent {
-    /// Has `send` answer the kernel, with the timeout that the loan allows.
-    pub(crate) fn send(self, send: impl FnOnce(&Duration, &FileAttr)) {
-        let Some(Loan { client, borrower, until, name }) = self.loan else {
-            return send(&Duration::ZERO, &self.attr);
+    /// Has `send` answer the kernel, with timeouts for the attributes and for the name.
+    pub(crate) fn send(self, send: impl FnOnce(&FileAttr, &Duration, &Duration)) {
+        let Some(Loans { mount, attrs_until, name_until }) = self.loans else {
+            return send(&self.attr, &TIMEOUT, &TIMEOUT);
         };
-        let before = client.now();
-        send(&(until - before).saturating_sub(MARGIN), &self.attr);
+        let before = mount.client.now();
+        let timeout =
+            |until: Option<Instant>| until.map_or(TIMEOUT, |until| (until - before).saturating_sub(MARGIN));
+        send(&self.attr, &timeout(attrs_until), &timeout(name_until.as_ref().map(|(until, _)| *until)));
         // A timeout is relative. If we were paused just before sending it, it would outlast the loan.
-        if client.now() - before > MARGIN / 2 {
-            match name {
-                Some(name) => borrower.forget_name(name),
-                None => borrower.forget_attrs(InodeId(self.attr.ino.0)),
-            }
+        if mount.client.now() - before > MARGIN / 2 {
+            mount.borrower.forget_attrs(InodeId(self.attr.ino.0));
+            name_until.into_iter().for_each(|(_, name)| mount.borrower.clone().forget_name(name));
         }
     }
 }

@@ -7,12 +7,12 @@ use fuser::{FileAttr, FileHandle};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_client::{Client, Open};
+use sixfold_proto::InodeId;
 use sixfold_proto::head::Attrs;
-use sixfold_proto::{InodeId, Instant};
 
 use crate::attrs::file_attr;
 use crate::file_locks::FileLocks;
-use crate::loans::{Borrower, Loan};
+use crate::loans::Borrower;
 use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
@@ -25,7 +25,7 @@ pub(crate) struct Mount {
     pub(crate) file_locks: Mutex<FileLocks>,
     pub(crate) nodes: Mutex<Nodes>,
     pub(crate) trails: Mutex<Trails>,
-    borrower: Borrower,
+    pub(crate) borrower: Borrower,
     pub(crate) meter: Meter,
     paths: Mutex<Paths>,
     handles: Mutex<FxHashMap<FileHandle, Handle>>,
@@ -71,10 +71,6 @@ impl Mount {
     pub(crate) fn entry(&self, place: Place, (inode, attrs): (InodeId, Attrs)) -> FileAttr {
         self.paths.lock().remember(place.dir, &place.name, inode);
         FileAttr { ino: self.nodes.lock().enter((place.node, place.name), inode), ..file_attr(inode, &attrs) }
-    }
-
-    pub(crate) fn loan(&self, until: Instant, name: Option<Place>) -> Loan {
-        Loan { client: self.client.clone(), borrower: self.borrower.clone(), until, name }
     }
 
     /// The path by which an inode was opened, or else last reached. For the log only.

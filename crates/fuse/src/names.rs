@@ -34,13 +34,13 @@ impl Mount {
             let ino = self.nodes.lock().enter_moved_file((place.node, place.name), inode);
             return Ok(FileAttr { ino, ..file_attr(inode, &found.1) }.into());
         }
-        let until = if inode.is_directory() {
-            self.client.lend_name(place.dir, place.name.clone(), inode).await
-        } else {
-            None
-        };
-        let loan = until.map(|until| self.loan(until, Some(place.clone())));
-        Ok(Lent { attr: self.entry(place, found), loan })
+        if !inode.is_directory() {
+            return Ok(self.entry(place, found).into());
+        }
+        let until = self.client.lend_name(place.dir, place.name.clone(), inode).await;
+        let settled = self.nodes.lock().is_settled(&(place.node, place.name.clone()), inode);
+        let attr = self.entry(place.clone(), found);
+        Ok(self.lend(attr, settled, until.map(|until| (until, place))))
     }
 
     pub(crate) async fn make(self: Arc<Self>, place: Place, new: NewInode) -> Result<Lent> {

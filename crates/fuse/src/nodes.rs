@@ -41,6 +41,11 @@ impl Nodes {
         self.nodes.get(&number).map_or(InodeId(number.0), |node| node.inode)
     }
 
+    /// Whether the kernel has this directory here already, and not under an alias.
+    pub(crate) fn is_settled(&self, dentry: &Dentry, inode: InodeId) -> bool {
+        self.dentries.get(dentry) == Some(&INodeNo(inode.0))
+    }
+
     /// The number to give the kernel for a name that leads to `inode`.
     pub(crate) fn enter(&mut self, dentry: Dentry, inode: InodeId) -> INodeNo {
         let (plain, before) = (INodeNo(inode.0), self.dentries.remove(&dentry));

@@ -53,10 +53,10 @@ reply!(ReplyEmpty, |reply, _: ()| reply.ok());
 reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
 reply!(ReplyWrite, |reply, length: u32| reply.written(length));
 reply!(ReplyCopyFileRange, |reply, length: u32| reply.copied(length.into()));
-reply!(ReplyAttr, |reply, lent: Lent| lent.send(|timeout, attr| reply.attr(timeout, attr)));
-// Attributes are never lent with a name: a loan could not be called in before the kernel has the inode.
+reply!(ReplyAttr, |reply, lent: Lent| lent.send(|attr, timeout, _| reply.attr(timeout, attr)));
+
 reply!(ReplyEntry, |reply, lent: Lent| {
-    lent.send(|timeout, attr| reply.entry_with_ttls(&TIMEOUT, timeout, attr, GENERATION))
+    lent.send(|attr, for_attrs, for_name| reply.entry_with_ttls(for_attrs, for_name, attr, GENERATION))
 });
 reply!(ReplyOpen, |reply, file: Opened| reply.opened(file.handle, file.flags));
 

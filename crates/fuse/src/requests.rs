@@ -144,6 +144,10 @@ impl Filesystem for Requests {
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
         self.mount.nodes.lock().forget(ino, lookups);
+        // A lookup that crossed with this has made the node anew, perhaps just too late for a call-in.
+        if InodeId(ino.0).is_directory() {
+            self.mount.borrower.forget_attrs(InodeId(ino.0));
+        }
     }
 
     fn create(

@@ -46,6 +46,9 @@ impl Connection {
     /// Starts a client, and checks that it can read the volume.
     pub fn open(access: &Access, options: Options) -> Result<Self, OpenError> {
         let connection = Self::start(access, options)?;
+        // This calls every server now. Left to the first use, a whole farm would shake hands at once.
+        let client = connection.client.clone();
+        connection.spawn(async move { _ = client.space().await });
         let client = connection.client.clone();
         let Err(cause) = connection.block_on(async move { client.stat(InodeId::ROOT).await }) else {
             return Ok(connection);

@@ -10,11 +10,12 @@
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
+use parking_lot::{Mutex, MutexGuard};
 use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::{Clock, Instant, ServerId};
 
@@ -129,7 +130,7 @@ impl<M: Machine + 'static> Runtime<M> {
     }
 
     fn lock(&self) -> MutexGuard<'_, Node<M>> {
-        self.0.lock().expect("the machine has panicked")
+        self.0.lock()
     }
 
     fn poll_until_dropped(mut poll: Poll, node: &Weak<Mutex<Node<M>>>) {
@@ -142,7 +143,10 @@ impl<M: Machine + 'static> Runtime<M> {
                 polled => polled.expect("a valid epoll descriptor does not fail"),
             }
             let Some(runtime) = node.upgrade().map(Self) else { return };
-            more = runtime.lock().handle_batch(&events);
+            let mut node = runtime.lock();
+            more = node.handle_batch(&events);
+            // Under load this thread would be back before a waiter woke, and a finished sync would starve.
+            MutexGuard::unlock_fair(node);
         }
     }
 }

@@ -31,7 +31,12 @@ pub(crate) struct Args {
     metrics: metrics::Args,
 }
 
+/// Every client waits on the servers, and each reply wakes one that would otherwise take the processor.
+const NICENESS: i32 = -15;
+
 pub(crate) fn run(args: &Args) -> Result<()> {
+    // The server's threads inherit it. Without the right to, it merely takes its turn with the rest.
+    _ = rustix::process::setpriority_process(None, NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
     let access = Access::new(
         Volume::load(&args.volume)?,

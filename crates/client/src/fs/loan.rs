@@ -15,10 +15,11 @@ use sixfold_proto::item::Name;
 use sixfold_proto::op::Update;
 use sixfold_proto::{InodeId, Instant, Result};
 
+use crate::inode::LOAN_MAX;
 use crate::{Client, Locking};
 
-/// A name is lent once it has been looked up this often, over at least this long. Directories that
-/// come and go are then spared the wait.
+/// A name is lent once a loan would have saved this many lookups, and it has been in its place this
+/// long. Directories that come and go are then spared the wait, and those seldom used the lock.
 const FAMILIAR_LOOKUPS: u32 = 4;
 const FAMILIAR_AFTER: Duration = Duration::from_secs(1);
 const FAMILIAR_MAX: usize = 4096;
@@ -30,6 +31,7 @@ pub(super) type Familiar = FxHashMap<InodeId, Sighting>;
 pub(super) struct Sighting {
     place: (InodeId, Name),
     since: Instant,
+    last: Instant,
     lookups: u32,
     is_lent: bool,
 }
@@ -89,12 +91,13 @@ impl Client {
         if familiar.len() >= FAMILIAR_MAX {
             familiar.clear();
         }
-        let first = || Sighting { place: place.clone(), since: now, lookups: 0, is_lent: false };
+        let first = || Sighting { place: place.clone(), since: now, last: now, lookups: 0, is_lent: false };
         let seen = familiar.entry(found).or_insert_with(first);
         if seen.place != place {
             *seen = first();
         }
-        seen.lookups = seen.lookups.saturating_add(1);
+        let repeated = now - std::mem::replace(&mut seen.last, now) < LOAN_MAX;
+        seen.lookups = seen.lookups.saturating_add(repeated.into());
         seen.lookups >= FAMILIAR_LOOKUPS && now - seen.since >= FAMILIAR_AFTER
     }
 }

@@ -16,7 +16,7 @@ use crate::cache::Cache;
 use crate::call::Call;
 
 /// How long such a change waits for a record to ride on.
-const DEFER_MAX: Duration = Duration::from_millis(50);
+const DEFER_MAX: Duration = Duration::from_millis(30);
 
 /// Changes that are in the cache, but in no record yet.
 pub(super) struct Deferred {

@@ -19,6 +19,7 @@ mod tenure;
 mod turn;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
@@ -38,6 +39,9 @@ use crate::call::Call;
 use crate::ids::Ids;
 use crate::session::Sessions;
 use crate::{Config, Stats};
+
+/// A call that has taken this long may be waiting for a server that has stopped.
+const HELD_UP: Duration = Duration::from_millis(100);
 
 /// What an inode may use of the engine while it advances.
 pub(crate) struct Context<'a> {
@@ -130,7 +134,8 @@ impl Inode {
 
     /// Like `advance`, for an inode that has been busy for a while.
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        if self.has_calls() {
+        let calls = self.queue.iter().chain(self.pipeline.calls()).chain(self.relays.calls());
+        if calls.map(|call| call.arrived_at).min().is_some_and(|oldest| cx.now - oldest >= HELD_UP) {
             cx.sessions.probe(self.id.set(), cx.now);
         }
 

@@ -64,6 +64,10 @@ impl Transaction {
 impl Client {
     /// Makes all the edits or none. Returns false if a name no longer leads where they expect.
     pub(super) async fn transact(&self, transaction: &Transaction) -> Result<bool> {
+        // Loans are waited out before the guard is laid, or every move in line would wait for them too.
+        for &(directory, _) in &transaction.moves {
+            self.reclaim_name(directory).await.map_err(nothing_changed)?;
+        }
         loop {
             let tx = {
                 let shared = &mut self.engine().shared;

@@ -9,18 +9,8 @@ use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, OFlags, copy_file_range, fallocate, fcntl_setfl, sendfile};
 use rustix::io::Errno;
 
-use super::together;
+use super::{open, together};
 use crate::support::{Cluster, noise};
-
-fn open(cluster: &Cluster, mount: usize) -> File {
-    File::options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(cluster.path(mount, "file"))
-        .unwrap()
-}
 
 fn read_all(file: &File) -> Vec<u8> {
     let mut bytes = vec![0; 1020 << 10];

@@ -14,22 +14,12 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 use sixfold_proto::time::PIN_LEASE;
 
-use super::{errno, shell, together};
+use super::{errno, open, shell, together};
 use crate::support::{Cluster, Node, eventually};
 
 type Lock = fn(&File, FlockOperation) -> Result<(), Errno>;
 const BOTH_KINDS: [Lock; 2] = [|file, how| flock(file, how), |file, how| fcntl_lock(file, how)];
 const TRY: FlockOperation = FlockOperation::NonBlockingLockExclusive;
-
-fn open(cluster: &Cluster, mount: usize) -> File {
-    File::options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(cluster.path(mount, "file"))
-        .unwrap()
-}
 
 fn open_to_append(cluster: &Cluster, mount: usize) -> File {
     File::options().append(true).create(true).open(cluster.path(mount, "file")).unwrap()

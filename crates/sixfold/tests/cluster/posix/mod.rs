@@ -10,18 +10,30 @@ mod races;
 mod unlinked;
 
 use std::fmt::Debug;
+use std::fs::File;
 use std::path::Path;
 use std::process::Command;
 use std::{io, thread};
 
 use rustix::io::Errno;
 
-use crate::support::Ran;
+use crate::support::{Cluster, Ran};
 
 /// Runs a script in `dir`, demands that every command succeeds, and gives what was printed.
 #[track_caller]
 fn shell(dir: &Path, script: &str) -> String {
     Ran::new(Command::new("bash").args(["-euo", "pipefail", "-c", script]).current_dir(dir)).succeeded()
+}
+
+/// Opens `file` to read and write, creating it if need be.
+fn open(cluster: &Cluster, mount: usize) -> File {
+    File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(cluster.path(mount, "file"))
+        .unwrap()
 }
 
 #[track_caller]

@@ -63,6 +63,10 @@ could not judge.
 After every server and mount was killed in the middle of `sixfold bench rename` on eight mounts, the first census showed
 at least 22 problems. The servers had tidied all of them within 4 s.
 
+A quiet volume of 100,000 files took 7.4 s. Under `sixfold bench peak` on 100 mounts, three checks called the volume clean,
+with 400 to 2,000 inodes changing; two more gave up on a silent server, with the load average above 120. What a check
+costs other clients is not known: at that load, runs in which it had ended before the work began were slow too.
+
 ## The runbook's rehearsal
 
 On six servers and eight mounts I emptied a server's folder, replaced a server at a new address, evicted a client, and

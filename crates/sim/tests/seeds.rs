@@ -1,0 +1,56 @@
+//! The seeds that every change must pass.
+
+use sixfold_sim::{Detail, simulate, simulate_all};
+
+/// Each once failed; `journal/bugs-found.md` says why.
+const REGRESSIONS: &[u64] = &[
+    19, 54, 140, 178, 200, 296, 401, 882, 1093, 2212, 3304, 3305, 4388, 4553, 7171, 7509, 9515, 16465, 28219,
+];
+
+/// A batch that stopped reaching one of these would pass for the wrong reason.
+const RARE_PATHS: &[&str] = &[
+    "calls.crashed",
+    "calls.unknown",
+    "client.barriers_adopted",
+    "client.looks_past_intents",
+    "client.relays_failed",
+    "client.repeats_stopped",
+    "client.tails_dropped",
+    "client.takeovers_on_four",
+    "client.takeovers_undecided",
+    "client.transactions_aborted",
+    "disk.empty",
+    "disk.rollback",
+    "server.barriers_learned",
+    "server.repairs_bridged",
+    "server.revocations",
+    "store.checkpoints",
+];
+
+#[test]
+fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
+    let summary = simulate_all(0..1000, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for path in RARE_PATHS {
+        assert!(
+            summary.times.counts().any(|(name, times)| name == *path && times > 0),
+            "{path} was not reached"
+        );
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for &seed in REGRESSIONS {
+        assert_eq!(simulate(seed, Detail::Silent).verdict, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let reports = || (0..40).map(|seed| simulate(seed, Detail::Silent)).collect::<Vec<_>>();
+    let first = reports();
+    // Another thread has other keys for its hash maps, and other addresses.
+    assert_eq!(first, std::thread::spawn(reports).join().unwrap());
+    assert_ne!(first[0].fingerprint, first[1].fingerprint);
+}

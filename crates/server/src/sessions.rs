@@ -27,8 +27,6 @@ fn outlasting(lease: Duration) -> Duration {
 pub(crate) struct Sessions {
     by_link: BTreeMap<LinkId, Session>,
     pins: BTreeSet<(InodeId, LinkId)>,
-    /// What the clients were last told about the disk.
-    told_full: bool,
     pub(crate) evicted: BTreeSet<ClientId>,
 }
 
@@ -36,6 +34,8 @@ pub(crate) struct Session {
     pub(crate) hello: Hello,
     state: State,
     pub(crate) pinged_at: Instant,
+    /// What it was last told about the disk.
+    told_full: bool,
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
     pinned: FxHashSet<InodeId>,
@@ -118,7 +118,15 @@ impl Core {
         let (inodes, pinned, usage) = Default::default();
         self.sessions.by_link.insert(
             link,
-            Session { hello, state: State::Waiting, pinged_at: self.now, inodes, pinned, usage },
+            Session {
+                hello,
+                state: State::Waiting,
+                pinged_at: self.now,
+                told_full: false,
+                inodes,
+                pinned,
+                usage,
+            },
         );
         self.welcome_if_ready(link);
     }
@@ -148,7 +156,7 @@ impl Core {
             && let Some(session) = self.sessions.get_mut(link)
         {
             session.state = State::Open;
-            self.reply(link, Reply::Space(self.store.space()));
+            self.tell_space(link);
             self.reply(link, Reply::Welcome);
         }
     }
@@ -203,12 +211,18 @@ impl Core {
         for link in self.sessions.links(|session| now - session.pinged_at >= silence_max(session)) {
             self.handle_goodbye(link);
         }
-        let space = self.store.space();
-        if std::mem::replace(&mut self.sessions.told_full, space.free_bytes == 0) != (space.free_bytes == 0) {
-            for link in self.sessions.links(|session| session.state == State::Open) {
-                self.reply(link, Reply::Space(space));
-            }
+        let full = self.store.space().free_bytes == 0;
+        for link in self.sessions.links(|session| session.state == State::Open && session.told_full != full) {
+            self.tell_space(link);
         }
+    }
+
+    fn tell_space(&mut self, link: LinkId) {
+        let space = self.store.space();
+        if let Some(session) = self.sessions.get_mut(link) {
+            session.told_full = space.free_bytes == 0;
+        }
+        self.reply(link, Reply::Space(space));
     }
 
     fn release_all(&mut self, link: LinkId) {

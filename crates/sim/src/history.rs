@@ -77,7 +77,7 @@ impl History {
     pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
         let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
         let running = self.running.remove(&task).expect("a call ends once");
-        let mut observed = running.end(ending, world)?;
+        let mut observed = running.end(running.caller.service.judge(&running.call, ending), world)?;
         if observed.ending == Ending::Crashed {
             // A dead client cannot take back what it has relayed, and nobody else knows of it.
             observed.end = observed.end.max(world.relayed_until(running.caller.node));

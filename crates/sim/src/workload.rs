@@ -17,7 +17,7 @@ const HOT_BYTES: u64 = 4 * STRIPE_BYTES;
 /// A bulk write is too large for a server's log.
 const BULK_BYTES: Range<u64> = 65 * STRIPE_BYTES..80 * STRIPE_BYTES;
 /// More would cost time and find little.
-const BULK_WRITES_MAX: u32 = 4;
+const BULK_WRITES_MAX: u32 = 6;
 /// Every byte of any file.
 pub(crate) const WHOLE_FILE: Range<u64> = 0..IO_BYTES_MAX as u64;
 
@@ -106,7 +106,16 @@ impl Workload {
     }
 
     /// The next call of a task, which may have a file open.
-    pub(crate) fn next(&mut self, open: Option<Handle>) -> Call {
+    pub(crate) fn next(&mut self, open: Option<Handle>, looks_only: bool) -> Call {
+        loop {
+            let call = self.any_call(open);
+            if call.is_look() || !looks_only {
+                return call;
+            }
+        }
+    }
+
+    fn any_call(&mut self, open: Option<Handle>) -> Call {
         let file = self.rng.pick(&self.shared);
         match self.rng.pick(&self.moves) {
             _ if let Some(open) = open.filter(|_| self.rng.one_in(3)) => self.any_use(open),

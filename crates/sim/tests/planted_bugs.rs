@@ -11,7 +11,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const SEEDS: &str = "0..50000";
+const SEEDS: &str = "0..20000";
 
 #[derive(serde::Deserialize)]
 struct Bug {

@@ -101,7 +101,9 @@ impl Healer {
         if sources.len() < DATA_CELLS {
             return Err(Setback::TooFewSources);
         }
-        self.with_core(|core| core.log_synced(inode, Entry::Partial, None))?;
+        if !self.with_core(|core| core.begin_repair(inode, target))? {
+            return Ok(Found::Level);
+        }
         let horizon = Copy::new(self, inode, target, sources).all_that_differs().await?;
         self.with_core(|core| core.finish_repair(inode, target, head, horizon))?
             .then_some(Found::Level)
@@ -156,7 +158,10 @@ fn decided_version(views: &[(ServerId, Inspected)]) -> Option<(Stamp, Head)> {
 impl Core {
     fn is_behind(&mut self, inode: InodeId, target: Stamp) -> core::Result<bool> {
         let replica = self.store.replica(inode)?;
-        Ok(replica.standing.partial || replica.standing.saved < target && !replica.holds(target))
+        let Standing { saved, last, barrier, partial, .. } = replica.standing;
+        // A later barrier does all that the target did, and this may be a copy of it that is needed.
+        let has_target = saved >= target || replica.holds(target) || barrier && last > target;
+        Ok(partial || !has_target)
     }
 
     /// Returns whether the copy has reached the barrier.
@@ -173,6 +178,15 @@ impl Core {
             self.advance(inode)?;
         }
         Ok(true)
+    }
+
+    /// Returns false, and keeps the copy, if it has caught up by itself meanwhile.
+    fn begin_repair(&mut self, inode: InodeId, target: Stamp) -> core::Result<bool> {
+        let behind = self.is_behind(inode, target)?;
+        if behind {
+            self.log_synced(inode, Entry::Partial, None)?;
+        }
+        Ok(behind)
     }
 
     /// Makes a blend of versions from `target` to `horizon` whole, if the records between are parked.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sixfold_proto::WRITE_QUORUM;
+use sixfold_proto::{Error, WRITE_QUORUM};
 
 use crate::call::{Call, Ending, Observed};
 
@@ -26,6 +26,19 @@ impl Service {
         Self { wait_max: Duration::from_secs(60), looks_succeed: false, updates_succeed: false };
     /// With two servers of a set lost.
     pub(crate) const READ_ONLY: Self = Self { looks_succeed: true, ..Self::BOUNDED };
+
+    /// A retry that finds its inode deleted has no receipt to go by, so it fails as unknown. Where
+    /// updates must succeed, that is held to what `Gone` means: the inode had no name, and nothing changed.
+    pub(crate) fn judge(self, call: &Call, ending: Ending) -> Ending {
+        match ending {
+            Ending::Unknown(Error::Unknown { inode, .. })
+                if self.updates_succeed && call.handles().iter().any(|handle| handle.inode == inode) =>
+            {
+                Ending::Refused(Error::Gone(inode))
+            }
+            ending => ending,
+        }
+    }
 
     pub(crate) fn check(self, observed: &Observed, paused: Duration) -> Result<(), String> {
         let must_succeed = if observed.call.is_look() { self.looks_succeed } else { self.updates_succeed };
@@ -52,7 +65,7 @@ pub(crate) fn quorum_answered(observed: &Observed, heard: &[Duration]) -> Result
 
 #[cfg(test)]
 mod tests {
-    use sixfold_proto::{Error, SetId};
+    use sixfold_proto::SetId;
 
     use super::*;
     use crate::call::{Handle, Output};

@@ -22,6 +22,8 @@ pub(super) struct Task {
     pub(super) node: NodeId,
     /// The calls that it has yet to make.
     credit: u32,
+    /// They change nothing. A write would settle what a dead holder left, and so hide a wrong read.
+    looks_only: bool,
     file: Option<OpenFile>,
 }
 
@@ -34,7 +36,7 @@ struct OpenFile {
 
 impl Task {
     pub(super) fn new(node: NodeId) -> Self {
-        Self { node, credit: 0, file: None }
+        Self { node, credit: 0, looks_only: false, file: None }
     }
 }
 
@@ -68,12 +70,15 @@ impl Run {
             Scenario::Sequential => 1,
             _ => self.rng.usize(1..=2 * self.tasks.len()),
         };
+        // Often one client writes while the rest read, or nobody writes.
+        let writer = self.rng.bool().then(|| self.rng.usize(self.world.servers()..=self.world.nodes()));
         for _ in 0..takers {
             let task = if self.plan.scenario == Scenario::Sequential {
                 0
             } else {
                 self.rng.usize(..self.tasks.len())
             };
+            self.tasks[task].looks_only = writer.is_some_and(|writer| writer != self.tasks[task].node);
             self.tasks[task].credit = self.plan.burst_calls.div_ceil(takers as u32);
             self.cues.book(self.world.now() + self.rng.micros(10..2_000), Cue::Turn(task));
         }
@@ -206,7 +211,7 @@ impl Run {
         task.credit -= 1;
         task.file.take_if(|_| self.rng.one_in(20));
         let open = task.file.as_ref().map(|file| file.handle);
-        let mut call = self.workload.next(open);
+        let mut call = self.workload.next(open, task.looks_only);
         let handle = call.subject();
         if open.is_none() && self.workload.may_vanish(handle) && self.rng.bool() {
             task.file = Some(OpenFile { handle, confirmed: false, _open: client.open(handle.inode) });

@@ -33,6 +33,10 @@ pub(crate) enum Fault {
     FullDisk,
     /// A server stops, and comes back with less than it had synced.
     Forget(Damage),
+    /// All that the budget allows at once: a node dies, a disk is lost, and two more servers are cut off.
+    Ambush,
+    /// A whole set restarts in a moment, while one node is cut off and cannot tell.
+    UnseenRestart,
 }
 
 /// What ends a fault.
@@ -66,6 +70,8 @@ impl Fault {
         Self::Forget(Damage::Rollback),
         Self::Forget(Damage::Empty),
         Self::Forget(Damage::FlippedBits),
+        Self::Ambush,
+        Self::UnseenRestart,
     ];
 
     /// The ways in which one node can be lost to all the others.
@@ -74,7 +80,11 @@ impl Fault {
     /// Whether a running server may hear nothing from a living client for seconds.
     pub(crate) fn silences_clients(self) -> bool {
         let network = matches!(self, Self::Partition | Self::OneWayPartition | Self::PatchyNetwork);
-        network || matches!(self, Self::Pause | Self::Isolate | Self::StallConnections)
+        network
+            || matches!(
+                self,
+                Self::Pause | Self::Isolate | Self::StallConnections | Self::Ambush | Self::UnseenRestart
+            )
     }
 
     /// Makes it happen, to `node` if that makes sense, or else to a server.
@@ -94,6 +104,15 @@ impl Fault {
             Self::Forget(damage) => {
                 world.damage(server, damage);
                 return stop(world, &[server], Stop::PowerCut);
+            }
+            Self::Ambush => return ambush(node, some_of_set(server, 3, rng), world, rng),
+            Self::UnseenRestart => {
+                let remedies = Self::Isolate.strike(node, world, rng);
+                let others = some_of_set(server, SET_SIZE, rng).into_iter().filter(|other| *other != node);
+                stop(world, &others.collect::<Vec<_>>(), Stop::Crash)
+                    .into_iter()
+                    .for_each(|start| start.apply(world));
+                return remedies;
             }
             Self::Pause => {
                 world.pause(node);
@@ -144,6 +163,16 @@ pub(crate) fn some_of_set(server: NodeId, count: usize, rng: &mut Rng) -> Vec<No
     let mut others: Vec<NodeId> = (first..first + SET_SIZE).filter(|other| *other != server).collect();
     rng.shuffle(&mut others);
     [&[server], &others[..count - 1]].concat()
+}
+
+fn ambush(node: NodeId, servers: Vec<NodeId>, world: &mut World, rng: &mut Rng) -> Vec<Remedy> {
+    let (forgetful, hidden) = (servers[0], &servers[1..]);
+    let mut remedies = block(world, |from, to| hidden.contains(&from) || hidden.contains(&to));
+    remedies.extend(stop(world, &[node], Stop::Crash));
+    world.damage(forgetful, rng.pick(&[Damage::Rollback, Damage::Empty]));
+    world.stop(forgetful, Stop::Crash);
+    world.start(forgetful);
+    remedies
 }
 
 fn stop(world: &mut World, nodes: &[NodeId], how: Stop) -> Vec<Remedy> {

@@ -24,6 +24,7 @@ pub(crate) struct Plan {
     /// Calls and faults come in bursts, so that the faults fall among the calls.
     pub(crate) bursts: u32,
     pub(crate) burst_calls: u32,
+    pub(crate) glances_per_second: u32,
     /// How old the copy is, roughly, that a disk is rolled back to.
     pub(crate) bursts_per_backup: u32,
     pub(crate) cache_bytes: usize,
@@ -71,8 +72,10 @@ impl Plan {
         }
         let modes: Vec<Locking> = (0..rng.usize(1..=3)).map(|_| rng.pick(LOCKINGS)).collect();
         let (bursts, burst_calls) = rng.pick(&[(4, 60), (8, 25), (16, 10), (24, 5)]);
+        let glances_per_second = if scenario == Scenario::Sequential { 0 } else { rng.pick(&[0, 5, 15]) };
         Self {
             scenario,
+            glances_per_second,
             sets: if rng.one_in(4) { 2 } else { 1 },
             lockings: (0..rng.usize(2..=4)).map(|_| rng.pick(&modes)).collect(),
             tasks_per_client: rng.usize(1..=3),

@@ -43,6 +43,8 @@ impl Task {
 /// Something that the run means to do later.
 pub(super) enum Cue {
     Turn(TaskId),
+    /// A client looks at something, in the gap between two bursts.
+    Glance(NodeId),
     Strike(Fault),
     Remedy(Remedy),
     Nothing,
@@ -57,6 +59,7 @@ impl Run {
             self.plan_faults(burst == eventful);
             let gap =
                 if self.rng.one_in(4) { self.rng.millis(1_000..5_000) } else { self.rng.millis(5..1_000) };
+            self.plan_glances(gap);
             self.pass(gap)?;
         }
         self.world.trap = None;
@@ -81,6 +84,26 @@ impl Run {
             self.tasks[task].looks_only = writer.is_some_and(|writer| writer != self.tasks[task].node);
             self.tasks[task].credit = self.plan.burst_calls.div_ceil(takers as u32);
             self.cues.book(self.world.now() + self.rng.micros(10..2_000), Cue::Turn(task));
+        }
+    }
+
+    /// Without these, nobody would be looking at the moment when a lease ends or a late message lands.
+    fn plan_glances(&mut self, gap: Duration) {
+        let glances = self.plan.glances_per_second * gap.as_millis() as u32 / 1000;
+        for _ in 0..glances {
+            let node = self.rng.usize(self.world.servers()..self.world.nodes());
+            let wait = Duration::from_nanos(self.rng.u64(..gap.as_nanos() as u64));
+            self.cues.book(self.world.now() + wait, Cue::Glance(node));
+        }
+    }
+
+    fn glance(&mut self, node: NodeId) {
+        let idle = |id: &TaskId| self.tasks[*id].node == node && !self.history.is_running(*id);
+        if let Some(id) = (0..self.tasks.len()).rfind(idle) {
+            if self.tasks[id].credit == 0 {
+                (self.tasks[id].credit, self.tasks[id].looks_only) = (1, true);
+            }
+            self.take_turn(id);
         }
     }
 
@@ -118,13 +141,16 @@ impl Run {
     }
 
     fn set_trap(&mut self, bait: Bait, fault: Fault) {
-        let spared = if self.rng.bool() { self.rng.u32(1..6) } else { self.rng.u32(..24) };
+        // Most messages go to six servers in a row.
+        let spared =
+            6 * self.rng.pick(&[0, 0, 0, 1, 2, 3]) + if bait == Bait::News { 0 } else { self.rng.u32(..6) };
         (self.world.trap, self.trap_fault) = (Some(Trap { bait, spared }), fault);
     }
 
     pub(super) fn follow(&mut self, cue: Cue) {
         match cue {
             Cue::Turn(task) => self.take_turn(task),
+            Cue::Glance(node) => self.glance(node),
             Cue::Strike(fault) => {
                 let servers_only = self.plan.scenario == Scenario::LostServer;
                 let node =
@@ -136,10 +162,7 @@ impl Run {
                 let resumed = if let Remedy::Resume(node) = remedy { Some(node) } else { None };
                 remedy.apply(&mut self.world);
                 // A client that wakes must not answer from what it knew before.
-                if let Some(task) = self.tasks.iter().position(|task| Some(task.node) == resumed) {
-                    self.tasks[task].credit += 1;
-                    self.take_turn(task);
-                }
+                resumed.into_iter().for_each(|node| self.glance(node));
             }
             Cue::Nothing => {}
         }

@@ -26,6 +26,8 @@ pub(crate) enum Bait {
     Lock,
     Record,
     Acceptance,
+    /// That a record is saved, which by now its caller has been told.
+    News,
     Prepare,
     Promise,
     Barrier,
@@ -43,6 +45,7 @@ impl Bait {
         Self::Record,
         Self::Record,
         Self::Acceptance,
+        Self::News,
         Self::Prepare,
         Self::Promise,
         Self::Barrier,
@@ -56,6 +59,7 @@ impl Bait {
         Some(match action {
             Action::Send(_, Request::Inode(_, request)) => match request {
                 InodeRequest::Lock(_) => Self::Lock,
+                InodeRequest::Saved(_) => Self::News,
                 InodeRequest::Relay(_) => Self::Relay,
                 InodeRequest::Prepare { .. } => Self::Prepare,
                 InodeRequest::Append { record, .. } if record.is_barrier() => Self::Barrier,

@@ -10,14 +10,19 @@ use crate::check::Service;
 use crate::dice::Dice;
 use crate::fault::Fault;
 use crate::workload::Move;
+use crate::world::{Bait, Damage};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
     pub(crate) scenario: Scenario,
+    /// The kinds of message at which a storm aims some of its faults.
+    pub(crate) baits: Vec<Bait>,
     pub(crate) sets: usize,
     /// The mode of each client.
     pub(crate) lockings: Vec<Locking>,
     pub(crate) tasks_per_client: usize,
+    /// Only the first client changes anything, so what it leaves in doubt stays so for long.
+    pub(crate) sole_writer: bool,
     pub(crate) shared_files: usize,
     /// What the tasks do. One that is listed twice is done twice as often.
     pub(crate) moves: Vec<Move>,
@@ -50,12 +55,18 @@ pub(crate) enum Scenario {
 
 impl Plan {
     pub(crate) fn draw(rng: &mut Rng) -> Self {
-        let scenario = match rng.u32(..20) {
+        let mut baits: Vec<Bait> = (0..rng.scale(1..8)).map(|_| rng.pick(Bait::ALL)).collect();
+        let scenario = match rng.u32(..24) {
             0 => Scenario::Sequential,
             1 => Scenario::Calm,
             2 | 3 => Scenario::LostServer,
             4 => Scenario::LostHolder,
             5 => Scenario::LostPair,
+            6..12 => {
+                let (faults, bait) = rng.pick(AIMED);
+                baits = vec![bait];
+                Scenario::Storm(faults.to_vec())
+            }
             _ => Scenario::Storm((0..rng.scale(1..10)).map(|_| rng.pick(Fault::ALL)).collect()),
         };
         let families: &[&[Move]] = match rng.u32(..5) {
@@ -70,12 +81,17 @@ impl Plan {
             moves.extend(&family[..2]);
             moves.extend((0..rng.scale(2..24)).map(|_| rng.pick(family)));
         }
+        if matches!(&scenario, Scenario::Storm(faults) if faults.contains(&Fault::ClockJump)) {
+            moves.push(Move::Prune);
+        }
         let modes: Vec<Locking> = (0..rng.usize(1..=3)).map(|_| rng.pick(LOCKINGS)).collect();
         let (bursts, burst_calls) = rng.pick(&[(4, 60), (8, 25), (16, 10), (24, 5)]);
         let glances_per_second = if scenario == Scenario::Sequential { 0 } else { rng.pick(&[0, 5, 15]) };
         Self {
             scenario,
+            baits,
             glances_per_second,
+            sole_writer: rng.one_in(4),
             sets: if rng.one_in(4) { 2 } else { 1 },
             lockings: (0..rng.usize(2..=4)).map(|_| rng.pick(&modes)).collect(),
             tasks_per_client: rng.usize(1..=3),
@@ -90,6 +106,16 @@ impl Plan {
         }
     }
 }
+
+/// Storms that chance would seldom put together. Planted bugs showed the need for each.
+const AIMED: &[(&[Fault], Bait)] = &[
+    (&[Fault::Ambush], Bait::News),
+    (&[Fault::UnseenRestart], Bait::News),
+    (&[Fault::Isolate, Fault::Crash], Bait::Record),
+    (&[Fault::Isolate, Fault::Crash], Bait::Relay),
+    (&[Fault::Isolate, Fault::ClockJump], Bait::Record),
+    (&[Fault::Crash, Fault::TwoDown, Fault::Forget(Damage::Rollback)], Bait::Barrier),
+];
 
 const LOCKINGS: &[Locking] = &[Locking::PerOp, Locking::Eager, Locking::Combine, Locking::Combine];
 

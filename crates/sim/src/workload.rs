@@ -33,6 +33,7 @@ pub(crate) enum Move {
     Punch,
     ReadPart,
     Stat,
+    /// It finds receipts that are old enough only if a clock has jumped.
     Prune,
     Create,
     Lookup,
@@ -58,7 +59,6 @@ impl Move {
         Self::Punch,
         Self::ReadPart,
         Self::Stat,
-        Self::Prune,
     ];
     pub(crate) const ON_NAMES: &[Self] = &[
         Self::Create,

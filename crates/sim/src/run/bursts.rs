@@ -45,7 +45,7 @@ pub(super) enum Cue {
     Turn(TaskId),
     /// A client looks at something, in the gap between two bursts.
     Glance(NodeId),
-    Strike(Fault),
+    Strike(Fault, NodeId),
     Remedy(Remedy),
     Nothing,
 }
@@ -74,7 +74,10 @@ impl Run {
             _ => self.rng.usize(1..=2 * self.tasks.len()),
         };
         // Often one client writes while the rest read, or nobody writes.
-        let writer = self.rng.bool().then(|| self.rng.usize(self.world.servers()..=self.world.nodes()));
+        let writer = match self.plan.sole_writer {
+            true => Some(self.world.servers()),
+            false => self.rng.bool().then(|| self.rng.usize(self.world.servers()..=self.world.nodes())),
+        };
         for _ in 0..takers {
             let task = if self.plan.scenario == Scenario::Sequential {
                 0
@@ -91,7 +94,7 @@ impl Run {
     fn plan_glances(&mut self, gap: Duration) {
         let glances = self.plan.glances_per_second * gap.as_millis() as u32 / 1000;
         for _ in 0..glances {
-            let node = self.rng.usize(self.world.servers()..self.world.nodes());
+            let node = self.any_client();
             let wait = Duration::from_nanos(self.rng.u64(..gap.as_nanos() as u64));
             self.cues.book(self.world.now() + wait, Cue::Glance(node));
         }
@@ -108,12 +111,11 @@ impl Run {
     }
 
     fn plan_faults(&mut self, eventful: bool) {
-        let soon = |run: &mut Self| run.world.now() + run.rng.micros(200..30 * run.plan.network_micros);
         match self.plan.scenario.clone() {
             Scenario::LostServer if eventful => {
                 let forgets = [Fault::Forget(Damage::Empty), Fault::Forget(Damage::Rollback)];
-                let (time, fault) = (soon(self), self.rng.pick(&[Fault::LOSSES, &forgets].concat()));
-                self.cues.book(time, Cue::Strike(fault));
+                let server = self.rng.usize(..self.world.servers());
+                self.strike_soon(&[Fault::LOSSES, &forgets].concat(), server);
             }
             Scenario::LostHolder | Scenario::LostPair if eventful => {
                 let fault = self.rng.pick(Fault::LOSSES);
@@ -121,8 +123,12 @@ impl Run {
             }
             Scenario::Storm(faults) => {
                 for _ in 0..self.rng.pick(&[0, 0, 1, 1, 2]) {
-                    let (time, fault) = (soon(self), self.rng.pick(&faults));
-                    self.cues.book(time, Cue::Strike(fault));
+                    let node = if self.rng.one_in(3) {
+                        self.any_client()
+                    } else {
+                        self.rng.usize(..self.world.nodes())
+                    };
+                    self.strike_soon(&faults, node);
                 }
                 if self.rng.bool() {
                     self.set_any_trap(&faults);
@@ -135,8 +141,18 @@ impl Run {
         }
     }
 
+    /// Some strike before a burst's first call, while clients still have their locks from the last.
+    fn strike_soon(&mut self, faults: &[Fault], node: NodeId) {
+        let wait = if self.rng.one_in(3) { 1..10 } else { 200..30 * self.plan.network_micros };
+        self.cues.book(self.world.now() + self.rng.micros(wait), Cue::Strike(self.rng.pick(faults), node));
+    }
+
+    fn any_client(&mut self) -> NodeId {
+        self.rng.usize(self.world.servers()..self.world.nodes())
+    }
+
     fn set_any_trap(&mut self, faults: &[Fault]) {
-        let (bait, fault) = (self.rng.pick(Bait::ALL), self.rng.pick(faults));
+        let (bait, fault) = (self.rng.pick(&self.plan.baits), self.rng.pick(faults));
         self.set_trap(bait, fault);
     }
 
@@ -151,12 +167,7 @@ impl Run {
         match cue {
             Cue::Turn(task) => self.take_turn(task),
             Cue::Glance(node) => self.glance(node),
-            Cue::Strike(fault) => {
-                let servers_only = self.plan.scenario == Scenario::LostServer;
-                let node =
-                    self.rng.usize(..if servers_only { self.world.servers() } else { self.world.nodes() });
-                self.strike(fault, node);
-            }
+            Cue::Strike(fault, node) => self.strike(fault, node),
             Cue::Remedy(remedy) => {
                 self.world.note(format_args!("remedy: {remedy:?}"));
                 let resumed = if let Remedy::Resume(node) = remedy { Some(node) } else { None };
@@ -194,9 +205,9 @@ impl Run {
         }
         self.strike(self.trap_fault, node);
         match self.plan.scenario.clone() {
-            // Whoever tidies up after it may be next.
+            // Next comes whoever tidies up after it, or else it is struck again.
             Scenario::Storm(faults) if self.rng.bool() => self.set_any_trap(&faults),
-            Scenario::Storm(_) => {}
+            Scenario::Storm(faults) => self.strike_soon(&faults, node),
             _ => {
                 self.lost = Some(node);
                 self.history.excuse(node);
@@ -224,11 +235,7 @@ impl Run {
             return;
         }
         let sequential = self.plan.scenario == Scenario::Sequential;
-        let node = if sequential {
-            self.rng.usize(self.world.servers()..self.world.nodes())
-        } else {
-            self.tasks[id].node
-        };
+        let node = if sequential { self.any_client() } else { self.tasks[id].node };
         let Some(client) = self.world.client(node) else { return };
         let task = &mut self.tasks[id];
         task.credit -= 1;

@@ -33,7 +33,7 @@ pub(crate) enum Fault {
     FullDisk,
     /// A server stops, and comes back with less than it had synced.
     Forget(Damage),
-    /// All that the budget allows at once: a node dies, a disk is lost, and two more servers are cut off.
+    /// All that the budget allows at once: a node dies, a disk forgets, and two more servers are cut off.
     Ambush,
     /// A whole set restarts in a moment, while one node is cut off and cannot tell.
     UnseenRestart,
@@ -68,6 +68,7 @@ impl Fault {
         Self::FailedSyncs,
         Self::FullDisk,
         Self::Forget(Damage::Rollback),
+        Self::Forget(Damage::LostSyncs),
         Self::Forget(Damage::Empty),
         Self::Forget(Damage::FlippedBits),
         Self::Ambush,
@@ -105,7 +106,7 @@ impl Fault {
                 world.damage(server, damage);
                 return stop(world, &[server], Stop::PowerCut);
             }
-            Self::Ambush => return ambush(node, some_of_set(server, 3, rng), world, rng),
+            Self::Ambush => return ambush(node, some_of_set(server, 3, rng), world),
             Self::UnseenRestart => {
                 let remedies = Self::Isolate.strike(node, world, rng);
                 let others = some_of_set(server, SET_SIZE, rng).into_iter().filter(|other| *other != node);
@@ -165,11 +166,11 @@ pub(crate) fn some_of_set(server: NodeId, count: usize, rng: &mut Rng) -> Vec<No
     [&[server], &others[..count - 1]].concat()
 }
 
-fn ambush(node: NodeId, servers: Vec<NodeId>, world: &mut World, rng: &mut Rng) -> Vec<Remedy> {
+fn ambush(node: NodeId, servers: Vec<NodeId>, world: &mut World) -> Vec<Remedy> {
     let (forgetful, hidden) = (servers[0], &servers[1..]);
     let mut remedies = block(world, |from, to| hidden.contains(&from) || hidden.contains(&to));
     remedies.extend(stop(world, &[node], Stop::Crash));
-    world.damage(forgetful, rng.pick(&[Damage::Rollback, Damage::Empty]));
+    world.damage(forgetful, Damage::LostSyncs);
     world.stop(forgetful, Stop::Crash);
     world.start(forgetful);
     remedies

@@ -81,8 +81,8 @@ impl Plan {
             moves.extend(&family[..2]);
             moves.extend((0..rng.scale(2..24)).map(|_| rng.pick(family)));
         }
-        if matches!(&scenario, Scenario::Storm(faults) if faults.contains(&Fault::ClockJump)) {
-            moves.push(Move::Prune);
+        if scenario.has(Fault::ClockJump) {
+            moves.extend([Move::Prune; 2]);
         }
         let modes: Vec<Locking> = (0..rng.usize(1..=3)).map(|_| rng.pick(LOCKINGS)).collect();
         let (bursts, burst_calls) = rng.pick(&[(4, 60), (8, 25), (16, 10), (24, 5)]);
@@ -113,13 +113,17 @@ const AIMED: &[(&[Fault], Bait)] = &[
     (&[Fault::UnseenRestart], Bait::News),
     (&[Fault::Isolate, Fault::Crash], Bait::Record),
     (&[Fault::Isolate, Fault::Crash], Bait::Relay),
-    (&[Fault::Isolate, Fault::ClockJump], Bait::Record),
-    (&[Fault::Crash, Fault::TwoDown, Fault::Forget(Damage::Rollback)], Bait::Barrier),
+    (&[Fault::Pause, Fault::ClockJump], Bait::Record),
+    (&[Fault::Crash, Fault::TwoDown, Fault::Forget(Damage::LostSyncs)], Bait::Barrier),
 ];
 
 const LOCKINGS: &[Locking] = &[Locking::PerOp, Locking::Eager, Locking::Combine, Locking::Combine];
 
 impl Scenario {
+    pub(crate) fn has(&self, fault: Fault) -> bool {
+        matches!(self, Self::Storm(faults) if faults.contains(&fault))
+    }
+
     /// What a client is owed, unless it is itself the one that is lost.
     pub(crate) fn service(&self) -> Service {
         match self {

@@ -15,7 +15,7 @@ use crate::call::{Call, Ending, Handle, Output, Place};
 use crate::check::{Census, Service};
 use crate::dice::Dice;
 use crate::fault::{Fault, some_of_set};
-use crate::plan::Scenario;
+
 use crate::workload::WHOLE_FILE;
 use crate::world::{Damage, NodeId, Stop};
 
@@ -55,8 +55,7 @@ impl Run {
 
     /// With nobody asking, the servers come to hold six equal copies of one sound tree.
     pub(super) fn check_healing(&mut self) -> Verdict {
-        let flips = Fault::Forget(Damage::FlippedBits);
-        if matches!(&self.plan.scenario, Scenario::Storm(faults) if faults.contains(&flips)) {
+        if self.plan.scenario.has(Fault::Forget(Damage::FlippedBits)) {
             self.pass(SCRUB)?;
         }
         let node = self.world.add_node(None, Locking::PerOp);

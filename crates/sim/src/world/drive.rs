@@ -15,6 +15,8 @@ use crate::dice::Dice;
 pub(crate) enum Damage {
     /// The disk is swapped for an old copy of itself.
     Rollback,
+    /// The disk had lied about its last few syncs.
+    LostSyncs,
     Empty,
     FlippedBits,
 }
@@ -33,6 +35,8 @@ pub(crate) struct Drive {
     slowness: Duration,
     jobs: Agenda<Stage>,
     backup: Snapshot,
+    /// What it has really synced, if it is one that lies.
+    truth: Option<Snapshot>,
     /// To be done before the server next starts.
     pub(super) damage: Option<Damage>,
     /// It has given its server a reason to stop with an error.
@@ -41,7 +45,7 @@ pub(crate) struct Drive {
 }
 
 impl Drive {
-    pub(super) fn new(rng: Rng, micros: u64) -> Self {
+    pub(super) fn new(rng: Rng, micros: u64, lies: bool) -> Self {
         Self {
             disk: MemoryDisk::new(),
             rng,
@@ -49,6 +53,7 @@ impl Drive {
             slowness: Duration::ZERO,
             jobs: Agenda::new(),
             backup: Snapshot::default(),
+            truth: lies.then(Snapshot::default),
             damage: None,
             has_misbehaved: false,
             failing: false,
@@ -94,7 +99,10 @@ impl Drive {
         while self.jobs.next_time() <= now {
             match self.jobs.pop()? {
                 Stage::Queued(job) => {
-                    self.jobs.book(now + self.rng.micros(5..50), Stage::Finished(job.run()))
+                    if let Some(truth) = self.truth.as_mut().filter(|_| job.is_urgent() && self.rng.bool()) {
+                        *truth = self.disk.snapshot();
+                    }
+                    self.jobs.book(now + self.rng.micros(5..50), Stage::Finished(job.run()));
                 }
                 Stage::Finished(done) => return Some(done),
             }
@@ -119,6 +127,7 @@ impl Drive {
     pub(super) fn do_damage(&mut self) {
         match self.damage.take() {
             Some(Damage::Rollback) => self.disk.restore(&self.backup),
+            Some(Damage::LostSyncs) => self.truth.iter().for_each(|truth| self.disk.restore(truth)),
             Some(Damage::Empty) => self.disk.restore(&Snapshot::default()),
             Some(Damage::FlippedBits) => {
                 self.has_misbehaved = true;

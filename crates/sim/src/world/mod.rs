@@ -25,6 +25,7 @@ use self::network::{Network, Notice};
 use self::node::{Node, Process};
 pub(crate) use self::trap::{Bait, Trap};
 use crate::dice::Dice;
+use crate::fault::Fault;
 use crate::plan::Plan;
 use crate::tally::Tally;
 use crate::trace::Trace;
@@ -90,7 +91,9 @@ impl World {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
         let config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
         let clock = MachineClock::new(self.time.clone(), &mut self.rng);
-        self.nodes.push(Node::new(config, clock, Drive::new(self.rng.fork(), disk_micros)));
+        let lies =
+            self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
+        self.nodes.push(Node::new(config, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
         self.start(self.nodes() - 1);
         self.nodes() - 1
     }

@@ -137,9 +137,9 @@ impl Network {
 
     /// Holds back everything from the first of each pair to the second.
     pub(crate) fn block(&mut self, pairs: &[(NodeId, NodeId)]) {
+        self.time.set(self.time.get() + Duration::from_nanos(1));
         // What is on the wire already may be caught too.
-        let since =
-            if self.rng.one_in(4) { Duration::ZERO } else { self.time.get() + Duration::from_nanos(1) };
+        let since = if self.rng.one_in(4) { Duration::ZERO } else { self.time.get() };
         pairs.iter().for_each(|pair| _ = self.blocked.entry(*pair).or_insert(since));
     }
 

@@ -64,6 +64,8 @@ pub trait Disk: Send + Sync + 'static {
     fn read(&self, file: FileName, offset: u64, buffer: &mut [u8], cache: Cache) -> io::Result<()>;
     /// Writes and syncs. Only a failure of the write itself may say that the disk is full.
     fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Syncs whatever an earlier process wrote to a file.
+    fn sync(&self, file: FileName) -> io::Result<()>;
     /// Cuts a file that is longer than `length`.
     fn shorten(&self, file: FileName, length: u64) -> io::Result<()>;
     /// Frees parts of a file, and says whether it now holds nothing.

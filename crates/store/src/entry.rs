@@ -130,6 +130,13 @@ impl Entry {
         }
     }
 
+    /// Whether all that it does is to add a pending record, so that dropping the record undoes it. The
+    /// first record of an inode or of an epoch does more.
+    pub(crate) fn can_be_forgotten(&self) -> bool {
+        let Self::Accept(record) = self else { return false };
+        record.prev != Stamp::ZERO && record.prev.epoch == record.stamp.epoch && !record.is_barrier()
+    }
+
     /// The entry without the cells of `bulk`.
     pub(crate) fn without(&self, bulk: &[Span]) -> Self {
         match self {

@@ -2,6 +2,9 @@
 //!
 //! An entry with bulk cells is held back until those are synced, and so are later entries of the same
 //! inode. Other inodes' entries pass them.
+//!
+//! The usual bulk entry, an ordinary pending record, goes ahead and is synced alongside its cells. It
+//! counts only once both are done, and if its cells never arrive a restart forgets it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -30,7 +33,8 @@ pub(crate) struct Log {
     /// Who waits for the frame that is being written, if one is.
     writing: Option<Vec<Waiter>>,
     held: BTreeMap<InodeId, VecDeque<Held>>,
-    unsynced: BTreeSet<Waiter>,
+    /// How many syncs each has yet to see.
+    unsynced: BTreeMap<Waiter, u8>,
     newly_synced: BTreeSet<InodeId>,
 }
 
@@ -42,10 +46,11 @@ struct Group {
     waiters: Vec<Waiter>,
 }
 
-struct Held {
-    group: Group,
-    /// An address in the batch that has the entry's bulk cells.
-    address: Option<u64>,
+enum Held {
+    /// An entry that waits for what is before it.
+    Entry(Group),
+    /// The address of an entry's bulk cells, which nothing passes until they are synced.
+    Cells(u64, Option<Waiter>),
 }
 
 impl Log {
@@ -59,41 +64,62 @@ impl Log {
             gathering: Group::default(),
             writing: None,
             held: BTreeMap::new(),
-            unsynced: BTreeSet::new(),
+            unsynced: BTreeMap::new(),
             newly_synced: BTreeSet::new(),
         }
     }
 
-    pub(crate) fn append(&mut self, logged: &Logged) {
+    pub(crate) fn append(&mut self, logged: &Logged, heap: &Heap) {
         self.serial = logged.serial;
         let waiter =
             (!matches!(logged.entry, Entry::Saved(_))).then_some((logged.inode, Ticket(logged.serial)));
-        self.unsynced.extend(waiter);
         let address = logged.bulk.first().and_then(|span| Some(span.addresses()?.start));
+        self.unsynced.extend(waiter.map(|waiter| (waiter, 1 + u8::from(address.is_some()))));
         let add_to = |group: &mut Group| {
             frame::push(logged, &mut group.entries);
             group.waiters.extend(waiter);
         };
-        if address.is_some() || self.held.contains_key(&logged.inode) {
-            let mut group = Group::default();
-            add_to(&mut group);
-            self.held.entry(logged.inode).or_default().push_back(Held { group, address });
-        } else {
-            add_to(&mut self.gathering);
+        if address.is_none() && !self.held.contains_key(&logged.inode) {
+            return add_to(&mut self.gathering);
         }
+        let mut group = Group::default();
+        add_to(&mut group);
+        let (entry, cells) = (Some(Held::Entry(group)), address.map(|address| Held::Cells(address, waiter)));
+        let order = if logged.entry.can_be_forgotten() { [entry, cells] } else { [cells, entry] };
+        self.held.entry(logged.inode).or_default().extend(order.into_iter().flatten());
+        self.release_inode(logged.inode, heap);
     }
 
     /// Lets go of the entries that no longer wait for the heap.
     pub(crate) fn release(&mut self, heap: &Heap) {
-        self.held.retain(|_, queue| {
-            while let Some(held) =
-                queue.pop_front_if(|held| held.address.is_none_or(|at| heap.is_written(at)))
-            {
-                self.gathering.entries.extend(held.group.entries);
-                self.gathering.waiters.extend(held.group.waiters);
+        for inode in Vec::from_iter(self.held.keys().copied()) {
+            self.release_inode(inode, heap);
+        }
+    }
+
+    fn release_inode(&mut self, inode: InodeId, heap: &Heap) {
+        let mut queue = self.held.remove(&inode).unwrap_or_default();
+        let is_free =
+            |held: &mut Held| !matches!(held, Held::Cells(address, _) if !heap.is_written(*address));
+        while let Some(held) = queue.pop_front_if(is_free) {
+            match held {
+                Held::Entry(group) => {
+                    self.gathering.entries.extend(group.entries);
+                    self.gathering.waiters.extend(group.waiters);
+                }
+                Held::Cells(_, waiter) => waiter.into_iter().for_each(|waiter| self.count_sync(waiter)),
             }
-            !queue.is_empty()
-        });
+        }
+        self.held.extend((!queue.is_empty()).then_some((inode, queue)));
+    }
+
+    fn count_sync(&mut self, waiter: Waiter) {
+        if let Some(left @ 2..) = self.unsynced.get_mut(&waiter) {
+            *left -= 1;
+        } else {
+            self.unsynced.remove(&waiter);
+            self.newly_synced.insert(waiter.0);
+        }
     }
 
     pub(crate) fn poll_frame(&mut self, options: &Options) -> Option<Frame> {
@@ -115,10 +141,7 @@ impl Log {
     }
 
     pub(crate) fn handle_synced(&mut self) {
-        for waiter in self.writing.take().into_iter().flatten() {
-            self.unsynced.remove(&waiter);
-            self.newly_synced.insert(waiter.0);
-        }
+        self.writing.take().into_iter().flatten().for_each(|waiter| self.count_sync(waiter));
     }
 
     /// Goes on in the other file, all of which the table must have. The one that is left will be cut
@@ -136,7 +159,10 @@ impl Log {
     }
 
     pub(crate) fn ticket(&self, inode: InodeId) -> Option<Ticket> {
-        self.unsynced.range((inode, Ticket(0))..=(inode, Ticket(u64::MAX))).next_back().map(|waiter| waiter.1)
+        self.unsynced
+            .range((inode, Ticket(0))..=(inode, Ticket(u64::MAX)))
+            .next_back()
+            .map(|(waiter, _)| waiter.1)
     }
 
     pub(crate) fn is_synced(&self, inode: InodeId, ticket: Ticket) -> bool {

@@ -95,6 +95,12 @@ impl Recovered {
         // A large deletion may have left millions of tombstones, so not every unsettled inode is loaded.
         let mut with_bulk = recovered.replicas.load_unsettled()?;
         recovered.replay(&replay.entries)?;
+        // The log may name cells that the last process wrote and did not live to sync.
+        let recent = FileName::Segment(recovered.mark.heap_end / SEGMENT);
+        files
+            .iter()
+            .filter(|&&file| file >= recent)
+            .try_for_each(|&file| recovered.storage.disk.sync(file))?;
         with_bulk.extend(recovered.layer.deltas.keys());
         for inode in with_bulk {
             recovered.load_pending_cells(inode)?;
@@ -139,7 +145,7 @@ impl Recovered {
                 cells.count() as u64 != bulk.iter().map(Span::count).sum::<u64>()
             });
             if let Some(count) = bad {
-                tracing::error!(%inode, "a pending record has damaged cells; forgetting it");
+                tracing::warn!(%inode, "a pending record's cells are torn or damaged; forgetting it");
                 let mut before = 0..count;
                 state.retain(&mut self.layer.dead, |_| before.next().is_some());
             }

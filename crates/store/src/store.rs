@@ -114,7 +114,7 @@ impl Store {
         let logged = Logged { serial: self.log.serial + 1, inode, entry: entry.without(&bulk), bulk };
         self.replicas
             .update(inode, |state| state.apply(inode, entry, logged.bulk.clone(), &mut self.active))?;
-        self.log.append(&logged);
+        self.log.append(&logged, &self.heap);
         self.stats.entries += 1;
         Ok(())
     }

@@ -139,6 +139,10 @@ impl Disk for FolderDisk {
         Ok(())
     }
 
+    fn sync(&self, file: FileName) -> io::Result<()> {
+        self.write(file, 0, &[])
+    }
+
     fn shorten(&self, file: FileName, length: u64) -> io::Result<()> {
         if self.length(file)? > length {
             File::options().write(true).open(self.path_of(file))?.set_len(length)?;

@@ -214,6 +214,13 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn sync(&self, file: FileName) -> io::Result<()> {
+        let drive = &mut *self.0.lock();
+        drive.sync()?;
+        drive.unsynced.retain(|(other, _), _| *other != file);
+        Ok(())
+    }
+
     fn shorten(&self, file: FileName, length: u64) -> io::Result<()> {
         self.punch(file, std::slice::from_ref(&(length..u64::MAX))).map(drop)
     }

@@ -52,6 +52,46 @@ fn bulk_cells_are_written_once_and_hold_up_only_their_own_inode() {
     assert!(store.stats().heap_bytes + store.stats().log_bytes < 1050 * CELL as u64);
 }
 
+/// A store that has just accepted a bulk record, and the jobs for its entry and for its cells.
+fn accepting_bulk() -> (MemoryDisk, Store, [Job; 2]) {
+    let (disk, mut store, _) = new();
+    append(&mut store, 1..2);
+    store.log(FILE, Entry::Accept(write(2, 0..100))).unwrap();
+    let jobs = [(); 2].map(|()| store.poll_job().expect("both syncs run at once"));
+    (disk, store, jobs)
+}
+
+#[test]
+fn a_bulk_record_counts_only_when_both_its_entry_and_its_cells_are_synced() {
+    for first in [0, 1] {
+        let (disk, mut store, mut jobs) = accepting_bulk();
+        jobs.rotate_left(first);
+        let [first, second] = jobs;
+        store.handle_done(first.run()).unwrap();
+        assert!(store.ticket(FILE).is_some());
+        let restarted = MemoryDisk::new();
+        restarted.restore(&disk.snapshot());
+        assert_eq!(open(&restarted).replica(FILE).unwrap().standing.last, stamp(1));
+
+        store.handle_done(second.run()).unwrap();
+        assert!(store.ticket(FILE).is_none());
+        assert_eq!(open(&disk).replica(FILE).unwrap().pending, [write(2, 0..100)]);
+    }
+}
+
+#[test]
+fn unsynced_cells_that_a_restart_has_shown_survive_a_power_cut() {
+    let (disk, _, [entry, cells]) = accepting_bulk();
+    entry.run();
+    disk.fail_syncs(true);
+    cells.run();
+    disk.fail_syncs(false);
+    for seed in 0..4 {
+        assert_eq!(open(&disk).replica(FILE).unwrap().standing.last, stamp(2));
+        disk.power_cut(seed);
+    }
+}
+
 #[test]
 fn the_log_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
     let mut store = Store::open(MemoryDisk::new(), IDENTITY, Options::tiny()).unwrap();

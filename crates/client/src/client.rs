@@ -47,6 +47,11 @@ impl Client {
         self.engine().shared.stats.clone()
     }
 
+    /// Sets what to call when the client has gone idle and freed most of its cache.
+    pub fn on_idle(&self, call: fn()) {
+        self.engine().on_idle = call;
+    }
+
     /// Starts a task. It is polled inside [`Machine::run`], so it must never block.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.0.tasks.spawn(Box::pin(task));

@@ -22,6 +22,9 @@ use crate::{Config, Stats};
 
 /// How often busy inodes look at the time. No healthy operation waits for it.
 const TICK: Duration = Duration::from_millis(50);
+/// A client that has had no call for this long keeps only a part of its cache.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+const IDLE_CACHE_DIVISOR: usize = 8;
 
 pub(crate) struct Engine {
     /// Everything but the inodes, so that one of them can borrow it.
@@ -34,6 +37,10 @@ pub(crate) struct Engine {
     /// Inodes that may owe the servers news of a saved record.
     with_news: BTreeSet<InodeId>,
     cached_bytes: usize,
+    /// When the client will count as idle, unless it does already.
+    idle_at: Option<Instant>,
+    /// Called when going idle has freed memory.
+    pub(crate) on_idle: fn(),
     next_tick: Instant,
     next_ping: Instant,
     pub(crate) pins: Pins,
@@ -69,6 +76,8 @@ impl Engine {
             busy: BTreeSet::new(),
             with_news: BTreeSet::new(),
             cached_bytes: 0,
+            idle_at: None,
+            on_idle: || (),
             next_tick: Instant(0),
             next_ping: Instant(0),
             pins: Pins::default(),
@@ -100,6 +109,7 @@ impl Engine {
     fn touch(&mut self, id: InodeId) -> (&mut Inode, Context<'_>) {
         let cx = self.shared.context();
         cx.sessions.need(id.set(), cx.now);
+        self.idle_at = Some(cx.now + IDLE_AFTER);
         if self.inodes.to_back(&id).is_none() {
             let inode = Box::new(Inode::new(id));
             self.cached_bytes += inode.bytes();
@@ -172,7 +182,10 @@ impl Engine {
         let now = self.shared.clock.now();
         self.keep_sessions(now);
         self.advance_inodes(now);
-        self.trim_cache();
+        self.trim_cache(self.shared.config.cache_bytes);
+        if self.idle_at.take_if(|at| now >= *at).is_some() {
+            self.go_idle();
+        }
         while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
             // A task that has gone away needs no waking.
             let _ = sleeper.remove().send(());
@@ -243,9 +256,20 @@ impl Engine {
         }
     }
 
+    /// The contents of large files go first, so that one of them does not push out many small ones.
+    fn go_idle(&mut self) {
+        let limit = self.shared.config.cache_bytes / IDLE_CACHE_DIVISOR;
+        if self.cached_bytes > limit {
+            self.inodes.values_mut().for_each(|inode| inode.shed(limit / 4));
+            self.cached_bytes = self.inodes.values().map(|inode| inode.bytes()).sum();
+            self.trim_cache(limit);
+            (self.on_idle)();
+        }
+    }
+
     /// Forgets the inodes that have gone unused for longest, and gives up their locks.
-    fn trim_cache(&mut self) {
-        while self.cached_bytes > self.shared.config.cache_bytes
+    fn trim_cache(&mut self, limit: usize) {
+        while self.cached_bytes > limit
             && let mut cx = self.shared.context()
             && let Some((&id, _)) =
                 self.inodes.iter().find(|(id, inode)| !self.busy.contains(id) && !inode.is_kept(cx.now))

@@ -61,8 +61,7 @@ impl Lockstep {
         let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
         let mut world = Self { time, servers, clients, file: InodeId::ROOT };
         world.pass(2 * LEASE_MAX);
-        let new = NewInode { kind: Kind::File, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
-        world.file = world.call(0, async |client, root| client.create(root, NAME, new).await).0.unwrap().0;
+        world.file = world.create(NAME);
         world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
         world.write(0, 0, 3 * STRIPE);
         world.pass(UNTIL_CHECKPOINT);
@@ -92,6 +91,11 @@ impl Lockstep {
             rounds.push(round);
         }
         panic!("no answer after {rounds:?}");
+    }
+
+    fn create(&mut self, name: Bytes) -> InodeId {
+        let new = NewInode { kind: Kind::File, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+        self.call(0, async |client, _| client.create(InodeId::ROOT, name, new).await).0.unwrap().0
     }
 
     fn write(&mut self, client: usize, offset: usize, length: usize) -> Vec<Round> {
@@ -210,4 +214,18 @@ fn looking_again_at_what_has_not_changed_sends_nothing() {
             assert_eq!(world.call(client, look).1, [] as [Round; 0]);
         }
     }
+}
+
+#[test]
+fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
+    let mut world = Lockstep::new(Locking::Combine);
+    let (small, megabyte) = (world.file, 256 * STRIPE);
+    world.file = world.create("large".into());
+    (0..12).for_each(|index| drop(world.write(0, index * megabyte, megabyte)));
+    let read = async |client: Client, file| client.read(file, 0, STRIPE).await.unwrap();
+    assert!(world.call(0, read).1.is_empty());
+    world.pass(2 * UNTIL_CHECKPOINT);
+    assert!(world.call(0, read).1.concat().contains(&"fetch"));
+    world.file = small;
+    assert!(world.call(0, read).1.is_empty());
 }

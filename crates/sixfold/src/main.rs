@@ -1,6 +1,7 @@
 //! The one Sixfold program. Each subcommand has a module.
 
 mod access;
+mod allocator;
 mod bench;
 mod callers;
 mod dev;

@@ -12,6 +12,7 @@ use sixfold_client::Locking;
 use sixfold_net::{Connection, Options};
 use sixfold_proto::access::Role;
 
+use crate::allocator;
 use crate::metrics::{self, Page};
 use crate::process::{on_termination, say};
 
@@ -39,12 +40,15 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
+    allocator::use_one_arena();
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     let metrics = args.metrics.listen()?;
     clear_dead_mount(&args.at)?;
     let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
     let connection =
         Connection::open(&access, Options { locking: args.locking, cache_bytes, name: at.to_string() })?;
+
+    connection.client().on_idle(allocator::return_free_pages);
 
     let (end, ended) = mpsc::channel();
     let signalled = end.clone();

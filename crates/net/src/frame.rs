@@ -84,15 +84,15 @@ impl Outbox {
 
     /// Writes until all has gone or the sink fails.
     pub(crate) fn drain(&mut self, mut sink: impl Write) -> io::Result<()> {
-        while self.unsent_bytes() > 0 {
-            self.start += sink.write(&self.buffer[self.start..])?;
-            // Moving no more than has been sent keeps the cost of a long queue linear.
-            if self.start >= self.unsent_bytes() {
-                self.buffer.drain(..self.start);
-                self.start = 0;
-            }
+        let mut outcome = Ok(());
+        while self.unsent_bytes() > 0 && outcome.is_ok() {
+            outcome = sink.write(&self.buffer[self.start..]).map(|count| self.start += count);
         }
-        sink.flush()
+        // Moving no more than has been sent keeps the cost of a long queue linear.
+        if self.start >= self.unsent_bytes() {
+            self.buffer.drain(..std::mem::take(&mut self.start));
+        }
+        outcome.and_then(|()| sink.flush())
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {

@@ -55,7 +55,7 @@ impl Job {
         })
     }
 
-    /// Whether this is a sync of the log, which must never queue behind other work.
+    /// Whether this is a sync that a writer waits for, which must never queue behind other work.
     pub fn is_urgent(&self) -> bool {
         matches!(&self.0, Work::Store(job, _) if job.is_urgent())
     }

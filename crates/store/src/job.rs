@@ -45,9 +45,9 @@ impl Job {
         Done { work: self.work, result }
     }
 
-    /// Whether this job is a group commit: short, and waited for.
+    /// Whether this job is a group commit or bulk cells, which a writer is waiting for.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.work, Work::Frame(_))
+        matches!(self.work, Work::Frame(_) | Work::Pack(_))
     }
 }
 

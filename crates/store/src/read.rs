@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::BytesMut;
 use sixfold_proto::record::{Extent, Fragment};
 use sixfold_proto::runs::Cells;
 use sixfold_proto::{CELL, InodeId};
@@ -54,14 +55,14 @@ pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span], cache: Cac
     let wanted = merged(spans.iter().filter_map(Span::addresses).map(blocks).collect());
     let fetched: Vec<_> =
         wanted.into_iter().map(|range| (range.start, heap::read(storage, range, cache))).collect();
-    let mut runs = Gather::default();
+    let stored_cells: u64 = spans.iter().filter(|span| span.addresses().is_some()).map(Span::count).sum();
+    let mut runs = Gather { run: BytesMut::with_capacity(stored_cells as usize * CELL), ..Gather::default() };
     for span in spans {
         if let Place::Memory(cells) = &span.place {
             runs.cells.insert(span.stripes.start, cells.clone());
         } else if let Some(Range { start, end }) = span.addresses() {
             let (base, blocks) = &fetched[fetched.partition_point(|&(base, _)| base <= start) - 1];
             let stored = &blocks[(start - base) as usize..(end - base) as usize];
-            runs.run.reserve(span.count() as usize * CELL);
             for (slot, stripe) in stored.chunks(STRIDE).zip(span.stripes.clone()) {
                 let (sum, body) = slot.split_at(CHECKSUM);
                 if sum == heap::checksum(storage.seed, inode, stripe, span.version, body) {
@@ -84,7 +85,7 @@ pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span], cache: Cac
 struct Gather {
     cells: Cells,
     first: u64,
-    run: Vec<u8>,
+    run: BytesMut,
 }
 
 impl Gather {
@@ -100,7 +101,7 @@ impl Gather {
 
     fn flush(&mut self) {
         if !self.run.is_empty() {
-            self.cells.insert(self.first, std::mem::take(&mut self.run).into());
+            self.cells.insert(self.first, self.run.split().freeze());
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A fetch names one version, so it needs no grant and any server that has that version may answer.
 //! The fewest servers that will do are asked first, and all the others if those let us down.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use sixfold_proto::message::{Data, InodeRequest, Needed, Want};
 use sixfold_proto::op::{Look, Op, Update};
 use sixfold_proto::record::Fragment;
 use sixfold_proto::runs::stripes_of;
-use sixfold_proto::{DATA_CELLS, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
+use sixfold_proto::{CELL, DATA_CELLS, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
 
 use super::{Context, Inode};
 use crate::Locking;
@@ -93,23 +94,39 @@ fn decode<'a>(
     stripes: &Range<u64>,
     of_slot: impl Fn(usize) -> Option<&'a Fragment>,
 ) -> Option<Bytes> {
-    let fragments = inode.slots().map(of_slot);
+    let fragments =
+        inode.slots().map(|slot| of_slot(slot).filter(|fragment| fragment.cells.is_well_formed()));
     let first =
         fragments.iter().flatten().next().filter(|_| fragments.iter().flatten().count() >= DATA_CELLS)?;
     let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
-    for stripe in stripes.clone() {
-        // They all read one version of the inode, so they must agree on the stripe's.
-        let version = first.version(stripe);
+    for piece in even_pieces(stripes, fragments.into_iter().flatten()) {
+        let count = (piece.end - piece.start) as usize;
+        // They all read one version of the inode, so they must agree on the piece's.
+        let version = first.version(piece.start);
         let agreeing =
-            fragments.map(|fragment| fragment.filter(|fragment| fragment.version(stripe) == version));
+            fragments.map(|fragment| fragment.filter(|fragment| fragment.version(piece.start) == version));
         if version.is_some() {
-            code::decode(agreeing.map(|fragment| fragment?.cells.get(stripe)), &mut bytes).then_some(())?;
+            let runs = agreeing.map(|fragment| Some(fragment?.cells.within(piece.clone()).next()?.1));
+            for at in (0..count * CELL).step_by(CELL) {
+                let cells = runs.each_ref().map(|run| run.as_ref()?.get(at..at + CELL));
+                code::decode(cells, &mut bytes).then_some(())?;
+            }
         } else {
             agreeing.iter().flatten().nth(DATA_CELLS - 1)?;
-            bytes.resize(bytes.len() + STRIPE, 0);
+            bytes.resize(bytes.len() + count * STRIPE, 0);
         }
     }
     Some(bytes.into())
+}
+
+/// Cuts `stripes` wherever an extent or a run of cells begins or ends in any of the fragments.
+fn even_pieces<'a>(stripes: &Range<u64>, fragments: impl Iterator<Item = &'a Fragment>) -> Vec<Range<u64>> {
+    let spans = fragments.flat_map(|fragment| {
+        fragment.extents.iter().map(|extent| extent.stripes.clone()).chain(fragment.cells.spans())
+    });
+    let inner = spans.flat_map(|span| [span.start, span.end]).filter(|edge| stripes.contains(edge));
+    let edges: BTreeSet<u64> = inner.chain([stripes.start, stripes.end]).collect();
+    edges.iter().zip(edges.iter().skip(1)).map(|(&start, &end)| start..end).collect()
 }
 
 impl Inode {
@@ -157,7 +174,7 @@ impl Inode {
         }
     }
 
-    /// Keeps ahead of a sequential reader by twice as much as it has read.
+    /// Keeps ahead of a sequential reader by eight times as much as it has read.
     pub(super) fn read_ahead(&mut self, cx: &mut Context, op: &Op) {
         let (Op::Look(Look::Read(bytes)), Life::Alive(attrs)) = (op, &self.cache.head.life) else { return };
         let streak = &mut self.fetches.streak;
@@ -166,7 +183,7 @@ impl Inode {
         let keeps_lock = cx.config.locking != Locking::PerOp
             && self.tenure.as_ref().is_some_and(|tenure| !tenure.is_recalled());
         if sequential && keeps_lock {
-            let reach = (streak.end.saturating_sub(streak.start).saturating_mul(2)).min(READ_AHEAD_MAX);
+            let reach = (streak.end.saturating_sub(streak.start).saturating_mul(8)).min(READ_AHEAD_MAX);
             // Whole steps only, so that small reads do not make small fetches.
             let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
             let end = (bytes.end.saturating_add(reach) / step * step).min(attrs.size);

@@ -260,7 +260,7 @@ impl Engine {
     fn go_idle(&mut self) {
         let limit = self.shared.config.cache_bytes / IDLE_CACHE_DIVISOR;
         if self.cached_bytes > limit {
-            self.inodes.values_mut().for_each(|inode| inode.shed(limit / 4));
+            self.inodes.values_mut().for_each(|inode| inode.shed_idle(limit / 4));
             self.cached_bytes = self.inodes.values().map(|inode| inode.bytes()).sum();
             self.trim_cache(limit);
             (self.on_idle)();

@@ -14,7 +14,7 @@ use sixfold_proto::message::{Data, InodeRequest, Needed, Want};
 use sixfold_proto::op::{Look, Op, Update};
 use sixfold_proto::record::Fragment;
 use sixfold_proto::runs::stripes_of;
-use sixfold_proto::{CELL, DATA_CELLS, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
+use sixfold_proto::{CELL, DATA_CELLS, FILE_BYTES_MAX, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
 
 use super::{Context, Inode};
 use crate::Locking;
@@ -225,6 +225,12 @@ impl Inode {
             // Only the cache knew what has been written since those began.
             self.fetches.under_way.retain(|fetch| fetch.at == self.cache.stamp);
         }
+    }
+
+    /// Like `shed`, when no reader is expected back.
+    pub(crate) fn shed_idle(&mut self, limit: usize) {
+        self.fetches.streak = FILE_BYTES_MAX..FILE_BYTES_MAX;
+        self.shed(limit);
     }
 
     fn start_fetch(&mut self, cx: &mut Context, want: Want, servers: usize) {

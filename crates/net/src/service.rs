@@ -1,7 +1,7 @@
 //! A server on real sockets and a real disk.
 //!
 //! Disk jobs run on pools of threads. The thread that finishes a job runs the server and sends the
-//! replies itself. Log syncs have a pool of their own, so no number of reads can hold one up. While only
+//! replies itself. Writes sync on a pool of their own, so no number of reads can hold one up. While only
 //! one client is talking there is nobody to hold up, and a sync is done without waking another thread.
 
 use std::convert::Infallible;
@@ -159,7 +159,7 @@ impl Host {
     }
 }
 
-/// Runs a job, and times it if it is a sync of the log.
+/// Runs a job, and times it if it is a sync that a writer waits for.
 fn run_job(job: Job) -> (Done, Option<Duration>) {
     let started = job.is_urgent().then(|| SystemClock.now());
     (job.run(), started.map(|started| SystemClock.now() - started))
@@ -188,7 +188,7 @@ impl Machine for Host {
             && let Some(job) = self.server.poll_job()
         {
             match job.is_urgent() {
-                true if may_stand_still => here = Some(job),
+                true if may_stand_still && here.is_none() => here = Some(job),
                 true => disk.log.submit(job),
                 false => disk.other.submit(job),
             }

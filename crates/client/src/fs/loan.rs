@@ -22,15 +22,17 @@ use crate::{Client, Locking};
 /// long. Directories that come and go are then spared the wait, and those seldom used the lock.
 const FAMILIAR_LOOKUPS: u32 = 4;
 const FAMILIAR_AFTER: Duration = Duration::from_secs(1);
+/// A directory that has moved is likely to move again, and each move would wait out a loan.
+const FAMILIAR_AFTER_MOVE: Duration = Duration::from_secs(30);
 const FAMILIAR_MAX: usize = 4096;
 
 /// What is known of each directory that has been looked up lately.
 pub(super) type Familiar = FxHashMap<InodeId, Sighting>;
 
-/// Where a directory was last found, since when, and how often.
+/// Where a directory was last found, when and how often, and from when its name may be lent.
 pub(super) struct Sighting {
     place: (InodeId, Name),
-    since: Instant,
+    settled_at: Instant,
     last: Instant,
     lookups: u32,
     is_lent: bool,
@@ -78,10 +80,12 @@ impl Client {
 
     /// A directory whose name has been reclaimed is a stranger again, even if it comes back to its place.
     fn note_loan(&self, found: InodeId, is_lent: bool) {
-        let familiar = &mut *self.local().familiar.lock();
-        match familiar.get_mut(&found) {
-            Some(seen) if is_lent || !seen.is_lent => seen.is_lent = is_lent,
-            _ => _ = familiar.remove(&found),
+        let now = self.now();
+        if let Some(seen) = self.local().familiar.lock().get_mut(&found)
+            && std::mem::replace(&mut seen.is_lent, is_lent)
+            && !is_lent
+        {
+            (seen.settled_at, seen.lookups) = (now + FAMILIAR_AFTER, 0);
         }
     }
 
@@ -91,13 +95,19 @@ impl Client {
         if familiar.len() >= FAMILIAR_MAX {
             familiar.clear();
         }
-        let first = || Sighting { place: place.clone(), since: now, last: now, lookups: 0, is_lent: false };
-        let seen = familiar.entry(found).or_insert_with(first);
+        let first = |wait| Sighting {
+            place: place.clone(),
+            settled_at: now + wait,
+            last: now,
+            lookups: 0,
+            is_lent: false,
+        };
+        let seen = familiar.entry(found).or_insert_with(|| first(FAMILIAR_AFTER));
         if seen.place != place {
-            *seen = first();
+            *seen = first(FAMILIAR_AFTER_MOVE);
         }
         let repeated = now - std::mem::replace(&mut seen.last, now) < LOAN_MAX;
         seen.lookups = seen.lookups.saturating_add(repeated.into());
-        seen.lookups >= FAMILIAR_LOOKUPS && now - seen.since >= FAMILIAR_AFTER
+        seen.lookups >= FAMILIAR_LOOKUPS && now >= seen.settled_at
     }
 }

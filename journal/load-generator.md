@@ -53,6 +53,10 @@ workers who claim jobs do, and there must still be exactly one winner. Three mor
 We do not know that this was the cause. A separate script, with six racers and 100 laps, got one winner every time in
 both forms. So that run is evidence neither for nor against GlusterFS.
 
+A later review showed the reasoning above to be wrong. Two winners are not correct, the new check is the weaker one, and
+Sixfold itself failed the old one: see [bugs-found.md](bugs-found.md). The old form is now a test of the mount. The
+benchmark keeps the new form, so that its figures can be compared with those already taken.
+
 ## The floor
 
 `bench floor` was checked against an independent C++ program for the same write, in three alternating runs of 3 s.

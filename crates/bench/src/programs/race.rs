@@ -1,9 +1,8 @@
 //! The referee of a race to rename one file, the baton, as workers race to claim a job. Of all who
 //! try in a lap, exactly one may be told that it succeeded.
 //!
-//! Each runner has a new name of its own. If they shared one, a loser's kernel could look up the old name
-//! before the winner's rename and the new one after it, find one file under both, and report success
-//! without asking the file system.
+//! Each runner has a new name of its own, so that any shared file system can be measured. A race for one
+//! new name is harder, for the kernel may skip the loser's rename. The tests of the mount have that one.
 
 use anyhow::{Result, ensure};
 

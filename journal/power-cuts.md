@@ -1,0 +1,59 @@
+# Power cuts, one-way partitions and jumping clocks
+
+Killing a process leaves its unsynced writes in the page cache, so no test on one machine can show that a sync is
+missing. These runs used virtual machines whose power could be cut. No acknowledged write was lost in any of them,
+and the set always came back with no help but starting the servers.
+
+## The setting
+
+Six servers of one set, each on its own machine with 2 cores. Two client machines with four mounts each, which kept
+their power. Forty programs, five on each mount:
+
+- appends to one log that all eight mounts share, and to a log of the mount's own;
+- overwrites of 3,001-byte rows in a file that a machine's mounts share, and of 200,003-byte pieces of a mount's own
+  file, each first read back through another mount and compared with what had been acknowledged;
+- files of 5,000 bytes, each created, written and renamed.
+
+Every outcome was recorded on the client machine. After each run a new mount read everything. Each acknowledged change
+had to be there unless overwritten, each append once and in its writer's order, and no refused append.
+
+A cut ends all programs without closing their connections, and drops what was not synced. It spares direct writes, and
+most of the store's writes are direct, so at first the test was weaker than it looked. For the later cuts a preloaded
+library refused `O_DIRECT`, which sends the store down its buffered path.
+
+## The runs
+
+| Faults | Acknowledged | Failed | Lost or wrong | Longest wait between acknowledgements |
+|---|---|---|---|---|
+| Each server's power cut in turn, for 3 s | 277,883 | 0 | 0 | under 1 s |
+| All six cut 8 times, the last 4 buffered; one cut came 3 s after a restart | 185,242 | 3,484 | 0 | 11.1 s, for a cut of 8 s |
+| All six cut 5 times for 2 s, buffered, on disks held to 1,500 operations a second | 121,421 | 0 | 0 | 5.4 s |
+| Six one-way partitions, then five jumps of the clocks | 471,151 | 6,134 | 0 | 13.2 s, for a client cut off for 12 s |
+
+The third run was on a159e19 with the fix for [reads from four servers](bugs-found.md), and the others on c694e18.
+All were before connections were encrypted and before the kernel kept directories' names.
+
+Writes went on about 2.5 to 3 s after the servers were started, of which 2 s is the lease that a new server waits out.
+A call rides out 5 s without a quorum, and only the two cuts of 7 and 8 s outlasted that.
+
+In the third run one cut came while a server was already down, and after another only five servers were started for
+18 s. We expected some files to wait for the sixth, as the protocol allows. None did, but that is one try.
+
+The partitions lost packets in one direction only: from a server, to a server, from a server to the other servers but
+not to clients, to a client, from a client, and from two servers to a client. The client that was cut off got `EIO`,
+or `EROFS` while it heard four servers. The other saw no error and no wait of a second. It shared only the hot log with
+the first, so it never had to wait out a lease.
+
+The clocks: one client a day forward, two days back and a day forward; the servers by up to five hours either way, and
+back. Nobody saw an error or waited a second.
+
+## Can this test fail?
+
+With `fsync` and `fdatasync` also replaced by functions that do nothing, one cut of all six lost acknowledged files, and
+the check stopped at the first. No server logged any damage: the set had gone back in time together, which nothing
+inside it can detect.
+
+## What it does not show
+
+These disks never tear a block and never lie about a flush; the simulator tears writes. Any sync here saves all earlier
+creates and renames, so a missing sync of a directory would go unseen. The client machines never lost power.

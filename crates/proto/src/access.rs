@@ -98,6 +98,8 @@ impl Badge {
                 }
                 InodeRequest::Lock(_)
                 | InodeRequest::Relay(_)
+                | InodeRequest::Forward(_)
+                | InodeRequest::Answer(..)
                 | InodeRequest::Prepare { .. }
                 | InodeRequest::Append { .. }
                 | InodeRequest::Saved(_)

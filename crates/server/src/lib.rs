@@ -6,6 +6,7 @@
 //! tidies after clients that died (`heal`).
 
 mod core;
+mod forward;
 mod heal;
 mod locks;
 mod operator;

@@ -60,10 +60,12 @@ impl Inode {
     pub(super) fn would_relay(&self, cx: &Context) -> bool {
         let relayable = |call: &Call| {
             call.bytes() <= RELAY_BYTES_MAX
+                && call.guest().is_none()
                 && call.update() != Some(&Update::Settle)
                 && cx.now + SURELY_OVER < call.deadline
         };
-        cx.config.locking == Locking::Combine
+        matches!(cx.config.locking, Locking::Combine | Locking::Holder)
+            && !self.heat.is_hosting(cx.now)
             && !(self.relays.insist || self.needs_takeover || self.id.is_name_lock())
             && cx.sessions.has_quorum(self.id.set(), Mode::Exclusive)
             && self.queue.iter().all(relayable)
@@ -102,7 +104,9 @@ impl Inode {
                 confirmed,
                 start_by,
             };
-            cx.sessions.send_about(self.id, slot, InodeRequest::Relay(Box::new(relay)));
+            let to_holder = cx.config.locking == Locking::Holder && !cx.config.read_only;
+            let request = if to_holder { InodeRequest::Forward } else { InodeRequest::Relay };
+            cx.sessions.send_about(self.id, slot, request(Box::new(relay)));
             self.relays.sent.insert(serial, Sent { call, slot, session, at: cx.now });
         }
     }
@@ -118,6 +122,8 @@ impl Inode {
                 call.rename_after(cx, floor);
                 self.queue.push_front(call);
             }
+            // It is the holder that has failed, and the same server will find the next.
+            Relayed::Declined if cx.config.locking == Locking::Holder => self.try_again(cx, call),
             Relayed::BelowFloor(_) | Relayed::Declined => {
                 self.relays.shunned_until[slot] = cx.now + SHUN_FOR;
                 self.try_again(cx, call);

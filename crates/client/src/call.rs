@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{InodeReply, InodeRequest, Mode, Relay, Relayed, Reply};
+use sixfold_proto::message::{InodeReply, Mode, Relay, Relayed, Reply};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{InodeId, Instant, OpId, Result, WallTime};
 
@@ -42,7 +42,7 @@ enum Origin {
 /// Another client, for which this one runs a call.
 #[derive(Clone, Copy)]
 pub(crate) struct Guest {
-    route: Route,
+    link: LinkId,
     inode: InodeId,
     serial: u64,
     pub(crate) confirmed: WallTime,
@@ -50,26 +50,10 @@ pub(crate) struct Guest {
     quiet: bool,
 }
 
-/// How a guest is reached.
-#[derive(Clone, Copy)]
-pub(crate) enum Route {
-    /// It has a session with the server that we run in.
-    Link(LinkId),
-    /// Through the server in this slot.
-    Forwarder(usize),
-}
-
 impl Guest {
     pub(crate) fn tell(self, cx: &mut Context, relayed: Relayed) {
-        match self.route {
-            Route::Link(link) => {
-                let reply = Reply::Inode(self.inode, InodeReply::Relayed(self.serial, relayed));
-                cx.sessions.actions.push(Action::Reply(link, reply));
-            }
-            Route::Forwarder(slot) => {
-                cx.sessions.send_about(self.inode, slot, InodeRequest::Answer(self.serial, Box::new(relayed)))
-            }
-        }
+        let reply = Reply::Inode(self.inode, InodeReply::Relayed(self.serial, relayed));
+        cx.sessions.actions.push(Action::Reply(self.link, reply));
     }
 }
 
@@ -82,13 +66,13 @@ impl Call {
 
     pub(crate) fn for_guest(
         cx: &mut Context,
-        route: Route,
+        link: LinkId,
         inode: InodeId,
         relay: Relay,
         quiet: bool,
     ) -> Self {
         let Relay { serial, id, op, in_doubt, confirmed, start_by } = relay;
-        let origin = Origin::Guest(Guest { route, inode, serial, confirmed, quiet });
+        let origin = Origin::Guest(Guest { link, inode, serial, confirmed, quiet });
         Self { in_doubt, deadline: start_by.min(cx.now + PATIENCE), ..Self::new(id, op, cx, origin) }
     }
 

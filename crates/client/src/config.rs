@@ -17,17 +17,11 @@ pub enum Locking {
     /// Like `Eager`, but hand operations on a contended inode to a server, which runs them in batches.
     #[default]
     Combine,
-    /// Like `Combine`, but the batches are run by the client that holds the lock.
-    Holder,
 }
 
 impl Locking {
-    const NAMES: [(Self, &str); 4] = [
-        (Self::PerOp, "per-op"),
-        (Self::Eager, "eager"),
-        (Self::Combine, "combine"),
-        (Self::Holder, "holder"),
-    ];
+    const NAMES: [(Self, &str); 3] =
+        [(Self::PerOp, "per-op"), (Self::Eager, "eager"), (Self::Combine, "combine")];
 }
 
 impl fmt::Display for Locking {

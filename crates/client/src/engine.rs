@@ -8,11 +8,11 @@ use futures::channel::oneshot;
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{InodeReply, Relay, Reply, Request};
+use sixfold_proto::message::{Relay, Reply, Request};
 use sixfold_proto::op::{Op, Outcome};
 use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
-use crate::call::{Call, Route};
+use crate::call::Call;
 use crate::ids::Ids;
 use crate::inode::{Context, Inode};
 use crate::pins::Pins;
@@ -95,15 +95,14 @@ impl Engine {
             call.answer(&mut cx, Err(Error::NotPermitted));
         } else {
             cx.stats.calls += 1;
-            let (inode, cx) = self.touch(id);
-            inode.submit_own(&cx, call);
+            self.touch(id).0.submit(call);
         }
         answer
     }
 
     pub(crate) fn combine(&mut self, link: LinkId, id: InodeId, relay: Relay) {
         let (inode, mut cx) = self.touch(id);
-        inode.submit_for_guest(&mut cx, Route::Link(link), relay);
+        inode.submit_for_guest(&mut cx, link, relay);
     }
 
     /// An inode that is about to be given a call.
@@ -156,10 +155,6 @@ impl Engine {
             Reply::Pong { sent, clock } => cx.sessions.handle_pong(server, sent, clock, cx.now),
             Reply::Space(space) => cx.sessions.handle_space(server, space),
             Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),
-            Reply::Inode(id, InodeReply::Forwarded(relay)) if id.set() == server.set() => {
-                let (inode, mut cx) = self.touch(id);
-                inode.submit_for_guest(&mut cx, Route::Forwarder(server.slot()), *relay);
-            }
             Reply::Inode(id, reply) => {
                 if let Some(inode) = self.inodes.get_mut(&id).filter(|_| id.set() == server.set()) {
                     inode.handle_reply(&mut cx, server.slot(), reply);

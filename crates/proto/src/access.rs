@@ -98,8 +98,6 @@ impl Badge {
                 }
                 InodeRequest::Lock(_)
                 | InodeRequest::Relay(_)
-                | InodeRequest::Forward(_)
-                | InodeRequest::Answer(..)
                 | InodeRequest::Prepare { .. }
                 | InodeRequest::Append { .. }
                 | InodeRequest::Saved(_)

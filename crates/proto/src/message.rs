@@ -91,10 +91,6 @@ pub enum InodeRequest {
     CatchUp(Stamp),
     /// Asks the server's own client to run an operation.
     Relay(Box<Relay>),
-    /// Asks the server to have the client that holds the lock run an operation.
-    Forward(Box<Relay>),
-    /// Answers the forwarded relay with this number.
-    Answer(u64, Box<Relayed>),
     /// Reads from the version `at`.
     Fetch {
         /// A number for the answer.
@@ -117,8 +113,6 @@ pub struct Lock {
     pub mode: Mode,
     /// The client would rather relay its operations than join a fight.
     pub polite: bool,
-    /// The client runs others' operations too.
-    pub hosting: bool,
     /// Cells that the client will need first. The grant brings them if they are in memory.
     pub cells: Option<Needed>,
 }
@@ -249,8 +243,6 @@ pub enum InodeReply {
     Hot(TenureId),
     /// Answers the relay with this number.
     Relayed(u64, Relayed),
-    /// Another client's operation, for this one to run. Its deadline is on this client's clock.
-    Forwarded(Box<Relay>),
     /// The server has caught up since it gave this grant.
     CaughtUp(Box<Grant>),
     /// This ticket waits for a grant that the client holds.

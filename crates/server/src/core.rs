@@ -10,7 +10,6 @@ use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, VolumeId};
 use sixfold_store::{Store, StoreError};
 
-use crate::forward::Forwards;
 use crate::heal::Backlog;
 use crate::locks::Lock;
 use crate::parked::Parked;
@@ -46,7 +45,6 @@ pub(crate) struct Core {
     /// Inodes with records that the store had no room for.
     pub(crate) starved: BTreeSet<InodeId>,
     pub(crate) backlog: Backlog,
-    pub(crate) forwards: Forwards,
     pub(crate) jobs: VecDeque<Job>,
     pub(crate) actions: Vec<Action>,
     pub(crate) stats: Stats,
@@ -74,7 +72,6 @@ impl Core {
             unsynced: FxHashMap::default(),
             starved: BTreeSet::new(),
             backlog: Backlog::default(),
-            forwards: Forwards::default(),
             jobs: VecDeque::new(),
             actions: Vec::new(),
             stats: Stats::default(),
@@ -113,11 +110,7 @@ impl Core {
                 self.reject(link, "a record is malformed".into());
             }
             InodeRequest::Append { record, saved } => self.handle_append(inode, record, saved)?,
-            InodeRequest::Forward(relay) if self.may_relay(link, inode, &relay) => {
-                self.handle_forward(link, inode, relay)
-            }
-            InodeRequest::Answer(serial, relayed) => self.handle_answer(link, serial, *relayed),
-            InodeRequest::Relay(_) | InodeRequest::Forward(_) => {
+            InodeRequest::Relay(_) => {
                 self.reject(link, "an operation is relayed in another client's name".into())
             }
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
@@ -134,7 +127,6 @@ impl Core {
             self.store.tick(self.now);
             self.tick_sessions();
             self.tick_parked();
-            self.tick_forwards();
             self.touched.extend(&self.contended);
         }
         while self.store.has_room()

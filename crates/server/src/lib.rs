@@ -6,7 +6,6 @@
 //! tidies after clients that died (`heal`).
 
 mod core;
-mod forward;
 mod heal;
 mod locks;
 mod operator;

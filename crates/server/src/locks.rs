@@ -67,14 +67,8 @@ impl Lock {
         self.holders.values().next().is_none_or(|holder| holder.asked.lock.mode.max(mode) == Mode::Shared)
     }
 
-    fn is_with_a_combiner(&self) -> bool {
-        self.holders.values().next().is_some_and(|holder| holder.asked.by_server || holder.asked.lock.hosting)
-    }
-
-    /// The exclusive holder, unless it is inside a server.
-    pub(crate) fn writing_client(&self) -> Option<LinkId> {
-        let (link, Holder { asked, .. }) = self.holders.first_key_value()?;
-        (asked.lock.mode == Mode::Exclusive && !asked.by_server).then_some(*link)
+    fn is_with_a_server(&self) -> bool {
+        self.holders.values().next().is_some_and(|holder| holder.asked.by_server)
     }
 
     fn oldest_waiter(&self) -> Option<OpId> {
@@ -92,7 +86,7 @@ impl Core {
             let streak = if self.now - lock.conflict_at < COOL_AFTER { lock.conflicts } else { 0 };
             (lock.conflicts, lock.conflict_at) = (streak.saturating_add(1), self.now);
         }
-        if conflicts && request.polite && (lock.conflicts >= HOT_CONFLICTS || lock.is_with_a_combiner()) {
+        if conflicts && request.polite && (lock.conflicts >= HOT_CONFLICTS || lock.is_with_a_server()) {
             self.stats.turned_away += 1;
             return self.reply_about(link, inode, InodeReply::Hot(request.tenure));
         }

@@ -36,8 +36,6 @@ pub(crate) struct Session {
     pub(crate) pinged_at: Instant,
     /// What it was last told about the disk.
     told_full: bool,
-    /// The client's own clock in that ping.
-    their_clock: Instant,
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
     pinned: FxHashSet<InodeId>,
@@ -75,16 +73,6 @@ impl Sessions {
         self.by_link
             .get(&link)
             .is_none_or(|session| now - session.pinged_at >= outlasting(session.hello.lease))
-    }
-
-    pub(crate) fn is_alive(&self, link: LinkId, now: Instant) -> bool {
-        self.is_open(link) && !self.has_expired(link, now)
-    }
-
-    /// A time that the client's clock will surely have reached when ours shows `ours`.
-    pub(crate) fn their_time(&self, link: LinkId, ours: Instant) -> Instant {
-        let session = self.by_link.get(&link).filter(|session| ours > session.pinged_at);
-        session.map_or(Instant(0), |session| session.their_clock + (ours - session.pinged_at) / 32 * 31)
     }
 
     pub(crate) fn pin(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
@@ -135,7 +123,6 @@ impl Core {
                 state: State::Waiting,
                 pinged_at: self.now,
                 told_full: false,
-                their_clock: Instant(0),
                 inodes,
                 pinned,
                 usage,
@@ -177,7 +164,7 @@ impl Core {
     pub(crate) fn handle_ping(&mut self, link: LinkId, sent: Instant) {
         match self.sessions.get_mut(link).filter(|session| session.state != State::Closed) {
             Some(session) => {
-                (session.pinged_at, session.their_clock) = (self.now, sent);
+                session.pinged_at = self.now;
                 self.reply(link, Reply::Pong { sent, clock: self.now });
             }
             None => self.reject(link, "the session is not open".into()),

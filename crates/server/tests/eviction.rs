@@ -67,7 +67,7 @@ impl Bench {
 
 fn lock(client: u64) -> Request {
     let (tenure, ticket) = (TenureId(client), OpId { time: WallTime(0), client: ClientId(client) });
-    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, hosting: false, cells: None };
+    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
     Request::Inode(InodeId::ROOT, InodeRequest::Lock(lock))
 }
 

@@ -120,8 +120,7 @@ impl Inode {
         self.fetches.cancel();
         let ticket = *self.ticket.get_or_insert_with(|| cx.ids.op(cx.wall));
         let (polite, cells) = (self.would_relay(cx), self.first_needed(cx));
-        let hosting = self.heat.is_hosting(cx.now);
-        let lock = Lock { tenure: cx.ids.tenure(), ticket, mode, polite, hosting, cells };
+        let lock = Lock { tenure: cx.ids.tenure(), ticket, mode, polite, cells };
         self.tenure = Some(Box::new(Tenure::new(lock, self.id.set())));
     }
 

@@ -49,10 +49,7 @@ impl Inode {
     /// Until when nobody can take the lock from this tenure, if all is calm.
     fn guaranteed_until(&self, cx: &Context) -> Option<(Instant, TenureId)> {
         let calm = |tenure: &&super::Tenure| {
-            tenure.is_serving()
-                && !tenure.is_recalled()
-                && self.pipeline.is_empty()
-                && !self.heat.is_hosting(cx.now)
+            tenure.is_serving() && !tenure.is_recalled() && self.pipeline.is_empty()
         };
         let tenure = self.tenure.as_deref().filter(calm)?;
         let until = cx.now + LOAN_MAX;

@@ -60,12 +60,10 @@ impl Inode {
     pub(super) fn would_relay(&self, cx: &Context) -> bool {
         let relayable = |call: &Call| {
             call.bytes() <= RELAY_BYTES_MAX
-                && call.guest().is_none()
                 && call.update() != Some(&Update::Settle)
                 && cx.now + SURELY_OVER < call.deadline
         };
-        matches!(cx.config.locking, Locking::Combine | Locking::Holder)
-            && !self.heat.is_hosting(cx.now)
+        cx.config.locking == Locking::Combine
             && !(self.relays.insist || self.needs_takeover || self.id.is_name_lock())
             && cx.sessions.has_quorum(self.id.set(), Mode::Exclusive)
             && self.queue.iter().all(relayable)
@@ -104,9 +102,7 @@ impl Inode {
                 confirmed,
                 start_by,
             };
-            let to_holder = cx.config.locking == Locking::Holder && !cx.config.read_only;
-            let request = if to_holder { InodeRequest::Forward } else { InodeRequest::Relay };
-            cx.sessions.send_about(self.id, slot, request(Box::new(relay)));
+            cx.sessions.send_about(self.id, slot, InodeRequest::Relay(Box::new(relay)));
             self.relays.sent.insert(serial, Sent { call, slot, session, at: cx.now });
         }
     }
@@ -122,8 +118,6 @@ impl Inode {
                 call.rename_after(cx, floor);
                 self.queue.push_front(call);
             }
-            // It is the holder that has failed, and the same server will find the next.
-            Relayed::Declined if cx.config.locking == Locking::Holder => self.try_again(cx, call),
             Relayed::BelowFloor(_) | Relayed::Declined => {
                 self.relays.shunned_until[slot] = cx.now + SHUN_FOR;
                 self.try_again(cx, call);

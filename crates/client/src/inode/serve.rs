@@ -79,8 +79,6 @@ impl Inode {
     ) -> usize {
         let cutoff = self.tenure.as_ref().and_then(|tenure| tenure.cutoff).unwrap_or(u64::MAX);
         let own = self.own_caller();
-        // Our kernel would not hear of a guest's change to a name that it has been lent.
-        let lent = self.is_kept(cx.now);
         let (inode, full) = (self.id, cx.sessions.is_full(self.id.set()));
         let (draft, mut riders, since) = match self.deferred.take().map(|deferred| *deferred) {
             Some(Deferred { draft, results, since }) => (Some(draft), results, since),
@@ -95,7 +93,6 @@ impl Inode {
             let Some(call) = self.queue.pop_front() else { break };
             // Nothing can change a deleted inode, so an update of one needs no record.
             let allowed = !call.is_update() || members.is_some() || view.cache.head.life == Life::Gone;
-            let allowed = allowed && !(lent && call.is_update() && call.guest().is_some());
             if !(allowed && call.serial < cutoff && count < limit && bytes < BATCH_BYTES) {
                 self.queue.push_back(call);
             } else if let Some((call, result)) = try_call(cx, &mut view, call, own, &mut self.queue) {

@@ -142,8 +142,6 @@ pub enum Edit {
     Unlink,
     /// Gives a directory a new parent.
     Parent(InodeId),
-    /// Changes nothing, and keeps other directory moves out meanwhile.
-    Guard,
 }
 
 /// Edits that have been checked and are kept possible, but happen only if their transaction commits.

@@ -102,7 +102,7 @@ impl ServerId {
 }
 
 impl InodeId {
-    /// Has no name. It hands out inode numbers, and puts directory moves in single file.
+    /// Has no name. It hands out inode numbers.
     pub const VOLUME: Self = Self(0);
     /// The top directory.
     pub const ROOT: Self = Self(1);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::head::{Attrs, Commit, Edit, FileLock, FileLockOwner, Intent};
 use crate::item::{Entry, Name};
-use crate::{ClientId, OpId, WallTime};
+use crate::{ClientId, InodeId, OpId, WallTime};
 
 /// An operation on one inode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub enum Look {
     Lookup(Name),
     /// Gives some of the [`Outcome::Entries`] after a position.
     List(u64),
+    /// Gives a directory's [`Outcome::Parent`], without waiting for a move.
+    Parent,
     /// Gives the bytes of a symlink's target.
     Target,
     /// Gives the bytes of an extended attribute.
@@ -146,6 +148,8 @@ pub enum Outcome {
     Entry(Option<Entry>),
     /// The next entries of a directory. None means that it has ended.
     Entries(Vec<Listed>),
+    /// The directory above; `None` if it is being moved.
+    Parent(Option<InodeId>),
     /// Names of extended attributes.
     Names(Vec<Name>),
     /// A file lock that is in the way.

@@ -118,6 +118,7 @@ impl View<'_> {
             Look::Read(bytes) => Outcome::Bytes(self.read(bytes.clone())?),
             Look::Lookup(name) => Outcome::Entry(self.entry(name)?),
             Look::List(after) => Outcome::Entries(self.list(*after)?),
+            Look::Parent => Outcome::Parent(self.parent()?),
             Look::Target => Outcome::Bytes(self.item(&Family::Target.key(&[]))?.ok_or(Error::Invalid)?),
             Look::Xattr(name) => Outcome::Bytes(self.item(&Family::Xattr.key(name))?.ok_or(Error::NoXattr)?),
             Look::Xattrs => Outcome::Names(self.xattr_names()?),

@@ -6,7 +6,7 @@
 use sixfold_proto::head::{Attrs, Commit, Edit, Head, Intent, Kind, Life};
 use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
 use sixfold_proto::op::{Listed, Look, Outcome};
-use sixfold_proto::{Error, OpId, wire};
+use sixfold_proto::{Error, InodeId, OpId, wire};
 
 use super::{Step, Stop, View};
 
@@ -58,6 +58,17 @@ impl View<'_> {
             Some(Listed { position, name, entry: wire::decode(&value).ok()? })
         };
         Ok(self.items(Key::entries_after(after), LISTED_MAX)?.into_iter().filter_map(listed).collect())
+    }
+
+    pub(super) fn parent(&self) -> Step<Option<InodeId>> {
+        let attrs = self.directory()?;
+        // A directory that has been removed still names the parent that it had.
+        if attrs.links == 0 {
+            return Err(Error::NotFound.into());
+        }
+        let mut edits = self.cache.head.intents.iter().flat_map(|intent| &intent.edits);
+        Ok((!edits.any(|edit| matches!(edit, Edit::Parent(to) if *to != attrs.parent)))
+            .then_some(attrs.parent))
     }
 
     pub(super) fn intend(&mut self, intent: &Intent) -> Step<Outcome> {
@@ -209,7 +220,7 @@ impl View<'_> {
             (Edit::Parent(parent), Life::Alive(attrs)) => {
                 _ = self.store_attrs(Attrs { parent: *parent, ..attrs })
             }
-            (Edit::Guard, _) | (_, Life::Unborn | Life::Gone) => {}
+            (_, Life::Unborn | Life::Gone) => {}
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The file system, built from operations on single inodes.
 
+mod ancestry;
 mod file;
 mod file_lock;
 mod hints;

@@ -23,7 +23,6 @@ use crate::Client;
 /// The one order of inodes: by rank, then by id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    Volume,
     /// Nobody else knows of it yet, and it must not be the inode that decides.
     Newborn,
     File,
@@ -34,7 +33,14 @@ enum Rank {
 pub(super) struct Transaction {
     edits: BTreeMap<(Rank, InodeId), Vec<Edit>>,
     /// Directories that get a new parent, and that parent.
-    moves: Vec<(InodeId, InodeId)>,
+    moves: BTreeMap<InodeId, InodeId>,
+}
+
+/// How one try at a transaction ended.
+enum Attempt {
+    Ended(Outcome),
+    /// It must give way to a move of this directory.
+    Withdrawn(InodeId),
 }
 
 impl Transaction {
@@ -51,8 +57,7 @@ impl Transaction {
     pub(super) fn move_directory(&mut self, directory: InodeId, from: InodeId, to: InodeId) {
         self.edit(directory, Edit::Parent(to));
         if from != to {
-            self.moves.push((directory, to));
-            self.edits.insert((Rank::Volume, InodeId::VOLUME), vec![Edit::Guard]);
+            self.moves.insert(directory, to);
         }
     }
 
@@ -64,11 +69,9 @@ impl Transaction {
 impl Client {
     /// Makes all the edits or none. Returns false if a name no longer leads where they expect.
     pub(super) async fn transact(&self, transaction: &Transaction) -> Result<bool> {
-        // Loans are waited out before the guard is laid, or every move in line would wait for them too.
-        for &(directory, _) in &transaction.moves {
-            self.reclaim_name(directory).await.map_err(nothing_changed)?;
-        }
+        let mut tries = 0;
         loop {
+            tries += 1;
             let tx = {
                 let shared = &mut self.engine().shared;
                 shared.ids.op(shared.clock.wall())
@@ -76,7 +79,7 @@ impl Client {
             let mut others = Vec::new();
             let outcome = self.attempt(transaction, tx, &mut others).await;
             let decider = transaction.decider();
-            let committed = outcome == Ok(Outcome::Done);
+            let committed = matches!(outcome, Ok(Attempt::Ended(Outcome::Done)));
             // If the commit itself is in doubt, the intents stay for those who can reach its inode.
             if !others.is_empty() && !matches!(outcome, Err(Error::Unknown { .. })) {
                 let client = self.clone();
@@ -85,8 +88,9 @@ impl Client {
                 );
             }
             match outcome {
-                Ok(Outcome::Fenced(time)) => self.engine().shared.ids.witness(time),
-                Ok(_) => return Ok(committed),
+                Ok(Attempt::Withdrawn(ancestor)) => self.give_way(ancestor, tx, tries).await?,
+                Ok(Attempt::Ended(Outcome::Fenced(time))) => self.engine().shared.ids.witness(time),
+                Ok(Attempt::Ended(_)) => return Ok(committed),
                 Err(error) => return Err(error),
             }
         }
@@ -156,9 +160,9 @@ impl Client {
         transaction: &Transaction,
         tx: OpId,
         others: &mut Vec<InodeId>,
-    ) -> Result<Outcome> {
+    ) -> Result<Attempt> {
         let (decider, mut last_edits) = (transaction.decider(), Vec::new());
-        for (&(rank, inode), edits) in &transaction.edits {
+        for (&(_, inode), edits) in &transaction.edits {
             let loses_name = inode.is_directory()
                 && edits.iter().any(|edit| matches!(edit, Edit::Parent(_) | Edit::Unlink));
             if inode == decider && !loses_name {
@@ -167,31 +171,21 @@ impl Client {
             }
             others.push(inode);
             let intend = Update::Intend(Intent { tx, decider, edits: edits.clone() });
-            match self.update(inode, intend).await.map_err(nothing_changed)? {
-                Outcome::Done if rank == Rank::Volume => self.check_moves(&transaction.moves).await?,
-                Outcome::Done if loses_name => self.reclaim_name(inode).await.map_err(nothing_changed)?,
-                Outcome::Done => {}
-                refusal => {
-                    others.pop();
-                    return Ok(refusal);
-                }
+            let outcome = self.update(inode, intend).await.map_err(nothing_changed)?;
+            if outcome != Outcome::Done {
+                others.pop();
+                return Ok(Attempt::Ended(outcome));
+            }
+            if let Some(&parent) = transaction.moves.get(&inode)
+                && let Some(ancestor) = self.check_ancestry(inode, parent).await?
+            {
+                return Ok(Attempt::Withdrawn(ancestor));
+            }
+            if loses_name {
+                self.reclaim_name(inode).await.map_err(nothing_changed)?;
             }
         }
-        self.update(decider, Update::Commit(Commit { tx, others: others.clone() }, last_edits)).await
-    }
-
-    /// Refuses to put a directory inside itself. Under the guard, no other directory can move.
-    async fn check_moves(&self, moves: &[(InodeId, InodeId)]) -> Result<()> {
-        for &(moved, mut ancestor) in moves {
-            while ancestor != InodeId::ROOT {
-                if ancestor == moved {
-                    return Err(Error::Invalid);
-                }
-                // A directory that has been removed still names the parent that it had.
-                let attrs = self.stat(ancestor).await?;
-                ancestor = if attrs.links > 0 { attrs.parent } else { return Err(Error::NotFound) };
-            }
-        }
-        Ok(())
+        let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits);
+        self.update(decider, commit).await.map(Attempt::Ended)
     }
 }

@@ -1,5 +1,107 @@
 # Bugs that the checks found
 
+## With the simulator
+
+The simulator first ran a few minutes after the client and server first compiled. 8 of its first 300 seeds
+failed, one of them through its own fault. These are the bugs that it found in them, worst first.
+
+A seed replays exactly only on the code that it failed on, which is the parent of the commit named. The
+seeds in `crates/sim/tests/seeds.rs` were therefore found afresh, by putting fixed bugs back in.
+
+### Lost data
+
+All three are one mistake in three shapes: repair gave up a copy that was still needed, or counted one that
+was not there. Each left a saved version on three servers, so the inode could never be read again. Each
+needed a barrier, a laggard and a lost disk at once, all within the fault budget.
+
+**Repair to a barrier spoiled the fifth copy of what came before** (seeds 54 and 200, fixed in 39bf5b9).
+A barrier was on four servers. A fifth, which held the saved version under it, marked its copy partial so
+as to copy the barrier. That left the saved version on four, and then one of them lost its disk. A server
+that has the barrier's `prev` now fetches the barrier and applies it in one step. We considered never
+repairing to a barrier at all, which is simpler, but then five servers can be stuck for want of a version
+that only one of them has applied.
+
+**A barrier was counted before it was synced** (seed 7509, fixed in a159e19). A laggard saw a barrier on
+four servers, learned it, and so called it saved. One of the four had a slow disk and had only logged it.
+That one lost power and another lost its disk. Grants showed only what was synced, but the answer to
+`Inspect` did not. Our first fix hid the unsynced barrier's head and still counted its stamp; the same seed
+failed again.
+
+**Repair to an older barrier spoiled a newer one** (seed 47592, fixed in e63c0dc). A server held barrier B2,
+which repeats B1. It heard that B1 was saved, found that it did not have B1, and marked its copy partial. A
+later barrier now counts as having the target, and that is checked again in the step that marks the copy.
+This failed once in 100,000 seeds.
+
+### Wrong answers
+
+**A rename was carried out in one directory and dropped in the other** (seed 1093, fixed in 39bf5b9). Its
+decider was a new directory whose birth was committed but not yet resolved. A server took the rename for
+abandoned and asked the decider, which said "not committed" but raised no fence, since it was not alive
+yet. The commit had been waiting behind the birth, and went through afterwards.
+
+**An exchange succeeded and did nothing** (seed 28219, fixed in fa2164c). It looked its two names up while
+another exchange ran, saw one inode under both, and so had nothing to do. It did look again to be sure, and
+a second exchange showed it the same. Two equal looks prove nothing about a moment in between. It now
+confirms both names with a transaction that changes nothing. Refusals that come out of a transaction
+(`ENOTEMPTY`, `EINVAL`) are still confirmed only by looking again; no seed has caught that.
+
+**An open file was deleted** (seed 9515, fixed in a159e19). Servers delete what has no name at two looks
+2.5 s apart. The first look saw the file unborn and the second saw it unlinked. In between it had been
+born, opened and unlinked, and the open had not been reported yet.
+
+**`EINVAL` for a move into a removed directory** (seeds 2212, 4854 and 4939, fixed in 6def7c7). The loop check
+followed the parent that the removed directory still named. The right error is `ENOENT`.
+
+**`ENOSPC` for ever from disks with room** (seed 76763, fixed in e63c0dc). A client was welcomed at a moment
+when a disk was full. The room came back before the server's next tick, which so saw no change to report.
+What was last told is now kept for each session.
+
+### Refusals and hangs
+
+**With two servers down, names that were being changed could not be read** (seeds 401, 738, 882 and seven
+more in 5,000, fixed in 6def7c7). Getting past an intent took two writes. So a file that had just been
+created, and acknowledged, was unreadable for the whole outage. This was a gap in the protocol, not in the
+code. A look now reads the deciders and goes by what they say.
+
+**A handoff held everybody up for 3 s** (seeds 3304, 3305, 4991 and 7171, fixed in fa2164c). A holder
+releases right behind its last record. One member had parked that record, and once the grant was gone could
+never accept it. With another server down, the holder waited for that fifth answer until its timeout, and
+sat on its next grants meanwhile. The server now says so when the release arrives.
+
+**Two `per-op` clients passed a lock back and forth for ever** (seeds 19 and 178, fixed in 39bf5b9). Each had
+a call that had once met an intent. A recalled holder does not keep the lock for such a call, so each wrote
+its mark and let go without trying it again. Being blocked now lasts for one tenure.
+
+**Renames under `per-op` took over a second** (seeds 25822 and 26151, eased in a159e19). With nine or twelve
+tasks on three names, every step of every transaction paid for three records, and a rename that loses a race
+starts again. Only the commit is marked now. That is a fairer yardstick too. A rename can still lose any
+number of races in principle.
+
+### Healing that never finished
+
+**A deleted inode began a second history** (seeds 4388 and 16465, fixed in 15efae8 and fa2164c). Once its
+tombstone is erased, an inode looks unborn. A `per-op` mark, a receipt or a late reap then wrote record 1
+again, beside a server with an old copy at record 2, and neither side could be repaired to the other.
+Nothing but a birth is now written to an inode with no records.
+
+**A tombstone never got its fifth copy** (seed 296, fixed in 39bf5b9). It was a barrier on four. The other two
+servers had no trace of the inode, and so saw no reason to take a tombstone.
+
+**A server said for ever that it was behind** (seeds 140 and 1208, fixed in 39bf5b9). A sweep's repair failed
+and left the inode on the list. The server then caught up by other means, and nothing looked at it again.
+
+### Failures that were the checks' own
+
+- **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.
+  Others read the file without it, and 14 ms later it ran. No design can rule that out, since the message may
+  still be on the wire, so the promise has an edge there, now stated in `docs/PROTOCOL.md`. The check gives
+  a crashed call until the last deadline that its client put on a relay, and no longer.
+- **A retry on a deleted inode** (seeds 76838 and 81540, e63c0dc). A server died during an update of an inode
+  that had been deleted long before. The retry had no receipt to go by and failed as unknown, in a run where
+  nothing may fail. Such an ending is now judged as `Gone`: the inode must have had no name, must not have
+  been open, and must not have changed.
+- **A wake-up at the end of time** (seed 4, a6bc1f4) overflowed in the simulated clock and came at once.
+
 ## With real processes
 
 These were found by a reviewer who had not written the code, on one machine with 32 cores and load averages of 50 to 130.

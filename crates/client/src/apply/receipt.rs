@@ -52,9 +52,14 @@ impl View<'_> {
         let is_birth = |edit: &Edit| matches!(edit, Edit::Birth { .. });
         let births =
             matches!(call.update(), Some(Update::Intend(intent)) if intent.edits.iter().any(is_birth));
-        if self.cache.head.life == Life::Gone || self.cache.is_blank() && !births {
+        // A birth in doubt may have happened, and been undone and forgotten since. It can take a new id.
+        if self.cache.head.life == Life::Gone || self.cache.is_blank() && (!births || call.in_doubt) {
             // The receipts have gone too, and a new one would start the inode's history again.
-            return Some(Tried::Done(if call.in_doubt { unknown } else { Err(Error::Gone(self.inode)) }));
+            return Some(Tried::Done(if call.in_doubt && !births {
+                unknown
+            } else {
+                Err(Error::Gone(self.inode))
+            }));
         }
         if !caller.clean {
             if self.item_among(&key, Family::Receipt.keys()).is_err() {

@@ -93,6 +93,10 @@ impl Client {
                 Ok(Attempt::Ended(_)) => return Ok(committed),
                 Err(error) => return Err(error),
             }
+            // An inode is born once. By now this one may have been tidied away without a trace.
+            if let Some((Rank::Newborn, inode)) = transaction.edits.keys().next() {
+                return Err(Error::Gone(*inode));
+            }
         }
     }
 

@@ -21,6 +21,8 @@ const GRACE: Duration = Duration::from_millis(50);
 const PARTIAL_MAX: Duration = Duration::from_millis(200);
 /// The pause after a try that failed, in which others get their chance.
 const BACK_OFF: Duration = Duration::from_millis(40);
+/// A laggard is told again and again, since it may have been busy repairing to an older version.
+const PROMPT_EVERY: Duration = Duration::from_millis(100);
 
 impl Inode {
     pub(super) fn handle_lock_reply(&mut self, cx: &mut Context, slot: usize, reply: InodeReply) {
@@ -243,8 +245,11 @@ impl Inode {
         // A laggard hears of saved stamps with each record, but now no record can be sent.
         let saved = self.pipeline.saved();
         for slot in (0..SET_SIZE).filter(|_| short) {
-            if tenure.seats[slot].held.is_some() && !tenure.is_in_step(slot) && !tenure.seats[slot].prompted {
-                tenure.seats[slot].prompted = true;
+            if tenure.seats[slot].held.is_some()
+                && !tenure.is_in_step(slot)
+                && cx.now >= tenure.seats[slot].prompt_at
+            {
+                tenure.seats[slot].prompt_at = cx.now + PROMPT_EVERY;
                 let news = if saved >= tenure.start {
                     InodeRequest::Saved(saved)
                 } else {

@@ -86,7 +86,7 @@ impl Inode {
         else {
             return;
         };
-        tenure.seats.iter_mut().for_each(|seat| seat.prompted = false);
+        tenure.seats.iter_mut().for_each(|seat| seat.prompt_at = cx.now);
         let stamp = Stamp { epoch, seq: tip.seq.max(base.seq) + 1, tenure: tenure.lock.tenure };
         let whole = Spare::Whole(draft.runs.clone());
         send_record(cx, self.id, Shape { stamp, prev, members: asked, saved: base }, &draft, |_| {

@@ -48,8 +48,8 @@ pub(super) struct Seat {
     /// The last record that it was not sent.
     pub(super) missed: Stamp,
     pub(super) held: Option<Held>,
-    /// It has been told that it is behind.
-    pub(super) prompted: bool,
+    /// When it may next be told that it is behind.
+    pub(super) prompt_at: Instant,
 }
 
 /// A grant that has not been given back or revoked.

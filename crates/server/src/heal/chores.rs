@@ -78,7 +78,11 @@ impl Healer {
         views: Vec<(ServerId, Inspected)>,
     ) {
         let others = || views.iter().map(|(_, view)| view);
-        let ahead = |view: &Inspected| view.standing.saved > now.standing.saved;
+        // Repair leaves a later barrier alone unless the inode is deleted, so only a takeover settles that.
+        let ahead = |view: &Inspected| {
+            let has_later_barrier = now.standing.barrier && now.standing.last > view.standing.saved;
+            view.standing.saved > now.standing.saved && (!has_later_barrier || view.head.life == Life::Gone)
+        };
         if now.standing.partial || others().any(ahead) {
             return self.catch_up(inode, &views);
         }

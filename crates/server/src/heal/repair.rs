@@ -226,7 +226,13 @@ impl Core {
         head: Head,
         saved: bool,
     ) -> core::Result<Found> {
-        if !(saved && has_no_trace(&self.store.replica(inode)?.standing)) && self.is_behind(inode, stamp)? {
+        let ours = self.store.replica(inode)?.standing;
+        let lacks = if saved {
+            !has_no_trace(&ours) && (ours.partial || ours.saved < stamp)
+        } else {
+            self.is_behind(inode, stamp)?
+        };
+        if lacks {
             self.make_whole(inode, stamp, head)?;
         }
         self.parked.remove(&inode);

@@ -8,6 +8,7 @@ that things ended; they are not benchmarks. Runs marked † were made before dir
 |---|---|
 | pjdfstest, whole, twice † and once after | 8,798 checks pass; see [SEMANTICS.md](../docs/SEMANTICS.md#conformance) |
 | fsx 0.3.2, ten seeds at once on four mounts, 100,000 operations each | clean, in under 6 minutes |
+| fsx, one run of 1,000,000 operations on a file of 256 KiB, with six servers keeping their data in memory | clean |
 | fio †, four jobs of 128 MiB, `libaio`, random sizes of 512 B to 256 KiB, `crc32c` | verifies on the same mount and on another |
 | `tar` † of `/usr/include`, 8,759 entries, then `diff -r` through another mount | equal |
 | `rsync -aHX` † between two mounts, with hard links and attributes added, compared by checksum through two more | equal |
@@ -25,7 +26,7 @@ remembers when another machine changes something, and probing for that: see [mou
 A single fsx run of a million operations got slower and slower, and we suspected that a file rewritten so often had
 broken into too many extents. But the servers were nearly idle. This fsx never unmaps after a mapped read; it had 63,142
 mappings of the file, near the kernel's limit, and spent its time searching them. We stopped it, and one like it, with
-no mismatch so far.
+no mismatch so far. The million-operation run above used a copy of fsx with that one `munmap` added.
 
 ## Races between mounts
 

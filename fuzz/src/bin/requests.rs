@@ -10,9 +10,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeRequest, Request};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
 use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{BootId, ClientId, Clock, InodeId, Instant, ServerId, SetId, VolumeId, WallTime};
+use sixfold_proto::{
+    BootId, ClientId, Clock, GrantId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId,
+    WallTime,
+};
 use sixfold_server::{Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
@@ -32,9 +35,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         };
         if let Request::Inode(inode, request) = &mut request {
             *inode = InodeId::new(inode.0 >> 1, SetId(0), inode.is_directory());
-            if let InodeRequest::Relay(relay) = request {
-                relay.start_by = set.clock.now() + LEASE_MAX;
-            }
+            set.make_plausible(*inode, request);
         }
         set.ask(|server| (spared >> server.0 & 1 == 0).then(|| request.clone()));
         set.wait(Duration::from_millis(10) * pause.into());
@@ -62,6 +63,8 @@ struct Set {
     clock: Arc<Time>,
     servers: Vec<Server>,
     events: VecDeque<(usize, Event)>,
+    /// The latest that each server has given the caller.
+    grants: [Option<GrantId>; SET_SIZE],
 }
 
 impl Set {
@@ -73,13 +76,31 @@ impl Set {
             client.host = Some(server);
             Server::new(Config { client, boot: BootId(0) }, store, clock.clone())
         });
-        let mut set = Self { servers: servers.collect(), clock, events: VecDeque::new() };
+        let mut set =
+            Self { servers: servers.collect(), clock, events: VecDeque::new(), grants: [None; SET_SIZE] };
         set.wait(2 * LEASE_MAX);
         let (client, lease) = (ClientId(0), LEASE_MAX);
         let hello =
             |server| Hello { volume, server, client, serial: 0, lease, host: None, name: String::new() };
         set.ask(|server| Some(Request::Hello(hello(server))));
         set
+    }
+
+    /// Fills in what chance would hardly get right, so that the request gets past the first checks.
+    fn make_plausible(&mut self, inode: InodeId, request: &mut InodeRequest) {
+        match request {
+            InodeRequest::Relay(relay) => relay.start_by = self.clock.now() + LEASE_MAX,
+            InodeRequest::Append { record, .. } => {
+                let (tenure, ticket) = (TenureId(0), OpId { time: WallTime(0), client: ClientId(0) });
+                let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
+                self.ask(|_| Some(Request::Inode(inode, InodeRequest::Lock(lock.clone()))));
+                let record = Arc::make_mut(record);
+                record.members = self.grants;
+                record.stamp.seq = record.stamp.seq.max(record.prev.seq.saturating_add(1));
+            }
+            InodeRequest::Prepare { grant, .. } => *grant = self.grants[0].unwrap_or(*grant),
+            _ => {}
+        }
     }
 
     fn ask(&mut self, request: impl Fn(ServerId) -> Option<Request>) {
@@ -119,6 +140,10 @@ impl Set {
         self.events.extend(actions.into_iter().filter_map(|action| match action {
             Action::Send(to, request) if to.set() == SetId(0) => {
                 Some((to.slot(), Event::Request(LinkId(slot as u64), request)))
+            }
+            Action::Reply(CALLER, Reply::Inode(_, InodeReply::Granted(_, grant))) => {
+                self.grants[slot] = Some(grant.id);
+                None
             }
             Action::Reply(link, reply) if link != CALLER => {
                 Some((link.0 as usize, Event::Reply(ServerId(slot as u16), reply)))

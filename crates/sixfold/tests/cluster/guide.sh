@@ -31,12 +31,12 @@ systemctl() {
 }
 export -f systemctl
 
-# Usage: overlay FOLDER [MORE-FILES]. Changes to the folder then stay within this mount namespace.
+# Usage: overlay FOLDER MORE-FILES. Changes to the folder then stay within this mount namespace.
 overlay() {
   local changes
   changes=$(mktemp -d "$work/overlays/XXXXXX")
   mkdir "$changes"/{upper,work}
-  mount -t overlay overlay -o "lowerdir=${2:+$2:}$1,upperdir=$changes/upper,workdir=$changes/work" "$1"
+  mount -t overlay overlay -o "lowerdir=$2:$1,upperdir=$changes/upper,workdir=$changes/work" "$1"
 }
 
 # The administrator's machine is this one, and has the switch.
@@ -44,6 +44,7 @@ set_up_machines() {
   mkdir overlays admin
   mount -t tmpfs none overlays
   dpkg-deb --extract "$("$source/packaging/build-deb" "$program" .)" package
+  touch package/etc/{hosts,fstab}
   overlay /usr package/usr
   overlay /etc package/etc
   ip link set lo up
@@ -54,7 +55,7 @@ set_up_machines() {
     number=$((number + 1))
     echo "10.6.0.$number $host" >>/etc/hosts
     mkdir -p "hosts/$host"/{etc,log,lib/sixfold,run,mnt}
-    touch "hosts/$host/fstab" /etc/fstab
+    touch "hosts/$host/fstab"
     read -r pid < <(unshare --mount --net sh -c 'echo $$; exec sleep infinity')
     echo "$pid" >"hosts/$host/pid"
     ip link add name "$host" up master switch type veth peer name wire netns "$pid"

@@ -18,7 +18,7 @@ pub fn encode(stripes: &Stripes, index: usize) -> Cells {
         let mut cells = Vec::with_capacity(run.len() / DATA_CELLS);
         for stripe in run.chunks_exact(STRIPE) {
             match (index, stripe.as_chunks::<CELL>().0) {
-                (SUM, [a, b, c, d]) => cells.extend((0..CELL).map(|i| a[i] ^ b[i] ^ c[i] ^ d[i])),
+                (SUM, [a, b, c, d]) => cells.extend((0..CELL).map(|i| add(a[i], b[i], c[i], d[i]))),
                 (WEIGHTED, [a, b, c, d]) => cells.extend((0..CELL).map(|i| weigh(a[i], b[i], c[i], d[i]))),
                 (_, data) => cells.extend_from_slice(&data[index]),
             }
@@ -42,23 +42,17 @@ pub fn decode(cells: [Option<&[u8]>; SET_SIZE], out: &mut Vec<u8>) -> bool {
     let data = out[start..].as_chunks_mut::<CELL>().0;
 
     // With zeros in place of the lost cells, each parity is off by exactly their share of it.
-    let sum_of_lost = |sum: &Cell, data: &[Cell]| -> Cell {
-        std::array::from_fn(|i| sum[i] ^ data[0][i] ^ data[1][i] ^ data[2][i] ^ data[3][i])
-    };
-    let weight_of_lost = |weighted: &Cell, data: &[Cell]| -> Cell {
-        std::array::from_fn(|i| weighted[i] ^ weigh(data[0][i], data[1][i], data[2][i], data[3][i]))
-    };
     let mut lost = (0..DATA_CELLS).filter(|&index| cells[index].is_none());
     match (lost.next(), lost.next(), cells[SUM], cells[WEIGHTED]) {
-        (Some(x), None, Some(sum), _) => data[x] = sum_of_lost(sum, data),
+        (Some(x), None, Some(sum), _) => data[x] = remainder(sum, data, add),
         (Some(x), None, None, Some(weighted)) => {
-            data[x] = scale(weight_of_lost(weighted, data), INVERSE[1 << x]);
+            add_scaled(&remainder(weighted, data, weigh), INVERSE[1 << x], &mut data[x]);
         }
         (Some(x), Some(y), Some(sum), Some(weighted)) => {
-            let both = sum_of_lost(sum, data);
-            let without_y = add(weight_of_lost(weighted, data), &scale(both, 1 << y));
-            data[x] = scale(without_y, INVERSE[1 << x | 1 << y]);
-            data[y] = add(both, &data[x]);
+            let (both, mut without_y) = (remainder(sum, data, add), remainder(weighted, data, weigh));
+            add_scaled(&both, 1 << y, &mut without_y);
+            add_scaled(&without_y, INVERSE[1 << x | 1 << y], &mut data[x]);
+            data[y] = remainder(sum, data, add);
         }
         _ => {}
     }
@@ -92,19 +86,25 @@ fn weigh(a: u8, b: u8, c: u8, d: u8) -> u8 {
     a ^ double(b ^ double(c ^ double(d)))
 }
 
-fn add(left: Cell, right: &Cell) -> Cell {
-    std::array::from_fn(|i| left[i] ^ right[i])
+fn add(a: u8, b: u8, c: u8, d: u8) -> u8 {
+    a ^ b ^ c ^ d
 }
 
-fn scale(mut cell: Cell, mut factor: u8) -> Cell {
-    let mut product = [0; CELL];
-    while factor != 0 {
-        if factor & 1 == 1 {
-            product = add(product, &cell);
-        }
-        (cell, factor) = (cell.map(double), factor >> 1);
+/// What is left of a parity cell once `data` has been taken out of it.
+fn remainder(parity: &Cell, data: &[Cell], combine: impl Fn(u8, u8, u8, u8) -> u8) -> Cell {
+    let (mut left, data) = (*parity, &data[..DATA_CELLS]);
+    for (i, byte) in left.iter_mut().enumerate() {
+        *byte ^= combine(data[0][i], data[1][i], data[2][i], data[3][i]);
     }
-    product
+    left
+}
+
+/// One pass with no branch in it, so that it is vectorized.
+fn add_scaled(cell: &Cell, factor: u8, to: &mut Cell) {
+    let masks: [u8; 8] = std::array::from_fn(|bit| (factor >> (7 - bit) & 1).wrapping_neg());
+    for (to, byte) in to.iter_mut().zip(cell) {
+        *to ^= masks.iter().fold(0, |product, mask| double(product) ^ byte & mask);
+    }
 }
 
 #[cfg(test)]

@@ -28,6 +28,9 @@ const ALONE_AFTER: Duration = Duration::from_millis(5);
 /// The server stands still for a sync only while its disk is at least this quick.
 const QUICK_SYNC: Duration = Duration::from_millis(1);
 const DISK_THREADS_MAX: usize = 32;
+/// A write may have to wait behind every large read that is under way: at the disk, and again for the
+/// server while their replies are sent. So there are only enough to keep both busy.
+const STREAM_THREADS_MAX: usize = 4;
 const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 const KEPT_VOLUME: &str = "sixfold-volume.toml";
 
@@ -190,6 +193,7 @@ impl Machine for Host {
             match job.is_urgent() {
                 true if may_stand_still && here.is_none() => here = Some(job),
                 true => disk.log.submit(job),
+                false if job.is_large_read() => disk.stream.submit(job),
                 false => disk.other.submit(job),
             }
         }
@@ -201,18 +205,23 @@ impl Machine for Host {
 
 struct DiskThreads {
     log: Pool<Job>,
+    stream: Pool<Job>,
     other: Pool<Job>,
 }
 
 impl DiskThreads {
     fn new(runtime: &Runtime<Host>) -> Self {
-        let pool = |name| {
+        let pool = |name, threads_max| {
             let runtime = runtime.clone();
-            Pool::new(name, DISK_THREADS_MAX, move |job: Job| {
+            Pool::new(name, threads_max, move |job: Job| {
                 let done = run_job(job);
                 runtime.with(|host| host.finish(done));
             })
         };
-        Self { log: pool("log"), other: pool("disk") }
+        Self {
+            log: pool("log", DISK_THREADS_MAX),
+            stream: pool("stream", STREAM_THREADS_MAX),
+            other: pool("disk", DISK_THREADS_MAX),
+        }
     }
 }

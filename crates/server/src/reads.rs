@@ -9,6 +9,8 @@ use sixfold_store::Read;
 
 use crate::core::{Core, Result};
 
+const LARGE_READ_CELLS: u64 = 64;
+
 /// Disk work, to be done on any thread.
 pub struct Job(Work);
 
@@ -58,6 +60,11 @@ impl Job {
     /// Whether this is a sync that a writer waits for, which must never queue behind other work.
     pub fn is_urgent(&self) -> bool {
         matches!(&self.0, Work::Store(job, _) if job.is_urgent())
+    }
+
+    /// Whether this reads enough to be part of a stream.
+    pub fn is_large_read(&self) -> bool {
+        matches!(&self.0, Work::Read(_, _, read) if read.count() >= LARGE_READ_CELLS)
     }
 }
 

@@ -29,6 +29,11 @@ impl Read {
         self.spans.iter().any(|span| span.addresses().is_some())
     }
 
+    /// How many cells it covers.
+    pub fn count(&self) -> u64 {
+        self.spans.iter().map(Span::count).sum()
+    }
+
     /// Gets the cells. Damaged ones are left out.
     pub fn load(self) -> Fragment {
         Fragment {

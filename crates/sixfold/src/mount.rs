@@ -23,7 +23,7 @@ pub(crate) struct Args {
     /// How to take locks. Every mode keeps every promise.
     #[arg(long, value_name = "MODE", default_value_t)]
     locking: Locking,
-    /// The most memory to use for cached data.
+    /// The most memory to use for cached data. An idle mount keeps an eighth of it.
     #[arg(long, value_name = "MIB")]
     cache: Option<u32>,
     /// Refuse every change, as a mount with a read-only credential always does.

@@ -60,14 +60,15 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn new(registry: Registry, access: Access) -> Self {
+    /// Its links get ids from `before_first` on.
+    pub(crate) fn new(registry: Registry, access: Access, before_first: LinkId) -> Self {
         Self {
             registry,
             access: Arc::new(access),
             news: None,
             scratch: vec![0; TURN_BYTES],
             links: FxHashMap::default(),
-            next_id: 0,
+            next_id: before_first.0,
             servers: FxHashMap::default(),
             faults: FxHashMap::default(),
             readable: VecDeque::new(),

@@ -4,6 +4,8 @@
 //! thread that has work for the machine takes the mutex, runs the machine and writes to the sockets
 //! itself, so no message waits for a second thread to wake.
 //!
+//! A server's connections to its clients are apart from that, in [`lanes`](crate::lane).
+//!
 //! Handshakes cost far more than messages, and none is done under the mutex. A call has a thread of its
 //! own until it is through, and callers are answered at the [`door`].
 
@@ -16,16 +18,21 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token};
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::access::Role;
+use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::{Clock, Instant, ServerId};
 
+use crate::channel::Channel;
 use crate::door::{self, Doorstop};
+use crate::lane::{Arrivals, Lane, Mail, lane_of};
 use crate::links::Links;
 use crate::system::Alarm;
 use crate::{Access, SystemClock, Volume};
 
 const ALARM: Token = Token(usize::MAX);
-const BATCH_EVENTS_MAX: usize = 256;
+/// A batch is what the machine does between two chances for others to have it.
+const BATCH_EVENTS_MAX: usize = 64;
+const LANES_MAX: usize = 3;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// A running machine. Clones share it, and it stops when the last of them is dropped.
@@ -44,6 +51,7 @@ struct Node<M> {
     volume_file: Option<PathBuf>,
     door: Option<Doorstop>,
     links: Links,
+    lanes: Arc<[Lane]>,
     alarm: Alarm,
     tidy_at: Instant,
     /// Kept between runs for its capacity.
@@ -61,7 +69,12 @@ impl<M: Machine + 'static> Runtime<M> {
     /// Starts to drive `machine`, whose clock must be the [`SystemClock`].
     pub fn start(machine: M, access: &Access, post: Option<Post>) -> io::Result<Self> {
         let poll = Poll::new()?;
-        let links = Links::new(poll.registry().try_clone()?, access.clone());
+        let links = Links::new(poll.registry().try_clone()?, access.clone(), LinkId(0));
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let lane_count = if post.is_some() { (cores / 2).clamp(1, LANES_MAX) } else { 0 };
+        let lane_polls: Vec<Poll> = (0..lane_count).map(|_| Poll::new()).collect::<io::Result<_>>()?;
+        let lanes = lane_polls.iter().enumerate().map(|(index, poll)| Lane::new(index, poll, access.clone()));
+        let lanes: Arc<[Lane]> = lanes.collect::<io::Result<_>>()?;
         let alarm = Alarm::new(poll.registry(), ALARM)?;
         let runtime = Self(Arc::new_cyclic(|this| {
             Mutex::new(Node {
@@ -69,6 +82,7 @@ impl<M: Machine + 'static> Runtime<M> {
                 volume_file: None,
                 door: None,
                 links,
+                lanes: lanes.clone(),
                 alarm,
                 tidy_at: SystemClock.now() + TIDY_EVERY,
                 actions: Vec::new(),
@@ -77,10 +91,23 @@ impl<M: Machine + 'static> Runtime<M> {
         }));
         let node = Arc::downgrade(&runtime.0);
         thread::Builder::new().name("network".into()).spawn(move || Self::poll_until_dropped(poll, &node))?;
+        for (index, poll) in lane_polls.into_iter().enumerate() {
+            let (node, lanes) = (Arc::downgrade(&runtime.0), lanes.clone());
+            thread::Builder::new()
+                .name("lane".into())
+                .spawn(move || Self::drive_lane(poll, &lanes, index, &node))?;
+        }
         if let Some(Post { listener, volume_file }) = post {
             let (this, mut node) = (Arc::downgrade(&runtime.0), runtime.lock());
-            let admit =
-                move |channel, address| Self::with_links(&this, |links| links.admit(channel, address));
+            let mut turn = 0;
+            let admit = move |channel: Channel, address| {
+                if let Role::Server(_) = channel.peer.role {
+                    return Self::with_links(&this, |links| links.admit(channel, address));
+                }
+                turn = (turn + 1) % lanes.len();
+                lanes[turn].post(Mail::Admit(Box::new(channel), address));
+                lanes[turn].dispatch();
+            };
             node.door = Some(door::open(listener, access.credential.clone(), admit)?);
             node.volume_file = volume_file;
         }
@@ -92,10 +119,7 @@ impl<M: Machine + 'static> Runtime<M> {
     ///
     /// The machine is locked meanwhile, so nothing that it runs may use the runtime.
     pub fn with<R>(&self, work: impl FnOnce(&mut M) -> R) -> R {
-        let mut node = self.lock();
-        let result = work(&mut node.machine);
-        node.run();
-        result
+        self.visit(None, |node| work(&mut node.machine))
     }
 
     /// Closes every connection and drops the machine. Waits for the other clones to be dropped first.
@@ -123,10 +147,24 @@ impl<M: Machine + 'static> Runtime<M> {
     /// For threads that must not keep the node alive.
     fn with_links(node: &Weak<Mutex<Node<M>>>, work: impl FnOnce(&mut Links)) {
         if let Some(runtime) = node.upgrade().map(Self) {
-            let mut node = runtime.lock();
-            work(&mut node.links);
-            node.run();
+            runtime.visit(None, |node| work(&mut node.links));
         }
+    }
+
+    /// Calls `work` and runs the machine. The lane `own` will deliver its mail by itself.
+    fn visit<R>(&self, own: Option<usize>, work: impl FnOnce(&mut Node<M>) -> R) -> R {
+        let mut node = self.lock();
+        let result = work(&mut node);
+        node.run();
+        let lanes = node.lanes.clone();
+        // Under load this thread would be back before a waiter woke, and a finished sync would starve.
+        MutexGuard::unlock_fair(node);
+        lanes
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| own != Some(*index))
+            .for_each(|(_, lane)| lane.dispatch());
+        result
     }
 
     fn lock(&self) -> MutexGuard<'_, Node<M>> {
@@ -137,17 +175,43 @@ impl<M: Machine + 'static> Runtime<M> {
         let mut events = Events::with_capacity(BATCH_EVENTS_MAX);
         let mut more = false;
         loop {
-            // The alarm dies with the node, so only a timeout can end this thread.
-            match poll.poll(&mut events, Some(if more { Duration::ZERO } else { 2 * TIDY_EVERY })) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                polled => polled.expect("a valid epoll descriptor does not fail"),
-            }
+            wait(&mut poll, &mut events, more);
             let Some(runtime) = node.upgrade().map(Self) else { return };
-            let mut node = runtime.lock();
-            more = node.handle_batch(&events);
-            // Under load this thread would be back before a waiter woke, and a finished sync would starve.
-            MutexGuard::unlock_fair(node);
+            more = runtime.visit(None, |node| node.handle_batch(&events));
         }
+    }
+
+    fn drive_lane(mut poll: Poll, lanes: &[Lane], index: usize, node: &Weak<Mutex<Node<M>>>) {
+        let (mut events, mut arrivals) = (Events::with_capacity(BATCH_EVENTS_MAX), Arrivals::default());
+        let mut more = false;
+        loop {
+            wait(&mut poll, &mut events, more);
+            let Some(runtime) = node.upgrade().map(Self) else { return };
+            more = lanes[index].receive(&events, &mut arrivals);
+            if !arrivals.is_empty() {
+                runtime.visit(Some(index), |node| {
+                    arrivals.events.drain(..).for_each(|event| node.machine.handle(event));
+                    arrivals.volume.take().into_iter().for_each(|volume| node.adopt(volume));
+                });
+            }
+            more |= lanes[index].deliver();
+        }
+    }
+}
+
+/// Waits for sockets, unless there is `more` to do already. It also ends now and then by itself, so that
+/// a thread notices when its node is gone.
+fn wait(poll: &mut Poll, events: &mut Events, more: bool) {
+    match poll.poll(events, Some(if more { Duration::ZERO } else { 2 * TIDY_EVERY })) {
+        Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+        polled => polled.expect("a valid epoll descriptor does not fail"),
+    }
+}
+
+impl<M> Drop for Node<M> {
+    /// The lanes' connections close when their threads end.
+    fn drop(&mut self) {
+        self.lanes.iter().for_each(Lane::wake);
     }
 }
 
@@ -164,17 +228,21 @@ impl<M: Machine + 'static> Node<M> {
         if let Some(volume) = self.links.news.take() {
             self.adopt(volume);
         }
-        self.run();
         more
     }
 
     /// The file is synced on the spot: changes are rare, and whoever is told of one may rely on it.
     fn adopt(&mut self, volume: Volume) {
+        // Two lanes may have heard the same news.
+        if !volume.supersedes(&self.links.access.volume) {
+            return;
+        }
         tracing::info!(version = volume.version(), sets = volume.sets(), "the volume has changed");
         if let Some(Err(error)) = self.volume_file.as_ref().map(|path| volume.save(path)) {
             tracing::error!(%error, "after a restart, this server will have to hear of the change again");
         }
         self.machine.handle(Event::Grown(volume.open_sets()));
+        self.lanes.iter().for_each(|lane| lane.post(Mail::Adopt(volume.clone())));
         self.links.adopt(volume);
     }
 
@@ -184,6 +252,7 @@ impl<M: Machine + 'static> Node<M> {
         if now >= self.tidy_at {
             self.tidy_at = now + TIDY_EVERY;
             self.links.tidy();
+            self.lanes.iter().for_each(|lane| lane.post(Mail::Tidy));
         }
     }
 
@@ -202,6 +271,11 @@ impl<M: Machine + 'static> Node<M> {
     }
 
     fn act(&mut self, action: Action) {
+        if let Action::Reply(link, _) | Action::Close(link) = action
+            && let Some(lane) = lane_of(link)
+        {
+            return self.lanes[lane].post(Mail::Act(action));
+        }
         self.links.act(action, |id, server, access| {
             let node = self.this.clone();
             let call = move || {

@@ -17,7 +17,7 @@ use sixfold_proto::head::Attrs;
 use sixfold_proto::item::Key;
 
 /// Records on their way at once. Calls that arrive meanwhile share the next one.
-const IN_FLIGHT_MAX: usize = 2;
+const IN_FLIGHT_MAX: usize = 4;
 /// A record of more stripes than this in one run is bulk data, and carries no spare.
 const SPARE_RUN_MAX: u64 = 15;
 /// How long servers that answer pings may take to sync before the lock is taken afresh.

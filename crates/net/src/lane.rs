@@ -1,0 +1,119 @@
+//! A share of a server's clients, with a thread that does their reading, writing and encryption.
+//!
+//! With hundreds of clients, those system calls cost several times what the server itself does. A lane
+//! makes them outside the machine's mutex, so that a finished sync or another server's record never
+//! queues behind them.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use mio::{Events, Poll, Token, Waker};
+use parking_lot::Mutex;
+use sixfold_proto::machine::{Action, Event, LinkId};
+
+use crate::channel::Channel;
+use crate::links::Links;
+use crate::{Access, Volume};
+
+const WAKER: Token = Token(usize::MAX);
+/// The bits of a link's id above these say whose it is: 0 for the runtime's own, or else a lane's.
+const LINK_BITS: u32 = 48;
+/// Up to this much mail is quicker to deliver than the lane's thread is to wake.
+const LITTLE_MAIL: usize = 2;
+
+/// Work for a lane, which it does in the order posted.
+pub(crate) enum Mail {
+    Act(Action),
+    Admit(Box<Channel>, SocketAddr),
+    Adopt(Volume),
+    Tidy,
+}
+
+pub(crate) struct Lane {
+    links: Mutex<Links>,
+    mail: Mutex<Vec<Mail>>,
+    waker: Waker,
+    is_woken: AtomicBool,
+}
+
+/// What a lane has for the machine.
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    pub(crate) events: Vec<Event>,
+    pub(crate) volume: Option<Volume>,
+}
+
+/// The index of the lane that has this link, if one does.
+pub(crate) fn lane_of(link: LinkId) -> Option<usize> {
+    ((link.0 >> LINK_BITS) as usize).checked_sub(1)
+}
+
+impl Lane {
+    pub(crate) fn new(index: usize, poll: &Poll, access: Access) -> io::Result<Self> {
+        let links = Links::new(poll.registry().try_clone()?, access, LinkId((index as u64 + 1) << LINK_BITS));
+        let waker = Waker::new(poll.registry(), WAKER)?;
+        Ok(Self { links: Mutex::new(links), mail: Mutex::default(), waker, is_woken: AtomicBool::new(false) })
+    }
+
+    /// Adds mail, which waits for [`dispatch`](Self::dispatch) or [`deliver`](Self::deliver).
+    pub(crate) fn post(&self, mail: Mail) {
+        self.mail.lock().push(mail);
+    }
+
+    /// Sees that the mail is delivered, on behalf of any thread but the lane's own.
+    pub(crate) fn dispatch(&self) {
+        let waiting = self.mail.lock().len();
+        let needs_thread = match waiting {
+            0 => false,
+            1..=LITTLE_MAIL if let Some(mut links) = self.links.try_lock() => self.deliver_to(&mut links),
+            _ => true,
+        };
+        if needs_thread && !self.is_woken.swap(true, Ordering::AcqRel) {
+            self.wake();
+        }
+    }
+
+    pub(crate) fn wake(&self) {
+        self.waker.wake().expect("a valid eventfd does not fail");
+    }
+
+    /// Reads from the sockets that are ready. Says whether any has more.
+    pub(crate) fn receive(&self, ready: &Events, arrivals: &mut Arrivals) -> bool {
+        self.is_woken.store(false, Ordering::Release);
+        let links = &mut *self.links.lock();
+        ready.iter().filter(|event| event.token() != WAKER).for_each(|event| links.handle_ready(event));
+        self.deliver_to(links);
+        let more = links.receive(|event| arrivals.events.push(event));
+        arrivals.events.extend(links.drain_ended());
+        arrivals.volume = links.news.take();
+        more
+    }
+
+    /// Delivers the mail. Says whether a link has ended, of which the machine has yet to hear.
+    pub(crate) fn deliver(&self) -> bool {
+        self.deliver_to(&mut self.links.lock())
+    }
+
+    fn deliver_to(&self, links: &mut Links) -> bool {
+        let mail = std::mem::take(&mut *self.mail.lock());
+        for mail in mail {
+            match mail {
+                Mail::Act(action) => {
+                    links.act(action, |_, _, _| Err(io::Error::other("a lane only answers")))
+                }
+                Mail::Admit(channel, address) => links.admit(*channel, address),
+                Mail::Adopt(volume) => links.adopt(volume),
+                Mail::Tidy => links.tidy(),
+            }
+        }
+        links.flush();
+        links.has_ended()
+    }
+}
+
+impl Arrivals {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.volume.is_none()
+    }
+}

@@ -19,6 +19,10 @@ pub struct Args {
     /// How long to apply the load.
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
     pub seconds: u64,
+
+    /// Apply the load for this long first, checked but not measured, so that caches are warm.
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub warm_up: u64,
     /// Decides the keys, sizes and arrival times. The data is fresh in every run.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

@@ -164,9 +164,11 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { args, clients, mounts, cpu, .. } = self;
         let workload = name_of(&args.workload);
+        let warm_up =
+            if args.warm_up > 0 { format!(" after {} s of warm-up", args.warm_up) } else { String::new() };
         writeln!(
             out,
-            "{workload}: {clients} clients, {mounts} mounts, {} s, seed {}",
+            "{workload}: {clients} clients, {mounts} mounts, {} s{warm_up}, seed {}",
             args.seconds, args.seed
         )?;
         write!(out, "\n{:<17}", "operation")?;

@@ -31,6 +31,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 struct Clock {
     start: OnceLock<Instant>,
+    warm_up: Duration,
     length: Duration,
     failed: AtomicBool,
 }
@@ -38,8 +39,8 @@ struct Clock {
 type Samples = Arc<Mutex<Vec<Sample>>>;
 
 pub(super) fn apply(args: &Args, runners: Vec<Runner>) -> Result<(Vec<Box<dyn Program>>, Tally)> {
-    let length = Duration::from_secs(args.seconds);
-    let clock = Arc::new(Clock { start: OnceLock::new(), length, failed: AtomicBool::new(false) });
+    let (warm_up, length) = (Duration::from_secs(args.warm_up), Duration::from_secs(args.seconds));
+    let clock = Arc::new(Clock { start: OnceLock::new(), warm_up, length, failed: AtomicBool::new(false) });
     let mut tally = Tally::new(args, runners.iter().map(|runner| competes(args, runner)));
     let samples: Vec<Samples> = runners.iter().map(|_| Samples::default()).collect();
     let gather = |tally: &mut Tally| {
@@ -56,7 +57,7 @@ pub(super) fn apply(args: &Args, runners: Vec<Runner>) -> Result<(Vec<Box<dyn Pr
         }) as Job<_>
     });
     let crew = Crew::start(jobs.collect()).inspect_err(|_| clock.failed.store(true, Relaxed));
-    let start = *clock.start.get_or_init(|| Instant::now() + HEAD_START);
+    let start = *clock.start.get_or_init(|| Instant::now() + HEAD_START) + warm_up;
     let crew = crew?;
 
     clock.sleep_until(start);
@@ -84,7 +85,8 @@ fn drive(runner: &mut Runner, mut random: SmallRng, clock: &Clock, samples: &Sam
     // Arrivals have their own stream, so that the offered load does not depend on the answers.
     let mut arrivals = SmallRng::from_rng(&mut random);
     let start = *clock.start.wait();
-    let end = start + clock.length;
+    let measured_from = start + clock.warm_up;
+    let end = measured_from + clock.length;
     clock.sleep_until(start);
 
     let mut due = Some(Duration::ZERO);
@@ -107,7 +109,10 @@ fn drive(runner: &mut Runner, mut random: SmallRng, clock: &Clock, samples: &Sam
         };
         let now = Instant::now();
         let sample = Sample { done, latency: now - intended, served: now < end, scheduled: due.is_some() };
-        samples.lock().push(sample);
+        // A backlog from the warm-up is not forgiven: whatever ends after it counts in full.
+        if now >= measured_from {
+            samples.lock().push(sample);
+        }
     }
 }
 

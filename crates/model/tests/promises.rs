@@ -142,10 +142,11 @@ fn transactions_never_deadlock() {
 #[test]
 fn every_rule_about_transactions_is_needed() {
     use names::Flaw::*;
-    use names::{ATOMIC, SOUND_TREE};
+    use names::{ATOMIC, NO_LIVELOCK, SOUND_TREE};
     for (flaw, impatient, promise) in [
-        (NoGuard, false, SOUND_TREE),
-        (AncestorsIgnoreIntents, false, SOUND_TREE),
+        (WalkBeforeIntent, false, SOUND_TREE),
+        (OverlookMovingAncestor, false, SOUND_TREE),
+        (WaitForMovingAncestor, false, NO_DEADLOCK),
         (RemovalIgnoresIntents, false, SOUND_TREE),
         (NoFence, true, ATOMIC),
         (ForgetEarly, true, ATOMIC),
@@ -153,4 +154,8 @@ fn every_rule_about_transactions_is_needed() {
     ] {
         breaks(Names { clients: 2, moves_only: false, impatient, flaw: Some(flaw) }, promise);
     }
+    breaks(
+        Names { clients: 3, moves_only: true, impatient: false, flaw: Some(GiveWayToOwnMove) },
+        NO_LIVELOCK,
+    );
 }

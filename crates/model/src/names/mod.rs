@@ -1,11 +1,13 @@
 //! Transactions on names: each is atomic, the tree stays a tree, and nobody deadlocks.
 //!
-//! Each client makes any one link, removal or rename. An operation on a single inode is one step, which
-//! the other models justify. A retry has a new id, and so is just another client.
+//! Each client makes any one link, removal, rename or exchange. An operation on a single inode is one step,
+//! which the other models justify. A retry has a new id, and so is just another client.
 
+mod route;
 mod tree;
 
-use self::tree::{Call, Edits, INODES, Id, Plan, ROOT, Tree, VOLUME, first_tree, is_sound};
+use self::route::Step;
+use self::tree::{Call, Edits, INODES, Id, Plan, Tree, first_tree, is_sound};
 use crate::search::{Model, Next, Promise, require};
 use crate::set::Set;
 
@@ -13,6 +15,8 @@ use crate::set::Set;
 pub const ATOMIC: Promise = "a transaction happens everywhere or nowhere";
 /// After every commit.
 pub const SOUND_TREE: Promise = "there is no loop, orphan or wrong link count";
+/// A mover that gives way tries the same plan again, so it would do so for ever.
+pub const NO_LIVELOCK: Promise = "no transaction gives way to itself";
 
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug)]
@@ -31,10 +35,14 @@ pub struct Names {
 /// Ways to weaken the rules. Each breaks a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// Directory moves check their ancestors, but do not go in single file.
-    NoGuard,
-    /// The check of ancestors reads a parent that an intent is about to change.
-    AncestorsIgnoreIntents,
+    /// A mover follows the ancestors first, and lays its intent afterwards.
+    WalkBeforeIntent,
+    /// The walk reads a parent that an intent is about to change.
+    OverlookMovingAncestor,
+    /// The walk waits for such an intent, instead of withdrawing its own.
+    WaitForMovingAncestor,
+    /// An exchange takes the move of its other directory for somebody else's.
+    GiveWayToOwnMove,
     /// Removing a directory does not conflict with intents on its names.
     RemovalIgnoresIntents,
     /// A decider says "not committed" without raising its fence.
@@ -49,10 +57,8 @@ pub enum Flaw {
 enum Stage {
     #[default]
     Unplanned,
-    /// It has laid this many intents.
-    Laying(u8),
-    /// It holds the guard, and has followed the new parent's ancestors this far.
-    Climbing(Id),
+    /// It has taken this many steps of its route. A walk that has begun has reached this ancestor.
+    UnderWay(u8, Option<Id>),
     /// Its client has finished, or crashed.
     Over,
 }
@@ -81,6 +87,7 @@ pub struct State {
     /// By inode, transactions numbered below this cannot commit there.
     fences: [u8; INODES],
     transactions: [Transaction; 3],
+    gave_way_to_itself: bool,
 }
 
 impl State {
@@ -96,11 +103,10 @@ impl State {
         self.transactions[number].heard[usize::from(false)] = true;
     }
 
-    fn commit(&mut self, number: usize, decider: usize) {
+    fn commit(&mut self, number: usize) {
         let tx = &mut self.transactions[number];
         (tx.stage, tx.committed, tx.remembered, tx.heard[usize::from(true)]) =
             (Stage::Over, true, true, true);
-        tx.plan[decider].apply(&mut self.stored[decider]);
         tx.plan.iter().zip(&mut self.truth).for_each(|(edits, inode)| edits.apply(inode));
     }
 }
@@ -117,11 +123,10 @@ impl Model for Names {
             let stage = state.transactions[number].stage;
             match stage {
                 Stage::Unplanned => self.plan_steps(state, number, next),
-                Stage::Laying(laid) => self.lay(state, number, laid, next),
-                Stage::Climbing(ancestor) => self.climb(state, number, ancestor, next),
+                Stage::UnderWay(done, ancestor) => self.advance(state, number, (done, ancestor), next),
                 Stage::Over => {}
             }
-            if self.impatient && matches!(stage, Stage::Laying(1..) | Stage::Climbing(_)) {
+            if self.impatient && matches!(stage, Stage::UnderWay(1.., _)) {
                 next.step(format_args!("client {number} crashes"), |state| {
                     state.transactions[number].stage = Stage::Over;
                 });
@@ -136,6 +141,7 @@ impl Model for Names {
             state.intents(id).filter(|(tx, _)| tx.committed).for_each(|(_, edits)| edits.apply(inode));
         }
         require(resolved == state.truth, ATOMIC)?;
+        require(!state.gave_way_to_itself, NO_LIVELOCK)?;
         require(is_sound(&state.truth), SOUND_TREE)
     }
 
@@ -158,68 +164,15 @@ impl Names {
         self.flaw == Some(flaw)
     }
 
-    /// The inodes of a transaction, in order. The last is its decider.
-    fn route(&self, state: &State, number: usize) -> Vec<usize> {
-        let plan = &state.transactions[number].plan;
-        let mut route: Vec<usize> = (0..INODES).filter(|&inode| plan[inode] != Edits::default()).collect();
-        if number == 1 && self.has(Flaw::NoOrder) {
-            route[usize::from(plan[usize::from(VOLUME)].guard)..].reverse();
-        }
-        route
-    }
-
     fn plan_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
         for call in Call::all() {
             let Some(plan) = call.plan(&state.truth) else { continue };
-            if plan[usize::from(VOLUME)].guard || !self.moves_only {
+            if plan.iter().any(|edits| edits.needs_walk) || !self.moves_only {
                 next.step(format_args!("client {number} plans {call:?}"), |state| {
                     state.transactions[number] =
-                        Transaction { plan, stage: Stage::Laying(0), ..Transaction::default() };
+                        Transaction { plan, stage: Stage::UnderWay(0, None), ..Transaction::default() };
                 });
             }
-        }
-    }
-
-    fn conflict(&self, one: &Edits, other: &Edits) -> bool {
-        let overlap = one.overlap(other) && !(one.guard && self.has(Flaw::NoGuard));
-        overlap || (one.undercut(other) || other.undercut(one)) && !self.has(Flaw::RemovalIgnoresIntents)
-    }
-
-    /// Lays the next intent, or commits.
-    fn lay(&self, state: &State, number: usize, laid: u8, next: &mut Next<State>) {
-        let (route, plan) = (self.route(state, number), &state.transactions[number].plan);
-        let inode = route[usize::from(laid)];
-        let (edits, decides) = (&plan[inode], route.last() == Some(&inode));
-        if state.intents(inode as Id).any(|(_, other)| self.conflict(edits, other)) {
-            return;
-        }
-        if !edits.are_possible(&state.stored[inode]) || decides && number < usize::from(state.fences[inode]) {
-            next.step(format_args!("client {number} is refused at {inode}"), |state| state.abort(number));
-        } else if decides {
-            next.step(format_args!("client {number} commits at {inode}"), |state| {
-                state.commit(number, inode)
-            });
-        } else {
-            let new_parent = plan.iter().find_map(|edits| edits.parent).filter(|_| edits.guard);
-            next.step(format_args!("client {number} lays an intent on {inode}"), |state| {
-                let tx = &mut state.transactions[number];
-                tx.intents = tx.intents.with(inode as Id);
-                tx.stage = new_parent.map_or(Stage::Laying(laid + 1), Stage::Climbing);
-            });
-        }
-    }
-
-    /// Checks that one more ancestor of the new parent is not the directory that is moving.
-    fn climb(&self, state: &State, number: usize, ancestor: Id, next: &mut Next<State>) {
-        let moving = state.intents(ancestor).any(|(_, edits)| edits.parent.is_some());
-        if state.transactions[number].plan[usize::from(ancestor)].parent.is_some() {
-            next.step(format_args!("client {number} would make a loop"), |state| state.abort(number));
-        } else if !moving || self.has(Flaw::AncestorsIgnoreIntents) {
-            let parent = state.stored[usize::from(ancestor)].parent;
-            next.step(format_args!("client {number} finds {parent} above {ancestor}"), |state| {
-                let stage = if parent == ROOT { Stage::Laying(1) } else { Stage::Climbing(parent) };
-                state.transactions[number].stage = stage;
-            });
         }
     }
 
@@ -228,11 +181,14 @@ impl Names {
         let tx = &state.transactions[number];
         // Asking once the intents have gone could only raise a fence, which refuses and nothing more.
         if self.impatient && tx.intents.count() > 0 && !tx.heard[usize::from(tx.remembered)] {
-            let decider = self.route(state, number).pop().expect("an intent comes from a plan");
+            let Some(Step::Commit(decider)) = self.route(state, number).pop() else {
+                unreachable!("every route ends in a commit")
+            };
             next.step(format_args!("somebody asks {decider} about transaction {number}"), |state| {
                 state.transactions[number].heard[usize::from(tx.remembered)] = true;
                 if !self.has(Flaw::NoFence) {
-                    state.fences[decider] = state.fences[decider].max(number as u8 + 1);
+                    let fence = &mut state.fences[usize::from(decider)];
+                    *fence = (*fence).max(number as u8 + 1);
                 }
             });
         }

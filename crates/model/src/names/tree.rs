@@ -1,4 +1,4 @@
-//! A tiny volume, and the edits that links, removals and renames make to it.
+//! A tiny volume, and the edits that links, removals, renames and exchanges make to it.
 
 use std::fmt;
 use std::iter::successors;
@@ -6,10 +6,9 @@ use std::iter::successors;
 /// Numbers the inodes in the order in which transactions visit them.
 pub(super) type Id = u8;
 
-pub(super) const VOLUME: Id = 0;
-const FILE: Id = 1;
-pub(super) const ROOT: Id = 2;
-pub(super) const INODES: usize = 6;
+const FILE: Id = 0;
+pub(super) const ROOT: Id = 1;
+pub(super) const INODES: usize = 5;
 /// The names that each directory has room for.
 const NAMES: usize = 2;
 
@@ -17,18 +16,18 @@ const NAMES: usize = 2;
 pub(super) struct Inode {
     entries: [Option<Id>; NAMES],
     /// Names that lead here. With none, the inode is gone.
-    links: u8,
+    pub(super) links: u8,
     pub(super) parent: Id,
 }
 
 pub(super) type Tree = [Inode; INODES];
 
-/// The root holds directories 4 and 5. Directory 4 holds the file, and directory 5 the empty directory 3.
+/// The root holds directories 3 and 4. Directory 3 holds the file, and directory 4 the empty directory 2.
 pub(super) fn first_tree() -> Tree {
     let inode = |entries, parent| Inode { entries, links: 1, parent };
     let empty = |parent| inode([None; NAMES], parent);
-    let root = inode([Some(4), Some(5)], ROOT);
-    [empty(ROOT), empty(ROOT), root, empty(5), inode([Some(FILE), None], ROOT), inode([Some(3), None], ROOT)]
+    let root = inode([Some(3), Some(4)], ROOT);
+    [empty(ROOT), root, empty(4), inode([Some(FILE), None], ROOT), inode([Some(2), None], ROOT)]
 }
 
 /// Whether every link count and parent is right, and everything alive hangs from the root.
@@ -53,7 +52,8 @@ pub(super) struct Edits {
     names: [Option<(Option<Id>, Option<Id>)>; NAMES],
     links: i8,
     pub(super) parent: Option<Id>,
-    pub(super) guard: bool,
+    /// Whether that parent was seen to be a new one.
+    pub(super) needs_walk: bool,
 }
 
 impl Edits {
@@ -70,12 +70,19 @@ impl Edits {
         inode.parent = self.parent.unwrap_or(inode.parent);
     }
 
+    /// Whether these edits take a name from a directory.
+    pub(super) fn loses_name(&self, inode: Id) -> bool {
+        inode != FILE && self.changes_place()
+    }
+
+    fn changes_place(&self) -> bool {
+        self.links != 0 || self.parent.is_some()
+    }
+
     /// Whether both change the same thing.
     pub(super) fn overlap(&self, other: &Self) -> bool {
         (0..NAMES).any(|name| self.names[name].is_some() && other.names[name].is_some())
-            || self.links != 0 && other.links != 0
-            || self.parent.is_some() && other.parent.is_some()
-            || self.guard && other.guard
+            || self.changes_place() && other.changes_place()
     }
 
     /// Whether this removes a directory in which `other` changes a name.
@@ -88,7 +95,7 @@ impl Edits {
 pub(super) type Plan = [Edits; INODES];
 
 /// A name in a directory.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) struct Path(Id, usize);
 
 impl fmt::Debug for Path {
@@ -103,13 +110,17 @@ pub(super) enum Call {
     LinkFile(Path),
     Remove(Path),
     Rename(Path, Path),
+    Exchange(Path, Path),
 }
 
 impl Call {
     pub(super) fn all() -> impl Iterator<Item = Self> {
         let paths = || (ROOT..INODES as Id).flat_map(|dir| (0..NAMES).map(move |name| Path(dir, name)));
-        let renames = paths().flat_map(move |from| paths().map(move |to| Self::Rename(from, to)));
-        paths().map(Self::LinkFile).chain(paths().map(Self::Remove)).chain(renames)
+        let pairs = || paths().flat_map(move |from| paths().map(move |to| (from, to)));
+        let renames = pairs().map(|(from, to)| Self::Rename(from, to));
+        let exchanges =
+            pairs().filter(|(one, other)| one < other).map(|(one, other)| Self::Exchange(one, other));
+        paths().map(Self::LinkFile).chain(paths().map(Self::Remove)).chain(renames).chain(exchanges)
     }
 
     /// The edits, going by lookups made now. `None` if those lookups end the call already.
@@ -134,12 +145,23 @@ impl Call {
                     let replaceable = victim != moved && (victim == FILE) == (moved == FILE);
                     replaceable.then(|| plan[usize::from(victim)].links = -1)?;
                 }
-                if moved != FILE && from.0 != to.0 {
-                    plan[usize::from(moved)].parent = Some(to.0);
-                    plan[usize::from(VOLUME)].guard = true;
-                }
+                note_move(&mut plan, moved, from, to);
+            }
+            Self::Exchange(one, other) => {
+                let (first, second) = look(one).zip(look(other)).filter(|(first, second)| first != second)?;
+                point(one, Some(second));
+                point(other, Some(first));
+                note_move(&mut plan, first, one, other);
+                note_move(&mut plan, second, other, one);
             }
         }
         Some(plan)
+    }
+}
+
+fn note_move(plan: &mut Plan, moved: Id, Path(from, _): Path, Path(to, _): Path) {
+    if moved != FILE {
+        let edits = &mut plan[usize::from(moved)];
+        (edits.parent, edits.needs_walk) = (Some(to), from != to);
     }
 }

@@ -102,6 +102,20 @@ and left the inode on the list. The server then caught up by other means, and no
   been open, and must not have changed.
 - **A wake-up at the end of time** (seed 4, a6bc1f4) overflowed in the simulated clock and came at once.
 
+## With the models
+
+[model-check.md](model-check.md) has the faults in the first rules. One more was in the code.
+
+**An exchange could give way to itself for ever.** An exchange of two directories is two moves in one transaction, and
+each walks up from its new parent. Say that it has looked both names up, and two other moves then put the first
+directory's old parent inside that directory. The second walk meets the transaction's own intent, takes it for somebody
+else's move, withdraws, and tries the same plan again. It never reaches the step that would show the name to be out of
+date. Nothing was damaged, but the call never returned. The simulator had not found it.
+
+It was noticed while the model of names was changed to the walk. The search confirmed it in 21 steps with three clients,
+and `an_exchange_that_two_other_moves_have_overtaken_ends` failed on the real client. An exchange that meets its own move
+now looks its names up again.
+
 ## With real processes
 
 These were found by a reviewer who had not written the code, on one machine with 32 cores and load averages of 50 to 130.
@@ -149,7 +163,8 @@ With no fault at all, the outside checker saw a directory move take 1.21 s. A mo
 forget the directory's name, and it did so while it held the guard that puts all such moves in single file. Five mounts
 that each moved a different directory, which a sixth kept looking up, took 2.46 to 2.59 s for the slowest, in five tries.
 
-A move now waits out the loans first, and lays the guard afterwards. The same tries took 0.16 to 0.21 s. That flatters it,
+A move was changed to wait out the loans first, and the guard has since gone altogether. After the first of those
+changes the same tries took 0.16 to 0.21 s. That flatters it,
 since those loans happened to be near their end; the point is that the waits now overlap.
 
 That was not all. The next runs still had calls of 1.25 s on a quiet disk, because the checker's directories often rest

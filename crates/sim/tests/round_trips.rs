@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use sixfold_client::{Client, Config, Locking, NewInode};
+use sixfold_client::{Client, Config, Locking, NewInode, Rename};
 use sixfold_proto::head::Kind;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{InodeRequest, Request};
@@ -41,6 +41,7 @@ impl Clock for Time {
 
 struct Lockstep {
     time: Arc<Time>,
+    round_takes: Duration,
     servers: Vec<Server>,
     clients: [Client; 2],
     /// Three stripes long, and last written by client 0.
@@ -59,7 +60,7 @@ impl Lockstep {
         };
         let servers = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
         let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
-        let mut world = Self { time, servers, clients, file: InodeId::ROOT };
+        let mut world = Self { time, round_takes: ROUND, servers, clients, file: InodeId::ROOT };
         world.pass(2 * LEASE_MAX);
         world.file = world.create(NAME);
         world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
@@ -94,8 +95,12 @@ impl Lockstep {
     }
 
     fn create(&mut self, name: Bytes) -> InodeId {
-        let new = NewInode { kind: Kind::File, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
-        self.call(0, async |client, _| client.create(InodeId::ROOT, name, new).await).0.unwrap().0
+        self.create_kind(InodeId::ROOT, name, Kind::File)
+    }
+
+    fn create_kind(&mut self, dir: InodeId, name: Bytes, kind: Kind) -> InodeId {
+        let new = NewInode { kind, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+        self.call(0, async move |client, _| client.create(dir, name, new).await).0.unwrap().0
     }
 
     fn write(&mut self, client: usize, offset: usize, length: usize) -> Vec<Round> {
@@ -104,7 +109,7 @@ impl Lockstep {
     }
 
     fn round(&mut self) -> Round {
-        self.time.0.fetch_add(ROUND.as_nanos() as u64, Ordering::Relaxed);
+        self.time.0.fetch_add(self.round_takes.as_nanos() as u64, Ordering::Relaxed);
         let mut round = Round::new();
         for (link, client) in (0..).map(LinkId).zip(&mut self.clients) {
             for action in run(client) {
@@ -228,4 +233,36 @@ fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
     assert!(world.call(0, read).1.concat().contains(&"fetch"));
     world.file = small;
     assert!(world.call(0, read).1.is_empty());
+}
+
+#[test]
+fn an_exchange_that_two_other_moves_have_overtaken_ends() {
+    const ROOT: InodeId = InodeId::ROOT;
+    let mut world = Lockstep::new(Locking::Eager);
+    let rename =
+        |world: &mut Lockstep, client, from: (InodeId, &'static str), to: (InodeId, &'static str), how| {
+            world
+                .call(client, async move |client, _| {
+                    client.rename(from.0, from.1.into(), to.0, to.1.into(), how).await
+                })
+                .0
+        };
+    // A transaction visits them in this order, so both its walks come before it checks the name in `outer`.
+    let [inner, _, outer, aside] = ["inner", "other", "outer", "aside"]
+        .map(|name| world.create_kind(ROOT, name.into(), Kind::Directory));
+    rename(&mut world, 0, (ROOT, "inner"), (outer, "inner"), Rename::Replace).unwrap();
+    world.pass(LEASE_MAX);
+
+    // While no time passes, the exchange starts from what these lookups found.
+    world.round_takes = Duration::ZERO;
+    for (dir, name) in [(outer, "inner"), (ROOT, "other")] {
+        world.call(1, async move |client, _| client.lookup(dir, name.into()).await).0.unwrap();
+    }
+    rename(&mut world, 0, (outer, "inner"), (aside, "inner"), Rename::Replace).unwrap();
+    rename(&mut world, 0, (ROOT, "outer"), (inner, "outer"), Rename::Replace).unwrap();
+    world.round_takes = ROUND;
+    assert_eq!(
+        rename(&mut world, 1, (outer, "inner"), (ROOT, "other"), Rename::Exchange),
+        Err(Error::NotFound)
+    );
 }

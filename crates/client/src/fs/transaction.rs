@@ -183,7 +183,13 @@ impl Client {
             if let Some(&parent) = transaction.moves.get(&inode)
                 && let Some(ancestor) = self.check_ancestry(inode, parent).await?
             {
-                return Ok(Attempt::Withdrawn(ancestor));
+                // An exchange can meet its own other move only if that directory's name has changed.
+                let is_own_move = transaction.moves.contains_key(&ancestor) && others.contains(&ancestor);
+                return Ok(if is_own_move {
+                    Attempt::Ended(Outcome::Outdated)
+                } else {
+                    Attempt::Withdrawn(ancestor)
+                });
             }
             if loses_name {
                 self.reclaim_name(inode).await.map_err(nothing_changed)?;

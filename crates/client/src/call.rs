@@ -93,7 +93,7 @@ impl Call {
     }
 
     /// Gives a later id to an update that has never run. Its client's clock is slow.
-    pub(crate) fn rename_after(&mut self, cx: &mut Context, floor: WallTime) {
+    pub(crate) fn renumber_after(&mut self, cx: &mut Context, floor: WallTime) {
         cx.ids.witness(floor);
         self.id = cx.ids.op(cx.wall);
     }

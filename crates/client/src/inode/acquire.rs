@@ -5,7 +5,7 @@ use std::time::Duration;
 use sixfold_proto::head::{Head, Life};
 use sixfold_proto::message::{InodeReply, InodeRequest, Lock, Mode};
 use sixfold_proto::record::Standing;
-use sixfold_proto::{Instant, READ_QUORUM, SET_SIZE, Stamp, WRITE_QUORUM};
+use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
 
 use super::commit::Pipeline;
 use super::tenure::{Phase, Seat, Tenure};
@@ -21,8 +21,6 @@ const GRACE: Duration = Duration::from_millis(50);
 const PARTIAL_MAX: Duration = Duration::from_millis(200);
 /// The pause after a try that failed, in which others get their chance.
 const BACK_OFF: Duration = Duration::from_millis(40);
-/// A laggard is told again and again, since it may have been busy repairing to an older version.
-const PROMPT_EVERY: Duration = Duration::from_millis(100);
 
 impl Inode {
     pub(super) fn handle_lock_reply(&mut self, cx: &mut Context, slot: usize, reply: InodeReply) {
@@ -76,9 +74,8 @@ impl Inode {
                 self.release(cx);
             }
         }
-        if !(self.queue.is_empty() || self.relays.forced)
-            && cx.sessions.has_quorum(self.id.set(), Mode::Shared)
-        {
+        let needs_lock = !self.queue.is_empty() && !self.relays.forced;
+        if needs_lock && cx.sessions.has_quorum(self.id.set(), Mode::Shared) {
             let mode = if self.needs_takeover { Mode::Exclusive } else { self.mode_for_calls(cx) };
             if self.tenure.as_ref().is_none_or(|tenure| tenure.lock.mode < mode) && cx.now >= self.retry_at {
                 self.begin_tenure(cx, mode);
@@ -98,7 +95,7 @@ impl Inode {
         self.tell_saved(cx);
         if !self.is_kept(cx.now) && self.tenure.take().is_some() {
             self.drop_deferred();
-            let confirm = self.ritual.begin_unlock(cx, self.id.set());
+            let confirm = self.per_op.begin_unlock(cx, self.id.set());
             self.send_to_all(cx, InodeRequest::Release { confirm });
             self.fetches.cancel();
         }
@@ -192,7 +189,7 @@ impl Inode {
             }
         }
         tenure.recalled_at = tenure.is_recalled().then(|| tenure.recalled_at.unwrap_or(cx.now));
-        if tenure.recalled_at.is_some_and(|since: Instant| cx.now - since >= PARTIAL_MAX) {
+        if tenure.recalled_at.is_some_and(|since| cx.now - since >= PARTIAL_MAX) {
             self.back_off(cx);
         }
     }
@@ -220,43 +217,6 @@ impl Inode {
         if saved {
             let known = tenure.held().any(|(_, held)| held.standing.saved == tenure.start);
             self.pipeline.note_saved(tenure.start, known);
-        }
-    }
-
-    /// Four servers in step are enough to read, but a write needs a fifth.
-    fn gather_fifth(&mut self, cx: &mut Context) {
-        let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.is_serving()) else { return };
-        let in_step = (0..SET_SIZE).filter(|&slot| tenure.is_in_step(slot)).count();
-        if in_step >= WRITE_QUORUM {
-            self.pipeline.note_saved(tenure.start, false);
-        }
-        if self.queue.is_empty() && self.deferred.is_none()
-            || tenure.lock.mode == Mode::Shared
-            || self.cache.head.life == Life::Gone
-        {
-            return;
-        }
-        let short = tenure.members(cx).iter().flatten().count() < WRITE_QUORUM;
-        if (self.needs_takeover || short && tenure.answering(cx).any(|(_, held)| tenure.is_astray(held)))
-            && self.pipeline.is_empty()
-        {
-            return self.begin_takeover(cx);
-        }
-        // A laggard hears of saved stamps with each record, but now no record can be sent.
-        let saved = self.pipeline.saved();
-        for slot in (0..SET_SIZE).filter(|_| short) {
-            if tenure.seats[slot].held.is_some()
-                && !tenure.is_in_step(slot)
-                && cx.now >= tenure.seats[slot].prompt_at
-            {
-                tenure.seats[slot].prompt_at = cx.now + PROMPT_EVERY;
-                let news = if saved >= tenure.start {
-                    InodeRequest::Saved(saved)
-                } else {
-                    InodeRequest::CatchUp(tenure.start)
-                };
-                cx.sessions.send_about(self.id, slot, news);
-            }
         }
     }
 }

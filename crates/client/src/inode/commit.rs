@@ -4,17 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sixfold_proto::message::{InodeReply, InodeRequest};
-use sixfold_proto::op::{Op, Outcome, Update};
-use sixfold_proto::record::{Draft, Record, Spare};
-use sixfold_proto::runs::Cells;
-use sixfold_proto::{GrantId, InodeId, Instant, Result, SET_SIZE, Stamp, WRITE_QUORUM, code};
-
-use super::{Context, Inode};
-use crate::apply;
-use crate::call::Call;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::item::Key;
+use sixfold_proto::message::{InodeReply, InodeRequest};
+use sixfold_proto::op::{Op, Update};
+use sixfold_proto::record::{Draft, Record, Spare};
+use sixfold_proto::runs::Cells;
+use sixfold_proto::{GrantId, InodeId, Instant, SET_SIZE, Stamp, WRITE_QUORUM, code};
+
+use super::{Context, Inode, Members, Results};
+use crate::apply;
+use crate::call::Call;
 
 /// Records on their way at once. Calls that arrive meanwhile share the next one.
 const IN_FLIGHT_MAX: usize = 4;
@@ -48,7 +48,7 @@ struct Flight {
     keys: Vec<Key>,
     shares: [Share; SET_SIZE],
     /// The calls that changed or saw what this record does.
-    calls: Vec<(Call, Result<Outcome>)>,
+    calls: Results,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,7 +62,7 @@ enum Share {
 pub(super) struct Shape {
     pub(super) stamp: Stamp,
     pub(super) prev: Stamp,
-    pub(super) members: [Option<GrantId>; SET_SIZE],
+    pub(super) members: Members,
     /// The news that rides on it.
     pub(super) saved: Stamp,
 }
@@ -140,12 +140,7 @@ impl Pipeline {
 
 impl Inode {
     /// Sends the next record. The caller has checked that five `members` can accept it.
-    pub(super) fn send_draft(
-        &mut self,
-        cx: &mut Context,
-        mut draft: Draft,
-        members: [Option<GrantId>; SET_SIZE],
-    ) {
+    pub(super) fn send_draft(&mut self, cx: &mut Context, mut draft: Draft, members: Members) {
         let Some(tenure) = &self.tenure else { return };
         cx.stats.records += 1;
         let prev = self.cache.stamp;
@@ -177,7 +172,7 @@ impl Inode {
     }
 
     /// Answers these calls as soon as everything that they can have seen is saved.
-    pub(super) fn answer_when_saved(&mut self, cx: &mut Context, results: Vec<(Call, Result<Outcome>)>) {
+    pub(super) fn answer_when_saved(&mut self, cx: &mut Context, results: Results) {
         match self.pipeline.flights.back_mut() {
             Some(flight) => flight.calls.extend(results),
             None => results.into_iter().for_each(|(call, result)| self.finish(cx, call, result)),
@@ -191,10 +186,10 @@ impl Inode {
             self.pipeline.note_saved(flight.stamp, false);
             cx.stats.batches.add(flight.calls.len() as u64);
             // A server that was not a member has only parked the record, so its news should not wait.
-            for slot in (0..SET_SIZE)
-                .filter(|&slot| flight.shares[slot] == Share::Hopeless && self.pipeline.is_empty())
-            {
-                cx.sessions.send_about(self.id, slot, InodeRequest::Saved(flight.stamp));
+            if self.pipeline.is_empty() {
+                for slot in (0..SET_SIZE).filter(|&slot| flight.shares[slot] == Share::Hopeless) {
+                    cx.sessions.send_about(self.id, slot, InodeRequest::Saved(flight.stamp));
+                }
             }
             self.pipeline.saved_stat = flight.stat.map(|attrs| (flight.stamp, attrs));
             flight.calls.into_iter().for_each(|(call, result)| self.finish(cx, call, result));
@@ -219,7 +214,7 @@ impl Inode {
     }
 
     /// Takes back calls whose results may not stand.
-    pub(super) fn requeue(&mut self, results: Vec<(Call, Result<Outcome>)>) {
+    pub(super) fn requeue(&mut self, results: Results) {
         for (mut call, _) in results.into_iter().rev() {
             call.in_doubt |= call.is_update();
             self.queue.push_front(call);

@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use sixfold_proto::op::{Outcome, Update};
+use sixfold_proto::Instant;
+use sixfold_proto::op::Update;
 use sixfold_proto::record::Draft;
-use sixfold_proto::{Instant, Result};
 
 use super::commit::STALL_MAX;
-use super::{Context, Inode};
+use super::{Context, Inode, Results};
 use crate::cache::Cache;
 use crate::call::Call;
 
@@ -22,7 +22,7 @@ const DEFER_MAX: Duration = Duration::from_millis(30);
 pub(super) struct Deferred {
     pub(super) draft: Draft,
     /// The calls that made them, which are answered once they are saved.
-    pub(super) results: Vec<(Call, Result<Outcome>)>,
+    pub(super) results: Results,
     pub(super) since: Instant,
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::{Instant, READ_QUORUM, Stamp, TenureId};
 
+use super::tenure::Tenure;
 use super::{Context, Inode};
 use crate::apply;
 
@@ -48,9 +49,8 @@ impl Inode {
 
     /// Until when nobody can take the lock from this tenure, if all is calm.
     fn guaranteed_until(&self, cx: &Context) -> Option<(Instant, TenureId)> {
-        let calm = |tenure: &&super::Tenure| {
-            tenure.is_serving() && !tenure.is_recalled() && self.pipeline.is_empty()
-        };
+        let calm =
+            |tenure: &&Tenure| tenure.is_serving() && !tenure.is_recalled() && self.pipeline.is_empty();
         let tenure = self.tenure.as_deref().filter(calm)?;
         let until = cx.now + LOAN_MAX;
         let lasts = |(slot, _): &(usize, _)| {

@@ -4,17 +4,21 @@
 //! which a write travels: `acquire` gets the lock, `serve` runs calls under it, `commit` sees their
 //! record saved, and `turn` lets the lock go when somebody else asks. On a hot inode, `relay` hands the
 //! calls to a server instead, where `combine` puts them in the queue of that server's own client.
+//!
+//! Off that path, `fetch` fills the cache, `takeover` settles what a dead holder left, and `fifth` brings
+//! in the server that a write lacks. `defer` and `loan` save round trips, and `per_op` is the yardstick.
 
 mod acquire;
 mod combine;
 mod commit;
 mod defer;
 mod fetch;
+mod fifth;
 mod loan;
 mod per_op;
 mod relay;
 mod serve;
-mod take_over;
+mod takeover;
 mod tenure;
 mod turn;
 
@@ -23,7 +27,7 @@ use std::time::Duration;
 
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{Error, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
+use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
 
 use self::combine::Heat;
 use self::commit::Pipeline;
@@ -31,17 +35,23 @@ use self::defer::Deferred;
 use self::fetch::Fetches;
 pub(crate) use self::loan::LOAN_MAX;
 use self::loan::Loans;
-use self::per_op::Ritual;
+use self::per_op::PerOp;
 use self::relay::Relays;
 use self::tenure::Tenure;
 use crate::cache::Cache;
 use crate::call::Call;
 use crate::ids::Ids;
 use crate::session::Sessions;
-use crate::{Config, Stats};
+use crate::{Config, Locking, Stats};
 
 /// A call that has taken this long may be waiting for a server that has stopped.
 const HELD_UP: Duration = Duration::from_millis(100);
+
+/// For each server, the grant under which it can accept a record.
+type Members = [Option<GrantId>; SET_SIZE];
+
+/// Calls that have run, with the answers that they get once their record is saved.
+type Results = Vec<(Call, Result<Outcome>)>;
 
 /// What an inode may use of the engine while it advances.
 pub(crate) struct Context<'a> {
@@ -71,7 +81,7 @@ pub(crate) struct Inode {
     relays: Relays,
     heat: Heat,
     loans: Loans,
-    ritual: Ritual,
+    per_op: PerOp,
 }
 
 impl Inode {
@@ -90,7 +100,7 @@ impl Inode {
             relays: Relays::default(),
             heat: Heat::default(),
             loans: Loans::default(),
-            ritual: Ritual::default(),
+            per_op: PerOp::default(),
         }
     }
 
@@ -110,7 +120,7 @@ impl Inode {
             InodeReply::Fetched(serial, data) => self.fetches.handle_data(serial, slot, data),
             InodeReply::Relayed(serial, relayed) => self.handle_relayed(cx, serial, relayed),
             InodeReply::Hot(tenure) => self.handle_hot(cx, slot, tenure),
-            InodeReply::Released => self.ritual.handle_released(),
+            InodeReply::Released => self.per_op.handle_released(),
             reply => {
                 self.pipeline.handle_reply(slot, &reply);
                 self.handle_lock_reply(cx, slot, reply);
@@ -138,7 +148,6 @@ impl Inode {
         if calls.map(|call| call.arrived_at).min().is_some_and(|oldest| cx.now - oldest >= HELD_UP) {
             cx.sessions.probe(self.id.set(), cx.now);
         }
-
         self.advance(cx);
     }
 
@@ -158,7 +167,7 @@ impl Inode {
         !self.queue.is_empty()
             || !self.pipeline.is_empty()
             || !self.relays.is_empty()
-            || self.ritual.has_calls()
+            || self.per_op.has_calls()
     }
 
     /// Fails the calls that have waited too long, or that their set has too few servers for.
@@ -184,7 +193,7 @@ impl Inode {
     /// Answers a call whose result is saved.
     fn finish(&mut self, cx: &mut Context, call: Call, result: Result<Outcome>) {
         match cx.config.locking {
-            crate::Locking::PerOp => self.ritual.hold_back(call, result),
+            Locking::PerOp => self.per_op.hold_back(call, result),
             _ => call.answer(cx, result),
         }
     }

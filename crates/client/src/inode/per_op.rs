@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use sixfold_proto::op::{Outcome, Update};
 use sixfold_proto::record::Draft;
-use sixfold_proto::{GrantId, Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
+use sixfold_proto::{Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
 
-use super::{Context, Inode};
+use super::{Context, Inode, Members, Results};
 use crate::cache::Cache;
 use crate::call::Call;
 
@@ -19,9 +19,9 @@ const UNLOCK_MAX: Duration = Duration::from_millis(300);
 
 /// How far the present operation has come.
 #[derive(Default)]
-pub(super) struct Ritual {
+pub(super) struct PerOp {
     step: Step,
-    results: Vec<(Call, Result<Outcome>)>,
+    results: Results,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -37,7 +37,7 @@ enum Step {
     },
 }
 
-impl Ritual {
+impl PerOp {
     pub(super) fn has_calls(&self) -> bool {
         !self.results.is_empty()
     }
@@ -83,10 +83,10 @@ fn is_marked(update: &Update) -> bool {
 impl Inode {
     /// Takes the next step, once the one before has been answered.
     pub(super) fn serve_one(&mut self, cx: &mut Context) {
-        self.ritual.answer_if_unlocked(cx);
+        self.per_op.answer_if_unlocked(cx);
         while self.pipeline.is_empty() {
             let members = self.members(cx);
-            self.ritual.step = match (self.ritual.step, members) {
+            self.per_op.step = match (self.per_op.step, members) {
                 (Step::Mark, Some(members))
                     if self.queue.iter().find_map(Call::update).is_some_and(is_marked) =>
                 {
@@ -110,7 +110,7 @@ impl Inode {
     }
 
     /// A record that changes nothing. It must not start the history of a deleted inode again.
-    fn send_mark(&mut self, cx: &mut Context, members: [Option<GrantId>; SET_SIZE]) {
+    fn send_mark(&mut self, cx: &mut Context, members: Members) {
         if !self.cache.is_blank() {
             self.send_draft(cx, Draft::default(), members);
         }

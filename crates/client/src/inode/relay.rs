@@ -115,7 +115,7 @@ impl Inode {
                 call.answer(cx, result);
             }
             Relayed::BelowFloor(floor) if !call.in_doubt => {
-                call.rename_after(cx, floor);
+                call.renumber_after(cx, floor);
                 self.queue.push_front(call);
             }
             Relayed::BelowFloor(_) | Relayed::Declined => {

@@ -1,4 +1,4 @@
-//! Piggybacking: running every waiting call under the lock, into one record.
+//! Running every waiting call under the lock, into one record.
 
 use std::collections::VecDeque;
 
@@ -6,10 +6,11 @@ use sixfold_proto::head::Life;
 use sixfold_proto::item::Key;
 use sixfold_proto::message::{Mode, Relayed};
 use sixfold_proto::op::{Look, Op, Outcome};
-use sixfold_proto::{Error, GrantId, READ_QUORUM, Result, SET_SIZE, WRITE_QUORUM, WallTime};
+use sixfold_proto::{Error, READ_QUORUM, Result, WRITE_QUORUM, WallTime};
 
 use super::defer::{Deferred, can_wait};
-use super::{Context, Inode};
+use super::tenure::Tenure;
+use super::{Context, Inode, Members};
 use crate::Locking;
 use crate::apply::{self, Caller, Tried, View};
 use crate::call::Call;
@@ -19,20 +20,23 @@ pub(super) const BATCH_BYTES: usize = 2 << 20;
 
 impl Inode {
     pub(super) fn serve(&mut self, cx: &mut Context) {
-        let readable =
-            |tenure: &super::Tenure| tenure.is_serving() && tenure.leased(cx).count() >= READ_QUORUM;
+        let readable = |tenure: &Tenure| tenure.is_serving() && tenure.leased(cx).count() >= READ_QUORUM;
         if self.tenure.as_deref().is_some_and(readable) {
             self.fix_cutoff(cx);
             match cx.config.locking {
                 Locking::PerOp => self.serve_one(cx),
                 _ => {
                     self.overtake(cx);
-                    while !self.queue.is_empty() && self.run_batch(cx, self.members(cx), usize::MAX) > 0 {}
+                    while !self.queue.is_empty() {
+                        if self.run_batch(cx, self.members(cx), usize::MAX) == 0 {
+                            break;
+                        }
+                    }
                     self.send_deferred_if_due(cx);
                 }
             }
         }
-        self.ritual.answer_if_unlocked(cx);
+        self.per_op.answer_if_unlocked(cx);
     }
 
     /// Answers the stats and lookups that need not wait for any record. A path through a hot inode
@@ -63,7 +67,7 @@ impl Inode {
     }
 
     /// The members of the next record, if one can be sent now.
-    pub(super) fn members(&self, cx: &Context) -> Option<[Option<GrantId>; SET_SIZE]> {
+    pub(super) fn members(&self, cx: &Context) -> Option<Members> {
         let tenure = self.tenure.as_ref().filter(|tenure| tenure.lock.mode == Mode::Exclusive)?;
         let members = tenure.members(cx);
         let ready = self.pipeline.has_room() && self.pipeline.saved() >= tenure.start && !self.needs_takeover;
@@ -71,12 +75,7 @@ impl Inode {
     }
 
     /// Runs up to `limit` calls, updates only if there are `members`, and returns how many ran.
-    pub(super) fn run_batch(
-        &mut self,
-        cx: &mut Context,
-        members: Option<[Option<GrantId>; SET_SIZE]>,
-        limit: usize,
-    ) -> usize {
+    pub(super) fn run_batch(&mut self, cx: &mut Context, members: Option<Members>, limit: usize) -> usize {
         let cutoff = self.tenure.as_ref().and_then(|tenure| tenure.cutoff).unwrap_or(u64::MAX);
         let own = self.own_caller();
         let (inode, full) = (self.id, cx.sessions.is_full(self.id.set()));
@@ -88,12 +87,14 @@ impl Inode {
         let mut view =
             View { inode, now: cx.now, wall: cx.wall, full, cache, draft, changed: false, wants: Vec::new() };
         let (mut results, mut count, mut bytes) = (Vec::new(), 0, 0);
+        // Whether any change but those of the riders, which can wait, needs a record now.
         let mut urgent = false;
         for _ in 0..self.queue.len() {
             let Some(call) = self.queue.pop_front() else { break };
             // Nothing can change a deleted inode, so an update of one needs no record.
             let allowed = !call.is_update() || members.is_some() || view.cache.head.life == Life::Gone;
-            if !(allowed && call.serial < cutoff && count < limit && bytes < BATCH_BYTES) {
+            let fits = call.serial < cutoff && count < limit && bytes < BATCH_BYTES;
+            if !(allowed && fits) {
                 self.queue.push_back(call);
             } else if let Some((call, result)) = try_call(cx, &mut view, call, own, &mut self.queue) {
                 (count, bytes) = (count + 1, bytes + call.bytes());
@@ -149,7 +150,7 @@ fn try_call(
             guest.tell(cx, Relayed::BelowFloor(floor))
         }
         Tried::BelowFloor(floor) => {
-            call.rename_after(cx, floor);
+            call.renumber_after(cx, floor);
             queue.push_back(call);
         }
         Tried::Waiting => queue.push_back(call),

@@ -5,8 +5,8 @@ use sixfold_proto::message::{Grant, Lock};
 use sixfold_proto::record::Standing;
 use sixfold_proto::{GrantId, Instant, OpId, SET_SIZE, SetId, Stamp};
 
-use super::Context;
 use super::fetch::Offer;
+use super::{Context, Members};
 use crate::takeover::Promises;
 
 pub(super) struct Tenure {
@@ -141,6 +141,10 @@ impl Tenure {
         })
     }
 
+    pub(super) fn count_in_step(&self) -> usize {
+        (0..SET_SIZE).filter(|&slot| self.is_in_step(slot)).count()
+    }
+
     /// Whether a server holds a stray record or promise, which only a takeover can clear.
     pub(super) fn is_astray(&self, held: &Held) -> bool {
         let Standing { last, promised, partial, .. } = held.standing;
@@ -148,7 +152,7 @@ impl Tenure {
     }
 
     /// The grants under which the next record can be accepted.
-    pub(super) fn members(&self, cx: &Context) -> [Option<GrantId>; SET_SIZE] {
+    pub(super) fn members(&self, cx: &Context) -> Members {
         let mut members = [None; SET_SIZE];
         for (slot, held) in self.leased(cx) {
             if self.is_in_step(slot) && cx.sessions[self.set.server(slot)].is_answering() {

@@ -40,12 +40,9 @@ impl Inode {
         let may_write = tenure.answering(cx).count() >= WRITE_QUORUM;
         let cutoff = tenure.cutoff.unwrap_or(u64::MAX);
         let owed = |call: &Call| call.serial < cutoff && !call.blocked && (may_write || !call.is_update());
-        if !self.is_kept(cx.now)
-            && (overdue
-                || !(self.queue.iter().any(owed)
-                    || self.ritual.is_under_way()
-                    || may_write && self.deferred.is_some()))
-        {
+        let has_work =
+            self.queue.iter().any(owed) || self.per_op.is_under_way() || may_write && self.deferred.is_some();
+        if (overdue || !has_work) && !self.is_kept(cx.now) {
             cx.stats.handoffs += 1;
             self.release(cx);
         }

@@ -62,7 +62,7 @@ impl Inode {
                 }
             }
             Phase::Deciding { since } => {
-                if (0..SET_SIZE).filter(|&slot| tenure.is_in_step(slot)).count() >= READ_QUORUM {
+                if tenure.count_in_step() >= READ_QUORUM {
                     self.begin_serving(false);
                 } else if tenure.answering(cx).count() < READ_QUORUM || cx.now - *since >= STALL_MAX {
                     self.back_off(cx);

@@ -5,8 +5,9 @@
 The simulator first ran a few minutes after the client and server first compiled. 8 of its first 300 seeds
 failed, one of them through its own fault. These are the bugs that it found in them, worst first.
 
-A seed replays exactly only on the code that it failed on, which is the parent of the commit named. The
-seeds in `crates/sim/tests/seeds.rs` were therefore found afresh, by putting fixed bugs back in.
+A seed replays exactly only on the code that it failed on, which is the parent of the commit named. So most
+causes were read from a trace, and the evidence for a fix is that the kind of failure has gone from later runs.
+[The simulator's own page](simulator.md) says which bugs were put back in and caught again.
 
 ### Lost data
 
@@ -68,6 +69,10 @@ releases right behind its last record. One member had parked that record, and on
 never accept it. With another server down, the holder waited for that fifth answer until its timeout, and
 sat on its next grants meanwhile. The server now says so when the release arrives.
 
+**A laggard was told only once to catch up** (seed 97744, fixed in 5cfefa9). It was repairing to an older version
+just then, and ignored the news. With one server down, the writer waited for a fifth that never came. It now
+repeats itself every 100 ms.
+
 **Two `per-op` clients passed a lock back and forth for ever** (seeds 19 and 178, fixed in 39bf5b9). Each had
 a call that had once met an intent. A recalled holder does not keep the lock for such a call, so each wrote
 its mark and let go without trying it again. Being blocked now lasts for one tenure.
@@ -83,6 +88,14 @@ number of races in principle.
 tombstone is erased, an inode looks unborn. A `per-op` mark, a receipt or a late reap then wrote record 1
 again, beside a server with an old copy at record 2, and neither side could be repaired to the other.
 Nothing but a birth is now written to an inode with no records.
+
+**An inode was born twice** (seed 58578, fixed in 5cfefa9). A client paused for 8 s in the middle of a create.
+The servers aborted it and erased the newborn, all but one of them. The client woke, found its transaction
+fenced, and tried again with the same id. A second try at a birth now takes a new id.
+
+**A stray barrier kept a tombstone for ever** (seed 71659, fixed in 5cfefa9). The fix for seed 47592 caused this:
+a server with a later barrier no longer counted as behind, so it took no tombstone, and as it still saw others
+ahead of it, it started no takeover either.
 
 **A tombstone never got its fifth copy** (seed 296, fixed in 39bf5b9). It was a barrier on four. The other two
 servers had no trace of the inode, and so saw no reason to take a tombstone.

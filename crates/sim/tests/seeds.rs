@@ -2,9 +2,14 @@
 
 use sixfold_sim::{Detail, simulate, simulate_all};
 
-/// Each once failed; `journal/bugs-found.md` says why.
-const REGRESSIONS: &[u64] = &[
-    19, 54, 140, 178, 200, 296, 401, 882, 1093, 2212, 3304, 3305, 4388, 4553, 7171, 7509, 9515, 16465, 28219,
+/// `journal/bugs-found.md` says what went wrong with each.
+const REGRESSIONS: &[&[u64]] = &[
+    // These failed as they are.
+    &[58578, 71659, 97744],
+    // These failed when a fix was taken out again, or with a planted bug that the batch missed.
+    &[87, 1053, 1157, 1279, 2500, 2728, 5902, 7003, 7067, 28372, 31138],
+    // These failed before plans were drawn as they are now.
+    &[19, 54, 140, 296, 401, 1093, 2212, 3304, 4388, 7509, 9515, 16465, 25822, 28219, 47592, 76763],
 ];
 
 /// A batch that stopped reaching one of these would pass for the wrong reason.
@@ -41,7 +46,7 @@ fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for &seed in REGRESSIONS {
+    for seed in REGRESSIONS.concat() {
         assert_eq!(simulate(seed, Detail::Silent).verdict, Ok(()), "seed {seed}");
     }
 }

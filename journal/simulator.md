@@ -1,0 +1,98 @@
+# A simulator that can tell when it is blind
+
+The promises are about what happens when things fail at a bad moment, and real processes reach few such moments.
+`crates/sim` runs the real client, server and store from a seed. [docs/TESTING.md](../docs/TESTING.md) says what it
+does, and [bugs-found.md](bugs-found.md) what it found. This is why it has its shape.
+
+## One checker for most promises
+
+Durability, exactly-once appends, "whole or absent" and "an error changes nothing" could each have had a checker. All
+are instead one question: is there an order of the calls that a plain file system would explain? A call that is cut
+short may be left out, but must take effect before it ends, which is "stays as first seen". The final reads are just
+more calls. The property test without faults is the same again, with one call at a time.
+
+We could have read the order off the records on the wire, and checked it in linear time. We did not, since the checker
+would then share the protocol's ideas, and its mistakes. So it searches. To keep that cheap, every write takes its own
+stretch of one random string, and the search never overwrites bytes that some read has yet to show. It counts giving up
+as a failure, and no run on the real code has done so. In a profile of 150 seeds no function of the checker reached 0.6%.
+
+## Bursts
+
+A call takes about a millisecond and a lease two seconds. Steady load for the length of several leases would cost tens
+of thousands of calls a seed. Calls and faults therefore come together in bursts, with gaps of up to 5 s. A seed averages
+210 calls, 27 simulated seconds and 42 ms of one core.
+
+## Planted bugs showed that it was half blind
+
+After the first dozen fixes, 100,000 seeds gave four failures, and we took the simulator for strong. Then we planted 22
+bugs and gave each 2,500 seeds. Five were not caught at all. A sixth, accepting records with no grant, was caught only
+because a call was slow. All had one thing in common: the next write settles whatever a dead holder left, and the
+workload wrote all the time. And nobody was reading in the gaps, which is when leases end.
+
+| Added | For the planted bug |
+|---|---|
+| Bursts in which one client writes, or none; reads in the gaps; a sole writer | a late record, a late relay, a cache past its lease |
+| A second fault for the node that has just been struck | a record or relay that outlives its sender |
+| A set that restarts while one client is cut off | granting at once after a restart |
+| A dead writer, a forgetful disk and two hidden servers, all at the moment of the news | trusting a restarted server |
+| Pruning by a client whose clock has jumped | no floor under pruned receipts |
+
+Two first tries failed. Emptying or rolling back the forgetful disk caught nothing, because that server is then too far
+behind to accept the wrong barrier; it has to lose only its last few syncs. And the cut-off client did notice the restart: the
+closing of the connections slipped through the partition that began in the same nanosecond.
+
+At 5cfefa9 all 22 were caught, each by a seed that passes without it:
+
+| Planted bug | Seed | Planted bug | Seed |
+|---|---|---|---|
+| Count a failed sync as done | 0 | Revoke before the lease ends | 329 |
+| Acknowledge at four | 1 | Look names up past intents | 335 |
+| Consult no receipts | 4 | Repair ignores writes meanwhile | 389 |
+| Adopt no earlier barrier | 14 | Raise no floor when pruning | 432 |
+| Repair leaves removed items | 20 | Grant at once after a restart | 510 |
+| Trust the cache past the lease | 28 | Start a relay after its deadline | 563 |
+| Fence no transaction | 68 | Drop a record that may be saved | 1,157 |
+| Answer before the sync | 78 | Trust a restarted server | 1,279 |
+| Delete open files | 104 | Keep ghosts from old disks | 2,500 |
+| Check no cell | 142 | Accept records without a grant | 2,728 |
+| Read from four without a barrier | 202 | Overlook a moving ancestor | 5,902 |
+
+Seed 202 is a slow call; that bug first gives a wrong answer at 1,053. The batch in `cargo test` is 1,000 seeds, so it
+would miss the last five, and their seeds are kept beside it.
+
+The tuning had a price. Fewer runs are unaimed storms and fewer calls write, so we took seven real fixes out again to see what
+that cost. Five were caught, at seeds 87, 7,003, 7,067, 28,372 and 31,138; the last two had first been found at 54 and
+1,093, though the code round them has changed as well. The unsynced barrier and the spoiled newer barrier were not caught
+in the 12,000 seeds that we gave them. Faults in repair that need a barrier and a lost disk are its weakest ground.
+
+## The long runs
+
+Each is seeds 0 to 100,000, on 16 threads of a shared machine. All have relaying in.
+
+| Code | Failed | |
+|---|---|---|
+| a159e19 | 4 | two bugs, and one mistake of a check, twice |
+| f7de671, after the tuning | 3 | three bugs |
+| 5cfefa9 | 0 | 4.5 minutes; 21 million calls; 31 simulated days |
+
+What the last of them reached:
+
+| Path | Times | In runs |
+|---|---|---|
+| Takeovers | 501,563 | 77,986 |
+| on four servers | 246,308 | 44,585 |
+| that adopted a barrier | 177,647 | 31,952 |
+| that dropped a record | 22,367 | 15,839 |
+| Repairs | 622,025 | 78,443 |
+| while the inode kept changing | 5,303 | 4,415 |
+| Disks that lost their last syncs | 56,351 | 19,521 |
+| Disks rolled back | 15,047 | 7,476 |
+| Disks emptied | 14,726 | 7,545 |
+| Damaged cells mended | 9,811 | 363 |
+| Ghosts of deleted inodes erased | 76 | 55 |
+| Relays | 1,833,074 | 58,096 |
+| that had to be tried again | 142,083 | 26,772 |
+| Repeats stopped by a receipt | 37,592 | 22,258 |
+| Transactions aborted by others | 67,643 | 33,495 |
+| Looks past an intent | 18,619 | 5,236 |
+| Calls that failed as unknown, or died with their client | 14,049 and 142,287 | 8,892 and 32,965 |

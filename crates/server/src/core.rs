@@ -11,9 +11,10 @@ use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, VolumeId};
 use sixfold_store::{Store, StoreError};
 
 use crate::heal::Backlog;
-use crate::locks::Lock;
+use crate::jobs::Job;
+use crate::locks::Queue;
 use crate::parked::Parked;
-use crate::reads::Job;
+use crate::reads::Asker;
 use crate::records::Unsynced;
 use crate::sessions::Sessions;
 use crate::{Config, Stats};
@@ -35,7 +36,7 @@ pub(crate) struct Core {
     ticked_at: Instant,
     pub(crate) store: Store,
     pub(crate) sessions: Sessions,
-    pub(crate) locks: FxHashMap<InodeId, Lock>,
+    pub(crate) locks: FxHashMap<InodeId, Queue>,
     /// Inodes whose locks have waiters.
     pub(crate) contended: BTreeSet<InodeId>,
     /// Inodes whose locks are to be looked at in the next run.
@@ -115,7 +116,9 @@ impl Core {
             }
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
             InodeRequest::CatchUp(_) => self.backlog.want(inode, true),
-            InodeRequest::Fetch { serial, at, want } => self.handle_fetch(link, inode, serial, at, want)?,
+            InodeRequest::Fetch { serial, at, want } => {
+                self.read(link, Asker::Fetch { inode, serial }, inode, at, want)?
+            }
         }
         Ok(())
     }
@@ -132,7 +135,7 @@ impl Core {
         while self.store.has_room()
             && let Some(inode) = self.starved.pop_first()
         {
-            self.advance(inode)?;
+            self.take_parked(inode)?;
         }
         // An acknowledgement goes out before the grant that follows it.
         while let Some(inode) = self.store.poll_synced() {

@@ -1,15 +1,17 @@
 //! Sixfold's server, with no I/O in it.
 //!
 //! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the records
-//! of whoever holds a lock (`records`), and reads them back (`reads`). Beside that runs an ordinary
-//! client. It runs the operations that others relay to it, and through it the server catches up and
-//! tidies after clients that died (`heal`).
+//! of whoever holds a lock (`records`), has them synced (`jobs`), and reads them back (`reads`). Beside
+//! that runs an ordinary client. It runs the operations that others relay to it, and through it the
+//! server catches up and tidies after clients that died (`heal`).
 
 mod core;
 mod heal;
+mod jobs;
 mod locks;
 mod operator;
 mod parked;
+mod queries;
 mod reads;
 mod records;
 mod sessions;
@@ -27,7 +29,7 @@ use sixfold_store::{Store, StoreError};
 
 use crate::core::Core;
 use crate::heal::Healer;
-pub use crate::reads::{Done, Job};
+pub use crate::jobs::{Done, Job};
 
 /// A server's settings.
 #[derive(Clone, Debug)]

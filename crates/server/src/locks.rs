@@ -9,7 +9,7 @@ use std::time::Duration;
 use sixfold_proto::activity::Claim;
 use sixfold_proto::head::Life;
 use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{self, Grant, InodeReply, Mode, Needed};
+use sixfold_proto::message::{Grant, InodeReply, Lock, Mode, Needed};
 use sixfold_proto::runs::stripes_of;
 use sixfold_proto::{GrantId, InodeId, Instant, OpId};
 
@@ -22,8 +22,9 @@ const DEAF_MAX: Duration = Duration::from_secs(7);
 const HOT_CONFLICTS: u8 = 3;
 const COOL_AFTER: Duration = Duration::from_secs(1);
 
+/// Who holds one inode's lock, and who waits for it.
 #[derive(Default)]
-pub(crate) struct Lock {
+pub(crate) struct Queue {
     holders: BTreeMap<LinkId, Holder>,
     waiters: BTreeMap<(OpId, LinkId), Asked>,
     conflicts: u8,
@@ -33,7 +34,7 @@ pub(crate) struct Lock {
 }
 
 struct Asked {
-    lock: message::Lock,
+    request: Lock,
     /// It comes from the client inside a server, which runs others' operations too.
     by_server: bool,
     /// Since when it has waited, or has held.
@@ -49,11 +50,11 @@ struct Holder {
     unaccepted: usize,
 }
 
-impl Lock {
+impl Queue {
     /// The session that holds the lock exclusively under this very grant. This is the fence.
     pub(crate) fn writer(&self, grant: GrantId) -> Option<LinkId> {
         let (link, holder) = self.holders.first_key_value()?;
-        (holder.grant == grant && holder.asked.lock.mode == Mode::Exclusive).then_some(*link)
+        (holder.grant == grant && holder.asked.request.mode == Mode::Exclusive).then_some(*link)
     }
 
     /// Counts a record as sent under `grant` (1), or as accepted (-1).
@@ -64,7 +65,7 @@ impl Lock {
     }
 
     fn admits(&self, mode: Mode) -> bool {
-        self.holders.values().next().is_none_or(|holder| holder.asked.lock.mode.max(mode) == Mode::Shared)
+        self.holders.values().next().is_none_or(|holder| holder.asked.request.mode.max(mode) == Mode::Shared)
     }
 
     fn is_with_a_server(&self) -> bool {
@@ -77,7 +78,7 @@ impl Lock {
 }
 
 impl Core {
-    pub(crate) fn handle_lock(&mut self, link: LinkId, inode: InodeId, request: message::Lock) {
+    pub(crate) fn handle_lock(&mut self, link: LinkId, inode: InodeId, request: Lock) {
         self.release(link, inode);
         let Some(session) = self.sessions.get_mut(link) else { return };
         let lock = self.locks.entry(inode).or_default();
@@ -93,7 +94,7 @@ impl Core {
         session.inodes.insert(inode);
         lock.waiters.insert(
             (request.ticket, link),
-            Asked { lock: request, by_server: session.hello.host.is_some(), since: self.now },
+            Asked { request, by_server: session.hello.host.is_some(), since: self.now },
         );
     }
 
@@ -102,7 +103,7 @@ impl Core {
             && lock.holders.get(&link).is_some_and(|holder| holder.grant == grant)
             && let Some(Holder { asked, .. }) = lock.holders.remove(&link)
         {
-            lock.waiters.insert((asked.lock.ticket, link), Asked { since: self.now, ..asked });
+            lock.waiters.insert((asked.request.ticket, link), Asked { since: self.now, ..asked });
             self.touched.insert(inode);
         }
     }
@@ -132,9 +133,9 @@ impl Core {
     pub(crate) fn claims(&self, inode: InodeId) -> Vec<Claim> {
         let Some(lock) = self.locks.get(&inode) else { return Vec::new() };
         let holders = lock.holders.values().map(|holder| (&holder.asked, true));
-        let claim = |(Asked { lock, since, .. }, held): (&Asked, bool)| Claim {
-            client: lock.ticket.client,
-            mode: lock.mode,
+        let claim = |(Asked { request, since, .. }, held): (&Asked, bool)| Claim {
+            client: request.ticket.client,
+            mode: request.mode,
             held,
             time: self.now - *since,
         };
@@ -154,16 +155,15 @@ impl Core {
         }
         let mut granted = Vec::new();
         while let Some((_, next)) = lock.waiters.first_key_value() {
-            let mode = next.lock.mode;
+            let mode = next.request.mode;
             if !lock.admits(mode) {
                 self.send_grants(inode, &mut lock, &mut granted)?;
                 self.revoke_expired(inode, &mut lock);
             }
-            let Some(((_, link), mut asked)) =
-                (synced && lock.admits(mode)).then(|| lock.waiters.pop_first()).flatten()
-            else {
+            if !(synced && lock.admits(mode)) {
                 break;
-            };
+            }
+            let Some(((_, link), mut asked)) = lock.waiters.pop_first() else { break };
             self.stats.grants += 1;
             self.stats.lock_waits.add_time(self.now - std::mem::replace(&mut asked.since, self.now));
             let grant = GrantId { boot: self.boot, serial: self.stats.grants };
@@ -188,21 +188,21 @@ impl Core {
     }
 
     /// Sent last of all, so that each grant can say who waits behind it.
-    fn send_grants(&mut self, inode: InodeId, lock: &mut Lock, granted: &mut Vec<LinkId>) -> Result<()> {
+    fn send_grants(&mut self, inode: InodeId, lock: &mut Queue, granted: &mut Vec<LinkId>) -> Result<()> {
         let waiter = lock.oldest_waiter();
         for link in granted.drain(..) {
             let Some(holder) = lock.holders.get_mut(&link) else { continue };
             holder.recalled = waiter.map(|ticket| (ticket, self.now));
             let mut grant = self.describe(inode, holder.grant, waiter)?;
-            if let Some(needed) = holder.asked.lock.cells.clone() {
+            if let Some(needed) = holder.asked.request.cells.clone() {
                 self.add_cells(inode, &mut grant, needed)?;
             }
-            self.reply_about(link, inode, InodeReply::Granted(holder.asked.lock.tenure, grant));
+            self.reply_about(link, inode, InodeReply::Granted(holder.asked.request.tenure, grant));
         }
         Ok(())
     }
 
-    fn revoke_expired(&mut self, inode: InodeId, lock: &mut Lock) {
+    fn revoke_expired(&mut self, inode: InodeId, lock: &mut Queue) {
         let expired = lock.holders.extract_if(.., |link, _| self.sessions.has_expired(*link, self.now));
         for (link, holder) in expired.collect::<Vec<_>>() {
             self.stats.revocations += 1;
@@ -214,7 +214,7 @@ impl Core {
     }
 
     /// Tells each holder of the oldest waiter, and returns those that have ignored it for too long.
-    fn recall(&mut self, inode: InodeId, lock: &mut Lock) -> Vec<LinkId> {
+    fn recall(&mut self, inode: InodeId, lock: &mut Queue) -> Vec<LinkId> {
         let mut deaf = Vec::new();
         let Some(ticket) = lock.oldest_waiter() else { return deaf };
         for (&link, holder) in &mut lock.holders {

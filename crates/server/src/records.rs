@@ -1,6 +1,6 @@
 //! Taking records: accepting them under a grant, applying them once saved, and promising a takeover.
 //!
-//! Every record is first parked, and [`Core::advance`] then takes all that can be taken. So one path
+//! Every record is first parked, and [`Core::take_parked`] then takes all that can be taken. So one path
 //! serves a record that arrives in order, one that arrives early, and one that repair has caught up with.
 
 use std::collections::VecDeque;
@@ -38,7 +38,7 @@ impl Core {
 
     pub(crate) fn handle_saved(&mut self, inode: InodeId, stamp: Stamp) -> Result<()> {
         self.parked_mut(inode).note_saved(stamp);
-        self.advance(inode)
+        self.take_parked(inode)
     }
 
     pub(crate) fn handle_prepare(&mut self, inode: InodeId, grant: GrantId, epoch: u32) -> Result<()> {
@@ -89,7 +89,7 @@ impl Core {
     }
 
     /// Applies what is known to be saved, and accepts what builds on that.
-    pub(crate) fn advance(&mut self, inode: InodeId) -> Result<()> {
+    pub(crate) fn take_parked(&mut self, inode: InodeId) -> Result<()> {
         let Some(mut parked) = self.parked.remove(&inode) else { return Ok(()) };
         loop {
             parked.drop_through(self.store.replica(inode)?.standing.saved);
@@ -108,14 +108,10 @@ impl Core {
     fn apply_saved(&mut self, inode: InodeId, parked: &Parked) -> Result<bool> {
         let has_room = self.store.has_room();
         let replica = self.store.replica(inode)?;
-        let (Some(oldest), false) = (parked.saved().next(), replica.standing.partial) else {
-            return Ok(false);
-        };
         let before = replica.standing;
-        let entry = match (
-            parked.saved().take(PENDING_MAX).filter(|stamp| replica.holds(*stamp)).last(),
-            parked.get(oldest),
-        ) {
+        let Some(oldest) = parked.saved().next().filter(|_| !before.partial) else { return Ok(false) };
+        let newest_held = parked.saved().take(PENDING_MAX).filter(|stamp| replica.holds(*stamp)).last();
+        let entry = match (newest_held, parked.get(oldest)) {
             (Some(stamp), _) => Entry::Saved(stamp),
             (None, Some(record)) if builds_on(record, before.saved) && has_room => {
                 self.stats.records_learned += 1;

@@ -226,9 +226,8 @@ impl Core {
     }
 
     fn release_all(&mut self, link: LinkId) {
-        for inode in
-            self.sessions.get_mut(link).map(|session| std::mem::take(&mut session.inodes)).unwrap_or_default()
-        {
+        let Some(session) = self.sessions.get_mut(link) else { return };
+        for inode in std::mem::take(&mut session.inodes) {
             self.release(link, inode);
         }
     }

@@ -22,7 +22,9 @@ const ROUND: Duration = Duration::from_millis(250);
 const SECOND_LOOK: Duration = Duration::from_millis(2500);
 /// Each of the six servers waits this much longer than the one before it, so that one does the work.
 const STAGGER: Duration = Duration::from_millis(400);
+/// Chores at once, and inodes taken up in one round.
 const CHORES_MAX: usize = 32;
+const DUE_MAX: usize = 8 * INSPECT_MAX;
 
 /// By inode, when it is due for another look and what the last look showed.
 type Watched = BTreeMap<InodeId, (Instant, Inspected)>;
@@ -51,7 +53,7 @@ impl Healer {
             let (mut before, mut due) = (std::mem::take(watched), Vec::new());
             for inode in core.store.unsettled().collect::<Vec<_>>() {
                 let then = match before.remove(&inode) {
-                    Some((at, then)) if core.now < at || due.len() >= 8 * INSPECT_MAX => {
+                    Some((at, then)) if core.now < at || due.len() >= DUE_MAX => {
                         watched.insert(inode, (at, then));
                         continue;
                     }
@@ -97,15 +99,27 @@ impl Healer {
         if now.standing.saved != Stamp::ZERO && is_forgotten(&views) {
             return self.core.lock().backlog.want(inode, false);
         }
-        if views.len() + 1 < WRITE_QUORUM {
-            return;
+        if views.len() + 1 >= WRITE_QUORUM {
+            self.finish_abandoned(inode, then, now, &views).await;
         }
+    }
+
+    /// Does what a client has left undone in both looks.
+    async fn finish_abandoned(
+        &self,
+        inode: InodeId,
+        then: &Inspected,
+        now: &Inspected,
+        views: &[(ServerId, Inspected)],
+    ) {
+        let others = || views.iter().map(|(_, view)| view);
         let mut updates = Vec::new();
-        updates.extend(has_stuck_tail(then, now).then_some(Update::Settle));
-        updates.extend(
-            (stays_nameless(then, now) && !now.pinned && others().all(|view| !view.pinned))
-                .then_some(Update::Reap),
-        );
+        if has_stuck_tail(then, now) {
+            updates.push(Update::Settle);
+        }
+        if stays_nameless(then, now) && !now.pinned && others().all(|view| !view.pinned) {
+            updates.push(Update::Reap);
+        }
         let absent =
             |client: &&_| others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM;
         updates.extend(now.absent.iter().filter(absent).map(|client| Update::Evict(*client)));

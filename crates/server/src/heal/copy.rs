@@ -20,7 +20,7 @@ use crate::core::{self, Core};
 const STEP: u64 = 128;
 const SYNC_POLL: Duration = Duration::from_millis(1);
 
-pub(super) struct Copy<'a> {
+pub(super) struct Pass<'a> {
     healer: &'a Healer,
     inode: InodeId,
     target: Stamp,
@@ -29,7 +29,7 @@ pub(super) struct Copy<'a> {
     horizon: Stamp,
 }
 
-impl<'a> Copy<'a> {
+impl<'a> Pass<'a> {
     pub(super) fn new(healer: &'a Healer, inode: InodeId, target: Stamp, mut sources: Vec<ServerId>) -> Self {
         // Listings come from the first source, which should not be the same for every inode.
         let first = inode.scatter() as usize % sources.len();

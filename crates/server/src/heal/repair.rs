@@ -15,7 +15,7 @@ use sixfold_proto::{
 };
 use sixfold_store::Entry;
 
-use super::copy::Copy;
+use super::copy::Pass;
 use super::{Healer, Result, Setback};
 use crate::core::{self, Core};
 
@@ -104,7 +104,7 @@ impl Healer {
         if !self.with_core(|core| core.begin_repair(inode, target))? {
             return Ok(Found::Level);
         }
-        let horizon = Copy::new(self, inode, target, sources).all_that_differs().await?;
+        let horizon = Pass::new(self, inode, target, sources).all_that_differs().await?;
         self.with_core(|core| core.finish_repair(inode, target, head, horizon))?
             .then_some(Found::Level)
             .ok_or(Setback::Moved)
@@ -132,7 +132,7 @@ impl Healer {
         {
             let saved = self.with_core(|core| Ok(core.store.replica(inode)?.standing.saved))?;
             if saved != Stamp::ZERO {
-                Copy::new(self, inode, saved, self.peers()).mend(stripes.clone()).await?;
+                Pass::new(self, inode, saved, self.peers()).mend(stripes.clone()).await?;
             }
             let damaged = &mut self.core.lock().backlog.damaged;
             damaged.entry(inode).or_default().remove(stripes);
@@ -175,7 +175,7 @@ impl Core {
             self.stats.barriers_learned += 1;
             self.log_synced(inode, Entry::Learn(Arc::new(barrier)), None)?;
             self.note_caught_up(inode);
-            self.advance(inode)?;
+            self.take_parked(inode)?;
         }
         Ok(true)
     }
@@ -215,7 +215,7 @@ impl Core {
     fn make_whole(&mut self, inode: InodeId, stamp: Stamp, head: Head) -> core::Result<()> {
         self.log_synced(inode, Entry::Whole(stamp, head), None)?;
         self.note_caught_up(inode);
-        self.advance(inode)
+        self.take_parked(inode)
     }
 
     /// A server with nothing to delete needs no tombstone, unless that still lacks its fifth copy.

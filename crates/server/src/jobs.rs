@@ -1,0 +1,75 @@
+//! Work that blocks on the disk. The server hands it out, and whoever drives the server runs it.
+
+use sixfold_proto::Instant;
+use sixfold_proto::machine::LinkId;
+use sixfold_proto::message::{Data, Reply};
+use sixfold_store::Read;
+
+use crate::core::{Core, Result};
+use crate::reads::Asker;
+
+const LARGE_READ_CELLS: u64 = 64;
+
+/// Disk work, to be done on any thread.
+pub struct Job(Work);
+
+enum Work {
+    /// A group commit comes with the time at which it began.
+    Store(sixfold_store::Job, Option<Instant>),
+    Read(LinkId, Asker, Read),
+}
+
+/// A job that has run.
+pub struct Done(Finished);
+
+enum Finished {
+    Store(sixfold_store::Done, Option<Instant>),
+    Read(LinkId, Reply),
+}
+
+impl Job {
+    pub(crate) fn read(link: LinkId, asker: Asker, read: Read) -> Self {
+        Self(Work::Read(link, asker, read))
+    }
+
+    /// Does the work. It blocks.
+    pub fn run(self) -> Done {
+        Done(match self.0 {
+            Work::Store(job, began) => Finished::Store(job.run(), began),
+            Work::Read(link, asker, read) => {
+                Finished::Read(link, asker.reply(Some(Data::Cells(read.load()))))
+            }
+        })
+    }
+
+    /// Whether this is a sync that a writer waits for, which must never queue behind other work.
+    pub fn is_urgent(&self) -> bool {
+        matches!(&self.0, Work::Store(job, _) if job.is_urgent())
+    }
+
+    /// Whether this reads enough to be part of a stream.
+    pub fn is_large_read(&self) -> bool {
+        matches!(&self.0, Work::Read(_, _, read) if read.count() >= LARGE_READ_CELLS)
+    }
+}
+
+impl Core {
+    pub(crate) fn poll_job(&mut self) -> Option<Job> {
+        let Some(job) = self.store.poll_job() else { return self.jobs.pop_front() };
+        let began = job.is_urgent().then_some(self.now);
+        Some(Job(Work::Store(job, began)))
+    }
+
+    pub(crate) fn handle_done(&mut self, Done(finished): Done) -> Result<()> {
+        match finished {
+            Finished::Store(done, began) => {
+                if let Some(began) = began {
+                    self.stats.flushes.add_time(self.now - began);
+                }
+                self.store.handle_done(done)?;
+            }
+            Finished::Read(link, reply) => self.reply(link, reply),
+        }
+        Ok(())
+    }
+}

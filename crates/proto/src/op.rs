@@ -76,7 +76,7 @@ pub enum Update {
     /// Frees some of an owner's file locks, and gives the [`Outcome::Number`] that it keeps.
     FreeFileLock(FileLockOwner, Range<u64>),
     /// Frees every file lock of a client that has gone.
-    Evict(ClientId),
+    FreeAllFileLocks(ClientId),
     /// Checks a transaction's edits here, and keeps them possible.
     Intend(Intent),
     /// Checks and makes a transaction's last edits. This alone decides it.

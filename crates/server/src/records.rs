@@ -11,7 +11,7 @@ use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{InodeReply, Promise};
 use sixfold_proto::record::Record;
 use sixfold_proto::{GrantId, InodeId, Stamp};
-use sixfold_store::{Entry, Replica, Ticket};
+use sixfold_store::{Entry, Position, Replica};
 
 use crate::core::{Core, Result};
 use crate::parked::Parked;
@@ -27,7 +27,7 @@ const PARKED_SHOWN_MAX: usize = 8;
 const PENDING_MAX: usize = 32;
 
 /// What an inode has logged and not yet synced, each with the reply that must wait for it.
-pub(crate) type Unsynced = VecDeque<(Ticket, Option<(LinkId, InodeReply)>)>;
+pub(crate) type Unsynced = VecDeque<(Position, Option<(LinkId, InodeReply)>)>;
 
 impl Core {
     pub(crate) fn handle_append(&mut self, inode: InodeId, record: Arc<Record>, saved: Stamp) -> Result<()> {
@@ -64,7 +64,8 @@ impl Core {
 
     pub(crate) fn handle_synced(&mut self, inode: InodeId) {
         let Some(mut unsynced) = self.unsynced.remove(&inode) else { return };
-        while let Some((_, reply)) = unsynced.pop_front_if(|(ticket, _)| self.store.is_synced(inode, *ticket))
+        while let Some((_, reply)) =
+            unsynced.pop_front_if(|(position, _)| self.store.is_synced(inode, *position))
         {
             reply.into_iter().for_each(|(link, reply)| self.reply_about(link, inode, reply));
         }
@@ -83,8 +84,8 @@ impl Core {
         reply: Option<(LinkId, InodeReply)>,
     ) -> Result<()> {
         self.store.log(inode, entry)?;
-        let ticket = self.store.ticket(inode).expect("what was logged a moment ago is not synced");
-        self.unsynced.entry(inode).or_default().push_back((ticket, reply));
+        let position = self.store.position(inode).expect("what was logged a moment ago is not synced");
+        self.unsynced.entry(inode).or_default().push_back((position, reply));
         Ok(())
     }
 

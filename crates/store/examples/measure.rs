@@ -185,7 +185,7 @@ impl Driver {
 
     fn sync(&mut self, inode: InodeId) {
         self.start_jobs();
-        while self.store.ticket(inode).is_some() {
+        while self.store.position(inode).is_some() {
             self.wait();
         }
         while self.store.poll_synced().is_some() {}

@@ -35,7 +35,7 @@ pub use entry::{Entry, Patch, Replica};
 pub use error::StoreError;
 pub use identity::Identity;
 pub use job::{Done, Job};
-pub use log::Ticket;
+pub use log::Position;
 pub use options::Options;
 pub use read::Read;
 pub use store::{Stats, Store};

@@ -18,7 +18,7 @@ use crate::{Entry, Options};
 
 /// Stands for all that had been logged for one inode at some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(u64);
+pub struct Position(u64);
 
 pub(crate) struct Log {
     /// Where the next frame goes, and its number.
@@ -38,7 +38,7 @@ pub(crate) struct Log {
     newly_synced: BTreeSet<InodeId>,
 }
 
-type Waiter = (InodeId, Ticket);
+type Waiter = (InodeId, Position);
 
 #[derive(Default)]
 struct Group {
@@ -72,7 +72,7 @@ impl Log {
     pub(crate) fn append(&mut self, logged: &Logged, heap: &Heap) {
         self.serial = logged.serial;
         let waiter =
-            (!matches!(logged.entry, Entry::Saved(_))).then_some((logged.inode, Ticket(logged.serial)));
+            (!matches!(logged.entry, Entry::Saved(_))).then_some((logged.inode, Position(logged.serial)));
         let address = logged.bulk.first().and_then(|span| Some(span.addresses()?.start));
         self.unsynced.extend(waiter.map(|waiter| (waiter, 1 + u8::from(address.is_some()))));
         let add_to = |group: &mut Group| {
@@ -158,15 +158,15 @@ impl Log {
         self.offset + self.gathering.entries.len() as u64
     }
 
-    pub(crate) fn ticket(&self, inode: InodeId) -> Option<Ticket> {
+    pub(crate) fn position(&self, inode: InodeId) -> Option<Position> {
         self.unsynced
-            .range((inode, Ticket(0))..=(inode, Ticket(u64::MAX)))
+            .range((inode, Position(0))..=(inode, Position(u64::MAX)))
             .next_back()
             .map(|(waiter, _)| waiter.1)
     }
 
-    pub(crate) fn is_synced(&self, inode: InodeId, ticket: Ticket) -> bool {
-        self.unsynced.range((inode, Ticket(0))..=(inode, ticket)).next().is_none()
+    pub(crate) fn is_synced(&self, inode: InodeId, position: Position) -> bool {
+        self.unsynced.range((inode, Position(0))..=(inode, position)).next().is_none()
     }
 
     pub(crate) fn poll_synced(&mut self) -> Option<InodeId> {

@@ -24,7 +24,7 @@ use crate::replicas::Replicas;
 use crate::scrub::Scrubber;
 use crate::storage::Storage;
 use crate::view::View;
-use crate::{Entry, Options, Read, Replica, Ticket, read};
+use crate::{Entry, Options, Position, Read, Replica, read};
 
 /// A page of extents takes at most this many spans from each layer.
 const PAGE_SPANS: usize = 2048;
@@ -120,13 +120,13 @@ impl Store {
     }
 
     /// Stands for all that has been logged for an inode; `None` if that is synced already.
-    pub fn ticket(&self, inode: InodeId) -> Option<Ticket> {
-        self.log.ticket(inode)
+    pub fn position(&self, inode: InodeId) -> Option<Position> {
+        self.log.position(inode)
     }
 
-    /// Whether all that a ticket stands for would survive a power cut.
-    pub fn is_synced(&self, inode: InodeId, ticket: Ticket) -> bool {
-        self.log.is_synced(inode, ticket)
+    /// Whether all that a position stands for would survive a power cut.
+    pub fn is_synced(&self, inode: InodeId, position: Position) -> bool {
+        self.log.is_synced(inode, position)
     }
 
     /// An inode of which more has been synced since it was last returned.

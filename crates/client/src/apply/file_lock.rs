@@ -64,7 +64,7 @@ impl View<'_> {
         Outcome::Number(self.count_file_locks(owner) as u64)
     }
 
-    pub(super) fn evict(&mut self, client: ClientId) -> Outcome {
+    pub(super) fn free_all_file_locks(&mut self, client: ClientId) -> Outcome {
         if self.cache.head.file_locks.iter().any(|held| held.owner.client == client) {
             self.head_mut().file_locks.retain(|held| held.owner.client != client);
         }

@@ -122,7 +122,7 @@ impl Healer {
         }
         let absent =
             |client: &&_| others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM;
-        updates.extend(now.absent.iter().filter(absent).map(|client| Update::Evict(*client)));
+        updates.extend(now.absent.iter().filter(absent).map(|client| Update::FreeAllFileLocks(*client)));
         let mut done = 0;
         for update in updates {
             done += u64::from(self.client.update(inode, update).await.is_ok());

@@ -206,11 +206,10 @@ impl<'a> Pass<'a> {
 
     /// Waits for the step before to be synced, so that repair never runs ahead of the disk.
     async fn pace(&self) -> Result<()> {
-        let ticket = self.healer.with_core(|core| Ok(core.store.ticket(self.inode)))?;
-        while self
-            .healer
-            .with_core(|core| Ok(ticket.is_some_and(|ticket| !core.store.is_synced(self.inode, ticket))))?
-        {
+        let position = self.healer.with_core(|core| Ok(core.store.position(self.inode)))?;
+        while self.healer.with_core(|core| {
+            Ok(position.is_some_and(|position| !core.store.is_synced(self.inode, position)))
+        })? {
             self.healer.client.sleep(SYNC_POLL).await;
         }
         self.healer.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)

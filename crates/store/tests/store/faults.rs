@@ -45,10 +45,10 @@ fn bulk_cells_are_written_once_and_hold_up_only_their_own_inode() {
     let slow = store.poll_job().unwrap();
     sync(&mut store, FILE, Entry::Promise(1));
     sync(&mut store, OTHER, Entry::Promise(1));
-    assert!(store.ticket(FILE).is_some() && store.ticket(OTHER).is_none());
+    assert!(store.position(FILE).is_some() && store.position(OTHER).is_none());
     store.handle_done(slow.run()).unwrap();
     rest(&mut store, &mut now);
-    assert!(store.ticket(FILE).is_none());
+    assert!(store.position(FILE).is_none());
     assert!(store.stats().heap_bytes + store.stats().log_bytes < 1050 * CELL as u64);
 }
 
@@ -68,13 +68,13 @@ fn a_bulk_record_counts_only_when_both_its_entry_and_its_cells_are_synced() {
         jobs.rotate_left(first);
         let [first, second] = jobs;
         store.handle_done(first.run()).unwrap();
-        assert!(store.ticket(FILE).is_some());
+        assert!(store.position(FILE).is_some());
         let restarted = MemoryDisk::new();
         restarted.restore(&disk.snapshot());
         assert_eq!(open(&restarted).replica(FILE).unwrap().standing.last, stamp(1));
 
         store.handle_done(second.run()).unwrap();
-        assert!(store.ticket(FILE).is_none());
+        assert!(store.position(FILE).is_none());
         assert_eq!(open(&disk).replica(FILE).unwrap().pending, [write(2, 0..100)]);
     }
 }
@@ -102,7 +102,7 @@ fn the_log_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
         while let Some(job) = store.poll_job() {
             if job.is_urgent() { store.handle_done(job.run()).unwrap() } else { slow.push(job) }
         }
-        assert!(store.ticket(FILE).is_none() && seq < 1000);
+        assert!(store.position(FILE).is_none() && seq < 1000);
     }
     slow.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
     run_jobs(&mut store);
@@ -275,7 +275,7 @@ fn a_full_disk_keeps_a_reserve_for_deleting() {
     while store.space().free_bytes > 0 {
         seq += 1;
         sync(&mut store, FILE, Entry::Learn(write(seq, seq * 100..seq * 100 + 100)));
-        assert!(store.has_room() && store.ticket(FILE).is_none());
+        assert!(store.has_room() && store.position(FILE).is_none());
     }
     sync(&mut store, FILE, delete(seq + 1));
     rest(&mut store, &mut now);
@@ -288,10 +288,10 @@ fn a_write_that_finds_the_disk_full_waits_for_room() {
     disk.set_capacity(100 << 10);
     sync(&mut store, FILE, Entry::Learn(write(1, 0..200)));
     rest(&mut store, &mut now);
-    assert!(!store.has_room() && store.ticket(FILE).is_some());
+    assert!(!store.has_room() && store.position(FILE).is_some());
     disk.set_capacity(16 << 20);
     rest(&mut store, &mut now);
-    assert!(store.has_room() && store.ticket(FILE).is_none());
+    assert!(store.has_room() && store.position(FILE).is_none());
     assert_eq!(joined(&read(&mut open(&disk), FILE, 0..200)), cells(0..200, 1));
 }
 

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use sixfold_proto::item::Key;
 use sixfold_proto::query::bucket_of;
 use sixfold_proto::{InodeId, Instant};
-use sixfold_store::{Done, Entry, FolderDisk, Job, MemoryDisk, Options, Read, Store, StoreError, Ticket};
+use sixfold_store::{Done, Entry, FolderDisk, Job, MemoryDisk, Options, Position, Read, Store, StoreError};
 
 use crate::model::{Model, Stripes, stripes_of};
 use crate::support::{IDENTITY, is_heap, rest, run_jobs};
@@ -22,7 +22,7 @@ const INODES: u64 = 8;
 struct History {
     states: Vec<Model>,
     synced: usize,
-    tickets: Vec<(Ticket, usize)>,
+    positions: Vec<(Position, usize)>,
 }
 
 struct Run {
@@ -133,7 +133,7 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
 
 impl History {
     fn of(state: Model) -> Self {
-        Self { states: vec![state], synced: 0, tickets: Vec::new() }
+        Self { states: vec![state], synced: 0, positions: Vec::new() }
     }
 
     fn last(&self) -> &Model {
@@ -177,12 +177,12 @@ impl Run {
         let history = self.histories.get_mut(&inode).unwrap();
         let entry = entries::entry(&mut self.rng, history.last());
         history.states.push(history.last().clone().after(inode, &entry));
-        let (before, is_news) = (self.store.ticket(inode), matches!(entry, Entry::Saved(_)));
+        let (before, is_news) = (self.store.position(inode), matches!(entry, Entry::Saved(_)));
         self.store.log(inode, entry).unwrap();
         if is_news {
-            assert_eq!(self.store.ticket(inode), before);
+            assert_eq!(self.store.position(inode), before);
         } else {
-            history.tickets.push((self.store.ticket(inode).unwrap(), history.states.len() - 1));
+            history.positions.push((self.store.position(inode).unwrap(), history.states.len() - 1));
         }
     }
 
@@ -192,7 +192,7 @@ impl Run {
         let woken: Vec<_> = std::iter::from_fn(|| self.store.poll_synced()).collect();
         for (inode, history) in &mut self.histories {
             for (_, index) in
-                history.tickets.extract_if(.., |(ticket, _)| self.store.is_synced(*inode, *ticket))
+                history.positions.extract_if(.., |(position, _)| self.store.is_synced(*inode, *position))
             {
                 assert!(woken.contains(inode));
                 history.synced = index;

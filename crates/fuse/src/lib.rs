@@ -1,10 +1,11 @@
 //! Mounts a volume through FUSE. `docs/SEMANTICS.md` says what programs then see.
 //!
 //! One thread reads the kernel's requests and never waits for the cluster. It turns each into a task
-//! on the client (`requests`), and the task answers the kernel itself (`reply`). The kernel checks
-//! permissions, and caches nothing (`kernel`) but what the client lends it (`loans`).
+//! on the client (`requests`, `dispatch`), and the task answers the kernel itself (`reply`). The kernel
+//! checks permissions, and caches nothing (`kernel`) but what the client lends it (`loans`).
 
 mod attrs;
+mod dispatch;
 mod failure;
 mod file_locks;
 mod files;
@@ -29,9 +30,9 @@ use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, Session
 use parking_lot::Mutex;
 use sixfold_net::Connection;
 
+use crate::dispatch::Dispatcher;
 use crate::loans::Borrower;
 pub use crate::meter::{Meter, Totals};
-use crate::requests::Requests;
 
 const DEVICE: &str = "/dev/fuse";
 
@@ -79,9 +80,9 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         if options.read_only { MountOption::RO } else { MountOption::RW },
     ];
     let (borrower, client) = (Borrower::default(), connection.client().clone());
-    let requests = Requests::new(connection, borrower.clone());
-    let meter = requests.meter();
-    let mut session = Session::new(requests, at, &config).map_err(|cause| {
+    let dispatcher = Dispatcher::new(connection, borrower.clone());
+    let meter = dispatcher.meter();
+    let mut session = Session::new(dispatcher, at, &config).map_err(|cause| {
         if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
     })?;
     borrower.attach(session.notifier(), &client);

@@ -4,116 +4,20 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::*;
 use sixfold_client::{NewInode, Write};
-use sixfold_net::Connection;
 use sixfold_proto::InodeId;
 use sixfold_proto::head::{FileLock, Kind};
 
+use crate::dispatch::{Dispatcher, bytes};
 use crate::file_locks::{SetLock, WHOLE_FILE};
 use crate::files::Spot;
-use crate::loans::Borrower;
-use crate::meter::Meter;
 use crate::mount::Mount;
-use crate::names::{Place, new_inode};
-use crate::reply::Reply;
-use crate::{attrs, failure, kernel, paths};
-
-pub(crate) struct Requests {
-    connection: Connection,
-    mount: Arc<Mount>,
-}
-
-/// What a request is about, for the log.
-enum Subject {
-    Inode(InodeId),
-    Name(Place),
-}
-
-impl Requests {
-    pub(crate) fn new(connection: Connection, borrower: Borrower) -> Self {
-        let mount = Arc::new(Mount::new(connection.client().clone(), borrower));
-        connection.spawn(mount.clone().report_for_ever());
-        Self { mount, connection }
-    }
-
-    pub(crate) fn meter(&self) -> Meter {
-        self.mount.meter.clone()
-    }
-
-    fn inode(&self, node: INodeNo) -> InodeId {
-        self.mount.nodes.lock().inode(node)
-    }
-
-    fn place(&self, node: INodeNo, name: &OsStr) -> Place {
-        Place { dir: self.inode(node), node, name: bytes(name) }
-    }
-
-    /// Serves a request about an inode.
-    fn on_inode<R: Reply, T>(
-        &self,
-        call: &'static str,
-        ino: INodeNo,
-        reply: R,
-        task: impl FnOnce(Arc<Mount>, InodeId) -> T,
-    ) where
-        T: Future<Output = failure::Result<R::Value>> + Send + 'static,
-    {
-        let inode = self.inode(ino);
-        self.spawn(call, Subject::Inode(inode), reply, task(self.mount.clone(), inode));
-    }
-
-    /// Serves a request about a name.
-    fn on_name<R: Reply, T>(
-        &self,
-        call: &'static str,
-        place: Place,
-        reply: R,
-        task: impl FnOnce(Arc<Mount>, Place) -> T,
-    ) where
-        T: Future<Output = failure::Result<R::Value>> + Send + 'static,
-    {
-        self.spawn(call, Subject::Name(place.clone()), reply, task(self.mount.clone(), place));
-    }
-
-    fn spawn<R: Reply>(
-        &self,
-        call: &'static str,
-        subject: Subject,
-        reply: R,
-        task: impl Future<Output = failure::Result<R::Value>> + Send + 'static,
-    ) {
-        let (mount, began) = (self.mount.clone(), Instant::now());
-        self.connection.spawn(async move {
-            let (Subject::Inode(inode) | Subject::Name(Place { dir: inode, .. })) = subject;
-            match task.await {
-                Ok(value) => reply.succeed(value),
-                Err(failure) => {
-                    if let Some(cause) = failure.trouble() {
-                        let path = match subject {
-                            Subject::Inode(_) => mount.path(inode).to_string(),
-                            Subject::Name(place) => paths::join(&mount.path(inode), &place.name),
-                        };
-                        tracing::error!("{call} of {path:?} failed: {cause}");
-                        mount.meter.note(|usage| usage.failures += 1);
-                    }
-                    reply.fail(failure.errno());
-                }
-            }
-            mount.meter.note_request(call, inode, began.elapsed());
-        });
-    }
-}
-
-fn bytes(text: &OsStr) -> Bytes {
-    Bytes::copy_from_slice(text.as_bytes())
-}
+use crate::names::new_inode;
+use crate::{attrs, kernel};
 
 fn is_root(request: &Request) -> bool {
     request.uid() == Some(0)
@@ -121,7 +25,7 @@ fn is_root(request: &Request) -> bool {
 
 // One signature a line would not fit, and one argument a line would bury the few lines that do anything.
 #[rustfmt::skip]
-impl Filesystem for Requests {
+impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         kernel::negotiate(config)
     }

@@ -1,6 +1,7 @@
 //! Two kinds of time. Leases use only the kind that cannot jump.
 
 use std::ops::{Add, Sub};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -41,4 +42,25 @@ pub trait Clock: Send + Sync {
     fn now(&self) -> Instant;
     /// The time of day.
     fn wall(&self) -> WallTime;
+}
+
+/// A clock that moves only when told to, for tests and fuzzers.
+#[derive(Default)]
+pub struct ManualClock(AtomicU64);
+
+impl ManualClock {
+    /// Moves it on.
+    pub fn pass(&self, time: Duration) {
+        self.0.fetch_add(time.as_nanos() as u64, Ordering::Relaxed);
+    }
+}
+
+impl Clock for ManualClock {
+    fn now(&self) -> Instant {
+        Instant(self.0.load(Ordering::Relaxed))
+    }
+
+    fn wall(&self) -> WallTime {
+        WallTime(self.now().0.into())
+    }
 }

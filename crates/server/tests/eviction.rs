@@ -1,16 +1,13 @@
 //! An evicted client may not have heard, so the server must treat it as it would any silent one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
 use sixfold_proto::query::Query;
-use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{
-    BootId, ClientId, Clock, InodeId, Instant, OpId, ServerId, TenureId, VolumeId, WallTime,
-};
+use sixfold_proto::time::{LEASE_MAX, ManualClock};
+use sixfold_proto::{BootId, ClientId, InodeId, Instant, OpId, ServerId, TenureId, VolumeId, WallTime};
 use sixfold_server::{Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
@@ -18,35 +15,22 @@ const SERVER: Identity = Identity { volume: VolumeId(1), server: ServerId(0) };
 const STUCK: u64 = 1;
 const WAITER: u64 = 2;
 
-#[derive(Default)]
-struct Hands(AtomicU64);
-
-impl Clock for Hands {
-    fn now(&self) -> Instant {
-        Instant(self.0.load(Ordering::Relaxed))
-    }
-
-    fn wall(&self) -> WallTime {
-        WallTime(0)
-    }
-}
-
 /// One server, whose clock moves only when told to.
-struct Bench(Server, Arc<Hands>);
+struct Bench(Server, Arc<ManualClock>);
 
 impl Bench {
     fn new() -> Self {
         let store = Store::open(MemoryDisk::default(), SERVER, Options::default()).unwrap();
         let mut client = sixfold_client::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
-        let hands = Arc::new(Hands::default());
-        let mut bench = Self(Server::new(Config { client, boot: BootId(1) }, store, hands.clone()), hands);
+        let clock = Arc::new(ManualClock::default());
+        let mut bench = Self(Server::new(Config { client, boot: BootId(1) }, store, clock.clone()), clock);
         bench.pass(2 * LEASE_MAX);
         bench
     }
 
     fn pass(&mut self, time: Duration) -> Vec<(LinkId, Reply)> {
-        self.1.0.fetch_add(time.as_nanos() as u64, Ordering::Relaxed);
+        self.1.pass(time);
         let mut actions = Vec::new();
         self.0.run(&mut actions);
         let reply = |action| if let Action::Reply(link, reply) = action { Some((link, reply)) } else { None };

@@ -3,7 +3,6 @@
 //! In one round the clients send, the servers do all that they can, disks included, and the replies
 //! arrive. So a call takes as many rounds as it has round trips.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -12,10 +11,8 @@ use sixfold_client::{Client, Config, Locking, NewInode, Rename};
 use sixfold_proto::head::Kind;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{InodeRequest, Request};
-use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{
-    BootId, ClientId, Clock, Error, InodeId, Instant, SET_SIZE, STRIPE, ServerId, VolumeId, WallTime,
-};
+use sixfold_proto::time::{LEASE_MAX, ManualClock};
+use sixfold_proto::{BootId, ClientId, Error, InodeId, SET_SIZE, STRIPE, ServerId, VolumeId};
 use sixfold_server::Server;
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
@@ -27,20 +24,8 @@ const NAME: Bytes = Bytes::from_static(b"file");
 /// The kinds of the requests about inodes that were sent in one round.
 type Round = Vec<&'static str>;
 
-struct Time(AtomicU64);
-
-impl Clock for Time {
-    fn now(&self) -> Instant {
-        Instant(self.0.load(Ordering::Relaxed))
-    }
-
-    fn wall(&self) -> WallTime {
-        WallTime(self.now().0.into())
-    }
-}
-
 struct Lockstep {
-    time: Arc<Time>,
+    time: Arc<ManualClock>,
     round_takes: Duration,
     servers: Vec<Server>,
     clients: [Client; 2],
@@ -50,7 +35,8 @@ struct Lockstep {
 
 impl Lockstep {
     fn new(locking: Locking) -> Self {
-        let time = Arc::new(Time(1_000_000_000_000.into()));
+        let time = Arc::new(ManualClock::default());
+        time.pass(Duration::from_secs(1000));
         let config = |id| Config { locking, ..Config::new(VOLUME, 1, ClientId(id)) };
         let server = |server: ServerId| {
             let identity = Identity { volume: VOLUME, server };
@@ -109,7 +95,7 @@ impl Lockstep {
     }
 
     fn round(&mut self) -> Round {
-        self.time.0.fetch_add(self.round_takes.as_nanos() as u64, Ordering::Relaxed);
+        self.time.pass(self.round_takes);
         let mut round = Round::new();
         for (link, client) in (0..).map(LinkId).zip(&mut self.clients) {
             for action in run(client) {

@@ -6,15 +6,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
-use sixfold_proto::time::LEASE_MAX;
+use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
-    BootId, ClientId, Clock, GrantId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId,
-    WallTime,
+    BootId, ClientId, GrantId, InodeId, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId, WallTime,
 };
 use sixfold_server::{Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
@@ -46,21 +44,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
 });
 
-#[derive(Default)]
-struct Time(AtomicU64);
-
-impl Clock for Time {
-    fn now(&self) -> Instant {
-        Instant(self.0.load(Ordering::Relaxed))
-    }
-
-    fn wall(&self) -> WallTime {
-        WallTime(self.now().0.into())
-    }
-}
-
 struct Set {
-    clock: Arc<Time>,
+    clock: Arc<ManualClock>,
     servers: Vec<Server>,
     events: VecDeque<(usize, Event)>,
     /// The latest that each server has given the caller.
@@ -69,7 +54,7 @@ struct Set {
 
 impl Set {
     fn start() -> Self {
-        let (clock, volume) = (Arc::<Time>::default(), VolumeId(0));
+        let (clock, volume) = (Arc::<ManualClock>::default(), VolumeId(0));
         let servers = SetId(0).servers().map(|server| {
             let store = Store::open(MemoryDisk::new(), Identity { volume, server }, Options::tiny()).unwrap();
             let mut client = sixfold_client::Config::new(volume, 1, ClientId(1 + u64::from(server.0)));
@@ -112,7 +97,7 @@ impl Set {
     }
 
     fn wait(&mut self, pause: Duration) {
-        self.clock.0.fetch_add(pause.as_nanos() as u64, Ordering::Relaxed);
+        self.clock.pass(pause);
         self.settle();
     }
 

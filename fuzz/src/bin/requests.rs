@@ -12,7 +12,7 @@ use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
-    BootId, ClientId, GrantId, InodeId, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId, WallTime,
+    BootId, ClientId, Clock, GrantId, InodeId, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId, WallTime,
 };
 use sixfold_server::{Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};

@@ -67,15 +67,16 @@ in the 12,000 seeds that we gave them. Faults in repair that need a barrier and 
 
 ## The long runs
 
-Each is seeds 0 to 100,000, on 16 threads of a shared machine. All have relaying in.
+Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine. All have relaying in.
 
 | Code | Failed | |
 |---|---|---|
 | a159e19 | 4 | two bugs, and one mistake of a check, twice |
 | f7de671, after the tuning | 3 | three bugs |
 | 5cfefa9 | 0 | 4.5 minutes; 21 million calls; 31 simulated days |
+| 4be5bd9 | 0 | fresh seeds, from 100,000 |
 
-What the last of them reached:
+What the run at 5cfefa9 reached:
 
 | Path | Times | In runs |
 |---|---|---|

@@ -50,6 +50,24 @@ four servers kept their grants.
 Transactions had no fault in their rules. Reading the code beside the model found one: a lookup remembered which
 intents it need not wait for, even after the record that had resolved them was dropped.
 
+## Directory moves without a guard
+
+Moves of directories first went in single file, behind a guard on the volume. When that was replaced by a walk (intent
+first, then up the new parent's ancestors, withdrawing on meeting one that is moving), the argument for it was only
+reasoned. The model now follows the code: the walk looks at one ancestor a step, a decider that loses its name lays an
+intent on itself, and clients may also exchange two names. No search finds a loop, an orphan or a deadlock.
+
+| Weakening | What breaks | Clients | Steps |
+|---|---|---:|---:|
+| Walk before laying the intent | a loop | 2 | 11 |
+| Overlook a moving ancestor | a loop | 2 | 11 |
+| Wait for a moving ancestor, instead of withdrawing | a deadlock | 2 | 6 |
+| Give way to one's own move | an exchange never ends | 3 | 21 |
+
+The last was no weakening but [what the code did](bugs-found.md#with-the-models). A search of states cannot see a
+livelock, so that one has a promise of its own: no transaction gives way to itself. Two movers that keep withdrawing for
+each other are kept apart only by their random pauses, which the model does not check.
+
 ## Why a search of our own
 
 Six interchangeable servers multiply the states by up to 720, so states must be sorted before they are compared, and a
@@ -68,7 +86,8 @@ Every search holds. "Varied" adds bulk records and records with five members. A 
 one at a time while anything else happens. "Rollback" lets one server restart with any disk that it ever had, or an
 empty one. Each search of records includes a reader on four servers, and clients that die anywhere.
 
-`cargo test -p sixfold-model` took 95 s of processor time on two cores, and catches 35 flaws:
+`cargo test -p sixfold-model` took 95 s of processor time on two cores, and caught 35 flaws. The model of names has since changed
+(see below), which makes 37. Its rows here and in the next table are from after that:
 
 | model | bounds | states |
 |---|---|---:|
@@ -79,20 +98,20 @@ empty one. Each search of records includes a reader on four servers, and clients
 | records | 2 writes, 1 takeover, rollback | 5,368,357 |
 | records | 1 write, 2 takeovers, slow | 926,903 |
 | relay | 3 combiners | 721,988 |
-| names | 2 clients, any calls, crashes and resolvers | 205,214 |
-| names | 2 clients, any calls, no timeouts | 36,901 |
-| names | 3 clients moving directories, no timeouts | 1,053,947 |
+| names | 2 clients, any calls, crashes and resolvers | 520,406 |
+| names | 2 clients, any calls, no timeouts | 73,213 |
+| names | 3 clients moving directories, no timeouts | 4,993,398 |
 
 It also gives the client's real `decide` and `agreed` real cells, in 148,095 states with every quorum, and requires the
 model's verdict and the right bytes. Changing the client to keep on four holders, or to trust a restarted server, failed it.
 
-`cargo run --release -p sixfold-model`, run once on six or seven threads of a busy machine:
+`cargo run --release -p sixfold-model`, run once on six or seven threads of a busy machine (names on all 32):
 
 | model | bounds | states | seconds |
 |---|---|---:|---:|
 | relay | 4 combiners | 35,654,600 | 66 |
-| names | 3 clients, any calls, no timeouts | 6,510,562 | 4 |
-| names | 3 clients, any calls, crashes and resolvers | 71,958,515 | 104 |
+| names | 3 clients, any calls, no timeouts | 17,899,721 | 5 |
+| names | 3 clients, any calls, crashes and resolvers | 285,868,409 | 111 |
 | records | 3 writes, 1 takeover | 4,421,738 | 13 |
 | records | 1 write, 3 takeovers | 29,794,988 | 85 |
 | records | 2 writes, 1 takeover, slow, rollback | 7,717,175 | 18 |
@@ -114,6 +133,6 @@ The last took 9.4 GB of memory.
   out starvation or takeovers that keep interrupting each other.
 - Clocks are only the order of events that they enforce, and only the decisions of a takeover are tied to real code.
 - Each model takes the others' promises for granted, and nothing checks the joints.
-- Names has four directories with two names each, and one file. It has no create, no exchange, and no reading past an
-  intent that cannot be resolved.
-- States are compared by 64-bit fingerprints, so the largest search has about one chance in a thousand of having skipped one.
+- Names has four directories with two names each, and one file. It has no create, no loans of names, and no reading
+  past an intent that cannot be resolved.
+- States are compared by 64-bit fingerprints, so the largest search has about two chances in a thousand of having skipped one.

@@ -96,6 +96,9 @@ second or third checkpoint, when the table merged its files. The test now causes
 happens, and demands all that it did before. It also shows a limit: damage to a cached part of the table
 goes unseen until a merge or a restart reads it.
 
+A review found that change a little weaker. It wrote the same files again and again, so that ordinary writes could
+refill the emptied server and hide a failure to heal. The later writes now go to other files, and both lots are checked.
+
 ## Not done
 
 A message is copied once when it is encoded and once when it is decoded, and both happen under the mutex.

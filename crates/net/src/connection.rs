@@ -96,7 +96,8 @@ impl Connection {
         self.runtime.fault(server)
     }
 
-    /// Gives up every lock, so that nobody has to wait for a lease to run out.
+    /// Gives up every lock, so that nobody has to wait for a lease to run out. A connection that is
+    /// merely dropped looks to the servers like a crash.
     pub fn close(&self) {
         self.runtime.with(|client| client.leave());
         self.runtime.flush(GOODBYE_PATIENCE);

@@ -11,17 +11,20 @@ use crate::support::{Cluster, Node, eventually, noise};
 
 const FILES: u64 = 50;
 
-fn write_files(cluster: &Cluster) {
-    (0..FILES).for_each(|seed| fs::write(cluster.path(0, &seed.to_string()), noise(seed, 10_000)).unwrap());
+fn write_files(cluster: &Cluster, prefix: &str) {
+    for seed in 0..FILES {
+        fs::write(cluster.path(0, &format!("{prefix}{seed}")), noise(seed, 10_000)).unwrap();
+    }
 }
 
 /// Reads from four servers that include server 0, with nothing cached.
-fn assert_server_0_has_its_share(cluster: &Cluster) {
+fn assert_server_0_has_its_share(cluster: &Cluster, prefixes: &[&str]) {
     cluster.tool("heal --wait 120").succeeded();
     cluster.kill([1, 2].map(Node::Server));
     cluster.crash_and_remount(0);
-    for seed in 0..FILES {
-        assert!(fs::read(cluster.path(0, &seed.to_string())).unwrap() == noise(seed, 10_000), "file {seed}");
+    for (prefix, seed) in prefixes.iter().flat_map(|prefix| (0..FILES).map(move |seed| (prefix, seed))) {
+        let name = format!("{prefix}{seed}");
+        assert!(fs::read(cluster.path(0, &name)).unwrap() == noise(seed, 10_000), "file {name}");
     }
 }
 
@@ -40,23 +43,24 @@ fn scribble(folder: &Path) {
 #[test]
 fn a_server_that_finds_its_table_damaged_starts_afresh_and_heals() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
-    write_files(&cluster);
+    write_files(&cluster, "");
     // A restart moves everything from the log to the table.
     cluster.dev("down").succeeded();
     cluster.dev("up").succeeded();
 
     let pid = cluster.pid(Node::Server(0));
-    cluster.signal(Node::Server(0), Signal::STOP);
+    cluster.pause(Node::Server(0));
     scribble(&cluster.data(0).join("sixfold-store/table"));
     cluster.signal(Node::Server(0), Signal::CONT);
     // So small a table may be wholly cached. But each pause brings a checkpoint, and after a few of those
-    // the table merges its files, which it reads from the disk.
+    // the table merges its files, which it reads from the disk. The first files are not written again, so that
+    // only healing can bring them back.
     eventually("the damage is found", || {
-        write_files(&cluster);
+        write_files(&cluster, "later-");
         thread::sleep(sixfold_store::Options::default().idle * 3 / 2);
         cluster.log(Node::Server(0)).contains("starting afresh")
     });
-    assert_server_0_has_its_share(&cluster);
+    assert_server_0_has_its_share(&cluster, &["", "later-"]);
     assert_eq!(cluster.pid(Node::Server(0)), pid);
 }
 
@@ -64,10 +68,10 @@ fn a_server_that_finds_its_table_damaged_starts_afresh_and_heals() {
 fn a_server_that_cannot_write_stops_and_says_why() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::remove_dir_all(cluster.data(0)).unwrap();
-    write_files(&cluster);
+    write_files(&cluster, "");
     eventually("the server stops", || cluster.pid(Node::Server(0)).is_none());
     assert!(cluster.log(Node::Server(0)).contains("disk error"));
 
     cluster.dev("start --servers").succeeded();
-    assert_server_0_has_its_share(&cluster);
+    assert_server_0_has_its_share(&cluster, &[""]);
 }

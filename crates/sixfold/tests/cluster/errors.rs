@@ -1,10 +1,16 @@
 //! A mistake gives a message that names it, and harms no data.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use sixfold_proto::access::Role;
 use sixfold_proto::wire::VERSION;
 
@@ -38,6 +44,29 @@ fn other_volume(cluster: &Cluster) -> PathBuf {
         (cluster.dir.join("other/volume.toml"), cluster.access(Role::Admin).volume().addresses().join(" "));
     sixfold(&format!("volume create --volume {{}} {addresses}"), &[&path]).succeeded();
     path
+}
+
+fn preamble(version: u32) -> Vec<u8> {
+    [&b"sixfold\n"[..], &version.to_le_bytes()].concat()
+}
+
+/// A connection to server 0 under a good credential, on which any bytes at all can be sent.
+fn authenticated(cluster: &Cluster) -> StreamOwned<ClientConnection, TcpStream> {
+    let pem = fs::read(cluster.credential("client")).unwrap();
+    let mut chain: Vec<_> = CertificateDer::pem_slice_iter(&pem).map(Result::unwrap).collect();
+    let mut roots = RootCertStore::empty();
+    roots.add(chain.pop().unwrap()).unwrap();
+    let key = PrivateKeyDer::from_pem_slice(&pem).unwrap();
+    let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+    let builder = builder.with_safe_default_protocol_versions().unwrap();
+    let config = builder.with_root_certificates(roots).with_client_auth_cert(chain, key);
+    let tls = ClientConnection::new(Arc::new(config.unwrap()), "server.sixfold".try_into().unwrap());
+
+    let mut socket = TcpStream::connect((cluster.host, BASE_PORT)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket.write_all(&preamble(VERSION)).unwrap();
+    socket.read_exact(&mut preamble(0)).unwrap();
+    StreamOwned::new(tls.unwrap(), socket)
 }
 
 #[test]
@@ -92,9 +121,8 @@ fn a_missing_fuse_device_is_named() {
 }
 
 #[test]
-fn a_malformed_message_is_logged_and_ends_only_its_connection() {
+fn a_malformed_handshake_is_logged_and_ends_only_its_connection() {
     harms_no_data(|cluster| {
-        let preamble = |version: u32| [&b"sixfold\n"[..], &version.to_le_bytes()].concat();
         for (bytes, complaint) in [
             (noise(2, 500), "does not speak Sixfold's protocol"),
             (preamble(999), "speaks version 999"),
@@ -106,5 +134,24 @@ fn a_malformed_message_is_logged_and_ends_only_its_connection() {
             eventually(complaint, || cluster.log(Node::Server(0)).contains(complaint));
         }
         cluster.tool("status").succeeded();
+    });
+}
+
+#[test]
+fn a_malformed_message_from_an_authenticated_peer_is_logged_and_ends_only_its_connection() {
+    harms_no_data(|cluster| {
+        let pid = cluster.pid(Node::Server(0));
+        for (bytes, complaint) in
+            [(&[255; 4][..], "claims 4294967295 bytes"), (&[2, 0, 0, 0, 99, 99], "malformed message")]
+        {
+            let mut peer = authenticated(cluster);
+            peer.write_all(bytes).and_then(|()| peer.flush()).unwrap();
+            let ended = peer.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+            assert_ne!(ended, Err(ErrorKind::WouldBlock), "the connection has stayed open");
+            eventually(complaint, || cluster.log(Node::Server(0)).contains(complaint));
+        }
+        cluster.tool("status").succeeded();
+        assert_eq!(cluster.pid(Node::Server(0)), pid);
+        assert!(!cluster.log(Node::Client(0)).contains("lost the session"));
     });
 }

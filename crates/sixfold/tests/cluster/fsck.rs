@@ -120,10 +120,11 @@ fn what_is_on_its_way_out_is_waited_for_and_an_open_file_is_no_leak() {
 #[test]
 fn renames_under_way_are_no_fault_and_hide_none() {
     let cluster = Cluster::up("--mounts 1");
-    let [_, _, _, extra] = ["a/", "b/", "a/moved/", "a/extra"].map(|name| make(&cluster, name));
+    let [_, _, _, extra, surplus] =
+        ["a/", "b/", "a/moved/", "a/extra", "a/surplus"].map(|name| make(&cluster, name));
     let (ended, [here, there]) =
         (AtomicBool::new(false), ["a/moved", "b/moved"].map(|to| cluster.path(0, to)));
-    let (sound, faulty) = thread::scope(|scope| {
+    let (sound, left_behind, faulty) = thread::scope(|scope| {
         scope.spawn(|| {
             while !ended.load(Ordering::Relaxed) {
                 fs::rename(&here, &there).and_then(|()| fs::rename(&there, &here)).unwrap();
@@ -131,14 +132,19 @@ fn renames_under_way_are_no_fault_and_hide_none() {
         });
         let checks = scope.spawn(|| {
             let sound = cluster.tool("fsck");
+            // A client that vanishes leaves its last record pending, until the servers settle it.
+            Vandal::new(&cluster).edit(surplus, Edit::Link);
+            let left_behind = cluster.tool("fsck --wait 15");
             let vandal = Vandal::new(&cluster);
+            vandal.edit(surplus, Edit::Unlink);
             vandal.edit(extra, Edit::Link);
-            (sound, cluster.tool("fsck --wait 2"))
+            (sound, left_behind, cluster.tool("fsck --wait 2"))
         });
         let checks = checks.join();
         ended.store(true, Ordering::Relaxed);
         checks.unwrap()
     });
     sound.succeeded();
+    left_behind.failed_with(&["(/a/surplus) counts 2 links"]);
     faulty.failed_with(&["(/a/extra) counts 2 links"]);
 }

@@ -1,7 +1,8 @@
 //! What each operation costs in messages, counted on a network that moves in lockstep.
 //!
 //! In one round the clients send, the servers do all that they can, disks included, and the replies
-//! arrive. So a call takes as many rounds as it has round trips.
+//! arrive. So a call takes as many rounds as it has round trips. That also makes it easy to stage one
+//! exact order of events.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;

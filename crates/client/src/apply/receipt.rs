@@ -53,13 +53,11 @@ impl View<'_> {
         let births =
             matches!(call.update(), Some(Update::Intend(intent)) if intent.edits.iter().any(is_birth));
         // A birth in doubt may have happened, and been undone and forgotten since. It can take a new id.
-        if self.cache.head.life == Life::Gone || self.cache.is_blank() && (!births || call.in_doubt) {
+        let may_be_born = births && !call.in_doubt;
+        if self.cache.head.life == Life::Gone || self.cache.is_blank() && !may_be_born {
             // The receipts have gone too, and a new one would start the inode's history again.
-            return Some(Tried::Done(if call.in_doubt && !births {
-                unknown
-            } else {
-                Err(Error::Gone(self.inode))
-            }));
+            let result = if call.in_doubt && !births { unknown } else { Err(Error::Gone(self.inode)) };
+            return Some(Tried::Done(result));
         }
         if !caller.clean {
             if self.item_among(&key, Family::Receipt.keys()).is_err() {

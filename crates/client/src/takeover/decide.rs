@@ -33,7 +33,7 @@ pub struct Verdict {
 
 impl Verdict {
     /// How many of those who answered have the version that the barrier builds on.
-    pub fn acceptors(&self, promises: &Promises) -> usize {
+    pub(crate) fn acceptors(&self, promises: &Promises) -> usize {
         let ready = |promise: &&Promise| {
             promise.saved >= self.prev || promise.pending.iter().any(|record| record.stamp == self.prev)
         };

@@ -58,12 +58,9 @@ impl<'a> Pass<'a> {
             let mut fragment = self.rebuild(step.clone()).await?.fragment;
             self.healer.with_core(|core| {
                 let ours = core.versions(inode, step.clone())?;
-                for stripe in step
-                    .filter(|stripe| ours.get(stripe).copied() != fragment.version(*stripe))
-                    .collect::<Vec<_>>()
-                {
-                    fragment.cells.remove(stripe..stripe + 1);
-                }
+                let has_moved_on = |stripe: &u64| ours.get(stripe).copied() != fragment.version(*stripe);
+                let moved_on: Vec<u64> = step.filter(has_moved_on).collect();
+                moved_on.into_iter().for_each(|stripe| fragment.cells.remove(stripe..stripe + 1));
                 let extents = fragment.cells.spans().flat_map(|span| {
                     ours.overlapping(span.clone())
                         .map(move |(stripes, &version)| Extent { stripes: clip(stripes, &span), version })
@@ -116,11 +113,8 @@ impl<'a> Pass<'a> {
             }
             surplus.remove(stripes);
         }
-        self.apply(Patch {
-            holes: surplus.into_iter().map(|(stripes, _)| stripes).collect(),
-            ..Patch::default()
-        })
-        .await?;
+        let holes = surplus.into_iter().map(|(stripes, _)| stripes).collect();
+        self.apply(Patch { holes, ..Patch::default() }).await?;
         for step in steps(&wanted) {
             let patch = self.rebuild(step).await?;
             self.apply(patch).await?;
@@ -128,36 +122,32 @@ impl<'a> Pass<'a> {
         Ok(end)
     }
 
-    /// Works this server's cells out from the others'.
-    async fn rebuild(&mut self, stripes: Range<u64>) -> Result<Patch> {
+    /// What each source has of these stripes, by the index of its cells.
+    async fn gather(&mut self, stripes: Range<u64>) -> [Option<Fragment>; SET_SIZE] {
         let mut fragments: [Option<Fragment>; SET_SIZE] = Default::default();
-        let query = Query::Copy(self.inode, self.target, Want::Cells(stripes.clone()));
+        let query = Query::Copy(self.inode, self.target, Want::Cells(stripes));
         for (server, answer) in self.healer.ask_each(&self.sources, query).await {
             if let Answer::Copied(at, Data::Cells(fragment)) = answer {
                 self.horizon = self.horizon.max(at);
                 fragments[self.inode.cell_index(server.slot())] = Some(fragment);
             }
         }
+        fragments
+    }
+
+    /// Works this server's cells out from the others'.
+    async fn rebuild(&mut self, stripes: Range<u64>) -> Result<Patch> {
+        let fragments = self.gather(stripes.clone()).await;
         let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
         let mut run = Vec::new();
         let mut run_start = stripes.start;
         for stripe in stripes.clone() {
             let seen: Vec<Option<u64>> =
                 fragments.iter().flatten().map(|fragment| fragment.version(stripe)).collect();
-            let version = seen
-                .iter()
-                .find(|version| seen.iter().filter(|other| other == version).count() >= DATA_CELLS);
-            let cells = |version| {
-                fragments.each_ref().map(|fragment| {
-                    fragment
-                        .as_ref()
-                        .filter(|fragment| fragment.version(stripe) == Some(version))?
-                        .cells
-                        .get(stripe)
-                })
-            };
-            match version {
-                Some(&Some(version)) if code::decode(cells(version), &mut run) => {
+            let votes = |version: Option<u64>| seen.iter().filter(|other| **other == version).count();
+            let agreed = seen.iter().copied().find(|version| votes(*version) >= DATA_CELLS);
+            match agreed {
+                Some(Some(version)) if code::decode(cells_of(&fragments, stripe, version), &mut run) => {
                     versions.insert(stripe..stripe + 1, version);
                     continue;
                 }
@@ -207,12 +197,12 @@ impl<'a> Pass<'a> {
     /// Waits for the step before to be synced, so that repair never runs ahead of the disk.
     async fn pace(&self) -> Result<()> {
         let position = self.healer.with_core(|core| Ok(core.store.position(self.inode)))?;
-        while self.healer.with_core(|core| {
-            Ok(position.is_some_and(|position| !core.store.is_synced(self.inode, position)))
-        })? {
+        while let Some(position) = position
+            && !self.healer.with_core(|core| Ok(core.store.is_synced(self.inode, position)))?
+        {
             self.healer.client.sleep(SYNC_POLL).await;
         }
-        self.healer.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)
+        self.healer.check_room()
     }
 }
 
@@ -230,6 +220,16 @@ impl Core {
         }
         Ok(versions)
     }
+}
+
+/// The cells of one version of a stripe, from the fragments that have it.
+fn cells_of(
+    fragments: &[Option<Fragment>; SET_SIZE],
+    stripe: u64,
+    version: u64,
+) -> [Option<&[u8]>; SET_SIZE] {
+    let has_version = |fragment: &&Fragment| fragment.version(stripe) == Some(version);
+    fragments.each_ref().map(|fragment| fragment.as_ref().filter(has_version)?.cells.get(stripe))
 }
 
 /// Ranges of at most [`STEP`] stripes that cover `wanted`. Near neighbours share one.

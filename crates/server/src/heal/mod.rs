@@ -71,6 +71,10 @@ impl Healer {
         })
     }
 
+    fn check_room(&self) -> Result<()> {
+        self.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)
+    }
+
     fn peers(&self) -> Vec<ServerId> {
         self.id.set().servers().filter(|&server| server != self.id).collect()
     }

@@ -121,7 +121,7 @@ impl Healer {
         let mut record = Arc::unwrap_or_clone(barrier.ok_or(Setback::Moved)?);
         let Spare::Whole(stripes) = &record.spare else { return Err(Setback::TooFewSources) };
         record.change.runs = code::encode(stripes, inode.cell_index(self.id.slot()));
-        self.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)?;
+        self.check_room()?;
         self.with_core(|core| core.learn_barrier(inode, record))
     }
 

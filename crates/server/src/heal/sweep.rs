@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::record::Standing;
 use sixfold_proto::{InodeId, ServerId, Stamp};
 
 use super::backlog::REPAIRS_MAX;
@@ -60,9 +61,10 @@ impl Healer {
         if differing.values().any(|buckets| !buckets.is_empty()) {
             self.client.sleep(POLL).await;
             let again = self.compare(differing.keys().copied().collect()).await?;
-            differing.retain(|peer, buckets| {
-                again.get(peer).map(|again| buckets.retain(|b| again.contains(b))).is_some()
-            });
+            differing.retain(|peer, _| again.contains_key(peer));
+            for (peer, buckets) in &mut differing {
+                buckets.retain(|bucket| again[peer].contains(bucket));
+            }
         }
         let mut buckets: Vec<u16> =
             differing.values().flatten().copied().collect::<BTreeSet<_>>().into_iter().collect();
@@ -122,10 +124,8 @@ impl Healer {
         }
         let mut targets: BTreeMap<InodeId, Option<Stamp>> = BTreeMap::new();
         for (&inode, theirs) in inventories.iter().flatten() {
-            if ours
-                .get(&inode)
-                .is_none_or(|ours| ours.partial || ours.last != theirs.last && ours.saved < theirs.last)
-            {
+            let lags = |ours: &Standing| ours.partial || ours.last != theirs.last && ours.saved < theirs.last;
+            if ours.get(&inode).is_none_or(lags) {
                 let target = targets.entry(inode).or_default();
                 *target = Some(theirs.last).max(*target);
             }

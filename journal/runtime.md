@@ -30,6 +30,9 @@ I did not build it, so I have no number for it.
 Log syncs have their own pool of threads. With one shared pool, enough slow reads would fill it whatever its
 limit, and a sync would wait behind them.
 
+That is the first design. A server's connections to its clients have since moved out from under the mutex, into
+[lanes](../crates/net/src/lane.rs).
+
 ## What it costs
 
 CPU for one round trip, counting both ends, pinned to one core; the median of five runs.

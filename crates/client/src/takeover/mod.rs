@@ -1,7 +1,7 @@
 //! The two decisions that a new holder makes, as pure functions. `docs/PROTOCOL.md` has the reasons.
 //!
 //! [`agreed`] is the usual case: the grants alone show where the inode stands. When they do not,
-//! [`decide`] settles the fate of the records that a dead holder left pending.
+//! [`decide()`] settles the fate of the records that a dead holder left pending.
 
 mod decide;
 

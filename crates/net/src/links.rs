@@ -227,6 +227,10 @@ impl Links {
         self.complaints.tidy();
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.links.len()
+    }
+
     pub(crate) fn is_flushed(&self) -> bool {
         self.links.values().all(|link| link.stream.is_flushed())
     }

@@ -4,13 +4,13 @@
 //! thread that has work for the machine takes the mutex, runs the machine and writes to the sockets
 //! itself, so no message waits for a second thread to wake.
 //!
-//! A server's connections to its clients are apart from that, in [`lanes`](crate::lane).
+//! Most connections of a server with many clients are apart from that, in [`lanes`](crate::lane).
 //!
 //! Handshakes cost far more than messages, and none is done under the mutex. A call has a thread of its
 //! own until it is through, and callers are answered at the [`door`].
 
 use std::io::{self, ErrorKind};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -27,12 +27,14 @@ use crate::door::{self, Doorstop};
 use crate::lane::{Arrivals, Lane, Mail, lane_of};
 use crate::links::Links;
 use crate::system::Alarm;
-use crate::{Access, SystemClock, Volume};
+use crate::{Access, SystemClock, Volume, random};
 
 const ALARM: Token = Token(usize::MAX);
 /// A batch is what the machine does between two chances for others to have it.
 const BATCH_EVENTS_MAX: usize = 64;
 const LANES_MAX: usize = 3;
+/// Lanes cost wake-ups, which a server with no more connections than this does better without.
+const OWN_LINKS_MAX: usize = 80;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// A running machine. Clones share it, and it stops when the last of them is dropped.
@@ -99,14 +101,10 @@ impl<M: Machine + 'static> Runtime<M> {
         }
         if let Some(Post { listener, volume_file }) = post {
             let (this, mut node) = (Arc::downgrade(&runtime.0), runtime.lock());
-            let mut turn = 0;
+
             let admit = move |channel: Channel, address| {
-                if let Role::Server(_) = channel.peer.role {
-                    return Self::with_links(&this, |links| links.admit(channel, address));
-                }
-                turn = (turn + 1) % lanes.len();
-                lanes[turn].post(Mail::Admit(Box::new(channel), address));
-                lanes[turn].dispatch();
+                let Some(runtime) = this.upgrade().map(Self) else { return };
+                runtime.visit(None, |node| node.admit(channel, address));
             };
             node.door = Some(door::open(listener, access.credential.clone(), admit)?);
             node.volume_file = volume_file;
@@ -229,6 +227,13 @@ impl<M: Machine + 'static> Node<M> {
             self.adopt(volume);
         }
         more
+    }
+
+    fn admit(&mut self, channel: Channel, address: SocketAddr) {
+        if matches!(channel.peer.role, Role::Server(_)) || self.links.count() < OWN_LINKS_MAX {
+            return self.links.admit(channel, address);
+        }
+        self.lanes[random() as usize % self.lanes.len()].post(Mail::Admit(Box::new(channel), address));
     }
 
     /// The file is synced on the spot: changes are rare, and whoever is told of one may rely on it.

@@ -9,8 +9,8 @@ use super::tenure::Tenure;
 use super::{Context, Inode};
 use crate::apply;
 
-/// The longest loan. Whoever has to wait one out still gets the lock well within a second.
-pub(crate) const LOAN_MAX: Duration = Duration::from_millis(600);
+/// The longest loan. The kernel runs one move at a time, and two in a row must fit within a second.
+pub(crate) const LOAN_MAX: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Loans {

@@ -44,7 +44,7 @@ A rename was five records: touch, intent, commit, resolve, forget. The last two 
 now ride on the inode's next record, or go after 30 to 80 ms (e2290c3). The same commit lets a rename start from the
 lookups that the kernel has just made.
 
-We expected a quarter more renames a second from that. **No gain could be seen:** 2,258 to 2,807 before, and 1,938 to
+We expected a clear gain from that. **No gain could be seen:** 2,258 to 2,807 before, and 1,938 to
 2,898 after, on a quiet 32-core virtual machine. (The second set also had encryption and 600 mounts beside it, so it was
 not a clean comparison.) It stays because it writes fewer records.
 

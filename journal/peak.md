@@ -27,14 +27,14 @@ disks, and moved the data to a plain file system, and then to tmpfs. On tmpfs a 
 away: the finished sync was waiting for the mutex, behind reads and writes on hundreds of sockets. Client sockets now have
 lanes of their own (392954c), and four records may be in flight instead of two.
 
-| From cold caches, p99 of each second | after 5 s | 15 s | 20 s and later |
+| From cold caches, p99 of each second on one client machine | after 5 s | 15 s | 20 s and later |
 |---|---|---|---|
 | before, on the plain file system | 2.9 s | 7.5 s | growing, to 13 s |
-| before, on tmpfs, with eight in flight | 2.1 s | 3.9 s | about 5 s |
+| before, on tmpfs, with eight in flight | 2.1 s | 4.2 s | about 5 s |
 | with lanes | 2.4 s | 0.3 s | 0.3 to 1.1 s |
 
 Lanes cost wake-ups: on one busy machine with 43 mounts, `manifest` did 8,458 and 9,393 writes a second with them, and 9,222
-and 10,465 without. So a server uses them only beyond 80 connections (ba364a6).
+and 10,465 without. So a server uses them only beyond 80 connections (8dbdbb9).
 
 **6. The tunnels.** This is where it stands. A server's tunnel thread uses 0.7 to 1.0 of a core at 26,000 to 54,000 packets
 a second, while all of Sixfold's threads there use 1.2 to 1.4 of 8 cores. Under that load a bare TCP connect between servers
@@ -45,7 +45,7 @@ writes come from one thread, so in a burst they queue once one takes over 14 ms.
 
 | | Served | Hot write p50, p99, longest (ms) | Stat p99 | Failed lookup p99 |
 |---|---|---|---|---|
-| 90,000/s, cold, 25 s, before lanes | 97.8% | 98; 5,167; 8,053 | 2,701 | 2,701 |
+| 90,000/s, cold, 25 s, before lanes, with bbr | 97.8% | 98; 5,167; 8,053 | 2,701 | 2,701 |
 | 90,000/s, 60 s after 25 s of warm-up | 99.9% | 21; 426; 1,376 | 4.2 | 0.9 |
 | the same, with the slowest server's machine replaced | 99.9% | **15; 109; 696** | 4.4 | 1.9 |
 | 45,000/s, 20 s after 15 s of warm-up, before the replacement | 100.0% | 7.8; 29; 434 | 3.9 | 0.9 |
@@ -69,7 +69,7 @@ One run of 105 s. One after another: a server lost power for 8 s, another was pa
 - With a server out, the hot write p99 of each second was 0.3 to 1.3 s, and the longest took 3.1 s with its time in the queue.
   That misses twice the healthy figure, and one second. With only five servers, every write waits for the slowest of them.
   (The first five seconds were worse still, up to 6 s, from the cold start's backlog.)
-- The empty disk healed in 56 s, under load for the first 35: about 18,000 inodes and a gigabyte. The p99 of each second was
+- The empty disk healed in 56 s, under load for the first 35: over 17,000 inodes and 830 MB. The p99 of each second was
   0.1 to 0.7 s meanwhile.
 - Each lost holder held its files up for under 2 s.
 

@@ -61,6 +61,9 @@ Four gains nothing. One ties on `manifest` and wins on `log`, by 13 to 15% in ev
 CPU for each operation on both. We left it at two all the same. The second record is there to hide the network's
 delay, and to keep bulk data streaming, and these runs had neither. One is worth timing across machines.
 
+It has since become four, for the [studio's peak](peak.md). There a record took 10 ms, and a relayed write twice that. With
+eight in flight it took 14, though the disks changed in the same run. Four was never timed alone.
+
 The price of spares is inside the noise here: from 4% better with them to 11% worse. They double the cells in a small
 record, so a slow network would show more. They stay, since they let three holders decode a record.
 

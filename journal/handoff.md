@@ -41,7 +41,7 @@ The reason is that a handoff has little cost left to spread. The next grant leav
 last record. A holder that stays must instead wait for that acknowledgement to reach its program, and for the
 program's next call to come back. So the same writer's next write starts no sooner than another writer's would have.
 
-The cells that come with a grant are worth 22 to 43% more writes. A rotating lock stays near one write for each sync,
+The cells that come with a grant are worth 23 to 43% more writes. A rotating lock stays near one write for each sync,
 whatever its policy, and at 40 writers its fairness is 0.8 or less in runs this short. That is why it is not the
 default.
 

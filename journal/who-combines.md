@@ -45,6 +45,10 @@ records, while the holder gives that work a core of its own. We did not test the
 the clients' sockets out of that mutex, and we have not repeated the comparison. On loopback the extra round trip is
 nearly free.
 
+Across machines it is not. With the writers on 22 machines and round trips of 1 to 2 ms, one run each of the same build
+gave 9,253 writes a second on `manifest` with a server combining and 6,702 with the holder; 9,828 and 7,440 on `log`; and
+2,532 and 1,635 renames. See [peak.md](peak.md#forty-writers-across-machines).
+
 ## When the combiner is busy or gone
 
 These are single runs, on a 32-core virtual machine at a load average of about 60 from other work.

@@ -1,0 +1,47 @@
+# The journal
+
+One entry for each decision: the problem, the options with their numbers, and what we got wrong. Entries are dated by
+the commits that they name, and are not rewritten when the code moves on.
+
+## The protocol
+
+| | |
+|---|---|
+| [takeover](takeover.md) | What a new holder does with a dead one's records, and why seals became barriers |
+| [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
+| [handoff](handoff.md) | Why a recalled holder does not linger; records in flight; what spares cost |
+| [who-combines](who-combines.md) | A server or the holding client: both built, both timed |
+| [loans](loans.md) | What the kernel may remember, and the gap that this leaves |
+
+## Speed
+
+| | |
+|---|---|
+| [baseline](baseline.md) | The first version beside `per-op`, the floor and GlusterFS |
+| [peak](peak.md) | 600 mounts at 90,000 operations a second: six bottlenecks, and faults under that load |
+| [lone-writer](lone-writer.md) | One write, microsecond by microsecond |
+| [bulk-data](bulk-data.md) | Why frames are bound by syncs |
+| [scale](scale.md) | More sets, and more machines |
+| [soak](soak.md) | Half an hour of load, and five minutes of renames |
+| [load-generator](load-generator.md) | Measuring while checking every answer |
+
+## The parts
+
+| | |
+|---|---|
+| [store-log](store-log.md), [store-heap](store-heap.md), [store-table](store-table.md) | One server's disk |
+| [runtime](runtime.md) | Sockets and threads |
+| [mount](mount.md) | FUSE, and its traps |
+| [encryption](encryption.md), [credentials](credentials.md) | Keeping strangers out, and changing a volume while it runs |
+| [seeing](seeing.md) | `top`, `evict`, `fsck` and metrics |
+
+## The checks
+
+| | |
+|---|---|
+| [bugs-found](bugs-found.md) | Every bug that they caught |
+| [model-check](model-check.md) | Every state of small models |
+| [simulator](simulator.md) | The real code in a world of faults, and bugs planted to test the test |
+| [fault-tests](fault-tests.md), [power-cuts](power-cuts.md) | Real processes, and real machines |
+| [posix](posix.md) | pjdfstest, fsx, git, SQLite and the rest |
+| [fuzzing](fuzzing.md) | The decoder, the servers and the log reader |

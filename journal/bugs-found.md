@@ -11,7 +11,7 @@ causes were read from a trace, and the evidence for a fix is that the kind of fa
 
 ### Lost data
 
-All three are one mistake in three shapes: repair gave up a copy that was still needed, or counted one that
+All four are one mistake in four shapes: repair gave up a copy that was still needed, or counted one that
 was not there. Each left a saved version on three servers, so the inode could never be read again. Each
 needed a barrier, a laggard and a lost disk at once, all within the fault budget.
 
@@ -32,6 +32,12 @@ failed again.
 which repeats B1. It heard that B1 was saved, found that it did not have B1, and marked its copy partial. A
 later barrier now counts as having the target, and that is checked again in the step that marks the copy.
 This failed once in 100,000 seeds.
+
+**A learned barrier was called saved before it was synced** (seed 216183). A laggard took a barrier from four servers, and
+at once told `Inspect` that it was saved. A peer believed it, applied the barrier and dropped its whole data. Then the
+laggard lost power, and another server its disk. Until that sync, a server now calls its copy partial and gives no copies.
+This is a sibling of seed 7509, whose fix we had thought covered it. It came after two clean runs of 100,000 seeds,
+in the next 100,000, so there may be more of this kind.
 
 ### Wrong answers
 
@@ -81,6 +87,10 @@ its mark and let go without trying it again. Being blocked now lasts for one ten
 tasks on three names, every step of every transaction paid for three records, and a rename that loses a race
 starts again. Only the commit is marked now. That is a fairer yardstick too. A rename can still lose any
 number of races in principle.
+
+**A recall outlived its server** (seed 217720). One server recalled a combiner, which fixed the last call of its turn, and
+then that server crashed. With no recall left the combiner never let go, and with the cutoff still set it ran no new
+update. Stats and lookups went on, which hid it. The cutoff now goes with the last recall.
 
 ### Healing that never finished
 

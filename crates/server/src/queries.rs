@@ -4,6 +4,7 @@ use sixfold_proto::InodeId;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::Reply;
 use sixfold_proto::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Query};
+use sixfold_proto::record::Standing;
 use sixfold_proto::time::PIN_LEASE;
 
 use crate::core::{Core, Result};
@@ -29,6 +30,7 @@ impl Core {
             Query::Inspect(inodes) if inodes.len() <= INSPECT_MAX => {
                 Answer::Inspected(inodes.into_iter().map(|inode| self.inspect(inode)).collect::<Result<_>>()?)
             }
+            Query::Copy(inode, ..) if self.has_unsynced_repair(inode) => Answer::Unable,
             Query::Copy(inode, oldest, want) => {
                 let at = oldest.max(self.store.replica(inode)?.standing.saved);
                 return self.read(link, Asker::Copy { serial, at }, inode, at, want);
@@ -47,13 +49,20 @@ impl Core {
         Ok(())
     }
 
+    /// A barrier that this server has taken from four others is saved only once it is synced here. Until
+    /// then nobody may hear that it is, or they would apply it and throw its whole data away.
+    fn has_unsynced_repair(&self, inode: InodeId) -> bool {
+        self.unsynced.get(&inode).is_some_and(|entries| entries.iter().any(|(_, reply)| reply.is_none()))
+    }
+
     pub(crate) fn inspect(&mut self, inode: InodeId) -> Result<Inspected> {
+        let unsynced_repair = self.has_unsynced_repair(inode);
         let replica = self.store.replica(inode)?;
         // Clients that were here before a restart get as long to come back as they would have had.
         let knows_all = self.now - self.started_at >= PIN_LEASE;
         let lockers = replica.head.file_locks.iter().map(|lock| lock.owner.client);
         Ok(Inspected {
-            standing: replica.standing,
+            standing: Standing { partial: replica.standing.partial || unsynced_repair, ..replica.standing },
             head: replica.head.clone(),
             barrier_head: replica
                 .pending

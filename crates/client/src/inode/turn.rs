@@ -18,9 +18,11 @@ const TURN_MAX: Duration = Duration::from_millis(300);
 impl Inode {
     /// Once recalled, decides which calls still belong to this turn.
     pub(super) fn fix_cutoff(&mut self, cx: &mut Context) {
-        if let Some(tenure) =
-            self.tenure.as_mut().filter(|tenure| tenure.cutoff.is_none() && tenure.is_recalled())
-        {
+        let Some(tenure) = &mut self.tenure else { return };
+        if !tenure.is_recalled() {
+            // A recall dies with the server that sent it. The turn then goes on, for nothing would end it.
+            (tenure.cutoff, tenure.recalled_at) = (None, None);
+        } else if tenure.cutoff.is_none() {
             let mut bytes = 0;
             let beyond = self.queue.iter().filter(|call| !call.blocked).skip_while(|call| {
                 let fits = bytes < BATCH_BYTES;

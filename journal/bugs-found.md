@@ -37,7 +37,8 @@ This failed once in 100,000 seeds.
 at once told `Inspect` that it was saved. A peer believed it, applied the barrier and dropped its whole data. Then the
 laggard lost power, and another server its disk. Until that sync, a server now calls its copy partial and gives no copies.
 This is a sibling of seed 7509, whose fix we had thought covered it. It came after two clean runs of 100,000 seeds,
-in the next 100,000, so there may be more of this kind.
+in the next 100,000, so there may be more of this kind. A review of the fix found one by reading: repair believed a partial
+copy that called a version saved. That is fixed too, but no seed has shown it.
 
 ### Wrong answers
 
@@ -116,13 +117,16 @@ and left the inode on the list. The server then caught up by other means, and no
 ### Failures that were the checks' own
 
 - **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.
-  Others read the file without it, and 14 ms later it ran. No design can rule that out, since the message may
-  still be on the wire, so the promise has an edge there, now stated in `docs/PROTOCOL.md`. The check gives
-  a crashed call until the last deadline that its client put on a relay, and no longer.
+  Others read the file without it, and 14 ms later it ran. This is a price of relaying: a write under the
+  client's own lock is fenced by the next holder, and a relayed one is not. So the check was not simply wrong. We narrowed
+  the promise, in `docs/PROMISES.md`. An independent review found the new check too loose, for it excused every call of the
+  dead client, by that client's own deadline. It now excuses only calls on an inode with a relay, and for 2.5 s at most.
 - **A retry on a deleted inode** (seeds 76838 and 81540, e63c0dc). A server died during an update of an inode
   that had been deleted long before. The retry had no receipt to go by and failed as unknown, in a run where
   nothing may fail. Such an ending is now judged as `Gone`: the inode must have had no name, must not have
   been open, and must not have changed.
+- **`fsck` was given 2 s to see what a vanished client left** (c4f8190). Servers settle a pending record only after 2.5 s,
+  so that case waits 15.
 - **A wake-up at the end of time** (seed 4, a6bc1f4) overflowed in the simulated clock and came at once.
 
 ## With the models

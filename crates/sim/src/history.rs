@@ -8,6 +8,9 @@ use crate::call::{Call, Ending, Handle, Observed};
 use crate::check::{self, Service};
 use crate::world::{NodeId, World};
 
+/// The promised bound on how late a dead client's change may land, whatever deadline the client gave it.
+const LATE_MAX: Duration = Duration::from_millis(2500);
+
 /// Tells the calls that are under way apart.
 pub(crate) type TaskId = usize;
 
@@ -80,7 +83,9 @@ impl History {
         let mut observed = running.end(running.caller.service.judge(&running.call, ending), world)?;
         if observed.ending == Ending::Crashed {
             // A dead client cannot take back what it has relayed, and nobody else knows of it.
-            observed.end = observed.end.max(world.relayed_until(running.caller.node));
+            let inodes = observed.call.handles().into_iter().map(|handle| handle.inode);
+            let until = inodes.map(|inode| world.relayed_until(running.caller.node, inode)).max();
+            observed.end = until.unwrap_or_default().clamp(observed.end, observed.end + LATE_MAX);
         }
         world.note(format_args!("node {} ends {observed}", running.caller.node));
         world.tally.add(observed.ending.name(), 1);

@@ -80,7 +80,7 @@ impl Healer {
         let views = self.inspect(&[inode]).await.concat();
         let (target, head) = decided_version(&views).ok_or(Setback::TooFewSources)?;
 
-        let saved = views.iter().any(|(_, view)| view.standing.saved == target);
+        let saved = views.iter().any(|(_, view)| !view.standing.partial && view.standing.saved == target);
         if head.life == Life::Gone {
             return self.with_core(|core| core.adopt_tombstone(inode, target, head, saved));
         }

@@ -148,6 +148,15 @@ mod tests {
     }
 
     #[test]
+    fn an_unknown_ending_on_a_file_with_a_name_is_caught_where_nothing_may_fail() {
+        let (call, unknown) =
+            write(0, Ending::Unknown(Error::Unknown { inode: FILE.inode, down: Vec::new() }));
+        assert!(holds(&[&[(call.clone(), unknown.clone())]]));
+        let judged = crate::check::Service::PROMPT.judge(&call, unknown);
+        assert!(!holds(&[&[(call, judged)]]));
+    }
+
+    #[test]
     fn concurrent_writes_take_either_order_but_only_one() {
         let both: &[Step] = &[write(1, DONE), write(2, DONE)];
         assert!(holds(&[both, &[read(&[ink(1)])]]));

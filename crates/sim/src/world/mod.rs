@@ -136,9 +136,9 @@ impl World {
         set.servers().map(|server| self.nodes[usize::from(server.0)].heard).collect()
     }
 
-    /// Until when a combiner may start an update that `node` has handed to it.
-    pub(crate) fn relayed_until(&self, node: NodeId) -> Duration {
-        self.nodes[node].relayed_until
+    /// Until when a combiner may start an update of `inode` that `node` has handed to it.
+    pub(crate) fn relayed_until(&self, node: NodeId, inode: InodeId) -> Duration {
+        self.nodes[node].relayed_until.get(&inode).copied().unwrap_or_default()
     }
 
     /// Does the next thing, if that is due before `limit`. If not, moves time on and returns false.
@@ -276,7 +276,8 @@ impl World {
             && let Op::Update(..) = relay.op
         {
             let deadline = self.nodes[usize::from(server.0)].clock.true_time_of(relay.start_by);
-            self.nodes[id].relayed_until = self.nodes[id].relayed_until.max(deadline);
+            let until = self.nodes[id].relayed_until.entry(*inode).or_default();
+            *until = deadline.max(*until);
         }
     }
 

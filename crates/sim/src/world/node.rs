@@ -1,11 +1,13 @@
 //! One machine, and the production client or server that runs on it.
 
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_client::{Client, Config};
+use sixfold_proto::InodeId;
 use sixfold_proto::machine::{Action, Machine};
 use sixfold_proto::{BootId, ClientId};
 use sixfold_server::Server;
@@ -65,8 +67,8 @@ pub(super) struct Node {
     pub(super) unsent: VecDeque<Action>,
     /// When another node last got a message from it.
     pub(super) heard: Duration,
-    /// Until when a combiner may start an update that this node has handed to it.
-    pub(super) relayed_until: Duration,
+    /// Until when a combiner may start an update of each inode that this node has handed to it.
+    pub(super) relayed_until: BTreeMap<InodeId, Duration>,
 }
 
 impl Node {
@@ -83,7 +85,7 @@ impl Node {
             readable: VecDeque::new(),
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
-            relayed_until: Duration::ZERO,
+            relayed_until: BTreeMap::new(),
         }
     }
 

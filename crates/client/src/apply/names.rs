@@ -6,7 +6,7 @@
 use sixfold_proto::head::{Attrs, Commit, Edit, Head, Intent, Kind, Life};
 use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
 use sixfold_proto::op::{Listed, Look, Outcome};
-use sixfold_proto::{Error, InodeId, OpId, wire};
+use sixfold_proto::{Error, InodeId, OpId, WallTime, wire};
 
 use super::{Step, Stop, View};
 
@@ -101,12 +101,16 @@ impl View<'_> {
     }
 
     /// Resolves intents in a copy of the cache, and looks at that.
+    ///
+    /// The caller asks until it gets one answer twice, so a ctime must not come from the present.
     pub(super) fn suppose(&mut self, verdicts: &[(OpId, bool)], look: &Look) -> Step<Outcome> {
         let is_laid = |tx: OpId| self.cache.head.intents.iter().any(|intent| intent.tx == tx);
         if !verdicts.iter().all(|(tx, _)| is_laid(*tx)) {
             return Ok(Outcome::Outdated);
         }
-        let mut view = View { cache: &mut self.cache.clone(), draft: None, wants: Vec::new(), ..*self };
+        let ctime = if let Life::Alive(attrs) = self.cache.head.life { attrs.ctime } else { WallTime(0) };
+        let wall = verdicts.iter().map(|(tx, _)| tx.time).fold(ctime, WallTime::max);
+        let mut view = View { wall, cache: &mut self.cache.clone(), draft: None, wants: Vec::new(), ..*self };
         verdicts.iter().for_each(|&(tx, committed)| _ = view.resolve(tx, committed));
         let step = view.look(look, None);
         self.wants.append(&mut view.wants);

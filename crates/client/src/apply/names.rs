@@ -228,3 +228,26 @@ impl View<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sixfold_proto::{ClientId, Instant, Stamp};
+
+    use super::*;
+    use crate::cache::Cache;
+
+    #[test]
+    fn a_stat_past_a_committed_intent_gives_one_answer_at_any_time() {
+        let tx = OpId { time: WallTime(2), client: ClientId::default() };
+        let intents = vec![Intent { tx, decider: InodeId::VOLUME, edits: vec![Edit::Link] }];
+        let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
+        let mut cache = Cache::new(Stamp::ZERO, Head { life, intents, ..Head::default() });
+        let [first, second] = [WallTime(3), WallTime(4)].map(|wall| {
+            let (inode, now, cache, wants) = (InodeId::ROOT, Instant(0), &mut cache, Vec::new());
+            let mut view = View { inode, now, wall, full: false, cache, draft: None, changed: false, wants };
+            view.suppose(&[(tx, true)], &Look::Stat).ok()
+        });
+        assert!(matches!(first, Some(Outcome::Attrs(Attrs { links: 2, .. }))), "{first:?}");
+        assert_eq!(first, second);
+    }
+}

@@ -6,7 +6,8 @@ so they say little about speed.
 
 ## `peak` at 3,000 operations a second, for 30 minutes
 
-All 5,396,042 operations were answered, and none wrongly. `results/one-machine/soak.txt` has a line for each minute.
+It made 5,396,042 operations, with no error, hang or wrong answer.
+`results/one-machine/soak.txt` has a line for each minute.
 
 | Minute | Load average | Hot write p50, p99 (ms) | 12 servers (MiB) | 40 mounts (MiB) | Disk (MiB) |
 |---|---|---|---|---|---|
@@ -27,7 +28,7 @@ average rose from 11 to 235. After it no hot write took a second.
 **Disk** use wandered between 544 and 869 MiB while the load read and wrote about 10 GB. It ends higher than it began,
 as it should while the hot logs grow. After the run had removed its files, `sixfold fsck` found the volume clean.
 
-**Memory did not level off, so we cannot claim that it has no drift.** A server grew by about 3.4 MiB a minute in the
+**Memory did not level off, so we cannot claim that it has no drift.** A server grew by about 2.8 MiB a minute in the
 second ten minutes and 3.0 in the third; the largest ended at 163 MiB. That is within what its bounded parts may hold
 (see [STORAGE.md](../docs/STORAGE.md)), and our guess is that they were still filling: one server had numbered 316 table
 files by minute 21 and kept two, so its 64 MiB cache may be holding blocks of dead ones. We did not check. A run of

@@ -198,3 +198,11 @@ That was not all. The next runs still had calls of 1.25 s on a quiet disk, becau
 for a second between moves, which was enough to be lent again, and a kernel runs its renames one at a time. A directory
 that has been seen to move is now not lent for 30 s. The slowest call of the one run after that took 0.68 s. Waits for
 different directories can still add up on one machine.
+
+### With two servers down, one stat stalled a mount
+
+The [audit](../docs/AUDIT.md#the-bug) saw two failed reads among 45,000, and two mounts that said that no server answered.
+We first guessed at a starved machine or a flood of messages. But both mounts had been moving the same pair of directories when the servers
+died. A look past an intent repeats until two rounds agree, and the supposed change took its `ctime` from the clock, so they
+never did. The rounds came from the cache, so the loop never went back to its sockets. The simulator takes this path, but
+its clock does not move while a client computes. The supposed `ctime` now comes from the transaction.

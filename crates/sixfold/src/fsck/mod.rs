@@ -46,6 +46,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
     if problems.is_empty() && !census.changed.is_empty() {
         // What the servers tidied meanwhile may have been hiding something.
+        thread::sleep(CENSUS_EVERY);
         census.refresh(&survey, &mut progress)?;
         problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
     }

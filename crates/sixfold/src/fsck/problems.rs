@@ -52,10 +52,14 @@ impl Problem {
         (self.inode, self.kind, is_particular.then(|| self.detail.clone()))
     }
 
-    /// A directory's head and its entries are read at different moments, so they agree only if it keeps still.
+    /// A directory's head, its entries and its name are read at different moments, so they agree only if it
+    /// keeps still.
     pub(super) fn is_blurred(&self, census: &Census) -> bool {
-        let is_count = matches!(self.kind, Kind::WrongLinkCount | Kind::WrongEntryCount);
-        is_count && self.inode.is_directory() && census.changed.contains(&self.inode)
+        let compares = matches!(
+            self.kind,
+            Kind::WrongLinkCount | Kind::WrongEntryCount | Kind::WrongParent | Kind::Orphan
+        );
+        compares && self.inode.is_directory() && census.changed.contains(&self.inode)
     }
 }
 

@@ -93,6 +93,12 @@ number of races in principle.
 then that server crashed. With no recall left the combiner never let go, and with the cutoff still set it ran no new
 update. Stats and lookups went on, which hid it. The cutoff now goes with the last recall.
 
+**Not fixed: a repair waits for a lost server** (seeds 339511 and 382307, at 71c2f47). With one server out, a write needs a
+laggard to catch up, and the laggard first asks all five peers, and waits for any whose session is still opening. In the
+first seed that peer had restarted, so it answered pings but gave no welcome for 2 s. In the second it had crashed, and we
+have not found why it was still awaited. Both calls passed 1 s; neither gave a wrong answer. A repair should go on once four
+peers agree. A plain timeout is the wrong cure, for on slow disks no repair would ever finish.
+
 ### Healing that never finished
 
 **A deleted inode began a second history** (seeds 4388 and 16465, fixed in 15efae8 and fa2164c). Once its
@@ -206,3 +212,10 @@ We first guessed at a starved machine or a flood of messages. But both mounts ha
 died. A look past an intent repeats until two rounds agree, and the supposed change took its `ctime` from the clock, so they
 never did. The rounds came from the cache, so the loop never went back to its sockets. The simulator takes this path, but
 its clock does not move while a client computes. The supposed `ctime` now comes from the transaction.
+
+### `fsck` took a moving directory for a broken one
+
+A directory's head and its name are read at different moments. One that was renamed back and forth looked wrongly parented in
+every census of a 2 s wait, and that false alarm kept `fsck` from its second pass, which would have found a real fault.
+`renames_under_way_are_no_fault_and_hide_none` caught it on a busy machine. The place of a directory that has just changed
+is now left unjudged, like its counts.

@@ -75,6 +75,9 @@ Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine
 | f7de671, after the tuning | 3 | three bugs |
 | 5cfefa9 | 0 | 4.5 minutes; 21 million calls; 31 simulated days |
 | 4be5bd9 | 0 | fresh seeds, from 100,000 |
+| about 2e05874 | 2 | from 200,000: one lost an inode, and one hung |
+| 94001fe | 0 | the same seeds, with both fixed |
+| 71c2f47 | 2 | from 300,000: two calls over 1 s, [not yet fixed](bugs-found.md) |
 
 What the run at 5cfefa9 reached:
 

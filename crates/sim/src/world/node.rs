@@ -1,15 +1,13 @@
 //! One machine, and the production client or server that runs on it.
 
-use std::collections::BTreeMap;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_client::{Client, Config};
-use sixfold_proto::InodeId;
 use sixfold_proto::machine::{Action, Machine};
-use sixfold_proto::{BootId, ClientId};
+use sixfold_proto::{BootId, ClientId, InodeId};
 use sixfold_server::Server;
 use sixfold_store::{Identity, Options, Store};
 

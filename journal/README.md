@@ -40,6 +40,7 @@ the commits that they name, and are not rewritten when the code moves on.
 | | |
 |---|---|
 | [bugs-found](bugs-found.md) | Every bug that they caught |
+| [stalls](stalls.md) | Calls that took over a second, and answers that came before the sync |
 | [model-check](model-check.md) | Every state of small models |
 | [simulator](simulator.md) | The real code in a world of faults, and bugs planted to test the test |
 | [fault-tests](fault-tests.md), [power-cuts](power-cuts.md) | Real processes, and real machines |

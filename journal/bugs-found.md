@@ -93,11 +93,11 @@ number of races in principle.
 then that server crashed. With no recall left the combiner never let go, and with the cutoff still set it ran no new
 update. Stats and lookups went on, which hid it. The cutoff now goes with the last recall.
 
-**Not fixed: a repair waits for a lost server** (seeds 339511 and 382307, at 71c2f47). With one server out, a write needs a
-laggard to catch up, and the laggard first asks all five peers, and waits for any whose session is still opening. In the
-first seed that peer had restarted, so it answered pings but gave no welcome for 2 s. In the second it had crashed, and we
-have not found why it was still awaited. Both calls passed 1 s; neither gave a wrong answer. A repair should go on once four
-peers agree. A plain timeout is the wrong cure, for on slow disks no repair would ever finish.
+**A repair waited for a lost server** (seeds 339511 and 382307, at 71c2f47). With one server out, a write needs a laggard
+to catch up, and the laggard first asked all five peers. In both seeds the lost one had just restarted, in the second only
+2 ms after its crash, so it answered pings and gave no welcome for 2 s. Both calls passed 1 s; neither gave a wrong answer.
+A repair now goes on once four peers agree, and the healer does not ask a peer that is the only one missing.
+[stalls](stalls.md) has the options.
 
 ### Healing that never finished
 

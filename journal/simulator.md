@@ -77,7 +77,7 @@ Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine
 | 4be5bd9 | 0 | fresh seeds, from 100,000 |
 | about 2e05874 | 2 | from 200,000: one lost an inode, and one hung |
 | 94001fe | 0 | the same seeds, with both fixed |
-| 71c2f47 | 2 | from 300,000: two calls over 1 s, [not yet fixed](bugs-found.md) |
+| 71c2f47 | 2 | from 300,000: two calls over 1 s, [with one cause](stalls.md) |
 
 What the run at 5cfefa9 reached:
 

@@ -74,6 +74,13 @@ impl Client {
         answered(woken).await;
     }
 
+    /// The servers of a set that have no session with this client, or have stopped answering it.
+    pub fn down(&self, set: SetId) -> Vec<ServerId> {
+        let shared = &mut self.engine().shared;
+        shared.sessions.need(set, shared.clock.now());
+        shared.sessions.down(set)
+    }
+
     /// Asks one server a question.
     pub async fn ask(&self, server: ServerId, query: Query) -> Result<Answer> {
         let answer = {

@@ -14,6 +14,7 @@ use crate::heal::Backlog;
 use crate::jobs::Job;
 use crate::locks::Queue;
 use crate::parked::Parked;
+use crate::queries::Held;
 use crate::reads::Asker;
 use crate::records::Unsynced;
 use crate::sessions::Sessions;
@@ -43,6 +44,7 @@ pub(crate) struct Core {
     pub(crate) touched: BTreeSet<InodeId>,
     pub(crate) parked: BTreeMap<InodeId, Parked>,
     pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
+    pub(crate) held: Vec<Held>,
     /// Inodes with records that the store had no room for.
     pub(crate) starved: BTreeSet<InodeId>,
     pub(crate) backlog: Backlog,
@@ -71,6 +73,7 @@ impl Core {
             touched: BTreeSet::new(),
             parked: BTreeMap::new(),
             unsynced: FxHashMap::default(),
+            held: Vec::new(),
             starved: BTreeSet::new(),
             backlog: Backlog::default(),
             jobs: VecDeque::new(),
@@ -141,6 +144,8 @@ impl Core {
         while let Some(inode) = self.store.poll_synced() {
             self.handle_synced(inode);
         }
+        self.send_synced_answers();
+        self.backlog.forget_synced(&self.store);
         while let Some(inode) = self.touched.pop_first() {
             self.review_lock(inode)?;
         }

@@ -2,7 +2,7 @@
 
 use sixfold_proto::Instant;
 use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Data, Reply};
+use sixfold_proto::message::Data;
 use sixfold_store::Read;
 
 use crate::core::{Core, Result};
@@ -24,7 +24,7 @@ pub struct Done(Finished);
 
 enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
-    Read(LinkId, Reply),
+    Read(LinkId, Asker, Data),
 }
 
 impl Job {
@@ -36,9 +36,7 @@ impl Job {
     pub fn run(self) -> Done {
         Done(match self.0 {
             Work::Store(job, began) => Finished::Store(job.run(), began),
-            Work::Read(link, asker, read) => {
-                Finished::Read(link, asker.reply(Some(Data::Cells(read.load()))))
-            }
+            Work::Read(link, asker, read) => Finished::Read(link, asker, Data::Cells(read.load())),
         })
     }
 
@@ -68,7 +66,7 @@ impl Core {
                 }
                 self.store.handle_done(done)?;
             }
-            Finished::Read(link, reply) => self.reply(link, reply),
+            Finished::Read(link, asker, data) => self.send_data(link, asker, Some(data)),
         }
         Ok(())
     }

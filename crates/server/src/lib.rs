@@ -9,6 +9,7 @@ mod core;
 mod heal;
 mod jobs;
 mod locks;
+mod logged;
 mod operator;
 mod parked;
 mod queries;

@@ -1,17 +1,39 @@
 //! Answering the questions of other servers as they heal, and of operators. None needs a lock.
+//!
+//! An answer shows only what would survive a power cut, because the asker may count this copy as one of
+//! four or five and throw its own away. It is worked out at once, and then held back until all that it
+//! shows has been synced. So an inode that is written without a pause delays it by one sync or two.
 
 use sixfold_proto::InodeId;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::Reply;
 use sixfold_proto::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Query};
-use sixfold_proto::record::Standing;
 use sixfold_proto::time::PIN_LEASE;
 
 use crate::core::{Core, Result};
+use crate::logged::Logged;
 use crate::reads::Asker;
+
+/// Bounds the memory that answers take while the disk is stuck.
+const HELD_MAX: usize = 512;
+
+/// An answer that waits for what it shows to be synced.
+pub(crate) struct Held {
+    link: LinkId,
+    serial: u64,
+    answer: Answer,
+    shown: Logged,
+}
 
 impl Core {
     pub(crate) fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
+        let shown = match &query {
+            Query::Compare(_) | Query::Inventory(_) => Logged::all(&self.store),
+            Query::Inspect(inodes) => Logged::of(&self.store, inodes),
+            Query::Barrier(inode) => Logged::of(&self.store, &[*inode]),
+            // A copy is held back once it has been read, and health counts only what is synced.
+            _ => Logged::default(),
+        };
         let answer = match query {
             Query::Health => Answer::Health(self.health()),
             Query::Sweep => Answer::Sweep(self.backlog.request_sweep()),
@@ -30,10 +52,9 @@ impl Core {
             Query::Inspect(inodes) if inodes.len() <= INSPECT_MAX => {
                 Answer::Inspected(inodes.into_iter().map(|inode| self.inspect(inode)).collect::<Result<_>>()?)
             }
-            Query::Copy(inode, ..) if self.has_unsynced_repair(inode) => Answer::Unable,
             Query::Copy(inode, oldest, want) => {
                 let at = oldest.max(self.store.replica(inode)?.standing.saved);
-                return self.read(link, Asker::Copy { serial, at }, inode, at, want);
+                return self.read(link, Asker::Copy { inode, serial, at }, inode, at, want);
             }
             Query::Barrier(inode) => {
                 let barrier = self.store.replica(inode)?.pending.last().filter(|last| last.is_barrier());
@@ -45,29 +66,40 @@ impl Core {
             Query::Evict(client) => self.handle_evict(client),
             Query::Compare(_) | Query::Inventory(_) | Query::Inspect(_) => Answer::Unable,
         };
-        self.reply(link, Reply::Answer(serial, answer));
+        self.answer(link, serial, answer, shown);
         Ok(())
     }
 
-    /// A barrier that this server has taken from four others is saved only once it is synced here. Until
-    /// then nobody may hear that it is, or they would apply it and throw its whole data away.
-    fn has_unsynced_repair(&self, inode: InodeId) -> bool {
-        self.unsynced.get(&inode).is_some_and(|entries| entries.iter().any(|(_, reply)| reply.is_none()))
+    /// Sends an answer as soon as what it shows is synced.
+    pub(crate) fn answer(&mut self, link: LinkId, serial: u64, answer: Answer, mut shown: Logged) {
+        if shown.is_synced(&self.store) {
+            self.reply(link, Reply::Answer(serial, answer));
+        } else if self.held.len() < HELD_MAX {
+            self.held.push(Held { link, serial, answer, shown });
+        } else {
+            self.reply(link, Reply::Answer(serial, Answer::Unable));
+        }
+    }
+
+    pub(crate) fn send_synced_answers(&mut self) {
+        let synced: Vec<Held> = self.held.extract_if(.., |held| held.shown.is_synced(&self.store)).collect();
+        for Held { link, serial, answer, .. } in synced {
+            self.reply(link, Reply::Answer(serial, answer));
+        }
     }
 
     pub(crate) fn inspect(&mut self, inode: InodeId) -> Result<Inspected> {
-        let unsynced_repair = self.has_unsynced_repair(inode);
         let replica = self.store.replica(inode)?;
         // Clients that were here before a restart get as long to come back as they would have had.
         let knows_all = self.now - self.started_at >= PIN_LEASE;
         let lockers = replica.head.file_locks.iter().map(|lock| lock.owner.client);
         Ok(Inspected {
-            standing: Standing { partial: replica.standing.partial || unsynced_repair, ..replica.standing },
+            standing: replica.standing,
             head: replica.head.clone(),
             barrier_head: replica
                 .pending
                 .last()
-                .filter(|last| last.is_barrier() && !self.unsynced.contains_key(&inode))
+                .filter(|last| last.is_barrier())
                 .map(|last| last.change.head.clone()),
             pinned: !knows_all || self.sessions.is_pinned(inode, self.now),
             absent: lockers

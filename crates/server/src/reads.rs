@@ -1,29 +1,19 @@
 //! Reading items and cells back. It needs no lock, because each request names its version.
 
 use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Data, InodeReply, Reply, Want};
+use sixfold_proto::message::{Data, InodeReply, Want};
 use sixfold_proto::query::Answer;
 use sixfold_proto::{InodeId, Stamp};
 
 use crate::core::{Core, Result};
 use crate::jobs::Job;
+use crate::logged::Logged;
 
 /// The request that some data will answer.
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
     Fetch { inode: InodeId, serial: u64 },
-    Copy { serial: u64, at: Stamp },
-}
-
-impl Asker {
-    pub(crate) fn reply(self, data: Option<Data>) -> Reply {
-        match self {
-            Self::Fetch { inode, serial } => Reply::Inode(inode, InodeReply::Fetched(serial, data)),
-            Self::Copy { serial, at } => {
-                Reply::Answer(serial, data.map_or(Answer::Unable, |data| Answer::Copied(at, data)))
-            }
-        }
-    }
+    Copy { inode: InodeId, serial: u64, at: Stamp },
 }
 
 impl Core {
@@ -54,7 +44,19 @@ impl Core {
             }
             Want::Items(_) | Want::Cells(_) => None,
         };
-        self.reply(link, asker.reply(data));
+        self.send_data(link, asker, data);
         Ok(())
+    }
+
+    pub(crate) fn send_data(&mut self, link: LinkId, asker: Asker, data: Option<Data>) {
+        match asker {
+            Asker::Fetch { inode, serial } => {
+                self.reply_about(link, inode, InodeReply::Fetched(serial, data))
+            }
+            Asker::Copy { inode, serial, at } => {
+                let answer = data.map_or(Answer::Unable, |data| Answer::Copied(at, data));
+                self.answer(link, serial, answer, Logged::of(&self.store, &[inode]));
+            }
+        }
     }
 }

@@ -165,6 +165,10 @@ impl Log {
             .map(|(waiter, _)| waiter.1)
     }
 
+    pub(crate) fn positions(&self) -> impl Iterator<Item = Waiter> {
+        self.unsynced.keys().copied()
+    }
+
     pub(crate) fn is_synced(&self, inode: InodeId, position: Position) -> bool {
         self.unsynced.range((inode, Position(0))..=(inode, position)).next().is_none()
     }

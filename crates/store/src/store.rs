@@ -124,6 +124,11 @@ impl Store {
         self.log.position(inode)
     }
 
+    /// Positions that together stand for all that has been logged and is not synced yet.
+    pub fn positions(&self) -> impl Iterator<Item = (InodeId, Position)> {
+        self.log.positions()
+    }
+
     /// Whether all that a position stands for would survive a power cut.
     pub fn is_synced(&self, inode: InodeId, position: Position) -> bool {
         self.log.is_synced(inode, position)

@@ -5,6 +5,9 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use sixfold_proto::InodeId;
+use sixfold_store::Store;
+
+use crate::logged::Logged;
 
 /// Repairs at once. More may start for inodes that a client is using.
 pub(super) const REPAIRS_MAX: usize = 8;
@@ -18,6 +21,8 @@ pub(crate) struct Backlog {
     repairing: BTreeSet<InodeId>,
     /// The inodes that have turned out to be behind, and are not yet whole.
     pub(super) behind: BTreeSet<InodeId>,
+    /// One for each that is whole again, but would not be after a power cut.
+    syncing: Vec<Logged>,
     pub(super) damaged: BTreeMap<InodeId, RangeSet<u64>>,
     /// Buckets that a sweep which has had to repair something has still to go through.
     pub(super) buckets_left: usize,
@@ -71,6 +76,16 @@ impl Backlog {
         }
     }
 
+    pub(super) fn note_whole(&mut self, inode: InodeId, store: &Store) {
+        if self.behind.remove(&inode) {
+            self.syncing.push(Logged::of(store, &[inode]));
+        }
+    }
+
+    pub(crate) fn forget_synced(&mut self, store: &Store) {
+        self.syncing.retain_mut(|logged| !logged.is_synced(store));
+    }
+
     /// Returns the number of a sweep that has not begun yet.
     pub(crate) fn request_sweep(&mut self) -> u64 {
         self.requested = self.begun + 1;
@@ -83,6 +98,6 @@ impl Backlog {
 
     /// At least this many inodes are behind or damaged.
     pub(crate) fn size(&self) -> u64 {
-        (self.behind.len() + self.damaged.len() + self.buckets_left) as u64
+        (self.behind.len() + self.syncing.len() + self.damaged.len() + self.buckets_left) as u64
     }
 }

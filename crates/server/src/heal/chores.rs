@@ -11,11 +11,11 @@ use futures::{StreamExt, stream};
 use sixfold_proto::head::Life;
 use sixfold_proto::op::Update;
 use sixfold_proto::query::{INSPECT_MAX, Inspected};
-use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM};
+use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, Stamp, WRITE_QUORUM};
 use sixfold_store::Entry;
 
 use super::repair::{has_no_trace, is_forgotten};
-use super::{Healer, Result};
+use super::{Healer, Result, View};
 
 const ROUND: Duration = Duration::from_millis(250);
 /// Longer than a lease, and than a client takes to report an open file.
@@ -36,7 +36,8 @@ impl Healer {
             self.client.sleep(ROUND).await;
             let Ok(due) = self.look(&mut watched) else { return };
             for batch in due.chunks(INSPECT_MAX) {
-                let views = self.inspect(&batch.iter().map(|(inode, ..)| *inode).collect::<Vec<_>>()).await;
+                let inodes: Vec<InodeId> = batch.iter().map(|(inode, ..)| *inode).collect();
+                let views = self.inspect(&inodes, |_| false).await;
                 let chores: Vec<_> = batch
                     .iter()
                     .zip(views)
@@ -72,13 +73,7 @@ impl Healer {
     }
 
     /// A chore that fails is simply found again.
-    async fn tidy(
-        &self,
-        inode: InodeId,
-        then: &Inspected,
-        now: &Inspected,
-        views: Vec<(ServerId, Inspected)>,
-    ) {
+    async fn tidy(&self, inode: InodeId, then: &Inspected, now: &Inspected, views: Vec<View>) {
         let others = || views.iter().map(|(_, view)| view);
         // Repair leaves a later barrier alone unless the inode is deleted, so only a takeover settles that.
         let ahead = |view: &Inspected| {
@@ -105,13 +100,7 @@ impl Healer {
     }
 
     /// Does what a client has left undone in both looks.
-    async fn finish_abandoned(
-        &self,
-        inode: InodeId,
-        then: &Inspected,
-        now: &Inspected,
-        views: &[(ServerId, Inspected)],
-    ) {
+    async fn finish_abandoned(&self, inode: InodeId, then: &Inspected, now: &Inspected, views: &[View]) {
         let others = || views.iter().map(|(_, view)| view);
         let mut updates = Vec::new();
         if has_stuck_tail(then, now) {
@@ -137,7 +126,7 @@ impl Healer {
     }
 
     /// Chores on a copy that is out of date would be guesses.
-    fn catch_up(&self, inode: InodeId, views: &[(ServerId, Inspected)]) {
+    fn catch_up(&self, inode: InodeId, views: &[View]) {
         let saved = views
             .iter()
             .filter(|(_, view)| !view.standing.partial)

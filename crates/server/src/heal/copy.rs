@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use rangemap::{RangeMap, RangeSet};
 use sixfold_proto::item::{Key, Page};
@@ -15,10 +14,10 @@ use sixfold_store::{Entry, Patch};
 
 use super::{Healer, Result, Setback};
 use crate::core::{self, Core};
+use crate::logged::Logged;
 
 /// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
 const STEP: u64 = 128;
-const SYNC_POLL: Duration = Duration::from_millis(1);
 
 pub(super) struct Pass<'a> {
     healer: &'a Healer,
@@ -169,7 +168,7 @@ impl<'a> Pass<'a> {
     async fn ask_one(&mut self, want: Want) -> Result<Data> {
         for _ in 0..self.sources.len() {
             let query = Query::Copy(self.inode, self.target, want.clone());
-            if let Ok(Answer::Copied(at, data)) = self.healer.client.ask(self.sources[0], query).await {
+            if let Some((_, Answer::Copied(at, data))) = self.healer.ask(self.sources[0], query).await {
                 self.horizon = self.horizon.max(at);
                 return Ok(data);
             }
@@ -196,12 +195,8 @@ impl<'a> Pass<'a> {
 
     /// Waits for the step before to be synced, so that repair never runs ahead of the disk.
     async fn pace(&self) -> Result<()> {
-        let position = self.healer.with_core(|core| Ok(core.store.position(self.inode)))?;
-        while let Some(position) = position
-            && !self.healer.with_core(|core| Ok(core.store.is_synced(self.inode, position)))?
-        {
-            self.healer.client.sleep(SYNC_POLL).await;
-        }
+        let logged = self.healer.with_core(|core| Ok(Logged::of(&core.store, &[self.inode])))?;
+        self.healer.wait_until_synced(logged).await?;
         self.healer.check_room()
     }
 }

@@ -10,8 +10,11 @@ mod repair;
 mod sweep;
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sixfold_client::Client;
 use sixfold_proto::query::{Answer, Inspected, Query};
@@ -20,6 +23,12 @@ use sixfold_store::StoreError;
 
 pub(crate) use self::backlog::Backlog;
 use crate::core::Core;
+use crate::logged::Logged;
+
+const SYNC_POLL: Duration = Duration::from_millis(1);
+
+/// What another server knows of an inode.
+type View = (ServerId, Inspected);
 
 /// Why a piece of healing has to be tried again later.
 #[derive(Debug, thiserror::Error)]
@@ -75,21 +84,42 @@ impl Healer {
         self.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)
     }
 
+    async fn wait_until_synced(&self, mut logged: Logged) -> Result<()> {
+        while !self.with_core(|core| Ok(logged.is_synced(&core.store)))? {
+            self.client.sleep(SYNC_POLL).await;
+        }
+        Ok(())
+    }
+
     fn peers(&self) -> Vec<ServerId> {
         self.id.set().servers().filter(|&server| server != self.id).collect()
     }
 
-    /// The answers of those that answer.
-    async fn ask_each(&self, servers: &[ServerId], query: Query) -> Vec<(ServerId, Answer)> {
-        let answers = join_all(servers.iter().map(|&server| self.client.ask(server, query.clone()))).await;
-        servers.iter().zip(answers).filter_map(|(&server, answer)| Some((server, answer.ok()?))).collect()
+    /// A server that has restarted answers only pings for a lease. If all the others are there, they can
+    /// do without it, and writers may be waiting for this one to be their fifth.
+    async fn ask(&self, server: ServerId, query: Query) -> Option<(ServerId, Answer)> {
+        if self.client.down(self.id.set()).into_iter().filter(|down| *down != self.id).eq([server]) {
+            return None;
+        }
+        Some((server, self.client.ask(server, query).await.ok()?))
     }
 
-    /// For each inode, what the other servers that answer know of it.
-    async fn inspect(&self, inodes: &[InodeId]) -> Vec<Vec<(ServerId, Inspected)>> {
+    /// The answers of those that answer.
+    async fn ask_each(&self, servers: &[ServerId], query: Query) -> Vec<(ServerId, Answer)> {
+        let answers = join_all(servers.iter().map(|&server| self.ask(server, query.clone()))).await;
+        answers.into_iter().flatten().collect()
+    }
+
+    /// For each inode, what the other servers that answer know of it. Those that are slow are not
+    /// waited for once the rest have said `enough` of every inode.
+    async fn inspect(&self, inodes: &[InodeId], enough: fn(&[View]) -> bool) -> Vec<Vec<View>> {
         let mut all = vec![Vec::new(); inodes.len()];
-        for (server, answer) in self.ask_each(&self.peers(), Query::Inspect(inodes.to_vec())).await {
-            if let Answer::Inspected(inspected) = answer {
+        let ask = |server| self.ask(server, Query::Inspect(inodes.to_vec()));
+        let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
+        while !all.iter().all(|views| enough(views))
+            && let Some(answer) = answers.next().await
+        {
+            if let Some((server, Answer::Inspected(inspected))) = answer {
                 all.iter_mut().zip(inspected).for_each(|(views, view)| views.push((server, view)));
             }
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_proto::head::{Head, Life};
-use sixfold_proto::query::{Answer, Inspected, Query};
+use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Record, Spare, Standing};
 use sixfold_proto::{
     DATA_CELLS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM, code,
@@ -16,7 +16,7 @@ use sixfold_proto::{
 use sixfold_store::Entry;
 
 use super::copy::Pass;
-use super::{Healer, Result, Setback};
+use super::{Healer, Result, Setback, View};
 use crate::core::{self, Core};
 
 /// Passes before a repair gives other inodes a turn.
@@ -39,7 +39,7 @@ pub(super) fn has_no_trace(standing: &Standing) -> bool {
 }
 
 /// Whether too many of the others have no trace of an inode for it to be saved and not deleted.
-pub(super) fn is_forgotten(views: &[(ServerId, Inspected)]) -> bool {
+pub(super) fn is_forgotten(views: &[View]) -> bool {
     views.iter().filter(|(_, view)| has_no_trace(&view.standing)).count() > LACKING_MAX
 }
 
@@ -62,7 +62,8 @@ impl Healer {
             match self.repair_once(inode).await {
                 Err(Setback::Moved) => {}
                 Ok(found) => {
-                    self.core.lock().backlog.behind.remove(&inode);
+                    let Core { backlog, store, .. } = &mut *self.core.lock();
+                    backlog.note_whole(inode, store);
                     return Ok(found);
                 }
                 setback => return setback,
@@ -77,9 +78,10 @@ impl Healer {
             let heard_of = core.parked.get(&inode).is_some_and(|parked| parked.saved().next().is_some());
             Ok((core.store.replica(inode)?.standing, heard_of))
         })?;
-        let views = self.inspect(&[inode]).await.concat();
+        let views = self.inspect(&[inode], four_agree).await.concat();
         let (target, head) = decided_version(&views).ok_or(Setback::TooFewSources)?;
 
+        // A partial copy is no version at all, so it cannot be the fifth.
         let saved = views.iter().any(|(_, view)| !view.standing.partial && view.standing.saved == target);
         if head.life == Life::Gone {
             return self.with_core(|core| core.adopt_tombstone(inode, target, head, saved));
@@ -144,8 +146,14 @@ impl Healer {
     }
 }
 
+/// Whether four whole copies end at one stamp. They can supply all that is decided, so the fifth is not needed.
+fn four_agree(views: &[View]) -> bool {
+    let ends = || views.iter().filter(|(_, view)| !view.standing.partial).map(|(_, view)| view.standing.last);
+    ends().any(|end| ends().filter(|other| *other == end).count() >= READ_QUORUM)
+}
+
 /// The newest version that the others show to be final: a saved one, or a barrier on four of them.
-fn decided_version(views: &[(ServerId, Inspected)]) -> Option<(Stamp, Head)> {
+fn decided_version(views: &[View]) -> Option<(Stamp, Head)> {
     let whole = || views.iter().map(|(_, view)| view).filter(|view| !view.standing.partial);
     let saved = whole().map(|view| (view.standing.saved, &view.head));
     let barriers = whole().filter_map(|view| Some((view.standing.last, view.barrier_head.as_ref()?)));

@@ -2,7 +2,7 @@
 //!
 //! It compares a digest of each bucket of inodes with the other servers, lists the buckets that
 //! differ, and repairs each inode on which somebody is ahead. When a sweep has finished, the server
-//! holds everything that was acknowledged before the sweep began.
+//! has synced everything that was acknowledged before the sweep began.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use sixfold_proto::{InodeId, ServerId, Stamp};
 use super::backlog::REPAIRS_MAX;
 use super::repair::Found;
 use super::{Healer, Result, Setback};
+use crate::logged::Logged;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
@@ -85,7 +86,10 @@ impl Healer {
                     if core.stats.repaired_inodes > repaired_before { buckets.len() } else { 0 };
             }
         }
-        result
+        result?;
+        // It has compared and repaired what was logged, and that is not yet what is on the disk.
+        let logged = Logged::all(&self.core.lock().store);
+        self.wait_until_synced(logged).await
     }
 
     /// By peer, the buckets in which it differs from this server.

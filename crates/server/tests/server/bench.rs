@@ -1,0 +1,142 @@
+//! One server, whose clock and disk move only when told to, and whose peers say only what they are told to.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sixfold_proto::head::Head;
+use sixfold_proto::machine::{Action, Event, LinkId, Machine};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
+use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::record::{Change, Record, Spare};
+use sixfold_proto::time::{LEASE_MAX, ManualClock};
+use sixfold_proto::{
+    BootId, ClientId, GrantId, InodeId, OpId, SET_SIZE, ServerId, Stamp, TenureId, VolumeId, WallTime,
+};
+use sixfold_server::{Config, Server};
+use sixfold_store::{Identity, MemoryDisk, Options, Store};
+
+const SERVER: Identity = Identity { volume: VolumeId(1), server: ServerId(0) };
+/// What every test is about.
+pub(crate) const INODE: InodeId = InodeId::ROOT;
+
+pub(crate) type Replies = Vec<(LinkId, Reply)>;
+
+pub(crate) struct Bench {
+    pub(crate) server: Server,
+    clock: Arc<ManualClock>,
+    /// A peer that has just restarted, and so answers only pings.
+    starting: Option<ServerId>,
+    /// What the server has asked its peers, and they have yet to answer.
+    pub(crate) asked: Vec<(ServerId, u64, Query)>,
+}
+
+impl Bench {
+    pub(crate) fn new() -> Self {
+        Self::with_starting_peer(None)
+    }
+
+    pub(crate) fn with_starting_peer(starting: Option<ServerId>) -> Self {
+        let store = Store::open(MemoryDisk::default(), SERVER, Options::default()).unwrap();
+        let mut client = sixfold_client::Config::new(SERVER.volume, 1, ClientId(0));
+        client.host = Some(SERVER.server);
+        let clock = Arc::new(ManualClock::default());
+        let server = Server::new(Config { client, boot: BootId(1) }, store, clock.clone());
+        let mut bench = Self { server, clock, starting, asked: Vec::new() };
+        bench.pass(2 * LEASE_MAX);
+        bench
+    }
+
+    /// Runs the server until it has nothing more to say. Its peers keep their sessions going.
+    pub(crate) fn pass(&mut self, time: Duration) -> Replies {
+        self.clock.pass(time);
+        let mut replies = Vec::new();
+        loop {
+            let mut actions = Vec::new();
+            self.server.run(&mut actions);
+            if actions.is_empty() {
+                return replies;
+            }
+            for action in actions {
+                match action {
+                    Action::Reply(link, reply) => replies.push((link, reply)),
+                    Action::Send(peer, request) => self.play_peer(peer, request),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn play_peer(&mut self, peer: ServerId, request: Request) {
+        let reply = match request {
+            Request::Hello(_) if self.starting != Some(peer) => Reply::Welcome,
+            Request::Ping(sent) => Reply::Pong { sent, clock: sent },
+            Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
+            _ => return,
+        };
+        self.server.handle(Event::Reply(peer, reply));
+    }
+
+    /// Has a peer answer the first of its questions that `reply` has an answer to.
+    pub(crate) fn answer(&mut self, peer: u16, reply: impl Fn(&Query) -> Option<Answer>) {
+        let fits = |(to, _, query): &(ServerId, u64, Query)| to.0 == peer && reply(query).is_some();
+        let index = self.asked.iter().position(fits);
+        let index = index.unwrap_or_else(|| panic!("peer {peer} has not been asked that"));
+        let (peer, serial, query) = self.asked.remove(index);
+        self.server.handle(Event::Reply(peer, Reply::Answer(serial, reply(&query).unwrap())));
+        self.pass(Duration::ZERO);
+    }
+
+    /// Lets the disk do one round of jobs, and does `meanwhile` after they have begun.
+    pub(crate) fn sync_while(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Replies {
+        let jobs: Vec<_> = std::iter::from_fn(|| self.server.poll_job()).collect();
+        meanwhile(self);
+        jobs.into_iter().for_each(|job| self.server.handle_done(job.run()));
+        self.pass(Duration::from_millis(1))
+    }
+
+    pub(crate) fn sync(&mut self) -> Replies {
+        self.sync_while(|_| ())
+    }
+
+    pub(crate) fn send(&mut self, link: u64, request: Request) -> Replies {
+        self.server.handle(Event::Request(LinkId(link), request));
+        self.pass(Duration::ZERO)
+    }
+
+    pub(crate) fn hello(&mut self, link: u64, client: u64) -> Replies {
+        let (Identity { volume, server }, client, name) = (SERVER, ClientId(client), String::new());
+        let hello = Hello { volume, server, client, serial: link, lease: LEASE_MAX, host: None, name };
+        self.send(link, Request::Hello(hello))
+    }
+}
+
+pub(crate) fn lock(client: u64) -> Request {
+    let (tenure, ticket) = (TenureId(client), OpId { time: WallTime(0), client: ClientId(client) });
+    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
+    Request::Inode(INODE, InodeRequest::Lock(lock))
+}
+
+pub(crate) fn granted(replies: &Replies) -> Option<GrantId> {
+    replies.iter().find_map(|(_, reply)| match reply {
+        Reply::Inode(_, InodeReply::Granted(_, grant)) => Some(grant.id),
+        _ => None,
+    })
+}
+
+pub(crate) fn answers(replies: Replies) -> Vec<Answer> {
+    let answer = |(_, reply)| if let Reply::Answer(_, answer) = reply { Some(answer) } else { None };
+    replies.into_iter().filter_map(answer).collect()
+}
+
+/// The record after `prev`, which changes nothing.
+pub(crate) fn record(prev: Stamp, grant: Option<GrantId>) -> Record {
+    let change = Change { head: Head::initial(INODE), ..Change::default() };
+    let stamp = Stamp { seq: prev.seq + 1, ..prev };
+    Record { stamp, prev, members: [grant; SET_SIZE], change, spare: Spare::None }
+}
+
+/// A barrier that is the inode's first record.
+pub(crate) fn barrier(grant: Option<GrantId>) -> Record {
+    let stamp = Stamp { epoch: 1, seq: 1, ..Stamp::ZERO };
+    Record { stamp, spare: Spare::Whole(Default::default()), ..record(Stamp::ZERO, grant) }
+}

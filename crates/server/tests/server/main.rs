@@ -1,0 +1,6 @@
+//! One real server, with everybody else played by the test, so that each order of events is exact.
+
+mod bench;
+mod eviction;
+mod queries;
+mod repair;

@@ -25,6 +25,8 @@ const TICK: Duration = Duration::from_millis(50);
 /// A client that has had no call for this long keeps only a part of its cache.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 const IDLE_CACHE_DIVISOR: usize = 8;
+/// A kept lock takes memory on six servers, so it must not outlast its use by much.
+const UNUSED_MAX: Duration = Duration::from_secs(300);
 
 pub(crate) struct Engine {
     /// Everything but the inodes, so that one of them can borrow it.
@@ -116,7 +118,9 @@ impl Engine {
             self.inodes.insert(id, inode);
         }
         self.touched.insert(id);
-        (&mut self.inodes[&id], cx)
+        let inode = &mut self.inodes[&id];
+        inode.used_at = cx.now;
+        (inode, cx)
     }
 
     /// Looks at an inode without giving it a call, if the engine has it.
@@ -125,7 +129,9 @@ impl Engine {
         id: InodeId,
         work: impl FnOnce(&mut Inode, &Context) -> Option<T>,
     ) -> Option<T> {
-        work(self.inodes.to_back(&id)?, &self.shared.context())
+        let (inode, cx) = (self.inodes.to_back(&id)?, self.shared.context());
+        inode.used_at = cx.now;
+        work(inode, &cx)
     }
 
     pub(crate) fn sleep(&mut self, duration: Duration) -> oneshot::Receiver<()> {
@@ -182,9 +188,9 @@ impl Engine {
         let now = self.shared.clock.now();
         self.keep_sessions(now);
         self.advance_inodes(now);
-        self.trim_cache(self.shared.config.cache_bytes);
+        self.trim_cache(self.shared.config.cache_bytes, now);
         if self.idle_at.take_if(|at| now >= *at).is_some() {
-            self.go_idle();
+            self.go_idle(now);
         }
         while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
             // A task that has gone away needs no waking.
@@ -231,7 +237,7 @@ impl Engine {
             self.next_tick = now + TICK;
         }
         // The clock is read after the calls arrived, so a lease that is good now was good for them.
-        let mut cx = self.shared.context();
+        let (mut cx, mut deleted) = (self.shared.context(), Vec::new());
         while let Some(id) = self.touched.pop_first() {
             let Some(inode) = self.inodes.get_mut(&id) else { continue };
             self.cached_bytes -= inode.bytes();
@@ -251,35 +257,43 @@ impl Engine {
             if inode.is_busy() {
                 self.busy.insert(id)
             } else {
+                deleted.extend(inode.is_deleted().then_some(id));
                 self.busy.remove(&id)
             };
         }
+        deleted.into_iter().for_each(|id| self.forget(id));
     }
 
     /// The contents of large files go first, so that one of them does not push out many small ones.
-    fn go_idle(&mut self) {
+    fn go_idle(&mut self, now: Instant) {
         let limit = self.shared.config.cache_bytes / IDLE_CACHE_DIVISOR;
         if self.cached_bytes > limit {
             self.inodes.values_mut().for_each(|inode| inode.shed_idle(limit / 4));
             self.cached_bytes = self.inodes.values().map(|inode| inode.bytes()).sum();
-            self.trim_cache(limit);
+            self.trim_cache(limit, now);
             (self.on_idle)();
         }
     }
 
-    /// Forgets the inodes that have gone unused for longest, and gives up their locks.
-    fn trim_cache(&mut self, limit: usize) {
-        while self.cached_bytes > limit
-            && let mut cx = self.shared.context()
-            && let Some((&id, _)) =
-                self.inodes.iter().find(|(id, inode)| !self.busy.contains(id) && !inode.is_kept(cx.now))
-            && let Some(mut inode) = self.inodes.remove(&id)
+    /// Forgets the inodes that have gone unused for longest, until the rest are recent and fit.
+    fn trim_cache(&mut self, limit: usize, now: Instant) {
+        let is_due = |bytes: usize, inode: &Inode| bytes > limit || now >= inode.used_at + UNUSED_MAX;
+        while let Some((&id, _)) = (self.inodes.iter())
+            .take_while(|(_, inode)| is_due(self.cached_bytes, inode))
+            .find(|(id, inode)| !self.busy.contains(id) && !inode.is_kept(now))
         {
-            self.cached_bytes -= inode.bytes();
-            inode.release(&mut cx);
-            if inode.must_call_in(cx.now) {
-                (self.call_in)(id);
-            }
+            self.forget(id);
+        }
+    }
+
+    /// Drops an inode that is not busy, and gives up its lock.
+    fn forget(&mut self, id: InodeId) {
+        let Some(mut inode) = self.inodes.remove(&id) else { return };
+        let mut cx = self.shared.context();
+        self.cached_bytes -= inode.bytes();
+        inode.release(&mut cx);
+        if inode.must_call_in(cx.now) {
+            (self.call_in)(id);
         }
     }
 }

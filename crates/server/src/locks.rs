@@ -25,7 +25,8 @@ const COOL_AFTER: Duration = Duration::from_secs(1);
 /// Who holds one inode's lock, and who waits for it.
 #[derive(Default)]
 pub(crate) struct Queue {
-    holders: BTreeMap<LinkId, Holder>,
+    /// Boxed, because a map makes room for eleven and most locks have one.
+    holders: BTreeMap<LinkId, Box<Holder>>,
     waiters: BTreeMap<(OpId, LinkId), Asked>,
     conflicts: u8,
     conflict_at: Instant,
@@ -101,7 +102,7 @@ impl Core {
     pub(crate) fn handle_yield(&mut self, link: LinkId, inode: InodeId, grant: GrantId) {
         if let Some(lock) = self.locks.get_mut(&inode)
             && lock.holders.get(&link).is_some_and(|holder| holder.grant == grant)
-            && let Some(Holder { asked, .. }) = lock.holders.remove(&link)
+            && let Some(Holder { asked, .. }) = lock.holders.remove(&link).map(|holder| *holder)
         {
             lock.waiters.insert((asked.request.ticket, link), Asked { since: self.now, ..asked });
             self.touched.insert(inode);
@@ -109,7 +110,7 @@ impl Core {
     }
 
     pub(crate) fn release(&mut self, link: LinkId, inode: InodeId) {
-        match self.locks.get_mut(&inode).and_then(|lock| lock.holders.remove(&link)) {
+        match self.locks.get_mut(&inode).and_then(|lock| lock.holders.remove(&link)).map(|holder| *holder) {
             // A holder lets go without waiting for its records, so it must hear if one has come to nothing.
             Some(Holder { grant, unaccepted: 1.., .. }) => {
                 self.reply_about(link, inode, InodeReply::Revoked(grant))
@@ -167,13 +168,15 @@ impl Core {
             self.stats.grants += 1;
             self.stats.lock_waits.add_time(self.now - std::mem::replace(&mut asked.since, self.now));
             let grant = GrantId { boot: self.boot, serial: self.stats.grants };
-            lock.holders.insert(link, Holder { asked, grant, recalled: None, unaccepted: 0 });
+            lock.holders.insert(link, Box::new(Holder { asked, grant, recalled: None, unaccepted: 0 }));
             granted.push(link);
         }
         self.send_grants(inode, &mut lock, &mut granted)?;
         let deaf = self.recall(inode, &mut lock);
 
         if lock.waiters.is_empty() {
+            // An emptied map keeps its room until it is cleared.
+            lock.waiters.clear();
             self.contended.remove(&inode)
         } else {
             self.contended.insert(inode)

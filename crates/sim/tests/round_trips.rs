@@ -12,6 +12,7 @@ use sixfold_client::{Client, Config, Locking, NewInode, Rename};
 use sixfold_proto::head::Kind;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{InodeRequest, Request};
+use sixfold_proto::op::Update;
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{BootId, ClientId, Error, InodeId, SET_SIZE, STRIPE, ServerId, VolumeId};
 use sixfold_server::Server;
@@ -220,6 +221,26 @@ fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
     assert!(world.call(0, read).1.concat().contains(&"fetch"));
     world.file = small;
     assert!(world.call(0, read).1.is_empty());
+}
+
+#[test]
+fn a_lock_is_not_kept_for_long_after_its_last_use() {
+    let mut world = Lockstep::new(Locking::Combine);
+    let stat = async |client: Client, file| client.stat(file).await.unwrap();
+    for (seconds, rounds) in [(200, vec![]), (200, vec![]), (400, vec![to_all(&["lock"])])] {
+        world.round_takes = 100 * ROUND;
+        (0..10 * seconds).for_each(|_| drop(world.round()));
+        assert_eq!(world.call(0, stat).1, rounds);
+    }
+}
+
+#[test]
+fn the_lock_of_a_deleted_file_is_given_up_at_once() {
+    let mut world = Lockstep::new(Locking::Combine);
+    world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
+    world.pass(LEASE_MAX);
+    let rounds = world.call(0, async |client, file| client.update(file, Update::Reap).await.unwrap()).1;
+    assert!(rounds.concat().contains(&"release"), "{rounds:?}");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::row;
 use crate::state::State;
 use crate::storage::Storage;
 
-/// For each inode that comes into a full cache, this many are looked at.
+/// For each inode that comes into the cache, this many are looked at.
 const THIN_STEP: usize = 8;
 
 pub(crate) struct Replicas {
@@ -139,7 +139,7 @@ impl Replicas {
 
     fn load(&mut self, inode: InodeId) -> Result<&mut Cached> {
         let key = (bucket_of(inode), inode);
-        if self.cache.len() >= self.capacity && !self.cache.contains_key(&key) {
+        if !self.cache.contains_key(&key) {
             self.thin();
         }
         let cached = match self.cache.entry(key) {
@@ -155,12 +155,15 @@ impl Replicas {
     }
 
     /// Looks at the next few inodes, and forgets those that the table has and that nobody has used
-    /// since the hand last passed. Doing all at once would stop the server for milliseconds.
+    /// since the hand last passed, unless they exist and there is room. Doing all at once would stop the
+    /// server for milliseconds.
     fn thin(&mut self) {
+        let has_room = self.cache.len() < self.capacity;
         let (mut idle, from) = (Vec::new(), std::mem::take(&mut self.hand));
         for (&key, cached) in self.cache.range_mut((Excluded(from), Unbounded)).take(THIN_STEP) {
             let needed = cached.due > self.finished || cached.state.has_bulk();
-            if !std::mem::take(&mut cached.used) && !needed {
+            let worth_room = has_room && cached.state.exists;
+            if !(std::mem::take(&mut cached.used) || needed || worth_room) {
                 idle.push(key);
             }
             self.hand = key;

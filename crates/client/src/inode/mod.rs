@@ -25,6 +25,7 @@ mod turn;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use sixfold_proto::head::Life;
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
 use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
@@ -65,6 +66,8 @@ pub(crate) struct Context<'a> {
 
 pub(crate) struct Inode {
     id: InodeId,
+    /// When the engine last had a use for it.
+    pub(crate) used_at: Instant,
     /// Calls that have not run yet, or must run again.
     queue: VecDeque<Call>,
     tenure: Option<Box<Tenure>>,
@@ -88,6 +91,7 @@ impl Inode {
     pub(crate) fn new(id: InodeId) -> Self {
         Self {
             id,
+            used_at: Instant(0),
             queue: VecDeque::new(),
             tenure: None,
             ticket: None,
@@ -156,6 +160,15 @@ impl Inode {
         let unsettled =
             self.tenure.as_ref().is_some_and(|tenure| !tenure.is_serving() || tenure.is_recalled());
         self.has_calls() || unsettled || self.deferred.is_some() || !self.fetches.is_empty()
+    }
+
+    /// Whether nothing is likely to want it again, because it is gone, or nameless and no longer ours.
+    pub(crate) fn is_deleted(&self) -> bool {
+        match self.cache.head.life {
+            Life::Unborn => false,
+            Life::Alive(attrs) => attrs.links == 0 && self.tenure.is_none(),
+            Life::Gone => true,
+        }
     }
 
     /// Roughly the memory that it takes.

@@ -21,7 +21,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::{Batch, Scan, Table};
 use crate::error::{Result, StoreError};
 
-const CACHE_BYTES: u64 = 64 << 20;
+/// The library leaves the blocks of deleted files in its cache, which so fills up whatever its size. The
+/// kernel's cache is behind it, and a miss costs little.
+const CACHE_BYTES: u64 = 4 << 20;
 /// Small files keep each compaction short.
 const FILE_BYTES: u64 = 16 << 20;
 /// Each commit adds a run that reads must look at, until a compaction merges it. At this many, commits

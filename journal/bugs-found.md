@@ -86,8 +86,8 @@ its mark and let go without trying it again. Being blocked now lasts for one ten
 
 **Renames under `per-op` took over a second** (seeds 25822 and 26151, eased in a159e19). With nine or twelve
 tasks on three names, every step of every transaction paid for three records, and a rename that loses a race
-starts again. Only the commit is marked now. That is a fairer yardstick too. A rename can still lose any
-number of races in principle.
+starts again. Only the commit is marked now. That is a fairer yardstick too. A rename could still lose any
+number of races, until [renames over one name took turns](stalls.md).
 
 **A recall outlived its server** (seed 217720). One server recalled a combiner, which fixed the last call of its turn, and
 then that server crashed. With no recall left the combiner never let go, and with the cutoff still set it ran no new

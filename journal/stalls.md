@@ -33,3 +33,64 @@ is on its way. So the healer also skips a peer whose session is down or opening,
 Seeds drift as the code changes, so `crates/server/tests` stages each case on one real server whose peers the test plays.
 Six of those eight tests fail on the code from before. The other two fail if a partial copy may show that a barrier is
 saved, or if any four answers will do.
+
+## Four stalls in the outside checker's histories
+
+They were first seen on an overloaded machine, so each was run again at 751a2b2. The machine was still shared, with load
+averages of 5 to 110 on 32 cores, so take the times as rough. All four came back.
+
+### Renames of over a second, with no fault
+
+We had blamed the loans of directory names. The histories said otherwise. Nearly every slow call was a rename of a file over
+the one name that fifteen mounts publish to, or another rename of the same mount that the kernel had queued behind it. All
+racers lay an intent on the file that they would replace, one wins, and the rest start again with no better chance than before.
+
+**Pause for less the more often a rename has lost.** It leaves the name idle, and is still a lottery. Not built.
+
+**Claim the name first, and the old file second.** That is against the one order of intents, so it can deadlock. Not built.
+
+**Let losers queue,** behind bids that hold up only each other. This was not enough. A racer that wins and comes straight back
+is always ahead of the queue's head, and in a lockstep test each racer made all ten of its renames before the next made one.
+
+**Let losers queue, and count a newcomer as a loser while anyone does.** Chosen.
+
+**Also remember the name, and bid at once.** It should have saved a wasted try in each round. It gave nothing, and went.
+
+The checker with 16 mounts, one run each; times of the publishing rename, in ms:
+
+| | Renames | Mean | p99 | Slowest |
+|---|---|---|---|---|
+| That workload alone for 6 s: before | 1,464 | 56 | 236 | 365 |
+| chosen | 1,370 | 66 | 94 | 140 |
+| and remembering the name | 1,370 | 65 | 86 | 99 |
+| All workloads for 22 s: before | 1,194; 1,811 | 172; 123 | 797; 421 | 1,530; 1,073 |
+| losers queue | 1,249 | 195 | 736 | 1,274 |
+| chosen | 1,028 | 237 | 452 | 656 |
+
+Fairness costs one more record in each round, and so some of the rate at which one name can be replaced. A rename that
+loses no race pays nothing. The wait is now the number of racers times one rename, so enough racers will still pass a second.
+
+### A write of 4 s, with one server cut off
+
+It came back in both of two runs, at 3.1 and 5.2 s, and each time all of one mount's writes stopped together. The checker cuts
+a server off by dropping packets from the source ports that it uses. Linux gives one source port to several connections if
+they go to different places, so now and then a mount's connection to a healthy server is dropped as well. We watched the
+sockets during the second run. In both of its stalls two connections shared a port, and data piled up unsent on each.
+
+That mount had therefore lost two servers of a set, and could not write until it gave the connection up after 3 s and made
+another. Promise 4 does not cover that, and nothing was changed. The other mounts' calls of 1.5 to 2 s came while it was stuck,
+which is what its unresolved intents would cause.
+
+### A lookup of 6 s, with two servers down
+
+A look waits a second for an intent before it goes to the decider. With two down nobody can resolve the intent, so every look
+waited its full second, and one system call makes up to six. A look now goes past at once if either set is short of servers.
+Before, probes took up to 5.1 s in the run that we repeated. After, no call that began between 9 and 15 s, when the first 5 s of
+the outage were over, took over 0.5 s.
+
+### Calls of 5.5 s, under restarts in quick succession
+
+A server that has restarted serves nobody for 2 s, and the checker kills the next one about 0.2 s after it starts the last. So two
+servers of the set were out from 4.4 to 9.8 s, but for a gap of 0.4 s, and the calls waited from 4.4 to 9.9 s. That is the
+documented price of forgetting the lock table. A server could skip the wait if it knew that it had been down for a lease,
+but it would have to trust its disk for that, and an old copy of the disk would say so falsely. Nothing was changed.

@@ -149,7 +149,7 @@ impl Sessions {
 
     /// Whether enough of a set's servers answer for a lock in this mode to be of use.
     pub(crate) fn has_quorum(&self, set: SetId, mode: Mode) -> bool {
-        self.short_since[usize::from(set.0)][mode as usize].is_none()
+        self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
     }
 
     /// The error to give if the set has been short of servers for too long.

@@ -40,6 +40,8 @@ pub struct Stats {
     pub takeovers_undecided: u64,
     /// Updates that a receipt stopped from happening twice.
     pub repeats_stopped: u64,
+    /// Renames that lost a race for a name, and waited their turn for it.
+    pub bids: u64,
     /// Other clients' transactions that this one aborted.
     pub transactions_aborted: u64,
     /// Looks that went by what deciders said, because an intent could not be resolved.

@@ -142,6 +142,10 @@ pub enum Edit {
     Unlink,
     /// Gives a directory a new parent.
     Parent(InodeId),
+    /// Changes nothing, but makes other bids for this name wait.
+    Bid(Name),
+    /// Changes nothing, but counts as outdated while there is a bid for this name.
+    HeedBids(Name),
 }
 
 /// Edits that have been checked and are kept possible, but happen only if their transaction commits.

@@ -30,6 +30,8 @@ struct Lockstep {
     time: Arc<ManualClock>,
     round_takes: Duration,
     servers: Vec<Server>,
+    /// Only this many of them hear anything.
+    reachable: usize,
     clients: [Client; 2],
     /// Three stripes long, and last written by client 0.
     file: InodeId,
@@ -48,7 +50,8 @@ impl Lockstep {
         };
         let servers = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
         let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
-        let mut world = Self { time, round_takes: ROUND, servers, clients, file: InodeId::ROOT };
+        let mut world =
+            Self { time, round_takes: ROUND, servers, reachable: SET_SIZE, clients, file: InodeId::ROOT };
         world.pass(2 * LEASE_MAX);
         world.file = world.create(NAME);
         world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
@@ -103,7 +106,9 @@ impl Lockstep {
             for action in run(client) {
                 let Action::Send(server, request) = action else { continue };
                 round.extend(kind(&request));
-                self.servers[server.slot()].handle(Event::Request(link, request));
+                if server.slot() < self.reachable {
+                    self.servers[server.slot()].handle(Event::Request(link, request));
+                }
             }
         }
         for (id, server) in (0..).map(ServerId).zip(&mut self.servers) {
@@ -273,4 +278,46 @@ fn an_exchange_that_two_other_moves_have_overtaken_ends() {
         rename(&mut world, 1, (outer, "inner"), (ROOT, "other"), Rename::Exchange),
         Err(Error::NotFound)
     );
+}
+
+#[test]
+fn with_four_servers_a_look_does_not_wait_for_an_intent_that_nobody_can_resolve() {
+    let mut world = Lockstep::new(Locking::Eager);
+    world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
+    // The client dies before it has resolved its intent on the file, and two servers with it.
+    world.clients[0] = Client::new(Config::new(VOLUME, 1, ClientId(3)), world.time.clone());
+    world.reachable = 4;
+    world.pass(2 * LEASE_MAX);
+    let (attrs, rounds) = world.call(1, async |client, file| client.stat(file).await);
+    assert_eq!(attrs.unwrap().links, 0);
+    assert!(rounds.len() < 20 && world.clients[1].stats().looks_past_intents == 1, "{rounds:?}");
+}
+
+#[test]
+fn renames_that_race_to_replace_one_name_take_turns() {
+    const RACERS: usize = 8;
+    const EACH: usize = 10;
+    let mut world = Lockstep::new(Locking::Eager);
+    let source = |racer: usize, index: usize| Bytes::from(format!("{racer}.{index}"));
+    for number in 0..RACERS * EACH {
+        world.create(source(number / EACH, number % EACH));
+    }
+    let (won, winners) = mpsc::channel();
+    for racer in 0..RACERS {
+        let (client, won) = (world.clients[0].clone(), won.clone());
+        world.clients[0].spawn(async move {
+            for index in 0..EACH {
+                let from = source(racer, index);
+                client.rename(InodeId::ROOT, from, InodeId::ROOT, NAME, Rename::Replace).await.unwrap();
+                won.send(racer).unwrap();
+            }
+        });
+    }
+    world.pass(LEASE_MAX);
+    let winners: Vec<usize> = winners.try_iter().collect();
+    assert_eq!(winners.len(), RACERS * EACH);
+    for racer in 0..RACERS {
+        let mut waits = winners.split(|winner| *winner == racer).take(EACH);
+        assert!(waits.all(|others| others.len() <= 2 * RACERS), "{racer} starves: {winners:?}");
+    }
 }

@@ -17,6 +17,7 @@ const RARE_PATHS: &[&str] = &[
     "calls.crashed",
     "calls.unknown",
     "client.barriers_adopted",
+    "client.bids",
     "client.looks_past_intents",
     "client.relays_failed",
     "client.repeats_stopped",

@@ -74,7 +74,13 @@ pub(crate) struct View<'a> {
 }
 
 impl View<'_> {
-    pub(crate) fn run(&mut self, call: &mut Call, caller: Caller) -> Tried {
+    /// `is_writable` says whether an inode's set has the servers to save a record.
+    pub(crate) fn run(
+        &mut self,
+        call: &mut Call,
+        caller: Caller,
+        is_writable: impl Fn(InodeId) -> bool,
+    ) -> Tried {
         let keeps_receipt = call.update().is_some_and(receipt::is_needed);
         if keeps_receipt && let Some(tried) = self.consult_receipt(call, caller) {
             return tried;
@@ -95,7 +101,10 @@ impl View<'_> {
             Err(Stop::Missing) => return Tried::Waiting,
             Err(Stop::Blocked(intent)) => {
                 let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
-                if self.now - since < INTENT_PATIENCE {
+                // A look can get past an intent that nobody is able to resolve, so it does not wait.
+                let worth_waiting =
+                    call.is_update() || is_writable(self.inode) && is_writable(intent.decider);
+                if worth_waiting && self.now - since < INTENT_PATIENCE {
                     (call.blocker, call.blocked) = (Some((intent.tx, since)), true);
                     return Tried::Waiting;
                 }

@@ -18,6 +18,7 @@ const LINKS_MAX: u32 = 65_000;
 /// Whether a look must know if this edit happens.
 pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
     match (look, edit) {
+        (_, Edit::Bid(_) | Edit::HeedBids(_)) => false,
         (Look::Lookup(wanted), Edit::Name { name, .. }) => wanted == name,
         (Look::List(_), Edit::Name { .. }) => true,
         (Look::Stat, Edit::Name { from, to, .. }) => subdirectories(from) != subdirectories(to),
@@ -28,7 +29,8 @@ pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
 
 fn conflict(a: &Edit, b: &Edit) -> bool {
     match (a, b) {
-        (Edit::Name { name: a, .. }, Edit::Name { name: b, .. }) => a == b,
+        (Edit::Name { name: a, .. }, Edit::Name { name: b, .. }) | (Edit::Bid(a), Edit::Bid(b)) => a == b,
+        (Edit::Bid(_) | Edit::HeedBids(_), _) | (_, Edit::Bid(_) | Edit::HeedBids(_)) => false,
         (Edit::Name { .. }, Edit::Parent(_)) | (Edit::Parent(_), Edit::Name { .. }) => false,
         _ => true,
     }
@@ -183,6 +185,7 @@ impl View<'_> {
             match edit {
                 _ if attrs.links == 0 => return Err(Error::NotFound.into()),
                 Edit::Name { name, from, .. } if self.entry(name)? != *from => return Ok(false),
+                Edit::HeedBids(name) if self.has_bid(name) => return Ok(false),
                 Edit::Link if is_directory => return Err(Error::NotPermitted.into()),
                 Edit::Link if attrs.links >= LINKS_MAX => return Err(Error::TooManyLinks.into()),
                 Edit::Unlink if is_directory && attrs.size > 0 => return Err(Error::NotEmpty.into()),
@@ -190,6 +193,11 @@ impl View<'_> {
             }
         }
         Ok(true)
+    }
+
+    fn has_bid(&self, name: &Name) -> bool {
+        let mut edits = self.cache.head.intents.iter().flat_map(|intent| &intent.edits);
+        edits.any(|edit| matches!(edit, Edit::Bid(wanted) if wanted == name))
     }
 
     fn touch_directory(&mut self, edits: &[Edit]) {
@@ -224,7 +232,7 @@ impl View<'_> {
             (Edit::Parent(parent), Life::Alive(attrs)) => {
                 _ = self.store_attrs(Attrs { parent: *parent, ..attrs })
             }
-            (_, Life::Unborn | Life::Gone) => {}
+            (Edit::Bid(_) | Edit::HeedBids(_), _) | (_, Life::Unborn | Life::Gone) => {}
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The file system, built from operations on single inodes.
 
 mod ancestry;
+mod bid;
 mod file;
 mod file_lock;
 mod hints;

@@ -4,7 +4,7 @@ use futures::future::{join, join_all, try_join};
 use sixfold_proto::head::{Edit, Kind};
 use sixfold_proto::item::{Entry, Name};
 use sixfold_proto::op::{SetAttrs, Update};
-use sixfold_proto::{Error, InodeId, Result};
+use sixfold_proto::{Error, InodeId, OpId, Result};
 
 use super::names::{check_kind, check_name, may_be_outdated, not_found_if_gone};
 use super::transaction::Transaction;
@@ -29,6 +29,9 @@ struct Side {
     entry: Option<Entry>,
 }
 
+/// The old name and the new one.
+type Sides = (Side, Side);
+
 impl Client {
     /// Moves a name, atomically. No data moves.
     pub async fn rename(
@@ -40,39 +43,51 @@ impl Client {
         how: Rename,
     ) -> Result<()> {
         check_name(&from_name).and(check_name(&to_name))?;
+        let from = Side { dir: from_dir, name: from_name, entry: None };
+        let to = Side { dir: to_dir, name: to_name, entry: None };
+        let mut bid = None;
+        let result = self.rename_until_decided((from, to), how, &mut bid).await;
+        bid.into_iter().for_each(|bid| self.withdraw_bid(to_dir, bid));
+        result
+    }
+
+    async fn rename_until_decided(&self, names: Sides, how: Rename, bid: &mut Option<OpId>) -> Result<()> {
         let hinted =
-            |dir, name: &Name| Some(Side { dir, name: name.clone(), entry: self.take_hint(dir, name)? });
-        if let (Some(from), Some(to)) = (hinted(from_dir, &from_name), hinted(to_dir, &to_name)) {
-            match self.try_rename(&from, &to, how).await {
-                Ok(true) => return Ok(()),
-                Err(error) if !may_be_outdated(&error) => return Err(error),
-                _ => {}
-            }
-        }
-        let side = async |dir, name: &Name| {
-            Ok(Side { dir, name: name.clone(), entry: self.entry(dir, name).await? })
+            |side: &Side| Some(Side { entry: self.take_hint(side.dir, &side.name)?, ..side.clone() });
+        let (mut sides, mut is_hint) = match hinted(&names.0).zip(hinted(&names.1)) {
+            Some(hints) => (hints, true),
+            None => (self.look_up(&names).await?, false),
         };
-        let mut sides = try_join(side(from_dir, &from_name), side(to_dir, &to_name)).await?;
         loop {
-            let refusal = match self.try_rename(&sides.0, &sides.1, how).await {
+            let refusal = match self.try_rename(&sides, how, bid.is_some()).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => None,
-                Err(error) if may_be_outdated(&error) && sides.0.entry.is_some() => Some(error),
+                Err(error) if may_be_outdated(&error) && (is_hint || sides.0.entry.is_some()) => Some(error),
                 Err(error) => return Err(error),
             };
+            let seen = std::mem::replace(&mut sides, self.look_up(&names).await?);
+            let beaten = refusal.is_none() || seen.1 != sides.1;
             // A refusal stands only if the names still lead to what it was about.
-            let seen = std::mem::replace(
-                &mut sides,
-                try_join(side(from_dir, &from_name), side(to_dir, &to_name)).await?,
-            );
-            if let Some(error) = refusal.filter(|_| seen == sides) {
+            if let Some(error) = refusal.filter(|_| seen == sides && !is_hint) {
                 return Err(not_found_if_gone(error));
+            }
+            is_hint = false;
+            let would_replace = sides.0.entry.and(sides.1.entry).is_some() && how == Rename::Replace;
+            if beaten && would_replace && bid.is_none() {
+                *bid = self.bid(names.1.dir, names.1.name.clone()).await?;
+                sides = self.look_up(&names).await?;
             }
         }
     }
 
-    /// Returns false if the names are no longer as seen.
-    async fn try_rename(&self, from: &Side, to: &Side, how: Rename) -> Result<bool> {
+    async fn look_up(&self, (from, to): &Sides) -> Result<Sides> {
+        let look_up =
+            async |side: &Side| Ok(Side { entry: self.entry(side.dir, &side.name).await?, ..side.clone() });
+        try_join(look_up(from), look_up(to)).await
+    }
+
+    /// Returns false if the names are no longer as seen, or others are waiting for the new one.
+    async fn try_rename(&self, (from, to): &Sides, how: Rename, has_bid: bool) -> Result<bool> {
         let moved = from.entry.ok_or(Error::NotFound)?;
         let mut transaction = Transaction::default();
         let mut moves = vec![(moved, from.dir, to.dir)];
@@ -86,6 +101,9 @@ impl Client {
                     return if self.confirm([from, to]).await? { Err(error) } else { Ok(false) };
                 }
                 transaction.edit(victim.inode, Edit::Unlink);
+                if !has_bid {
+                    transaction.edit(to.dir, Edit::HeedBids(to.name.clone()));
+                }
             }
             (_, None) => {}
         }

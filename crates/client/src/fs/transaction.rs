@@ -72,10 +72,7 @@ impl Client {
         let mut tries = 0;
         loop {
             tries += 1;
-            let tx = {
-                let shared = &mut self.engine().shared;
-                shared.ids.op(shared.clock.wall())
-            };
+            let tx = self.new_transaction_id();
             let mut others = Vec::new();
             let outcome = self.attempt(transaction, tx, &mut others).await;
             let decider = transaction.decider();
@@ -98,6 +95,11 @@ impl Client {
                 return Err(Error::Gone(*inode));
             }
         }
+    }
+
+    pub(super) fn new_transaction_id(&self) -> OpId {
+        let shared = &mut self.engine().shared;
+        shared.ids.op(shared.clock.wall())
     }
 
     /// Resolves a transaction's intents, after which its commit, if any, is no longer needed.

@@ -65,6 +65,11 @@ that cost. Five were caught, at seeds 87, 7,003, 7,067, 28,372 and 31,138; the l
 1,093, though the code round them has changed as well. The unsynced barrier and the spoiled newer barrier were not caught
 in the 12,000 seeds that we gave them. Faults in repair that need a barrier and a lost disk are its weakest ground.
 
+"Overlook a moving ancestor" later ran out of time on a busy machine. It needs two directory moves that cross, and only 3 of
+about 26,000 seeds caught it. One seed in 32 now keeps moving two or three directories into each other, and 11 of the first
+3,000 catch it, the first being 14. A loop in the tree could also have kept a later move walking round it for ever, with
+the simulated clock standing still. That walk now ends.
+
 ## The long runs
 
 Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine. All have relaying in.

@@ -55,6 +55,17 @@ pub(crate) enum Scenario {
 
 impl Plan {
     pub(crate) fn draw(rng: &mut Rng) -> Self {
+        // Dice of its own leave the other seeds as they were, and with them those that once failed.
+        let nests = rng.clone().fork().one_in(32);
+        let mut plan = Self::draw_plain(rng);
+        if nests {
+            plan.shared_files = plan.shared_files.max(2);
+            plan.moves.extend(vec![Move::Nest; plan.moves.len()]);
+        }
+        plan
+    }
+
+    fn draw_plain(rng: &mut Rng) -> Self {
         let mut baits: Vec<Bait> = (0..rng.scale(1..8)).map(|_| rng.pick(Bait::ALL)).collect();
         let scenario = match rng.u32(..24) {
             0 => Scenario::Sequential,

@@ -18,6 +18,8 @@ const HOT_BYTES: u64 = 4 * STRIPE_BYTES;
 const BULK_BYTES: Range<u64> = 65 * STRIPE_BYTES..80 * STRIPE_BYTES;
 /// More would cost time and find little.
 const BULK_WRITES_MAX: u32 = 6;
+/// The name of the first shared file, and of its directory.
+pub(crate) const FIRST_SHARED_LETTER: u8 = b'p';
 /// Every byte of any file.
 pub(crate) const WHOLE_FILE: Range<u64> = 0..IO_BYTES_MAX as u64;
 
@@ -42,6 +44,8 @@ pub(crate) enum Move {
     Unlink,
     Rmdir,
     Rename(Rename),
+    /// Puts one of the first directories inside another, so that two moves often cross.
+    Nest,
     List,
     /// Any call on a file that may lose its names at any time.
     Use,
@@ -142,6 +146,7 @@ impl Workload {
             Move::Unlink => Call::Unlink(self.place()),
             Move::Rmdir => Call::Rmdir(self.place()),
             Move::Rename(how) => Call::Rename(self.place(), self.place(), how),
+            Move::Nest => self.nest(),
             Move::List if self.rng.bool() => Call::List(self.likely(true)),
             Move::List => Call::Stat(self.likely(true)),
             Move::Use => {
@@ -192,6 +197,18 @@ impl Workload {
 
     pub(crate) fn append(&mut self, file: Handle) -> Call {
         Call::Append(file, self.ink(8..1_500))
+    }
+
+    /// The directories of the shared files come right after the root, and each keeps its letter.
+    fn nest(&mut self) -> Call {
+        let dirs = &self.known[..=self.shared.len()];
+        let moved = self.rng.usize(1..dirs.len());
+        let others = [&dirs[..moved], &dirs[moved + 1..]].concat();
+        let letter = FIRST_SHARED_LETTER + moved as u8 - 1;
+        let from = self.rng.usize(..others.len());
+        let [from, to] = [from, (from + self.rng.usize(1..others.len())) % others.len()];
+        let [from, to] = [from, to].map(|index| Place { dir: others[index], letter });
+        Call::Rename(from, to, Rename::NoReplace)
     }
 
     fn any_use(&mut self, file: Handle) -> Call {

@@ -21,7 +21,7 @@ const PAUSE_STEPS_MAX: u32 = 50;
 enum Ancestry {
     /// It leads to the top.
     Clear,
-    /// It leads to the moved directory, through these.
+    /// It leads to the moved directory or round in a loop, through these.
     Inside(Vec<InodeId>),
     /// This ancestor is being moved itself.
     Unsettled(InodeId),
@@ -56,7 +56,8 @@ impl Client {
     async fn ancestry(&self, moved: InodeId, mut ancestor: InodeId) -> Result<Ancestry> {
         let mut way = Vec::new();
         while ancestor != InodeId::ROOT {
-            if ancestor == moved {
+            // Only a damaged tree has a loop that stays, and it must not be followed for ever.
+            if ancestor == moved || way.contains(&ancestor) {
                 return Ok(Ancestry::Inside(way));
             }
             way.push(ancestor);

@@ -20,7 +20,7 @@ use crate::fault::Fault;
 use crate::history::{Caller, History, TaskId};
 use crate::plan::Plan;
 use crate::trace::{Detail, Trace};
-use crate::workload::Workload;
+use crate::workload::{FIRST_SHARED_LETTER, Workload};
 use crate::world::{News, NodeId, Stop, World};
 use crate::{Report, Verdict};
 
@@ -95,7 +95,7 @@ impl Run {
             let node = self.world.add_node(None, locking);
             self.tasks.extend((0..self.plan.tasks_per_client).map(|_| Task::new(node)));
         }
-        for letter in (b'p'..).take(self.plan.shared_files) {
+        for letter in (FIRST_SHARED_LETTER..).take(self.plan.shared_files) {
             let dir = self.create(Place { dir: Handle::ROOT, letter }, Kind::Directory)?;
             self.create(Place { dir, letter }, Kind::File)?;
             self.workload.share_newest();

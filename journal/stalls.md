@@ -52,22 +52,28 @@ racers lay an intent on the file that they would replace, one wins, and the rest
 **Let losers queue,** behind bids that hold up only each other. This was not enough. A racer that wins and comes straight back
 is always ahead of the queue's head, and in a lockstep test each racer made all ten of its renames before the next made one.
 
-**Let losers queue, and count a newcomer as a loser while anyone does.** Chosen.
+**Let losers queue, and count a newcomer as a loser while anyone does.** That held with no fault. But the queue was that of
+whoever held the directory's lock, where a bid waited to be laid. When a killed server came back and took over as combiner,
+the bids that waited at the old one starved, and five renames took 1.0 to 2.7 s.
 
-**Also remember the name, and bid at once.** It should have saved a wasted try in each round. It gave nothing, and went.
+**Lay every bid at once, so that the queue is in the directory's head.** Chosen. It is the same for every holder, and laying
+a bid is no longer a step between one turn and the next. The slowest rename of that scenario then took 0.79 s.
 
-The checker with 16 mounts, one run each; times of the publishing rename, in ms:
+**Also remember the name, and bid at once.** It should have saved a wasted try in each round. It gave little, and went.
+
+The checker with 16 mounts, one or two runs each; times of the publishing rename, in ms:
 
 | | Renames | Mean | p99 | Slowest |
 |---|---|---|---|---|
 | That workload alone for 6 s: before | 1,464 | 56 | 236 | 365 |
-| chosen | 1,370 | 66 | 94 | 140 |
+| newcomers queue too | 1,370; 1,192 | 66; 76 | 94; 103 | 140; 112 |
 | and remembering the name | 1,370 | 65 | 86 | 99 |
+| chosen | 1,271 | 65 | 94 | 112 |
 | All workloads for 22 s: before | 1,194; 1,811 | 172; 123 | 797; 421 | 1,530; 1,073 |
 | losers queue | 1,249 | 195 | 736 | 1,274 |
-| chosen | 1,028 | 237 | 452 | 656 |
+| newcomers queue too | 1,028 | 237 | 452 | 656 |
 
-Fairness costs one more record in each round, and so some of the rate at which one name can be replaced. A rename that
+Fairness costs some of the rate at which one name can be replaced. A rename that
 loses no race pays nothing. The wait is now the number of racers times one rename, so enough racers will still pass a second.
 
 ### A write of 4 s, with one server cut off

@@ -142,7 +142,7 @@ pub enum Edit {
     Unlink,
     /// Gives a directory a new parent.
     Parent(InodeId),
-    /// Changes nothing, but makes other bids for this name wait.
+    /// Changes nothing, but holds a place in the queue for this name.
     Bid(Name),
     /// Changes nothing, but counts as outdated while there is a bid for this name.
     HeedBids(Name),

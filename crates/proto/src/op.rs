@@ -44,6 +44,8 @@ pub enum Look {
     TestFileLock(FileLock),
     /// Gives [`Outcome::Committed`] as things stand. Unlike [`Update::Decide`], it settles nothing.
     Committed(OpId),
+    /// Nothing, once no earlier bid for the same name is ahead of this one.
+    Turn(OpId),
 }
 
 /// Operations that may change an inode.

@@ -295,6 +295,11 @@ fn with_four_servers_a_look_does_not_wait_for_an_intent_that_nobody_can_resolve(
 
 #[test]
 fn renames_that_race_to_replace_one_name_take_turns() {
+    race_to_replace(1);
+    race_to_replace(2);
+}
+
+fn race_to_replace(clients: usize) {
     const RACERS: usize = 8;
     const EACH: usize = 10;
     let mut world = Lockstep::new(Locking::Eager);
@@ -304,8 +309,8 @@ fn renames_that_race_to_replace_one_name_take_turns() {
     }
     let (won, winners) = mpsc::channel();
     for racer in 0..RACERS {
-        let (client, won) = (world.clients[0].clone(), won.clone());
-        world.clients[0].spawn(async move {
+        let (client, won) = (world.clients[racer % clients].clone(), won.clone());
+        world.clients[racer % clients].spawn(async move {
             for index in 0..EACH {
                 let from = source(racer, index);
                 client.rename(InodeId::ROOT, from, InodeId::ROOT, NAME, Rename::Replace).await.unwrap();

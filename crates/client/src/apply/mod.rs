@@ -132,6 +132,7 @@ impl View<'_> {
             Look::Xattr(name) => Outcome::Bytes(self.item(&Family::Xattr.key(name))?.ok_or(Error::NoXattr)?),
             Look::Xattrs => Outcome::Names(self.xattr_names()?),
             Look::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
+            Look::Turn(bid) => self.wait_for_turn(*bid)?,
             Look::Committed(tx) => Outcome::Committed(self.has_committed(*tx)),
         })
     }

@@ -29,7 +29,7 @@ pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
 
 fn conflict(a: &Edit, b: &Edit) -> bool {
     match (a, b) {
-        (Edit::Name { name: a, .. }, Edit::Name { name: b, .. }) | (Edit::Bid(a), Edit::Bid(b)) => a == b,
+        (Edit::Name { name: a, .. }, Edit::Name { name: b, .. }) => a == b,
         (Edit::Bid(_) | Edit::HeedBids(_), _) | (_, Edit::Bid(_) | Edit::HeedBids(_)) => false,
         (Edit::Name { .. }, Edit::Parent(_)) | (Edit::Parent(_), Edit::Name { .. }) => false,
         _ => true,
@@ -96,6 +96,14 @@ impl View<'_> {
             self.head_mut().commits.push(commit.clone());
         }
         Ok(Outcome::Done)
+    }
+
+    /// Intents are kept in the order in which they were laid. A bid that has been cleared away waits no more.
+    pub(super) fn wait_for_turn(&self, bid: OpId) -> Step<Outcome> {
+        let intents = &self.cache.head.intents;
+        let place = intents.iter().position(|intent| intent.tx == bid).unwrap_or(0);
+        let ahead = intents[..place].iter().find(|intent| intent.edits == intents[place].edits);
+        ahead.map_or(Ok(Outcome::Done), |intent| Err(Stop::Blocked(Box::new(intent.clone()))))
     }
 
     pub(super) fn has_committed(&self, tx: OpId) -> bool {

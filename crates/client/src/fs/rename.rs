@@ -74,7 +74,7 @@ impl Client {
             is_hint = false;
             let would_replace = sides.0.entry.and(sides.1.entry).is_some() && how == Rename::Replace;
             if beaten && would_replace && bid.is_none() {
-                *bid = self.bid(names.1.dir, names.1.name.clone()).await?;
+                self.bid(names.1.dir, names.1.name.clone(), *bid.insert(self.new_transaction_id())).await?;
                 sides = self.look_up(&names).await?;
             }
         }

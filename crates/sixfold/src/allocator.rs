@@ -1,12 +1,16 @@
-//! Makes glibc's allocator give memory back, so that a mount is small again after streaming.
+//! Keeps glibc's allocator from holding on to the memory of every burst of streaming.
 
-/// Call it before any thread starts. Only the first arena can be trimmed all the way, and a mount's
-/// threads take turns under one lock anyway.
-pub(crate) fn use_one_arena() {
+/// Only the first arena can be trimmed all the way, and a mount's threads take turns under one lock anyway.
+pub(crate) const MOUNT_ARENAS: i32 = 1;
+/// Each arena stays as large as it has ever been. With one for each thread, a server would grow for hours.
+pub(crate) const SERVER_ARENAS: i32 = 4;
+
+/// Call it before any thread starts.
+pub(crate) fn limit_arenas(count: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a limit, and no other thread is allocating.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_ARENA_MAX, count);
     }
 }
 

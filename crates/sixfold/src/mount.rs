@@ -40,7 +40,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    allocator::use_one_arena();
+    allocator::limit_arenas(allocator::MOUNT_ARENAS);
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     let metrics = args.metrics.listen()?;
     clear_dead_mount(&args.at)?;

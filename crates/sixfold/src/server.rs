@@ -7,6 +7,7 @@ use sixfold_net::{Access, Credential, Probe, Volume, credential_path, with_kept_
 use sixfold_proto::ServerId;
 use sixfold_proto::access::{Badge, Role};
 
+use crate::allocator;
 use crate::metrics::{self, Page};
 use crate::process::{on_termination, say};
 
@@ -35,6 +36,7 @@ pub(crate) struct Args {
 const NICENESS: i32 = -15;
 
 pub(crate) fn run(args: &Args) -> Result<()> {
+    allocator::limit_arenas(allocator::SERVER_ARENAS);
     // The server's threads inherit it. Without the right to, it merely takes its turn with the rest.
     _ = rustix::process::setpriority_process(None, NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));

@@ -59,6 +59,8 @@ pub struct Config {
     pub read_only: bool,
     /// The most memory for cached stripes and items, and for kept locks.
     pub cache_bytes: usize,
+    /// Once this many names have just gone in the order of their listing, the next get a head start.
+    pub clearing_pace: usize,
 }
 
 impl Config {
@@ -74,6 +76,7 @@ impl Config {
             host: None,
             read_only: false,
             cache_bytes: 64 << 20,
+            clearing_pace: 2,
         }
     }
 

@@ -44,6 +44,10 @@ pub struct Stats {
     pub bids: u64,
     /// Other clients' transactions that this one aborted.
     pub transactions_aborted: u64,
+    /// Unlinks whose intent had been laid beforehand.
+    pub head_starts_used: u64,
+    /// Intents that were laid for an unlink that did not come.
+    pub head_starts_withdrawn: u64,
     /// Looks that went by what deciders said, because an intent could not be resolved.
     pub looks_past_intents: u64,
 }

@@ -46,6 +46,8 @@ pub enum Look {
     Committed(OpId),
     /// Nothing, once no earlier bid for the same name is ahead of this one.
     Turn(OpId),
+    /// Like `Stat`, without waiting for this transaction, which the caller knows has not committed.
+    StatBefore(OpId),
 }
 
 /// Operations that may change an inode.

@@ -26,6 +26,8 @@ pub(crate) struct Plan {
     pub(crate) shared_files: usize,
     /// What the tasks do. One that is listed twice is done twice as often.
     pub(crate) moves: Vec<Move>,
+    /// Tasks also clear directories, and every listing or unlink gives head starts.
+    pub(crate) clears: bool,
     /// Calls and faults come in bursts, so that the faults fall among the calls.
     pub(crate) bursts: u32,
     pub(crate) burst_calls: u32,
@@ -92,6 +94,10 @@ impl Plan {
             moves.extend(&family[..2]);
             moves.extend((0..rng.scale(2..24)).map(|_| rng.pick(family)));
         }
+        let clears = moves.iter().filter(|it| **it == Move::Unlink).count() >= 2;
+        if clears {
+            moves.extend(Move::CLEARING.repeat(3));
+        }
         if scenario.has(Fault::ClockJump) {
             moves.extend([Move::Prune; 2]);
         }
@@ -108,6 +114,7 @@ impl Plan {
             tasks_per_client: rng.usize(1..=3),
             shared_files: rng.scale(1..4) as usize,
             moves,
+            clears,
             bursts,
             burst_calls,
             bursts_per_backup: rng.pick(&[2, bursts]),

@@ -49,6 +49,8 @@ pub(crate) enum Move {
     List,
     /// Any call on a file that may lose its names at any time.
     Use,
+    /// Fills a directory, lists it and empties it again, in one task's next calls.
+    Clear,
 }
 
 impl Move {
@@ -78,6 +80,7 @@ impl Move {
         Self::List,
         Self::Use,
     ];
+    pub(crate) const CLEARING: &[Self] = &[Self::Clear, Self::Use, Self::Use];
 }
 
 pub(crate) struct Workload {
@@ -109,17 +112,17 @@ impl Workload {
         }
     }
 
-    /// The next call of a task, which may have a file open.
-    pub(crate) fn next(&mut self, open: Option<Handle>, looks_only: bool) -> Call {
+    /// The next call of a task, which may have a file open, and calls lined up with the next one last.
+    pub(crate) fn next(&mut self, open: Option<Handle>, lined_up: &mut Vec<Call>, looks_only: bool) -> Call {
         loop {
-            let call = self.any_call(open);
+            let call = lined_up.pop().unwrap_or_else(|| self.any_call(open, lined_up));
             if call.is_look() || !looks_only {
                 return call;
             }
         }
     }
 
-    fn any_call(&mut self, open: Option<Handle>) -> Call {
+    fn any_call(&mut self, open: Option<Handle>, lined_up: &mut Vec<Call>) -> Call {
         let file = self.rng.pick(&self.shared);
         match self.rng.pick(&self.moves) {
             _ if let Some(open) = open.filter(|_| self.rng.one_in(3)) => self.any_use(open),
@@ -152,6 +155,15 @@ impl Workload {
             Move::Use => {
                 let file = self.likely(false);
                 self.any_use(file)
+            }
+            Move::Clear => {
+                let dir = self.likely(true);
+                let mut places = b"abc".map(|letter| Place { dir, letter });
+                self.rng.shuffle(&mut places);
+                lined_up.extend(places.map(Call::Unlink));
+                lined_up.push(Call::List(dir));
+                lined_up.extend(places.map(|place| Call::Create(place, self.tag(), Kind::File)));
+                Call::Stat(dir)
             }
         }
     }

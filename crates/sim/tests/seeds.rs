@@ -18,6 +18,8 @@ const RARE_PATHS: &[&str] = &[
     "calls.unknown",
     "client.barriers_adopted",
     "client.bids",
+    "client.head_starts_used",
+    "client.head_starts_withdrawn",
     "client.looks_past_intents",
     "client.relays_failed",
     "client.repeats_stopped",

@@ -118,12 +118,16 @@ impl View<'_> {
     }
 
     fn look(&mut self, look: &Look, earlier: Option<&[OpId]>) -> Step<Outcome> {
+        if let Look::StatBefore(tx) = look {
+            let laid = self.cache.head.intents.iter().map(|intent| intent.tx);
+            return self.look(&Look::Stat, Some(&laid.filter(|other| other != tx).collect::<Vec<_>>()));
+        }
         self.wait_for_intents(earlier, |edit| names::hides(edit, look))?;
         if !matches!(look, Look::Committed(_)) {
             self.attrs()?;
         }
         Ok(match look {
-            Look::Stat => Outcome::Attrs(shown(self.attrs()?)),
+            Look::Stat | Look::StatBefore(_) => Outcome::Attrs(shown(self.attrs()?)),
             Look::Read(bytes) => Outcome::Bytes(self.read(bytes.clone())?),
             Look::Lookup(name) => Outcome::Entry(self.entry(name)?),
             Look::List(after) => Outcome::Entries(self.list(*after)?),

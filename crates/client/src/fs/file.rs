@@ -44,7 +44,11 @@ impl Client {
 
     /// An inode's attributes.
     pub async fn stat(&self, inode: InodeId) -> Result<Attrs> {
-        take!(self.look(inode, Look::Stat).await?, Attrs)
+        let result = match self.stat_past_head_start(inode).await {
+            Some(result) => result,
+            None => self.look(inode, Look::Stat).await,
+        };
+        take!(result?, Attrs)
     }
 
     /// Up to [`IO_BYTES_MAX`] bytes of one version of a file. Fewer than `length` means that it ends there.

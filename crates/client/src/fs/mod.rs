@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod bid;
+mod clearing;
 mod file;
 mod file_lock;
 mod hints;
@@ -25,6 +26,7 @@ pub(crate) struct Local {
     /// Inode numbers that are ours to use. It stays locked while more are being reserved.
     numbers: futures::lock::Mutex<Range<u64>>,
     file_locks: parking_lot::Mutex<file_lock::Held>,
+    clearing: parking_lot::Mutex<clearing::Clearing>,
     hints: parking_lot::Mutex<hints::Hints>,
     familiar: parking_lot::Mutex<loan::Familiar>,
 }

@@ -9,8 +9,8 @@ use sixfold_proto::{Error, InodeId, Result, SetId};
 
 use super::take;
 use super::transaction::Transaction;
-use crate::Client;
 use crate::apply::shown;
+use crate::{Client, Locking};
 
 /// Inode numbers that a client reserves at a time.
 const BLOCK: u64 = 1 << 20;
@@ -57,7 +57,11 @@ impl Client {
     ///
     /// An entry that stays throughout a listing appears in it exactly once.
     pub async fn list(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
-        take!(self.look(dir, Look::List(after)).await.map_err(not_found_if_gone)?, Entries)
+        let listed = take!(self.look(dir, Look::List(after)).await.map_err(not_found_if_gone)?, Entries)?;
+        if after == 0 {
+            self.note_listing(dir);
+        }
+        Ok(listed)
     }
 
     /// Makes a new inode of any kind, under a name that must be free.
@@ -122,6 +126,7 @@ impl Client {
             let entry = self.existing(dir, &name).await?;
             check_kind(entry, directory)?;
             let mut transaction = Transaction::default();
+            transaction.head_start = self.begin_removal(dir, &name, entry.inode).await;
             transaction.edit(entry.inode, Edit::Unlink);
             transaction.edit(dir, Edit::Name { name: name.clone(), from: Some(entry), to: None });
             match self.transact(&transaction).await {
@@ -142,7 +147,7 @@ impl Client {
         self.entry(dir, name).await?.ok_or(Error::NotFound)
     }
 
-    /// Inodes are spread evenly over the sets, passing over those known to be full or short of servers.
+    /// Also asks for the lock of the next file to be made, which then need not wait for it.
     async fn new_inode(&self, kind: Kind) -> Result<InodeId> {
         let mut numbers = self.local().numbers.lock().await;
         if numbers.is_empty() {
@@ -152,13 +157,21 @@ impl Client {
         }
         let number = numbers.start;
         numbers.start += 1;
+        if !numbers.is_empty() && self.engine().shared.config.locking != Locking::PerOp {
+            let (client, next) = (self.clone(), self.place_inode(numbers.start, Kind::File));
+            self.spawn(async move { _ = client.update(next, Update::Hold).await });
+        }
+        Ok(self.place_inode(number, kind))
+    }
 
+    /// Inodes are spread evenly over the sets, passing over those known to be full or short of servers.
+    fn place_inode(&self, number: u64, kind: Kind) -> InodeId {
         let shared = &self.engine().shared;
         let (sets, sessions) = (shared.config.sets as u64, &shared.sessions);
         let first = InodeId(number).scatter() % sets;
         let fit = |set: &SetId| sessions.has_quorum(*set, Mode::Exclusive) && !sessions.is_full(*set);
         let set = (first..first + sets).map(|set| SetId((set % sets) as u16)).find(fit);
-        Ok(InodeId::new(number, set.unwrap_or(SetId(first as u16)), kind == Kind::Directory))
+        InodeId::new(number, set.unwrap_or(SetId(first as u16)), kind == Kind::Directory)
     }
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Transaction {
     edits: BTreeMap<(Rank, InodeId), Vec<Edit>>,
     /// Directories that get a new parent, and that parent.
     moves: BTreeMap<InodeId, InodeId>,
+    /// An id for the first try, under which its intents have been laid already.
+    pub(super) head_start: Option<OpId>,
 }
 
 /// How one try at a transaction ended.
@@ -72,7 +74,8 @@ impl Client {
         let mut tries = 0;
         loop {
             tries += 1;
-            let tx = self.new_transaction_id();
+            let tx =
+                transaction.head_start.filter(|_| tries == 1).unwrap_or_else(|| self.new_transaction_id());
             let mut others = Vec::new();
             let outcome = self.attempt(transaction, tx, &mut others).await;
             let decider = transaction.decider();
@@ -176,6 +179,10 @@ impl Client {
                 break;
             }
             others.push(inode);
+            if transaction.head_start == Some(tx) {
+                self.engine().shared.stats.head_starts_used += 1;
+                continue;
+            }
             let intend = Update::Intend(Intent { tx, decider, edits: edits.clone() });
             let outcome = self.update(inode, intend).await.map_err(nothing_changed)?;
             if outcome != Outcome::Done {

@@ -26,9 +26,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use sixfold_proto::head::Life;
+use sixfold_proto::item::{Entry, Family, Key};
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime};
+use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime, wire};
 
 use self::combine::Heat;
 use self::commit::Pipeline;
@@ -174,6 +175,13 @@ impl Inode {
     /// Roughly the memory that it takes.
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Self>() + size_of::<Tenure>() + self.cache.bytes
+    }
+
+    /// What a directory's entries from `from` on led to when last seen. It is good only for a guess.
+    pub(crate) fn entries_at_hand(&self, from: Key, limit: usize) -> Vec<InodeId> {
+        let keys = from..Family::Entry.keys().end;
+        let entries = self.cache.items(&keys).0.filter_map(|(_, value)| wire::decode::<Entry>(value).ok());
+        entries.take(limit).map(|entry| entry.inode).collect()
     }
 
     fn has_calls(&self) -> bool {

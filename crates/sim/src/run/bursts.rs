@@ -25,6 +25,7 @@ pub(super) struct Task {
     /// They change nothing. A write would settle what a dead holder left, and so hide a wrong read.
     looks_only: bool,
     file: Option<OpenFile>,
+    lined_up: Vec<Call>,
 }
 
 struct OpenFile {
@@ -36,7 +37,7 @@ struct OpenFile {
 
 impl Task {
     pub(super) fn new(node: NodeId) -> Self {
-        Self { node, credit: 0, looks_only: false, file: None }
+        Self { node, credit: 0, looks_only: false, file: None, lined_up: Vec::new() }
     }
 }
 
@@ -241,7 +242,7 @@ impl Run {
         task.credit -= 1;
         task.file.take_if(|_| self.rng.one_in(20));
         let open = task.file.as_ref().map(|file| file.handle);
-        let mut call = self.workload.next(open, task.looks_only);
+        let mut call = self.workload.next(open, &mut task.lined_up, task.looks_only);
         let handle = call.subject();
         if open.is_none() && self.workload.may_vanish(handle) && self.rng.bool() {
             task.file = Some(OpenFile { handle, confirmed: false, _open: client.open(handle.inode) });

@@ -89,7 +89,11 @@ impl World {
 
     pub(crate) fn add_node(&mut self, host: Option<ServerId>, locking: Locking) -> NodeId {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
-        let config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
+        let mut config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
+        // The workload's unlinks come in no order, so its clients must take any of them for a clearing.
+        if self.plan.clears && self.nodes() < self.servers() + self.plan.lockings.len() {
+            config.clearing_pace = 0;
+        }
         let clock = MachineClock::new(self.time.clone(), &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));

@@ -219,3 +219,10 @@ A directory's head and its name are read at different moments. One that was rena
 every census of a 2 s wait, and that false alarm kept `fsck` from its second pass, which would have found a real fault.
 `renames_under_way_are_no_fault_and_hide_none` caught it on a busy machine. The place of a directory that has just changed
 is now left unjudged, like its counts.
+
+### Two clients passed a lock to and fro, and ran nothing
+
+Seed 7212885, one of 20,000. A recalled holder runs a batch of its calls, and cuts off at the first one that does not fit.
+It took the queue to be in order of arrival, but a write that came back from a paused combiner stood behind two younger
+reads of 1 MiB. So the cutoff fell at the oldest call, and nothing was owed. Two clients in that state took some 120 turns
+each in half a second. The calls are now sorted first.

@@ -23,8 +23,11 @@ impl Inode {
             // A recall dies with the server that sent it. The turn then goes on, for nothing would end it.
             (tenure.cutoff, tenure.recalled_at) = (None, None);
         } else if tenure.cutoff.is_none() {
+            // A call that has come back from a combiner is out of order, and must not cut off all the rest.
+            let mut waiting: Vec<&Call> = self.queue.iter().filter(|call| !call.blocked).collect();
+            waiting.sort_by_key(|call| call.serial);
             let mut bytes = 0;
-            let beyond = self.queue.iter().filter(|call| !call.blocked).skip_while(|call| {
+            let beyond = waiting.into_iter().skip_while(|call| {
                 let fits = bytes < BATCH_BYTES;
                 bytes += call.bytes();
                 fits

@@ -249,6 +249,29 @@ fn the_lock_of_a_deleted_file_is_given_up_at_once() {
 }
 
 #[test]
+fn clearing_a_directory_uses_head_starts_and_a_spared_file_keeps_its_link() {
+    let mut world = Lockstep::new(Locking::Combine);
+    let dir = world.create_kind(InodeId::ROOT, "dir".into(), Kind::Directory);
+    (0..40).for_each(|number| _ = world.create_kind(dir, format!("{number}").into(), Kind::File));
+    let clear = async move |client: Client, _| {
+        let listed = client.list(dir, 0).await.unwrap();
+        for line in &listed[..30] {
+            assert_eq!(client.lookup(dir, line.name.clone()).await.unwrap().1.links, 1);
+            client.unlink(dir, line.name.clone()).await.unwrap();
+        }
+        listed
+    };
+    let (listed, rounds) = world.call(0, clear);
+    assert!(rounds.len() < 40, "30 unlinks took {} round trips", rounds.len());
+    for (index, line) in listed.into_iter().enumerate() {
+        let links =
+            world.call(1, async move |client, _| client.stat(line.entry.inode).await.unwrap().links).0;
+        assert_eq!(links, u32::from(index >= 30));
+    }
+    assert_eq!(world.clients[0].stats().head_starts_withdrawn, 10);
+}
+
+#[test]
 fn an_exchange_that_two_other_moves_have_overtaken_ends() {
     const ROOT: InodeId = InodeId::ROOT;
     let mut world = Lockstep::new(Locking::Eager);

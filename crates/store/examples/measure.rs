@@ -1,6 +1,8 @@
 //! Times stores by themselves, with no network. `journal/` and `docs/STORAGE.md` quote the results.
 //!
 //! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|open [NUMBER]`
+//!
+//! To fill a folder that a real server will then open, set `VOLUME` (in hex) and `SERVER`.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -159,7 +161,10 @@ struct Driver {
 
 impl Driver {
     fn open(folder: &Path) -> Self {
-        let (born, identity) = (Instant::now(), Identity { volume: VolumeId(1), server: ServerId(0) });
+        let setting = |name, radix| u64::from_str_radix(&std::env::var(name).ok()?, radix).ok();
+        let (volume, server) = (setting("VOLUME", 16).unwrap_or(1), setting("SERVER", 10).unwrap_or(0));
+        let identity = Identity { volume: VolumeId(volume), server: ServerId(server as u16) };
+        let born = Instant::now();
         let store = Store::open(FolderDisk::open(folder).unwrap(), identity, Options::default()).unwrap();
         let ((jobs, queue), (finish, done)) = (mpsc::channel::<Job>(), mpsc::channel());
         let queue = Arc::new(Mutex::new(queue));

@@ -68,6 +68,12 @@ impl Client {
         self.engine().leave();
     }
 
+    /// Calls a set's servers now, instead of at their first use.
+    pub fn connect(&self, set: SetId) {
+        let shared = &mut self.engine().shared;
+        shared.sessions.need(set, shared.clock.now());
+    }
+
     /// Waits on the client's clock.
     pub async fn sleep(&self, duration: Duration) {
         let woken = self.engine().sleep(duration);

@@ -18,6 +18,7 @@ use crate::inode::{Context, Inode};
 use crate::pins::Pins;
 use crate::queries::Queries;
 use crate::session::Sessions;
+use crate::waves::Waves;
 use crate::{Config, Stats};
 
 /// How often busy inodes look at the time. No healthy operation waits for it.
@@ -59,12 +60,13 @@ pub(crate) struct Shared {
     pub(crate) sessions: Sessions,
     pub(crate) ids: Ids,
     pub(crate) stats: Stats,
+    waves: Waves,
 }
 
 impl Shared {
     fn context(&mut self) -> Context<'_> {
-        let Self { config, clock, sessions, ids, stats } = self;
-        Context { now: clock.now(), wall: clock.wall(), config, sessions, ids, stats }
+        let Self { config, clock, sessions, ids, stats, waves } = self;
+        Context { now: clock.now(), wall: clock.wall(), config, sessions, ids, stats, waves }
     }
 }
 
@@ -72,7 +74,7 @@ impl Engine {
     pub(crate) fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
         let (sessions, ids) = (Sessions::new(config.clone()), Ids::new(config.id));
         Self {
-            shared: Shared { config, clock, sessions, ids, stats: Stats::default() },
+            shared: Shared { config, clock, sessions, ids, stats: Stats::default(), waves: Waves::default() },
             inodes: LinkedHashMap::default(),
             touched: BTreeSet::new(),
             busy: BTreeSet::new(),
@@ -105,6 +107,26 @@ impl Engine {
     pub(crate) fn combine(&mut self, link: LinkId, id: InodeId, relay: Relay) {
         let (inode, mut cx) = self.touch(id);
         inode.submit_for_guest(&mut cx, link, relay);
+    }
+
+    /// Whether an inode has been used lately, or is being foreseen.
+    pub(crate) fn knows(&self, id: InodeId) -> bool {
+        self.inodes.get(&id).is_some_and(|inode| !inode.is_unused())
+    }
+
+    /// Takes the lock of an inode that we do not know, if it is free.
+    pub(crate) fn foresee(&mut self, id: InodeId) {
+        if !self.knows(id) {
+            let (inode, mut cx) = self.touch(id);
+            cx.stats.foreseen += 1;
+            inode.submit(Call::foreseen(&mut cx));
+        }
+    }
+
+    /// Treats an inode as hot, until a combiner says otherwise.
+    pub(crate) fn leave_to_combiner(&mut self, id: InodeId) {
+        let (inode, mut cx) = self.touch(id);
+        inode.leave_to_combiner(&mut cx);
     }
 
     /// An inode that is about to be given a call.
@@ -196,13 +218,13 @@ impl Engine {
             // A task that has gone away needs no waking.
             let _ = sleeper.remove().send(());
         }
-        let sessions = &mut self.shared.sessions;
+        let Shared { sessions, waves, .. } = &mut self.shared;
         let query_due = self.queries.run(sessions, now);
         actions.append(&mut sessions.actions);
 
         let tick = (!self.busy.is_empty()).then_some(self.next_tick);
         let alarm = self.sleepers.first_key_value().map(|((at, _), _)| *at);
-        [tick, alarm, query_due]
+        [tick, alarm, query_due, waves.wake_at()]
             .into_iter()
             .flatten()
             .fold(self.next_ping.min(sessions.wake_at), Instant::min)
@@ -238,6 +260,7 @@ impl Engine {
         }
         // The clock is read after the calls arrived, so a lease that is good now was good for them.
         let (mut cx, mut deleted) = (self.shared.context(), Vec::new());
+        self.touched.append(&mut cx.waves.take_due(cx.now));
         while let Some(id) = self.touched.pop_first() {
             let Some(inode) = self.inodes.get_mut(&id) else { continue };
             self.cached_bytes -= inode.bytes();

@@ -22,6 +22,7 @@ mod session;
 mod stats;
 pub mod takeover;
 mod tasks;
+mod waves;
 
 pub use client::Client;
 pub use config::{Config, Locking};

@@ -1,53 +1,76 @@
 //! Counts of what a client has done.
 
+use std::ops::Add;
+
 use sixfold_proto::histogram::Histogram;
 
-/// Counts since the client started.
-#[derive(Clone, Debug, Default, serde::Serialize)]
-pub struct Stats {
+macro_rules! counts {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// Counts since the client started.
+        #[derive(Clone, Debug, Default, serde::Serialize)]
+        pub struct Stats {
+            $($(#[$doc])* pub $name: u64,)*
+            /// How many operations each saved record answered.
+            #[serde(skip)]
+            pub batches: Histogram,
+        }
+
+        impl Add for Stats {
+            type Output = Self;
+
+            fn add(mut self, other: Self) -> Self {
+                self.batches.merge(&other.batches);
+                Self { $($name: self.$name + other.$name,)* ..self }
+            }
+        }
+    };
+}
+
+counts! {
     /// Operations on single inodes.
-    pub calls: u64,
+    calls,
     /// Requests for a lock.
-    pub tenures: u64,
+    tenures,
+    /// Those of them for files that nobody had asked for yet.
+    foreseen,
     /// Locks given up because somebody else waited.
-    pub handoffs: u64,
+    handoffs,
     /// Operations handed to a combiner.
-    pub relayed: u64,
+    relayed,
     /// Those of them that had to be tried again elsewhere.
-    pub relays_failed: u64,
+    relays_failed,
+    /// Looks at a hot inode's permissions that a permit spared a round trip.
+    glances,
     /// Operations taken on for other clients.
-    pub combined: u64,
+    combined,
     /// Records sent.
-    pub records: u64,
-    /// How many operations each saved record answered.
-    #[serde(skip)]
-    pub batches: Histogram,
+    records,
     /// Records that did not reach five servers, so that their operations were tried again.
-    pub records_failed: u64,
+    records_failed,
     /// Reads from the servers.
-    pub fetches: u64,
+    fetches,
     /// Barriers sent.
-    pub takeovers: u64,
+    takeovers,
     /// Takeovers with only four servers.
-    pub takeovers_on_four: u64,
+    takeovers_on_four,
     /// Takeovers that adopted an earlier one's barrier.
-    pub barriers_adopted: u64,
+    barriers_adopted,
     /// Takeovers that kept a pending record.
-    pub tails_kept: u64,
+    tails_kept,
     /// Takeovers that dropped a pending record.
-    pub tails_dropped: u64,
+    tails_dropped,
     /// Takeovers that had to wait for more servers.
-    pub takeovers_undecided: u64,
+    takeovers_undecided,
     /// Updates that a receipt stopped from happening twice.
-    pub repeats_stopped: u64,
+    repeats_stopped,
     /// Renames that lost a race for a name, and waited their turn for it.
-    pub bids: u64,
+    bids,
     /// Other clients' transactions that this one aborted.
-    pub transactions_aborted: u64,
+    transactions_aborted,
     /// Unlinks whose intent had been laid beforehand.
-    pub head_starts_used: u64,
+    head_starts_used,
     /// Intents that were laid for an unlink that did not come.
-    pub head_starts_withdrawn: u64,
+    head_starts_withdrawn,
     /// Looks that went by what deciders said, because an intent could not be resolved.
-    pub looks_past_intents: u64,
+    looks_past_intents,
 }

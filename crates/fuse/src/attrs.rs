@@ -47,6 +47,7 @@ pub(crate) fn set_attrs(changes: SetAttr, drop_set_id: bool) -> SetAttrs {
         atime: changes.atime.map(set_time),
         mtime: changes.mtime.map(set_time),
         drop_set_id,
+        ..SetAttrs::default()
     }
 }
 

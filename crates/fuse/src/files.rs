@@ -31,8 +31,9 @@ pub(crate) struct Spot {
 }
 
 impl Mount {
-    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo) -> Result<Lent> {
-        let attr = file_attr(inode, &self.client.stat(inode).await?);
+    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, glance: bool) -> Result<Lent> {
+        let attrs = if glance { self.client.glance(inode).await } else { self.client.stat(inode).await }?;
+        let attr = file_attr(inode, &attrs);
         Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
     }
 

@@ -17,6 +17,7 @@ mod mount;
 mod names;
 mod nodes;
 mod paths;
+mod purpose;
 mod reply;
 mod requests;
 mod trails;

@@ -26,7 +26,8 @@ pub(crate) struct Place {
 impl Mount {
     pub(crate) async fn lookup(self: Arc<Self>, place: Place, thread: u32) -> Result<Lent> {
         let before = self.trails.lock().before(thread, &place);
-        let found @ (inode, _) = self.client.lookup(place.dir, place.name.clone()).await?;
+        // Before the kernel shows these attributes to anyone, it asks for them again.
+        let found @ (inode, _) = self.client.lookup_at_a_glance(place.dir, place.name.clone()).await?;
         self.trails.lock().note(thread, (place.clone(), inode), before.clone());
         if let Some((old, _)) = before.filter(|(_, other)| *other == inode && !inode.is_directory())
             && !self.client.lookup(old.dir, old.name).await.is_ok_and(|(still, _)| still == inode)

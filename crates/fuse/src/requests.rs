@@ -17,7 +17,7 @@ use crate::file_locks::{SetLock, WHOLE_FILE};
 use crate::files::Spot;
 use crate::mount::Mount;
 use crate::names::new_inode;
-use crate::{attrs, kernel};
+use crate::{attrs, kernel, purpose};
 
 fn is_root(request: &Request) -> bool {
     request.uid() == Some(0)
@@ -109,8 +109,11 @@ impl Filesystem for Dispatcher {
 
     // Attributes.
 
-    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.on_inode("stat", ino, reply, |mount, inode| mount.stat(inode, ino));
+    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.on_inode("stat", ino, reply, |mount, inode| {
+            let glance = mount.client.is_hot(inode) && purpose::is_permission_check(request.pid(), inode);
+            mount.stat(inode, ino, glance)
+        });
     }
 
     fn setattr(

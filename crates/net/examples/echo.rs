@@ -73,7 +73,7 @@ fn runtime(bytes: usize, depth: usize, trips: usize, insecure: bool) {
     let volume = Volume::new(VolumeId(0), &addresses).unwrap().with_insecure(insecure);
     let authority = Authority::generate(volume.id());
     let access = |role| Access::new(volume.clone(), authority.lend(role)).unwrap();
-    let post = Post { listener, volume_file: None };
+    let post = Post { listener, volume_file: None, combiner: None };
     let _server = Runtime::start(Echo::default(), &access(Role::Server(SERVER)), Some(post)).unwrap();
 
     let (mut change, zero) = (Change::default(), Stamp::ZERO);

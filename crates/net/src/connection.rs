@@ -77,11 +77,11 @@ impl Connection {
         &self.client
     }
 
-    /// Starts a task. It is first polled, and its first messages are sent, on this thread.
+    /// Starts a task. Unless the client is busy, it is first polled, and its first messages are sent, on this thread.
     ///
     /// A task must not block, nor use the connection: it starts others with [`Client::spawn`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.with(|client| client.spawn(task));
+        self.runtime.post(|client| client.spawn(task));
     }
 
     /// Runs a task, and waits for its result.

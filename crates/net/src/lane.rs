@@ -74,6 +74,10 @@ impl Lane {
         }
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.links.lock().count()
+    }
+
     pub(crate) fn wake(&self) {
         self.waker.wake().expect("a valid eventfd does not fail");
     }

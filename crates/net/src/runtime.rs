@@ -2,9 +2,12 @@
 //!
 //! One mutex guards the machine and its connections. One thread waits for sockets and timers. Any other
 //! thread that has work for the machine takes the mutex, runs the machine and writes to the sockets
-//! itself, so no message waits for a second thread to wake.
+//! itself, so no message waits for a second thread to wake. If the mutex is taken it does not queue, but
+//! leaves the work as an **errand** for the first thread. So a busy machine stays on that one thread, in
+//! ever larger batches, and never stands idle while the next in a queue wakes up.
 //!
-//! Most connections of a server with many clients are apart from that, in [`lanes`](crate::lane).
+//! A server's connections to its clients are apart from that, in [`lanes`](crate::lane). They feed two
+//! machines, the server and its combiner, each with a runtime of its own.
 //!
 //! Handshakes cost far more than messages, and none is done under the mutex. A call has a thread of its
 //! own until it is through, and callers are answered at the [`door`].
@@ -12,33 +15,49 @@
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use mio::{Events, Poll, Token};
+use mio::{Events, Poll, Token, Waker};
 use parking_lot::{Mutex, MutexGuard};
 use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::{Clock, Instant, ServerId};
+
+use sixfold_server::Combiner;
 
 use crate::channel::Channel;
 use crate::door::{self, Doorstop};
 use crate::lane::{Arrivals, Lane, Mail, lane_of};
 use crate::links::Links;
 use crate::system::Alarm;
-use crate::{Access, SystemClock, Volume, random};
+use crate::{Access, SystemClock, Volume};
 
 const ALARM: Token = Token(usize::MAX);
+const ERRANDS: Token = Token(usize::MAX - 1);
+/// With this many errands left, a thread does queue for the mutex. That stops it reading more.
+const ERRANDS_MAX: usize = 256;
 /// A batch is what the machine does between two chances for others to have it.
 const BATCH_EVENTS_MAX: usize = 64;
 const LANES_MAX: usize = 3;
-/// Lanes cost wake-ups, which a server with no more connections than this does better without.
-const OWN_LINKS_MAX: usize = 80;
+/// More lanes mean more wake-ups and smaller batches, so the first has this many clients to itself.
+const FIRST_LANE_LINKS: usize = 80;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// A running machine. Clones share it, and it stops when the last of them is dropped.
-pub struct Runtime<M>(Arc<Mutex<Node<M>>>);
+pub struct Runtime<M>(Arc<Shared<M>>);
+
+type Errand<M> = Box<dyn FnOnce(&mut Node<M>) + Send>;
+
+struct Shared<M> {
+    node: Mutex<Node<M>>,
+    errands: Mutex<Vec<Errand<M>>>,
+    /// Tells the polling thread of errands, unless it has been told already.
+    waker: Waker,
+    is_woken: AtomicBool,
+}
 
 /// What a server has and a client has not.
 pub struct Post {
@@ -46,6 +65,8 @@ pub struct Post {
     pub listener: TcpListener,
     /// Where it keeps each newer description of the volume that it hears of.
     pub volume_file: Option<PathBuf>,
+    /// What takes the relays.
+    pub combiner: Option<Combiner>,
 }
 
 struct Node<M> {
@@ -58,7 +79,7 @@ struct Node<M> {
     tidy_at: Instant,
     /// Kept between runs for its capacity.
     actions: Vec<Action>,
-    this: Weak<Mutex<Self>>,
+    this: Weak<Shared<M>>,
 }
 
 impl<M> Clone for Runtime<M> {
@@ -70,45 +91,54 @@ impl<M> Clone for Runtime<M> {
 impl<M: Machine + 'static> Runtime<M> {
     /// Starts to drive `machine`, whose clock must be the [`SystemClock`].
     pub fn start(machine: M, access: &Access, post: Option<Post>) -> io::Result<Self> {
+        let Some(Post { listener, volume_file, combiner }) = post else {
+            return Self::start_beside(machine, access, Arc::new([]));
+        };
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let polls: Vec<Poll> =
+            (0..(cores / 2).clamp(1, LANES_MAX)).map(|_| Poll::new()).collect::<io::Result<_>>()?;
+        let lanes = polls.iter().enumerate().map(|(index, poll)| Lane::new(index, poll, access.clone()));
+        let lanes: Arc<[Lane]> = lanes.collect::<io::Result<_>>()?;
+        let runtime = Self::start_beside(machine, access, lanes.clone())?;
+        let combiner = combiner.map(|it| Runtime::start_beside(it, access, lanes.clone())).transpose()?;
+        for (index, poll) in polls.into_iter().enumerate() {
+            let (node, combiner, lanes) = (Arc::downgrade(&runtime.0), combiner.clone(), lanes.clone());
+            let drive = move || Self::drive_lane(poll, (&lanes[index], index), &node, combiner.as_ref());
+            thread::Builder::new().name("lane".into()).spawn(drive)?;
+        }
+        let this = Arc::downgrade(&runtime.0);
+        let admit = move |channel: Channel, address| {
+            let Some(runtime) = this.upgrade().map(Self) else { return };
+            runtime.visit(None, |node| node.admit(channel, address));
+        };
+        let mut node = runtime.lock();
+        (node.door, node.volume_file) =
+            (Some(door::open(listener, access.credential.clone(), admit)?), volume_file);
+        drop(node);
+        Ok(runtime)
+    }
+
+    /// Starts a machine that may reply through `lanes`.
+    fn start_beside(machine: M, access: &Access, lanes: Arc<[Lane]>) -> io::Result<Self> {
         let poll = Poll::new()?;
         let links = Links::new(poll.registry().try_clone()?, access.clone(), LinkId(0));
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let lane_count = if post.is_some() { (cores / 2).clamp(1, LANES_MAX) } else { 0 };
-        let lane_polls: Vec<Poll> = (0..lane_count).map(|_| Poll::new()).collect::<io::Result<_>>()?;
-        let lanes = lane_polls.iter().enumerate().map(|(index, poll)| Lane::new(index, poll, access.clone()));
-        let lanes: Arc<[Lane]> = lanes.collect::<io::Result<_>>()?;
-        let alarm = Alarm::new(poll.registry(), ALARM)?;
+        let (alarm, waker) = (Alarm::new(poll.registry(), ALARM)?, Waker::new(poll.registry(), ERRANDS)?);
         let runtime = Self(Arc::new_cyclic(|this| {
-            Mutex::new(Node {
+            let node = Mutex::new(Node {
                 machine,
                 volume_file: None,
                 door: None,
                 links,
-                lanes: lanes.clone(),
+                lanes,
                 alarm,
                 tidy_at: SystemClock.now() + TIDY_EVERY,
                 actions: Vec::new(),
                 this: this.clone(),
-            })
+            });
+            Shared { node, errands: Mutex::default(), waker, is_woken: AtomicBool::new(false) }
         }));
         let node = Arc::downgrade(&runtime.0);
         thread::Builder::new().name("network".into()).spawn(move || Self::poll_until_dropped(poll, &node))?;
-        for (index, poll) in lane_polls.into_iter().enumerate() {
-            let (node, lanes) = (Arc::downgrade(&runtime.0), lanes.clone());
-            thread::Builder::new()
-                .name("lane".into())
-                .spawn(move || Self::drive_lane(poll, &lanes, index, &node))?;
-        }
-        if let Some(Post { listener, volume_file }) = post {
-            let (this, mut node) = (Arc::downgrade(&runtime.0), runtime.lock());
-
-            let admit = move |channel: Channel, address| {
-                let Some(runtime) = this.upgrade().map(Self) else { return };
-                runtime.visit(None, |node| node.admit(channel, address));
-            };
-            node.door = Some(door::open(listener, access.credential.clone(), admit)?);
-            node.volume_file = volume_file;
-        }
         runtime.with(|_| ());
         Ok(runtime)
     }
@@ -118,6 +148,11 @@ impl<M: Machine + 'static> Runtime<M> {
     /// The machine is locked meanwhile, so nothing that it runs may use the runtime.
     pub fn with<R>(&self, work: impl FnOnce(&mut M) -> R) -> R {
         self.visit(None, |node| work(&mut node.machine))
+    }
+
+    /// Like [`with`](Self::with), but leaves `work` to another thread rather than wait for the machine.
+    pub fn post(&self, work: impl FnOnce(&mut M) + Send + 'static) {
+        self.visit_or_leave(None, |node| work(&mut node.machine));
     }
 
     /// Closes every connection and drops the machine. Waits for the other clones to be dropped first.
@@ -143,7 +178,7 @@ impl<M: Machine + 'static> Runtime<M> {
     }
 
     /// For threads that must not keep the node alive.
-    fn with_links(node: &Weak<Mutex<Node<M>>>, work: impl FnOnce(&mut Links)) {
+    fn with_links(node: &Weak<Shared<M>>, work: impl FnOnce(&mut Links)) {
         if let Some(runtime) = node.upgrade().map(Self) {
             runtime.visit(None, |node| work(&mut node.links));
         }
@@ -151,11 +186,38 @@ impl<M: Machine + 'static> Runtime<M> {
 
     /// Calls `work` and runs the machine. The lane `own` will deliver its mail by itself.
     fn visit<R>(&self, own: Option<usize>, work: impl FnOnce(&mut Node<M>) -> R) -> R {
-        let mut node = self.lock();
+        self.run(self.lock(), own, work)
+    }
+
+    fn visit_or_leave(&self, own: Option<usize>, work: impl FnOnce(&mut Node<M>) + Send + 'static) {
+        if let Some(node) = self.0.node.try_lock() {
+            return self.run(node, own, work);
+        }
+        let mut errands = self.0.errands.lock();
+        if errands.len() >= ERRANDS_MAX {
+            drop(errands);
+            return self.visit(own, work);
+        }
+        errands.push(Box::new(work));
+        drop(errands);
+        if !self.0.is_woken.swap(true, Ordering::AcqRel) {
+            self.0.waker.wake().expect("a valid eventfd does not fail");
+        }
+    }
+
+    /// Errands go first, so that each thread's work is done in order.
+    fn run<R>(
+        &self,
+        mut node: MutexGuard<Node<M>>,
+        own: Option<usize>,
+        work: impl FnOnce(&mut Node<M>) -> R,
+    ) -> R {
+        let errands = std::mem::take(&mut *self.0.errands.lock());
+        errands.into_iter().for_each(|errand| errand(&mut node));
         let result = work(&mut node);
         node.run();
         let lanes = node.lanes.clone();
-        // Under load this thread would be back before a waiter woke, and a finished sync would starve.
+        // Under load this thread would be back before a waiter woke.
         MutexGuard::unlock_fair(node);
         lanes
             .iter()
@@ -166,33 +228,48 @@ impl<M: Machine + 'static> Runtime<M> {
     }
 
     fn lock(&self) -> MutexGuard<'_, Node<M>> {
-        self.0.lock()
+        self.0.node.lock()
     }
 
-    fn poll_until_dropped(mut poll: Poll, node: &Weak<Mutex<Node<M>>>) {
+    fn poll_until_dropped(mut poll: Poll, node: &Weak<Shared<M>>) {
         let mut events = Events::with_capacity(BATCH_EVENTS_MAX);
         let mut more = false;
         loop {
             wait(&mut poll, &mut events, more);
             let Some(runtime) = node.upgrade().map(Self) else { return };
+            runtime.0.is_woken.store(false, Ordering::SeqCst);
             more = runtime.visit(None, |node| node.handle_batch(&events));
         }
     }
 
-    fn drive_lane(mut poll: Poll, lanes: &[Lane], index: usize, node: &Weak<Mutex<Node<M>>>) {
-        let (mut events, mut arrivals) = (Events::with_capacity(BATCH_EVENTS_MAX), Arrivals::default());
+    fn drive_lane(
+        mut poll: Poll,
+        (lane, index): (&Lane, usize),
+        node: &Weak<Shared<M>>,
+        combiner: Option<&Runtime<Combiner>>,
+    ) {
+        let mut events = Events::with_capacity(BATCH_EVENTS_MAX);
         let mut more = false;
         loop {
             wait(&mut poll, &mut events, more);
             let Some(runtime) = node.upgrade().map(Self) else { return };
-            more = lanes[index].receive(&events, &mut arrivals);
-            if !arrivals.is_empty() {
-                runtime.visit(Some(index), |node| {
-                    arrivals.events.drain(..).for_each(|event| node.machine.handle(event));
-                    arrivals.volume.take().into_iter().for_each(|volume| node.adopt(volume));
+            let mut arrivals = Arrivals::default();
+            more = lane.receive(&events, &mut arrivals);
+            if let Some(combiner) = combiner
+                && let relays = Vec::from_iter(arrivals.events.extract_if(.., |event| Combiner::wants(event)))
+                && !relays.is_empty()
+            {
+                combiner.visit_or_leave(Some(index), |node| {
+                    relays.into_iter().for_each(|relay| node.machine.handle(relay))
                 });
             }
-            more |= lanes[index].deliver();
+            if !arrivals.is_empty() {
+                runtime.visit_or_leave(Some(index), move |node| {
+                    arrivals.events.into_iter().for_each(|event| node.machine.handle(event));
+                    arrivals.volume.into_iter().for_each(|volume| node.adopt(volume));
+                });
+            }
+            more |= lane.deliver();
         }
     }
 }
@@ -219,6 +296,7 @@ impl<M: Machine + 'static> Node<M> {
         for event in events {
             match event.token() {
                 ALARM => self.handle_alarm(),
+                ERRANDS => {}
                 _ => self.links.handle_ready(event),
             }
         }
@@ -230,10 +308,17 @@ impl<M: Machine + 'static> Node<M> {
     }
 
     fn admit(&mut self, channel: Channel, address: SocketAddr) {
-        if matches!(channel.peer.role, Role::Server(_)) || self.links.count() < OWN_LINKS_MAX {
+        if matches!(channel.peer.role, Role::Server(_)) {
             return self.links.admit(channel, address);
         }
-        self.lanes[random() as usize % self.lanes.len()].post(Mail::Admit(Box::new(channel), address));
+        let first = self.lanes.first().filter(|lane| lane.count() < FIRST_LANE_LINKS);
+        let lane = first.or_else(|| self.lanes.iter().min_by_key(|lane| lane.count()));
+        lane.expect("a server has lanes").post(Mail::Admit(Box::new(channel), address));
+    }
+
+    /// A combiner only replies through its server's lanes. The server looks after them.
+    fn post_to_lanes(&self, mail: impl Fn() -> Mail) {
+        self.lanes.iter().filter(|_| self.door.is_some()).for_each(|lane| lane.post(mail()));
     }
 
     /// The file is synced on the spot: changes are rare, and whoever is told of one may rely on it.
@@ -247,7 +332,7 @@ impl<M: Machine + 'static> Node<M> {
             tracing::error!(%error, "after a restart, this server will have to hear of the change again");
         }
         self.machine.handle(Event::Grown(volume.open_sets()));
-        self.lanes.iter().for_each(|lane| lane.post(Mail::Adopt(volume.clone())));
+        self.post_to_lanes(|| Mail::Adopt(volume.clone()));
         self.links.adopt(volume);
     }
 
@@ -257,7 +342,7 @@ impl<M: Machine + 'static> Node<M> {
         if now >= self.tidy_at {
             self.tidy_at = now + TIDY_EVERY;
             self.links.tidy();
-            self.lanes.iter().for_each(|lane| lane.post(Mail::Tidy));
+            self.post_to_lanes(|| Mail::Tidy);
         }
     }
 

@@ -72,14 +72,14 @@ pub fn serve(
         tracing::info!(%server, volume = %volume.id(), boot = %config.boot, "serving");
 
         let (failed, failure) = mpsc::sync_channel(1);
-        let host = Host {
-            server: Server::new(config, store, Arc::new(SystemClock)),
-            disk: None,
-            failed,
-            caller: (LinkId(0), Instant(0)),
-            last_sync: QUICK_SYNC,
+        let (server, combiner) = Server::new(config, store, Arc::new(SystemClock));
+        let host =
+            Host { server, disk: None, failed, caller: (LinkId(0), Instant(0)), last_sync: QUICK_SYNC };
+        let post = |listener| Post {
+            listener,
+            volume_file: Some(folder.join(KEPT_VOLUME)),
+            combiner: Some(combiner),
         };
-        let post = |listener| Post { listener, volume_file: Some(folder.join(KEPT_VOLUME)) };
         let started =
             listener.try_clone().and_then(|listener| Runtime::start(host, access, Some(post(listener))));
         let runtime = started.map_err(ServeError::Network)?;
@@ -215,7 +215,7 @@ impl DiskThreads {
             let runtime = runtime.clone();
             Pool::new(name, threads_max, move |job: Job| {
                 let done = run_job(job);
-                runtime.with(|host| host.finish(done));
+                runtime.post(|host| host.finish(done));
             })
         };
         Self {

@@ -44,7 +44,7 @@ struct Node {
 
 impl Node {
     fn start(access: &Access, listener: Option<TcpListener>) -> Self {
-        let post = listener.map(|listener| Post { listener, volume_file: None });
+        let post = listener.map(|listener| Post { listener, volume_file: None, combiner: None });
         let (sender, events) = channel();
         let puppet = Puppet { events: sender, orders: Vec::new() };
         Self { runtime: Runtime::start(puppet, access, post).unwrap(), events }

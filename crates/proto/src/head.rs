@@ -23,6 +23,8 @@ pub struct Head {
     pub commits: Vec<Commit>,
     /// The locks that programs hold through `flock` and `fcntl`.
     pub file_locks: Vec<FileLock>,
+    /// How many permits have ever been given to trust the mode, owner and group.
+    pub permits: u64,
 }
 
 impl Head {

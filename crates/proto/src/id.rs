@@ -122,14 +122,14 @@ impl InodeId {
         self.0 & 1 == 1
     }
 
-    /// A lock that stands for this directory's name. No inode ever has its id.
-    pub fn name_lock(self) -> Self {
+    /// A second lock, for what seldom changes: an inode's permissions, and a directory's name. No inode has its id.
+    pub fn side_lock(self) -> Self {
         Self(self.0 | 1 << 63)
     }
 
-    /// Whether this is a [`name_lock`](Self::name_lock).
-    pub fn is_name_lock(self) -> bool {
-        self == self.name_lock()
+    /// Whether this is a [`side_lock`](Self::side_lock).
+    pub fn is_side_lock(self) -> bool {
+        self == self.side_lock()
     }
 
     /// An even spread of ids, the same on every machine.

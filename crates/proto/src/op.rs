@@ -95,6 +95,8 @@ pub enum Update {
     Reserve,
     /// Deletes an inode that has no names.
     Reap,
+    /// Counts one more permit, and gives the [`Outcome::Attrs`] that it is for.
+    Permit,
     /// Changes nothing, but needs the lock to itself for a moment.
     Hold,
     /// Throws away old receipts.
@@ -115,6 +117,8 @@ pub struct SetAttrs {
     pub mtime: Option<SetTime>,
     /// Stop a program from running as its owner or group, as when an ordinary user changes it.
     pub drop_set_id: bool,
+    /// This many of the inode's permits are known to have ended. The client fills it in.
+    pub permits_ended: u64,
 }
 
 /// A new time for a file.
@@ -164,6 +168,8 @@ pub enum Outcome {
     Outdated,
     /// Nothing was done, because transactions up to this time have been fenced off.
     Fenced(WallTime),
+    /// Nothing was done, because this many permits have been given, and some may still stand.
+    Permits(u64),
     /// Nothing was done, because this intent has been in the way for too long.
     Blocked(Box<Intent>),
 }

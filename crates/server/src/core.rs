@@ -114,9 +114,7 @@ impl Core {
                 self.reject(link, "a record is malformed".into());
             }
             InodeRequest::Append { record, saved } => self.handle_append(inode, record, saved)?,
-            InodeRequest::Relay(_) => {
-                self.reject(link, "an operation is relayed in another client's name".into())
-            }
+            InodeRequest::Relay(_) => self.reject(link, "a server's own clients do not relay".into()),
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
             InodeRequest::CatchUp(_) => self.backlog.want(inode, true),
             InodeRequest::Fetch { serial, at, want } => {

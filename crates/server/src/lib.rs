@@ -2,9 +2,10 @@
 //!
 //! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the records
 //! of whoever holds a lock (`records`), has them synced (`jobs`), and reads them back (`reads`). Beside
-//! that runs an ordinary client. It runs the operations that others relay to it, and through it the
-//! server catches up and tidies after clients that died (`heal`).
+//! that run two ordinary clients. One runs the operations that others relay to it (`combiner`). Through
+//! the other the server catches up, and tidies after clients that died (`heal`).
 
+mod combiner;
 mod core;
 mod heal;
 mod jobs;
@@ -23,11 +24,12 @@ use parking_lot::Mutex;
 use sixfold_client::{Client, Locking};
 use sixfold_proto::histogram::Histogram;
 use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::message::{InodeRequest, Request};
+
 use sixfold_proto::query::Health;
-use sixfold_proto::{BootId, Clock, Instant};
+use sixfold_proto::{BootId, ClientId, Clock, Instant};
 use sixfold_store::{Store, StoreError};
 
+pub use crate::combiner::Combiner;
 use crate::core::Core;
 use crate::heal::Healer;
 pub use crate::jobs::{Done, Job};
@@ -35,7 +37,7 @@ pub use crate::jobs::{Done, Job};
 /// A server's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The settings of the client inside it. `host` says which server this is.
+    /// The settings of the clients inside it. `host` says which server this is.
     pub client: sixfold_client::Config,
     /// Must be random, and new at every start.
     pub boot: BootId,
@@ -76,7 +78,7 @@ pub struct Stats {
     /// How long group commits took.
     #[serde(skip)]
     pub flushes: Histogram,
-    /// Of the client inside.
+    /// Of the two clients inside.
     #[serde(skip)]
     pub client: sixfold_client::Stats,
     /// Of the disk.
@@ -87,22 +89,33 @@ pub struct Stats {
 /// One server.
 pub struct Server {
     core: Arc<Mutex<Core>>,
+    /// The healer's.
     client: Client,
+    /// Kept only for its counts.
+    combiner: Client,
     healer: Healer,
     failure: Option<StoreError>,
 }
 
 impl Server {
-    /// A server on an open store.
+    /// A server on an open store, and its combiner. Both must be driven.
     ///
     /// # Panics
     /// If the configuration names no host.
-    pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let own = sixfold_client::Config { locking: Locking::Eager, ..config.client.clone() };
-        let client = Client::new(own, clock.clone());
-        let core = Arc::new(Mutex::new(Core::new(&config, store, clock)));
+    pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> (Self, Combiner) {
+        // The two ids differ in their last bit, which is random.
+        let [client, combiner] = [0, 1].map(|bit| {
+            let id = ClientId(config.client.id.0 ^ bit);
+            Client::new(
+                sixfold_client::Config { id, locking: Locking::Eager, ..config.client.clone() },
+                clock.clone(),
+            )
+        });
+        let core = Core::new(&config, store, clock);
+        let machine = Combiner::new(combiner.clone(), core.id.set(), core.sessions.guests.clone());
+        let core = Arc::new(Mutex::new(core));
         let healer = Healer::start(core.clone(), client.clone());
-        Self { core, client, healer, failure: None }
+        (Self { core, client, combiner, healer, failure: None }, machine)
     }
 
     /// The next piece of disk work. Take all there is after every run.
@@ -123,7 +136,11 @@ impl Server {
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
         let core = self.core.lock();
-        Stats { client: self.client.stats(), store: core.store.stats(), ..core.stats.clone() }
+        Stats {
+            client: self.client.stats() + self.combiner.stats(),
+            store: core.store.stats(),
+            ..core.stats.clone()
+        }
     }
 
     /// How it is, as it would tell an operator.
@@ -144,11 +161,6 @@ impl Server {
 impl Machine for Server {
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Request(link, Request::Inode(inode, InodeRequest::Relay(relay)))
-                if self.core.lock().may_relay(link, inode, &relay) =>
-            {
-                self.client.combine(link, inode, *relay);
-            }
             Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
             Event::Closed(link) => self.core.lock().handle_closed(link),
             Event::Reply(..) | Event::Lost(_) | Event::Grown(_) => self.client.handle(event),

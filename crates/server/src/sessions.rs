@@ -9,10 +9,11 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use sixfold_proto::activity::Usage;
 use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{Hello, Relay, Reply};
+use sixfold_proto::message::{Hello, Reply};
 use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
 use sixfold_proto::{ClientId, InodeId, Instant};
 
+use crate::combiner::Guests;
 use crate::core::Core;
 
 /// A connection that has been silent this long is closed.
@@ -28,6 +29,7 @@ pub(crate) struct Sessions {
     by_link: BTreeMap<LinkId, Session>,
     pins: BTreeSet<(InodeId, LinkId)>,
     pub(crate) evicted: BTreeSet<ClientId>,
+    pub(crate) guests: Guests,
 }
 
 pub(crate) struct Session {
@@ -156,6 +158,8 @@ impl Core {
             && let Some(session) = self.sessions.get_mut(link)
         {
             session.state = State::Open;
+            let client = session.hello.client;
+            self.sessions.guests.lock().insert(link, client);
             self.tell_space(link);
             self.reply(link, Reply::Welcome);
         }
@@ -171,18 +175,13 @@ impl Core {
         }
     }
 
-    pub(crate) fn may_relay(&self, link: LinkId, inode: InodeId, relay: &Relay) -> bool {
-        let is_its_own =
-            |session: &Session| session.state == State::Open && session.hello.client == relay.id.client;
-        inode.set() == self.id.set() && self.sessions.by_link.get(&link).is_some_and(is_its_own)
-    }
-
     pub(crate) fn handle_goodbye(&mut self, link: LinkId) {
         self.close(link);
         self.forget(link);
     }
 
     pub(crate) fn handle_closed(&mut self, link: LinkId) {
+        self.sessions.guests.lock().remove(&link);
         let Some(session) = self.sessions.get_mut(link) else { return };
         session.state = State::Closed;
         for inode in session.inodes.clone() {

@@ -62,6 +62,9 @@ pub(crate) enum Call {
     Append(Handle, Ink),
     Truncate(Handle, u64),
     Punch(Handle, Range<u64>),
+    /// Gives only the group, which may come from a permit.
+    Glance(Handle),
+    SetGroup(Handle, u32),
     Xattr(Handle),
     SetXattr(Handle, Ink),
     /// What a holder does by itself once in thousands of records. Nothing may show for it.
@@ -80,6 +83,7 @@ pub(crate) enum Call {
 pub(crate) enum Output {
     Done,
     Offset(u64),
+    Group(u32),
     Bytes(Bytes),
     Stat { size: u64, links: u32 },
     Found(Handle),
@@ -91,6 +95,7 @@ impl fmt::Debug for Output {
         match self {
             Self::Done => write!(f, "done"),
             Self::Offset(offset) => write!(f, "at {offset}"),
+            Self::Group(group) => write!(f, "group {group}"),
             Self::Bytes(bytes) => write!(f, "{} bytes", bytes.len()),
             Self::Stat { size, links } => write!(f, "size {size}, {links} links"),
             Self::Found(handle) => write!(f, "{handle:?}"),
@@ -104,6 +109,7 @@ impl Call {
     pub(crate) fn subject(&self) -> Handle {
         match self {
             Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
+            Self::Glance(it) | Self::SetGroup(it, _) => *it,
             Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
             Self::Prune(it) | Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
             Self::Lookup(at) | Self::Create(at, ..) | Self::Unlink(at) | Self::Rmdir(at) => at.dir,
@@ -120,7 +126,15 @@ impl Call {
     }
 
     pub(crate) fn is_look(&self) -> bool {
-        matches!(self, Self::Stat(_) | Self::Read(..) | Self::Xattr(_) | Self::Lookup(_) | Self::List(_))
+        matches!(
+            self,
+            Self::Stat(_)
+                | Self::Glance(_)
+                | Self::Read(..)
+                | Self::Xattr(_)
+                | Self::Lookup(_)
+                | Self::List(_)
+        )
     }
 
     /// Makes the call on a real client.
@@ -136,6 +150,7 @@ impl Call {
                 let length = (bytes.end - bytes.start) as usize;
                 return client.read(inode, bytes.start, length).await.map(Output::Bytes);
             }
+            Self::Glance(_) => return Ok(Output::Group(client.glance(inode).await?.gid)),
             Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
             Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
             Self::List(_) => {
@@ -152,6 +167,9 @@ impl Call {
             Self::Write(_, offset, ink) => client.write(inode, offset, ink.to_bytes()).await?,
             Self::Truncate(_, size) => {
                 client.set_attrs(inode, SetAttrs { size: Some(size), ..SetAttrs::default() }).await?;
+            }
+            Self::SetGroup(_, group) => {
+                client.set_attrs(inode, SetAttrs { gid: Some(group), ..SetAttrs::default() }).await?;
             }
             Self::Punch(_, bytes) => {
                 client.allocate(inode, Allocate { bytes, zero: true, keep_size: true }).await?;

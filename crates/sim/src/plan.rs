@@ -31,7 +31,7 @@ pub(crate) struct Plan {
     /// Calls and faults come in bursts, so that the faults fall among the calls.
     pub(crate) bursts: u32,
     pub(crate) burst_calls: u32,
-    pub(crate) glances_per_second: u32,
+    pub(crate) peeks_per_second: u32,
     /// How old the copy is, roughly, that a disk is rolled back to.
     pub(crate) bursts_per_backup: u32,
     pub(crate) cache_bytes: usize,
@@ -58,11 +58,22 @@ pub(crate) enum Scenario {
 impl Plan {
     pub(crate) fn draw(rng: &mut Rng) -> Self {
         // Dice of its own leave the other seeds as they were, and with them those that once failed.
-        let nests = rng.clone().fork().one_in(32);
+        let mut dice = rng.clone().fork();
+        let (nests, glances) = (dice.one_in(32), dice.one_in(8));
         let mut plan = Self::draw_plain(rng);
         if nests {
             plan.shared_files = plan.shared_files.max(2);
             plan.moves.extend(vec![Move::Nest; plan.moves.len()]);
+        }
+        if glances {
+            // Permits are given only for hot files, and only to clients that keep looking.
+            plan.lockings.fill(Locking::Combine);
+            let others = plan.moves.len();
+            plan.moves.extend(
+                [(Move::Glance, 2 * others), (Move::Append, others), (Move::SetGroup, 1)]
+                    .into_iter()
+                    .flat_map(|(it, times)| vec![it; times]),
+            );
         }
         plan
     }
@@ -103,11 +114,11 @@ impl Plan {
         }
         let modes: Vec<Locking> = (0..rng.usize(1..=3)).map(|_| rng.pick(LOCKINGS)).collect();
         let (bursts, burst_calls) = rng.pick(&[(4, 60), (8, 25), (16, 10), (24, 5)]);
-        let glances_per_second = if scenario == Scenario::Sequential { 0 } else { rng.pick(&[0, 5, 15]) };
+        let peeks_per_second = if scenario == Scenario::Sequential { 0 } else { rng.pick(&[0, 5, 15]) };
         Self {
             scenario,
             baits,
-            glances_per_second,
+            peeks_per_second,
             sole_writer: rng.one_in(4),
             sets: if rng.one_in(4) { 2 } else { 1 },
             lockings: (0..rng.usize(2..=4)).map(|_| rng.pick(&modes)).collect(),

@@ -35,6 +35,8 @@ pub(crate) enum Move {
     Punch,
     ReadPart,
     Stat,
+    Glance,
+    SetGroup,
     /// It finds receipts that are old enough only if a clock has jumped.
     Prune,
     Create,
@@ -141,6 +143,8 @@ impl Workload {
             Move::ReadAll => Call::Read(file, WHOLE_FILE),
             Move::ReadPart => Call::Read(file, self.bytes()),
             Move::Stat => Call::Stat(file),
+            Move::Glance => Call::Glance(file),
+            Move::SetGroup => Call::SetGroup(file, self.tag()),
             Move::Prune => Call::Prune(file),
             Move::Create => Call::Create(self.place(), self.tag(), Kind::File),
             Move::Mkdir => Call::Create(self.place(), self.tag(), Kind::Directory),

@@ -20,6 +20,7 @@ const RARE_PATHS: &[&str] = &[
     "client.bids",
     "client.head_starts_used",
     "client.head_starts_withdrawn",
+    "client.glances",
     "client.looks_past_intents",
     "client.relays_failed",
     "client.repeats_stopped",

@@ -9,16 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Manner, Mode, Reply, Request};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
     BootId, ClientId, Clock, GrantId, InodeId, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId, WallTime,
 };
-use sixfold_server::{Config, Server};
+use sixfold_server::{Combiner, Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
 /// Links 0 to 5 are the servers' own.
-const CALLER: LinkId = LinkId(6);
+const CALLER: LinkId = LinkId(2 * SET_SIZE as u64);
 const STEPS_MAX: usize = 24;
 
 /// One bit for each server that is spared the request, and the pause after it in hundredths of a second.
@@ -46,7 +46,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
 struct Set {
     clock: Arc<ManualClock>,
+
     servers: Vec<Server>,
+    combiners: Vec<Combiner>,
+    /// For a machine: the servers are numbered first, and then their combiners.
     events: VecDeque<(usize, Event)>,
     /// The latest that each server has given the caller.
     grants: [Option<GrantId>; SET_SIZE],
@@ -57,12 +60,12 @@ impl Set {
         let (clock, volume) = (Arc::<ManualClock>::default(), VolumeId(0));
         let servers = SetId(0).servers().map(|server| {
             let store = Store::open(MemoryDisk::new(), Identity { volume, server }, Options::tiny()).unwrap();
-            let mut client = sixfold_client::Config::new(volume, 1, ClientId(1 + u64::from(server.0)));
+            let mut client = sixfold_client::Config::new(volume, 1, ClientId(2 + 2 * u64::from(server.0)));
             client.host = Some(server);
             Server::new(Config { client, boot: BootId(0) }, store, clock.clone())
         });
-        let mut set =
-            Self { servers: servers.collect(), clock, events: VecDeque::new(), grants: [None; SET_SIZE] };
+        let (servers, combiners) = servers.collect();
+        let mut set = Self { servers, combiners, clock, events: VecDeque::new(), grants: [None; SET_SIZE] };
         set.wait(2 * LEASE_MAX);
         let (client, lease) = (ClientId(0), LEASE_MAX);
         let hello =
@@ -77,7 +80,7 @@ impl Set {
             InodeRequest::Relay(relay) => relay.start_by = self.clock.now() + LEASE_MAX,
             InodeRequest::Append { record, .. } => {
                 let (tenure, ticket) = (TenureId(0), OpId { time: WallTime(0), client: ClientId(0) });
-                let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
+                let lock = Lock { tenure, ticket, mode: Mode::Exclusive, manner: Manner::Firm, cells: None };
                 self.ask(|_| Some(Request::Inode(inode, InodeRequest::Lock(lock.clone()))));
                 let record = Arc::make_mut(record);
                 record.members = self.grants;
@@ -104,27 +107,38 @@ impl Set {
     /// Runs the servers until they have nothing more to say to each other.
     fn settle(&mut self) {
         loop {
-            while let Some((slot, event)) = self.events.pop_front() {
-                self.servers[slot].handle(event);
+            while let Some((machine, event)) = self.events.pop_front() {
+                if machine >= SET_SIZE || Combiner::wants(&event) {
+                    self.combiners[machine % SET_SIZE].handle(event);
+                } else {
+                    self.servers[machine].handle(event);
+                }
             }
-            (0..self.servers.len()).for_each(|slot| self.run(slot));
+            (0..2 * SET_SIZE).for_each(|machine| self.run(machine));
             if self.events.is_empty() {
                 return;
             }
         }
     }
 
-    fn run(&mut self, slot: usize) {
+    fn run(&mut self, machine: usize) {
+        let slot = machine % SET_SIZE;
         let (server, mut actions) = (&mut self.servers[slot], Vec::new());
-        server.run(&mut actions);
-        while let Some(job) = server.poll_job() {
+        if machine == slot {
+            server.run(&mut actions)
+        } else {
+            self.combiners[slot].run(&mut actions)
+        };
+        while machine == slot
+            && let Some(job) = server.poll_job()
+        {
             server.handle_done(job.run());
             server.run(&mut actions);
         }
         assert!(server.failure().is_none(), "{:?}", server.failure());
         self.events.extend(actions.into_iter().filter_map(|action| match action {
             Action::Send(to, request) if to.set() == SetId(0) => {
-                Some((to.slot(), Event::Request(LinkId(slot as u64), request)))
+                Some((to.slot(), Event::Request(LinkId(machine as u64), request)))
             }
             Action::Reply(CALLER, Reply::Inode(_, InodeReply::Granted(_, grant))) => {
                 self.grants[slot] = Some(grant.id);

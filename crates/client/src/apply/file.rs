@@ -45,6 +45,10 @@ impl View<'_> {
         // The answer shows the link count, which an intent may be about to change.
         self.wait_for_intents(None, |edit| names::hides(edit, &Look::Stat))?;
         let mut attrs = self.attrs()?;
+        let changes_access = set.mode.is_some() || set.uid.is_some() || set.gid.is_some();
+        if changes_access && self.cache.head.permits != set.permits_ended {
+            return Ok(Outcome::Permits(self.cache.head.permits));
+        }
         if let Some(size) = set.size {
             self.file()?;
             self.zero(checked_size(size)?..u64::MAX, attrs.size)?;
@@ -59,6 +63,12 @@ impl View<'_> {
             mtime: set.mtime.map_or(attrs.mtime, time),
             ..attrs
         });
+        Ok(Outcome::Attrs(shown(attrs)))
+    }
+
+    pub(super) fn permit(&mut self) -> Step<Outcome> {
+        let attrs = self.attrs()?;
+        self.head_mut().permits += 1;
         Ok(Outcome::Attrs(shown(attrs)))
     }
 

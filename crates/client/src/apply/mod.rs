@@ -156,6 +156,7 @@ impl View<'_> {
             Update::Decide(tx) => Ok(self.decide(*tx)),
             Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
             Update::Forget(txs) => Ok(self.forget(txs)),
+            Update::Permit => self.permit(),
             Update::Reserve => self.reserve(),
             Update::Reap if self.cache.is_blank() => Ok(Outcome::Done),
             Update::Reap => Ok(self.reap()),

@@ -40,8 +40,8 @@ impl Receipt {
 
 /// Whether doing this update a second time could do harm, or give another answer.
 pub(super) fn is_needed(update: &Update) -> bool {
-    use Update::{Decide, Forget, Hold, Prune, Reap, Resolve, Settle};
-    !matches!(update, Decide(_) | Resolve(..) | Forget(_) | Reap | Hold | Prune | Settle)
+    use Update::{Decide, Forget, Hold, Permit, Prune, Reap, Resolve, Settle};
+    !matches!(update, Decide(_) | Resolve(..) | Forget(_) | Reap | Hold | Permit | Prune | Settle)
 }
 
 impl View<'_> {
@@ -76,8 +76,9 @@ impl View<'_> {
     }
 
     pub(super) fn leave_receipt(&mut self, call: &Call, caller: Caller, result: &Result<Outcome>) {
-        use Outcome::{Blocked, Conflict, Fenced, Outdated};
-        let refused = matches!(result, Err(_) | Ok(Blocked(_) | Conflict(_) | Fenced(_) | Outdated));
+        use Outcome::{Blocked, Conflict, Fenced, Outdated, Permits};
+        let refused =
+            matches!(result, Err(_) | Ok(Blocked(_) | Conflict(_) | Fenced(_) | Outdated | Permits(_)));
         // A refusal is worth a record only if a stray copy of the update might yet succeed.
         if refused && !call.in_doubt {
             return;

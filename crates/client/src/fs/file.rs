@@ -5,10 +5,11 @@ use futures::future::join_all;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::item::Name;
 use sixfold_proto::message::Space;
-use sixfold_proto::op::{Allocate, Look, SetAttrs, Update};
+use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, Update};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::{DATA_CELLS, Error, IO_BYTES_MAX, InodeId, Result, SetId};
 
+use super::names::nothing_changed;
 use super::take;
 use crate::Client;
 
@@ -77,7 +78,15 @@ impl Client {
 
     /// Changes attributes, the size among them, and returns them all.
     pub async fn set_attrs(&self, inode: InodeId, set: SetAttrs) -> Result<Attrs> {
-        take!(self.update_under_file_locks(inode, Update::SetAttrs(set)).await?, Attrs)
+        let mut permits_ended = 0;
+        loop {
+            let update = Update::SetAttrs(SetAttrs { permits_ended, ..set });
+            match self.update_under_file_locks(inode, update).await? {
+                Outcome::Permits(given) => permits_ended = given,
+                outcome => return take!(outcome, Attrs),
+            }
+            self.clear_side_lock(inode).await.map_err(nothing_changed)?;
+        }
     }
 
     /// Grows a file, or zeroes part of it.

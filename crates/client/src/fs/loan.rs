@@ -2,18 +2,17 @@
 //!
 //! A directory's **attributes** are lent under its lock, and called in before that is let go.
 //!
-//! Its **name** cannot be called in safely, so it is lent under a lock of its own, which the borrower
-//! keeps until the loan has run out. Only a move or removal of that very directory asks for that lock,
-//! so whatever else happens in it, or beside it, waits for nobody. The mover asks once its intent is
-//! laid, and the intent keeps anyone from borrowing anew.
+//! Its **name** cannot be called in safely, so it is lent under the directory's side lock, which the borrower
+//! keeps until the loan has run out. Only a move or removal of that very directory asks for that lock, or a
+//! change that ends permits. So whatever else happens in it, or beside it, waits for nobody. The mover asks
+//! once its intent is laid, and the intent keeps anyone from borrowing anew.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::item::Name;
-use sixfold_proto::op::Update;
-use sixfold_proto::{InodeId, Instant, Result};
+use sixfold_proto::{InodeId, Instant, TenureId};
 
 use crate::inode::LOAN_MAX;
 use crate::{Client, Locking};
@@ -36,6 +35,8 @@ pub(super) struct Sighting {
     last: Instant,
     lookups: u32,
     is_lent: bool,
+    /// The tenure of its side lock in which no move was found under way.
+    unmoved_in: Option<TenureId>,
 }
 
 impl Client {
@@ -60,22 +61,26 @@ impl Client {
         if self.engine().shared.config.locking == Locking::PerOp || !self.is_familiar(dir, &name, found) {
             return None;
         }
-        let kept = self.engine().with_held(found.name_lock(), |lock, cx| lock.keep(cx));
+        let kept = self.engine().with_held(found.side_lock(), |lock, cx| lock.keep(cx));
         self.note_loan(found, kept.is_some());
         let Some(until) = kept else {
-            // There is nothing in it to see, but the look leaves us holding it for next time.
             let client = self.clone();
-            self.spawn(async move { _ = client.stat(found.name_lock()).await });
+            self.spawn(async move { client.share_side_lock(found).await });
             return None;
         };
-        // This waits for a move that had the lock before us, and the lookup then shows what it did.
-        self.stat(found).await.ok()?;
+        self.outwait_move(found).await?;
         (self.entry(dir, &name).await.ok()??.inode == found).then_some(until)
     }
 
-    /// Waits until no other client has the name of this directory on loan.
-    pub(super) async fn reclaim_name(&self, directory: InodeId) -> Result<()> {
-        self.update(directory.name_lock(), Update::Hold).await.map(drop)
+    /// Waits for a move that had the side lock before us. No other can happen within one shared tenure.
+    async fn outwait_move(&self, found: InodeId) -> Option<()> {
+        let tenure = self.side_tenure(found);
+        let unmoved_in = self.local().familiar.lock().get(&found)?.unmoved_in;
+        if tenure.is_none() || tenure != unmoved_in {
+            self.stat(found).await.ok()?;
+            self.local().familiar.lock().get_mut(&found)?.unmoved_in = tenure;
+        }
+        Some(())
     }
 
     /// A directory whose name has been reclaimed is a stranger again, even if it comes back to its place.
@@ -101,6 +106,7 @@ impl Client {
             last: now,
             lookups: 0,
             is_lent: false,
+            unmoved_in: None,
         };
         let seen = familiar.entry(found).or_insert_with(|| first(FAMILIAR_AFTER));
         if seen.place != place {

@@ -37,11 +37,29 @@ pub struct NewInode {
 impl Client {
     /// What a name leads to.
     pub async fn lookup(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
+        self.find(dir, name, |inode| self.stat(inode)).await
+    }
+
+    /// What a name leads to, with only a [`glance`](Self::glance) at its attributes.
+    pub async fn lookup_at_a_glance(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
+        self.find(dir, name, |inode| self.glance(inode)).await
+    }
+
+    async fn find<F>(
+        &self,
+        dir: InodeId,
+        name: Name,
+        attrs: impl Fn(InodeId) -> F,
+    ) -> Result<(InodeId, Attrs)>
+    where
+        F: Future<Output = Result<Attrs>>,
+    {
         let found = self.entry(dir, &name).await?;
         self.leave_hint(dir, &name, found);
         let mut entry = found.ok_or(Error::NotFound)?;
+        self.foresee_neighbours(dir, entry.inode);
         loop {
-            match self.stat(entry.inode).await {
+            match attrs(entry.inode).await {
                 // It may have been replaced, and deleted, since we looked.
                 Err(gone @ Error::Gone(_)) => {
                     if std::mem::replace(&mut entry, self.existing(dir, &name).await?) == entry {
@@ -70,7 +88,7 @@ impl Client {
         if new.target.len() > TARGET_BYTES_MAX {
             return Err(Error::NameTooLong);
         }
-        let parent = self.stat(dir).await.map_err(not_found_if_gone)?;
+        let parent = self.glance(dir).await.map_err(not_found_if_gone)?;
         let NewInode { kind, mode, uid, gid, device, target } = new;
         let born = Attrs::new(kind, mode & 0o7777, self.engine().shared.clock.wall());
         let mut attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };

@@ -114,9 +114,21 @@ impl Client {
         directories.for_each(|(entry, from, to)| transaction.move_directory(entry.inode, from, to));
 
         // Anything else that moves changes only its ctime, which need not wait for the commit.
-        let touches =
-            moves.iter().map(|(entry, ..)| self.update(entry.inode, Update::SetAttrs(SetAttrs::default())));
+        let has_time = self.is_hot(from.dir) || self.is_hot(to.dir);
+        let touches = moves.iter().map(|(entry, ..)| self.touch(entry.inode, has_time));
         join(self.transact(&transaction), join_all(touches)).await.0
+    }
+
+    /// A hot directory makes the rename wait for a combiner anyway. Then the file's may as well do the
+    /// work, which takes one message instead of six, and no lock.
+    async fn touch(&self, inode: InodeId, has_time: bool) {
+        if has_time {
+            self.engine().leave_to_combiner(inode);
+        }
+        _ = self.update(inode, Update::SetAttrs(SetAttrs::default())).await;
+        if has_time {
+            self.engine().leave_to_combiner(inode);
+        }
     }
 
     /// Whether both names are as seen at one moment. Looking again would not show that, since between

@@ -201,7 +201,7 @@ impl Client {
                 });
             }
             if loses_name {
-                self.reclaim_name(inode).await.map_err(nothing_changed)?;
+                self.clear_side_lock(inode).await.map_err(nothing_changed)?;
             }
         }
         let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sixfold_proto::head::Attrs;
+use sixfold_proto::message::Mode;
 use sixfold_proto::{Instant, READ_QUORUM, Stamp, TenureId};
 
 use super::tenure::Tenure;
@@ -41,6 +42,12 @@ impl Inode {
         let (until, _) = self.guaranteed_until(cx)?;
         self.loans.kept_until = self.loans.kept_until.max(until);
         Some(until)
+    }
+
+    /// The present tenure, if it is a shared one that surely stands.
+    pub(crate) fn shared_tenure(&self, cx: &Context) -> Option<TenureId> {
+        let is_shared = self.tenure.as_ref()?.lock.mode == Mode::Shared;
+        self.guaranteed_until(cx).filter(|_| is_shared).map(|(_, tenure)| tenure)
     }
 
     pub(crate) fn is_kept(&self, now: Instant) -> bool {

@@ -29,7 +29,7 @@ use sixfold_proto::head::Life;
 use sixfold_proto::item::{Entry, Family, Key};
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime, wire};
+use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, Stamp, WallTime, wire};
 
 use self::combine::Heat;
 use self::commit::Pipeline;
@@ -44,6 +44,7 @@ use crate::cache::Cache;
 use crate::call::Call;
 use crate::ids::Ids;
 use crate::session::Sessions;
+use crate::waves::Waves;
 use crate::{Config, Locking, Stats};
 
 /// A call that has taken this long may be waiting for a server that has stopped.
@@ -63,6 +64,7 @@ pub(crate) struct Context<'a> {
     pub(crate) sessions: &'a mut Sessions,
     pub(crate) ids: &'a mut Ids,
     pub(crate) stats: &'a mut Stats,
+    pub(crate) waves: &'a mut Waves,
 }
 
 pub(crate) struct Inode {
@@ -170,6 +172,20 @@ impl Inode {
             Life::Alive(attrs) => attrs.links == 0 && self.tenure.is_none(),
             Life::Gone => true,
         }
+    }
+
+    /// Whether it has never had its lock, nor heard from a combiner, and is not about to.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.cache.stamp == Stamp::ZERO && self.tenure.is_none() && !self.is_hot() && !self.has_calls()
+    }
+
+    /// The inodes in a directory, if we hold it and have all its entries, and they are few enough.
+    pub(crate) fn children_at_hand(&self, limit: usize) -> Option<Vec<InodeId>> {
+        let keys = Family::Entry.keys();
+        let (entries, None) = self.cache.items(&keys) else { return None };
+        let children = entries.filter_map(|(_, value)| Some(wire::decode::<Entry>(value).ok()?.inode));
+        Some(children.take(limit + 1).collect())
+            .filter(|all: &Vec<_>| all.len() <= limit && self.tenure.is_some())
     }
 
     /// Roughly the memory that it takes.

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sixfold_proto::message::{InodeRequest, Mode, Relay, Relayed};
-use sixfold_proto::op::Update;
-use sixfold_proto::{Instant, SET_SIZE, TenureId};
+use sixfold_proto::head::Attrs;
+use sixfold_proto::message::{InodeRequest, Manner, Mode, Relay, Relayed};
+use sixfold_proto::op::{Look, Op, Outcome, Update};
+use sixfold_proto::{Error, Instant, Result, SET_SIZE, TenureId};
 
 use super::tenure::Seat;
 use super::{Context, Inode};
@@ -36,6 +37,8 @@ pub(super) struct Relays {
     /// By serial. Only the answer to a call's latest try is heeded.
     sent: BTreeMap<u64, Sent>,
     shunned_until: [Instant; SET_SIZE],
+    /// The attributes that a combiner last gave, unless we have had the lock since.
+    pub(super) last_seen: Option<Box<Attrs>>,
 }
 
 struct Sent {
@@ -53,9 +56,32 @@ impl Relays {
     pub(super) fn calls(&self) -> impl Iterator<Item = &Call> {
         self.sent.values().map(|sent| &sent.call)
     }
+
+    /// The size must never fall behind our own changes, for the kernel would cut its mappings short.
+    fn note_seen(&mut self, call: &Call, result: &Result<Outcome>) {
+        match (call.update(), result, &mut self.last_seen) {
+            (_, Ok(Outcome::Attrs(attrs)), seen) => *seen = Some(Box::new(*attrs)),
+            (Some(Update::Write { data, .. }), Ok(Outcome::Number(start)), Some(seen)) => {
+                seen.size = seen.size.max(start.saturating_add(data.len() as u64));
+            }
+            (Some(Update::Allocate(_)), ..) | (_, Err(Error::Gone(_)), _) => self.last_seen = None,
+            _ => {}
+        }
+    }
 }
 
 impl Inode {
+    pub(crate) fn is_hot(&self) -> bool {
+        self.relays.hot
+    }
+
+    /// The attributes of a hot inode as we last saw them, unless a file's newer size is on its way.
+    pub(crate) fn last_seen(&self) -> Option<Attrs> {
+        let awaited =
+            !self.id.is_directory() && self.relays.calls().any(|call| call.op == Op::Look(Look::Stat));
+        self.relays.last_seen.as_deref().copied().filter(|_| self.relays.hot && !awaited)
+    }
+
     /// Whether the waiting calls could all go to a combiner.
     pub(super) fn would_relay(&self, cx: &Context) -> bool {
         let relayable = |call: &Call| {
@@ -64,7 +90,7 @@ impl Inode {
                 && cx.now + SURELY_OVER < call.deadline
         };
         cx.config.locking == Locking::Combine
-            && !(self.relays.insist || self.needs_takeover || self.id.is_name_lock())
+            && !(self.relays.insist || self.needs_takeover || self.id.is_side_lock())
             && cx.sessions.has_quorum(self.id.set(), Mode::Exclusive)
             && self.queue.iter().all(relayable)
             && self.combiner(cx).is_some()
@@ -72,11 +98,20 @@ impl Inode {
 
     pub(super) fn handle_hot(&mut self, cx: &mut Context, slot: usize, id: TenureId) {
         let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.lock.tenure == id) else { return };
-        if tenure.is_asking() {
+        if tenure.lock.manner == Manner::IfFree {
+            self.stop_foreseeing(cx);
+        } else if tenure.is_asking() {
             (self.relays.hot, self.ticket) = (true, None);
             self.release(cx);
         } else {
             tenure.seats[slot] = Seat::default();
+        }
+    }
+
+    pub(crate) fn leave_to_combiner(&mut self, cx: &mut Context) {
+        if !self.is_busy() {
+            (self.relays.hot, self.relays.insist) = (true, false);
+            self.release(cx);
         }
     }
 
@@ -112,6 +147,7 @@ impl Inode {
         match relayed {
             Relayed::Done { result, quiet } => {
                 (self.relays.hot, self.relays.insist) = (!quiet, quiet);
+                self.relays.note_seen(&call, &result);
                 call.answer(cx, result);
             }
             Relayed::BelowFloor(floor) if !call.in_doubt => {

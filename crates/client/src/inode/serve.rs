@@ -28,9 +28,13 @@ impl Inode {
                 _ => {
                     self.overtake(cx);
                     while !self.queue.is_empty() {
-                        if self.run_batch(cx, self.members(cx), usize::MAX) == 0 {
+                        let members = self.members(cx).filter(|_| cx.waves.is_leaving(cx.now));
+                        if self.run_batch(cx, members, usize::MAX) == 0 {
                             break;
                         }
+                    }
+                    if !self.queue.is_empty() && !cx.waves.is_leaving(cx.now) {
+                        cx.waves.wait(self.id);
                     }
                     self.send_deferred_if_due(cx);
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sixfold_proto::head::Head;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Manner, Mode, Reply, Request};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Change, Record, Spare};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
@@ -40,7 +40,7 @@ impl Bench {
         let mut client = sixfold_client::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
-        let server = Server::new(Config { client, boot: BootId(1) }, store, clock.clone());
+        let (server, _) = Server::new(Config { client, boot: BootId(1) }, store, clock.clone());
         let mut bench = Self { server, clock, starting, asked: Vec::new() };
         bench.pass(2 * LEASE_MAX);
         bench
@@ -112,7 +112,7 @@ impl Bench {
 
 pub(crate) fn lock(client: u64) -> Request {
     let (tenure, ticket) = (TenureId(client), OpId { time: WallTime(0), client: ClientId(client) });
-    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
+    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, manner: Manner::Firm, cells: None };
     Request::Inode(INODE, InodeRequest::Lock(lock))
 }
 

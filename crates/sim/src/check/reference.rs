@@ -25,6 +25,7 @@ struct Inode {
     directory: bool,
     contents: Contents,
     xattr: Option<Ink>,
+    group: u32,
 }
 
 impl Reference {
@@ -128,11 +129,12 @@ impl Reference {
     /// Whether `call`, which is not refused, gives `output`.
     fn gives(&self, call: &Call, output: &Output) -> bool {
         let tag = call.subject().tag;
-        let Inode { directory, contents, xattr } = &*self.inodes[&tag];
+        let Inode { directory, contents, xattr, group } = &*self.inodes[&tag];
         match (call, output) {
             (Call::Stat(_), Output::Stat { size, links }) => {
                 (*directory || *size == contents.size) && *links == self.links(tag)
             }
+            (Call::Glance(_), Output::Group(seen)) => seen == group,
             (Call::Read(_, bytes), Output::Bytes(seen)) => contents.gives(bytes, seen),
             (Call::Xattr(_), Output::Bytes(seen)) => xattr.is_some_and(|ink| ink.as_slice() == seen),
             (Call::Append(..), Output::Offset(offset)) => *offset == contents.size,
@@ -154,6 +156,7 @@ impl Reference {
             }
             Call::Truncate(file, size) => self.inode_mut(file).contents.truncate(*size),
             Call::Punch(file, bytes) => self.inode_mut(file).contents.punch(bytes.clone()),
+            Call::SetGroup(it, group) => self.inode_mut(it).group = *group,
             Call::SetXattr(it, ink) => self.inode_mut(it).xattr = Some(*ink),
             Call::Create(at, tag, kind) => {
                 let inode = Inode { directory: *kind == Kind::Directory, ..Inode::default() };
@@ -170,7 +173,7 @@ impl Reference {
                 }
             }
             Call::Stat(_) | Call::Read(..) | Call::Xattr(_) | Call::Lookup(_) | Call::List(_) => {}
-            Call::Prune(_) => {}
+            Call::Glance(_) | Call::Prune(_) => {}
         }
         self
     }

@@ -45,7 +45,7 @@ impl Task {
 pub(super) enum Cue {
     Turn(TaskId),
     /// A client looks at something, in the gap between two bursts.
-    Glance(NodeId),
+    Peek(NodeId),
     Strike(Fault, NodeId),
     Remedy(Remedy),
     Nothing,
@@ -60,7 +60,7 @@ impl Run {
             self.plan_faults(burst == eventful);
             let gap =
                 if self.rng.one_in(4) { self.rng.millis(1_000..5_000) } else { self.rng.millis(5..1_000) };
-            self.plan_glances(gap);
+            self.plan_peeks(gap);
             self.pass(gap)?;
         }
         self.world.trap = None;
@@ -92,16 +92,16 @@ impl Run {
     }
 
     /// Without these, nobody would be looking at the moment when a lease ends or a late message lands.
-    fn plan_glances(&mut self, gap: Duration) {
-        let glances = self.plan.glances_per_second * gap.as_millis() as u32 / 1000;
-        for _ in 0..glances {
+    fn plan_peeks(&mut self, gap: Duration) {
+        let peeks = self.plan.peeks_per_second * gap.as_millis() as u32 / 1000;
+        for _ in 0..peeks {
             let node = self.any_client();
             let wait = Duration::from_nanos(self.rng.u64(..gap.as_nanos() as u64));
-            self.cues.book(self.world.now() + wait, Cue::Glance(node));
+            self.cues.book(self.world.now() + wait, Cue::Peek(node));
         }
     }
 
-    fn glance(&mut self, node: NodeId) {
+    fn peek(&mut self, node: NodeId) {
         let idle = |id: &TaskId| self.tasks[*id].node == node && !self.history.is_running(*id);
         if let Some(id) = (0..self.tasks.len()).rfind(idle) {
             if self.tasks[id].credit == 0 {
@@ -167,14 +167,14 @@ impl Run {
     pub(super) fn follow(&mut self, cue: Cue) {
         match cue {
             Cue::Turn(task) => self.take_turn(task),
-            Cue::Glance(node) => self.glance(node),
+            Cue::Peek(node) => self.peek(node),
             Cue::Strike(fault, node) => self.strike(fault, node),
             Cue::Remedy(remedy) => {
                 self.world.note(format_args!("remedy: {remedy:?}"));
                 let resumed = if let Remedy::Resume(node) = remedy { Some(node) } else { None };
                 remedy.apply(&mut self.world);
                 // A client that wakes must not answer from what it knew before.
-                resumed.into_iter().for_each(|node| self.glance(node));
+                resumed.into_iter().for_each(|node| self.peek(node));
             }
             Cue::Nothing => {}
         }

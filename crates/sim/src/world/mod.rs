@@ -22,7 +22,7 @@ use self::clock::{MachineClock, TrueTime};
 pub(crate) use self::drive::Damage;
 use self::drive::Drive;
 use self::network::{Network, Notice};
-use self::node::{Node, Process};
+use self::node::{Node, Process, node_of};
 pub(crate) use self::trap::{Bait, Trap};
 use crate::dice::Dice;
 use crate::fault::Fault;
@@ -215,7 +215,7 @@ impl World {
         if let Some((other, earlier)) = *budget {
             // A server cannot know of flipped bits until it has read them all.
             let Node { process, drive, .. } = &self.nodes[other];
-            let level = matches!(process, Some(Process::Server(server)) if server.health().is_level());
+            let level = matches!(process, Some(Process::Server(server, _)) if server.health().is_level());
             if other != server && !(level && drive.damage.is_none() && earlier != Damage::FlippedBits) {
                 return;
             }
@@ -246,7 +246,7 @@ impl World {
                 if from != id && matches!(event, Event::Reply(..)) {
                     self.nodes[from].heard = now;
                 }
-                self.nodes[id].process.as_mut().expect("checked above").machine().handle(event);
+                self.nodes[id].process.as_mut().expect("checked above").handle(event);
             }
         }
         match self.nodes[id].run(now) {
@@ -265,7 +265,7 @@ impl World {
             }
             self.watch(id, &action);
             if let Action::Connect(server) = action {
-                let Node { process, stop, .. } = &self.nodes[usize::from(server.0)];
+                let Node { process, stop, .. } = &self.nodes[node_of(server)];
                 self.network.connect(id, server, process.is_none().then(|| stop.notice()));
             } else {
                 self.network.perform(id, action);

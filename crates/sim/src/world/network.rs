@@ -13,6 +13,7 @@ use sixfold_proto::machine::{Action, Event, LinkId};
 
 use super::NodeId;
 use super::clock::TrueTime;
+use super::node::node_of;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 
@@ -28,6 +29,8 @@ impl SocketId {
 
 struct Socket {
     node: NodeId,
+    /// The id by which the caller knows the server.
+    called: ServerId,
     /// Its node has not closed it, nor heard of its end.
     open: bool,
     /// Nothing more that is sent to it will arrive.
@@ -70,8 +73,14 @@ impl Network {
     /// Opens a connection. With a `refusal`, nobody is listening.
     pub(super) fn connect(&mut self, from: NodeId, server: ServerId, refusal: Option<Notice>) {
         let caller = SocketId(self.sockets.len());
-        for node in [from, server.0.into()] {
-            self.sockets.push(Socket { node, open: true, severed: false, inbound: VecDeque::new() });
+        for node in [from, node_of(server)] {
+            self.sockets.push(Socket {
+                node,
+                called: server,
+                open: true,
+                severed: false,
+                inbound: VecDeque::new(),
+            });
         }
         self.calls.insert((from, server), caller);
         if let Some(notice) = refusal {
@@ -94,7 +103,8 @@ impl Network {
                 }
             }
             Action::Reply(link, reply) => {
-                self.send(SocketId(link.0 as usize), Event::Reply(ServerId(from as u16), reply));
+                let socket = SocketId(link.0 as usize);
+                self.send(socket, Event::Reply(self.sockets[socket.0].called, reply));
             }
             Action::Close(link) => self.close(SocketId(link.0 as usize), Notice::Soon),
         }
@@ -211,7 +221,7 @@ impl Network {
             inbound.truncate(self.rng.usize(..=inbound.len()));
         }
         let end = match socket.0 % 2 {
-            0 => Event::Lost(ServerId(self.sockets[socket.peer().0].node as u16)),
+            0 => Event::Lost(self.sockets[socket.0].called),
             _ => Event::Closed(LinkId(socket.0 as u64)),
         };
         let delay = match notice {

@@ -6,27 +6,64 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_client::{Client, Config};
-use sixfold_proto::machine::{Action, Machine};
-use sixfold_proto::{BootId, ClientId, InodeId};
-use sixfold_server::Server;
+use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::{BootId, ClientId, InodeId, Instant, ServerId};
+use sixfold_server::{Combiner, Server};
 use sixfold_store::{Identity, Options, Store};
 
-use super::Stop;
 use super::clock::MachineClock;
 use super::drive::Drive;
 use super::network::SocketId;
+use super::{NodeId, Stop};
 use crate::tally::Tally;
 
 pub(super) enum Process {
     Client(Client),
-    Server(Box<Server>),
+    Server(Box<Server>, Combiner),
+}
+
+/// A combiner has connections of its own. To the network, it calls each server by an id with this bit set.
+const BY_COMBINER: u16 = 1 << 15;
+
+/// The node that a call to `server` reaches.
+pub(super) fn node_of(server: ServerId) -> NodeId {
+    usize::from(server.0 & !BY_COMBINER)
 }
 
 impl Process {
-    pub(super) fn machine(&mut self) -> &mut dyn Machine {
+    pub(super) fn handle(&mut self, mut event: Event) {
         match self {
-            Self::Client(client) => client,
-            Self::Server(server) => &mut **server,
+            Self::Client(client) => client.handle(event),
+            Self::Server(server, combiner) => {
+                if let Event::Reply(called, _) | Event::Lost(called) = &mut event
+                    && called.0 & BY_COMBINER != 0
+                {
+                    called.0 &= !BY_COMBINER;
+                    combiner.handle(event);
+                } else if Combiner::wants(&event) {
+                    combiner.handle(event);
+                } else {
+                    server.handle(event);
+                }
+            }
+        }
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        match self {
+            Self::Client(client) => client.run(actions),
+            Self::Server(server, combiner) => {
+                let (server_due, from) = (server.run(actions), actions.len());
+                let combiner_due = combiner.run(actions);
+                for action in &mut actions[from..] {
+                    if let Action::Connect(called) | Action::Send(called, _) | Action::Disconnect(called) =
+                        action
+                    {
+                        called.0 |= BY_COMBINER;
+                    }
+                }
+                server_due.min(combiner_due)
+            }
         }
     }
 
@@ -37,7 +74,7 @@ impl Process {
                 client.halt();
                 tally.add_fields("client", &client.stats());
             }
-            Self::Server(server) => {
+            Self::Server(server, _) => {
                 let stats = server.stats();
                 tally.add_fields("server", &stats);
                 tally.add_fields("client", &stats.client);
@@ -102,23 +139,24 @@ impl Node {
         let identity = Identity { volume: config.volume, server };
         let store = Store::open(self.drive.disk.clone(), identity, Options::tiny());
         let config = sixfold_server::Config { client: config, boot: BootId(rng.u32(..)) };
-        let server = Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
-        self.process = Some(Process::Server(Box::new(server)));
+        let (server, combiner) =
+            Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
+        self.process = Some(Process::Server(Box::new(server), combiner));
         Ok(())
     }
 
     /// Runs the process once, and its disk. An error is one that a server stops with.
     pub(super) fn run(&mut self, now: Duration) -> Result<(), String> {
         let Some(process) = &mut self.process else { return Ok(()) };
-        if let Process::Server(server) = process {
+        if let Process::Server(server, _) = process {
             while let Some(done) = self.drive.poll_done(now) {
                 server.handle_done(done);
             }
         }
         let mut actions = Vec::from(std::mem::take(&mut self.unsent));
-        self.wake = self.clock.true_time_of(process.machine().run(&mut actions));
+        self.wake = self.clock.true_time_of(process.run(&mut actions));
         self.unsent = actions.into();
-        let Process::Server(server) = process else { return Ok(()) };
+        let Process::Server(server, _) = process else { return Ok(()) };
         while let Some(job) = server.poll_job() {
             self.drive.submit(job, now);
         }

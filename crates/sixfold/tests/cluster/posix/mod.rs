@@ -4,6 +4,7 @@ mod attributes;
 mod contents;
 mod directories;
 mod file_locks;
+mod hot;
 mod outages;
 mod programs;
 mod races;

@@ -1,0 +1,98 @@
+//! Knowing who may use a hot inode, without asking its combiner.
+//!
+//! The kernel wants an inode's attributes at each step of a path, if only to check permissions. Those of a
+//! hot inode cannot be cached, for its times keep changing. Its mode, owner and group hardly ever do, so a
+//! client may have a **permit** to trust them for one tenure of the inode's side lock.
+//!
+//! The client takes the side lock first, and then has the inode count the permit. Whoever changes the mode,
+//! owner or group reads that count, takes the side lock from everybody, and makes the change only if the
+//! count is still the same. Nothing is left to tidy if either of them dies.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use sixfold_proto::head::Attrs;
+use sixfold_proto::op::{Outcome, Update};
+use sixfold_proto::{InodeId, Instant, Result, TenureId};
+
+use crate::Client;
+
+/// A permit costs about as much as this many round trips to a combiner.
+const MISSES_MIN: u32 = 4;
+/// A client asks no more often than this, so that a change of permissions soon finds the count unchanged.
+const ASK_EVERY: Duration = Duration::from_secs(5);
+const PERMITS_MAX: usize = 4096;
+
+pub(super) type Permits = FxHashMap<InodeId, Permit>;
+
+#[derive(Default)]
+pub(super) struct Permit {
+    /// The tenure of the side lock, and the attributes that came with the permit.
+    given: Option<(TenureId, Attrs)>,
+    misses: u32,
+    ask_at: Instant,
+}
+
+impl Client {
+    /// Whether calls on an inode go to a combiner at present, so that even a stat is a round trip.
+    pub fn is_hot(&self, inode: InodeId) -> bool {
+        self.engine().with_held(inode, |inode, _| inode.is_hot().then_some(())).is_some()
+    }
+
+    /// Like [`stat`](Self::stat), but only the mode, owner and group are sure to be current. The rest may be
+    /// as this client last saw them, even if the inode has been deleted since.
+    pub async fn glance(&self, inode: InodeId) -> Result<Attrs> {
+        let last_seen = self.engine().with_held(inode, |inode, _| inode.last_seen());
+        match last_seen.and_then(|seen| Some((seen, self.permitted(inode)?))) {
+            Some((seen, Attrs { mode, uid, gid, .. })) => {
+                self.engine().shared.stats.glances += 1;
+                Ok(Attrs { mode, uid, gid, ..seen })
+            }
+            None => self.stat(inode).await,
+        }
+    }
+
+    /// The tenure in which we share an inode's side lock. Our own exclusive tenure is no use: it would
+    /// carry on through our own change.
+    pub(super) fn side_tenure(&self, inode: InodeId) -> Option<TenureId> {
+        self.engine().with_held(inode.side_lock(), |lock, cx| lock.shared_tenure(cx))
+    }
+
+    /// There is nothing in a side lock to see, but a look leaves us holding it.
+    pub(super) async fn share_side_lock(&self, inode: InodeId) {
+        _ = self.stat(inode.side_lock()).await;
+    }
+
+    /// Waits until no other client has a permit for this inode, or its name on loan.
+    pub(super) async fn clear_side_lock(&self, inode: InodeId) -> Result<()> {
+        self.update(inode.side_lock(), Update::Hold).await.map(drop)
+    }
+
+    /// The attributes that came with a permit that still stands. Without one, it may ask for the next.
+    fn permitted(&self, inode: InodeId) -> Option<Attrs> {
+        let (now, tenure) = (self.now(), self.side_tenure(inode));
+        let permits = &mut *self.local().permits.lock();
+        if permits.len() >= PERMITS_MAX {
+            permits.clear();
+        }
+        let permit = permits.entry(inode).or_default();
+        if let Some((_, attrs)) = permit.given.filter(|(given, _)| Some(*given) == tenure) {
+            return Some(attrs);
+        }
+        permit.misses += 1;
+        if permit.misses >= MISSES_MIN && now >= permit.ask_at {
+            (permit.misses, permit.ask_at) = (0, now + ASK_EVERY);
+            self.spawn(self.clone().ask_for_permit(inode));
+        }
+        None
+    }
+
+    async fn ask_for_permit(self, inode: InodeId) {
+        self.share_side_lock(inode).await;
+        if let Some(tenure) = self.side_tenure(inode)
+            && let Ok(Outcome::Attrs(attrs)) = self.update(inode, Update::Permit).await
+        {
+            self.local().permits.lock().entry(inode).or_default().given = Some((tenure, attrs));
+        }
+    }
+}

@@ -37,8 +37,6 @@ pub(crate) struct Call {
 enum Origin {
     Own(oneshot::Sender<Result<Outcome>>),
     Guest(Guest),
-    /// Nobody has asked yet. It is made only for the lock that it leaves behind.
-    Foreseen,
 }
 
 /// Another client, for which this one runs a call.
@@ -64,10 +62,6 @@ impl Call {
     pub(crate) fn own(cx: &mut Context, op: Op) -> (Self, oneshot::Receiver<Result<Outcome>>) {
         let ((reply, answer), id) = (oneshot::channel(), cx.ids.op(cx.wall));
         (Self::new(id, op, cx, Origin::Own(reply)), answer)
-    }
-
-    pub(crate) fn foreseen(cx: &mut Context) -> Self {
-        Self::new(cx.ids.op(cx.wall), Op::Look(Look::Stat), cx, Origin::Foreseen)
     }
 
     pub(crate) fn for_guest(
@@ -108,10 +102,6 @@ impl Call {
         if let Origin::Guest(guest) = self.origin { Some(guest) } else { None }
     }
 
-    pub(crate) fn is_foreseen(&self) -> bool {
-        matches!(self.origin, Origin::Foreseen)
-    }
-
     pub(crate) fn update(&self) -> Option<&Update> {
         match &self.op {
             Op::Look(_) | Op::Supposing(..) => None,
@@ -143,7 +133,6 @@ impl Call {
             // A caller that has gone away needs no answer.
             Origin::Own(reply) => _ = reply.send(result),
             Origin::Guest(guest) => guest.tell(cx, Relayed::Done { result, quiet: guest.quiet }),
-            Origin::Foreseen => {}
         }
     }
 }

@@ -109,20 +109,6 @@ impl Engine {
         inode.submit_for_guest(&mut cx, link, relay);
     }
 
-    /// Whether an inode has been used lately, or is being foreseen.
-    pub(crate) fn knows(&self, id: InodeId) -> bool {
-        self.inodes.get(&id).is_some_and(|inode| !inode.is_unused())
-    }
-
-    /// Takes the lock of an inode that we do not know, if it is free.
-    pub(crate) fn foresee(&mut self, id: InodeId) {
-        if !self.knows(id) {
-            let (inode, mut cx) = self.touch(id);
-            cx.stats.foreseen += 1;
-            inode.submit(Call::foreseen(&mut cx));
-        }
-    }
-
     /// Treats an inode as hot, until a combiner says otherwise.
     pub(crate) fn leave_to_combiner(&mut self, id: InodeId) {
         let (inode, mut cx) = self.touch(id);

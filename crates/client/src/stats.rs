@@ -31,8 +31,6 @@ counts! {
     calls,
     /// Requests for a lock.
     tenures,
-    /// Those of them for files that nobody had asked for yet.
-    foreseen,
     /// Locks given up because somebody else waited.
     handoffs,
     /// Operations handed to a combiner.

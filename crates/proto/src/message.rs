@@ -111,21 +111,10 @@ pub struct Lock {
     pub ticket: OpId,
     /// Whether others may hold it too.
     pub mode: Mode,
-    /// When the request should be turned away.
-    pub manner: Manner,
+    /// The client would rather relay its operations than join a fight.
+    pub polite: bool,
     /// Cells that the client will need first. The grant brings them if they are in memory.
     pub cells: Option<Needed>,
-}
-
-/// How much a client wants a lock that others have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Manner {
-    /// It will wait for its turn.
-    Firm,
-    /// It would rather relay its operations than join a fight.
-    Polite,
-    /// It has no use for the lock yet, and would not have anyone recalled for it.
-    IfFree,
 }
 
 /// A few stripes that a waiter needs.
@@ -250,7 +239,7 @@ pub struct Space {
 pub enum InodeReply {
     /// The lock is the client's, as far as this server is concerned.
     Granted(TenureId, Box<Grant>),
-    /// A request that was not firm is turned away, because others have the lock or are fighting over it.
+    /// A polite request is turned away, because the lock is being fought over.
     Hot(TenureId),
     /// Answers the relay with this number.
     Relayed(u64, Relayed),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use sixfold_proto::activity::Claim;
 use sixfold_proto::head::Life;
 use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Grant, InodeReply, Lock, Manner, Mode, Needed};
+use sixfold_proto::message::{Grant, InodeReply, Lock, Mode, Needed};
 use sixfold_proto::runs::stripes_of;
 use sixfold_proto::{GrantId, InodeId, Instant, OpId};
 
@@ -84,16 +84,11 @@ impl Core {
         let Some(session) = self.sessions.get_mut(link) else { return };
         let lock = self.locks.entry(inode).or_default();
         let conflicts = !(lock.waiters.is_empty() && lock.admits(request.mode));
-        if conflicts && request.manner != Manner::IfFree {
+        if conflicts {
             let streak = if self.now - lock.conflict_at < COOL_AFTER { lock.conflicts } else { 0 };
             (lock.conflicts, lock.conflict_at) = (streak.saturating_add(1), self.now);
         }
-        let unwelcome = match request.manner {
-            Manner::Firm => false,
-            Manner::Polite => lock.conflicts >= HOT_CONFLICTS || lock.is_with_a_server(),
-            Manner::IfFree => true,
-        };
-        if conflicts && unwelcome {
+        if conflicts && request.polite && (lock.conflicts >= HOT_CONFLICTS || lock.is_with_a_server()) {
             self.stats.turned_away += 1;
             return self.reply_about(link, inode, InodeReply::Hot(request.tenure));
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Manner, Mode, Reply, Request};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
     BootId, ClientId, Clock, GrantId, InodeId, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId, WallTime,
@@ -80,7 +80,7 @@ impl Set {
             InodeRequest::Relay(relay) => relay.start_by = self.clock.now() + LEASE_MAX,
             InodeRequest::Append { record, .. } => {
                 let (tenure, ticket) = (TenureId(0), OpId { time: WallTime(0), client: ClientId(0) });
-                let lock = Lock { tenure, ticket, mode: Mode::Exclusive, manner: Manner::Firm, cells: None };
+                let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
                 self.ask(|_| Some(Request::Inode(inode, InodeRequest::Lock(lock.clone()))));
                 let record = Arc::make_mut(record);
                 record.members = self.grants;

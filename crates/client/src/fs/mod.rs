@@ -8,7 +8,6 @@ mod file_lock;
 mod hints;
 mod loan;
 mod names;
-mod neighbours;
 mod permit;
 mod rename;
 mod transaction;
@@ -31,7 +30,6 @@ pub(crate) struct Local {
     clearing: parking_lot::Mutex<clearing::Clearing>,
     hints: parking_lot::Mutex<hints::Hints>,
     familiar: parking_lot::Mutex<loan::Familiar>,
-    foresight: parking_lot::Mutex<neighbours::Foresight>,
     permits: parking_lot::Mutex<permit::Permits>,
 }
 

@@ -57,7 +57,6 @@ impl Client {
         let found = self.entry(dir, &name).await?;
         self.leave_hint(dir, &name, found);
         let mut entry = found.ok_or(Error::NotFound)?;
-        self.foresee_neighbours(dir, entry.inode);
         loop {
             match attrs(entry.inode).await {
                 // It may have been replaced, and deleted, since we looked.

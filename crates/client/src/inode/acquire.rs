@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sixfold_proto::head::{Head, Life};
-use sixfold_proto::message::{InodeReply, InodeRequest, Lock, Manner, Mode};
+use sixfold_proto::message::{InodeReply, InodeRequest, Lock, Mode};
 use sixfold_proto::record::Standing;
 use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
 
@@ -101,13 +101,6 @@ impl Inode {
         }
     }
 
-    /// A lock that was only foreseen is worth no trouble. Real calls that have come meanwhile ask again.
-    pub(super) fn stop_foreseeing(&mut self, cx: &mut Context) {
-        self.queue.retain(|call| !call.is_foreseen());
-        self.ticket = None;
-        self.release(cx);
-    }
-
     pub(super) fn back_off(&mut self, cx: &mut Context) {
         self.release(cx);
         self.retry_at = cx.now + BACK_OFF;
@@ -126,13 +119,8 @@ impl Inode {
         self.relays.last_seen = None;
         self.fetches.cancel();
         let ticket = *self.ticket.get_or_insert_with(|| cx.ids.op(cx.wall));
-        let manner = match () {
-            _ if self.queue.iter().all(Call::is_foreseen) => Manner::IfFree,
-            _ if self.would_relay(cx) => Manner::Polite,
-            _ => Manner::Firm,
-        };
-        let cells = self.first_needed(cx);
-        let lock = Lock { tenure: cx.ids.tenure(), ticket, mode, manner, cells };
+        let (polite, cells) = (self.would_relay(cx), self.first_needed(cx));
+        let lock = Lock { tenure: cx.ids.tenure(), ticket, mode, polite, cells };
         self.tenure = Some(Box::new(Tenure::new(lock, self.id.set())));
     }
 
@@ -178,8 +166,6 @@ impl Inode {
             self.begin_serving(agreed.saved);
         } else if !all_in && cx.now - *disagreeing_since.get_or_insert(cx.now) < GRACE {
             self.stand_aside(cx);
-        } else if tenure.lock.manner == Manner::IfFree {
-            self.stop_foreseeing(cx);
         } else if exclusive {
             self.begin_takeover(cx);
         } else if cx.config.read_only {
@@ -227,7 +213,7 @@ impl Inode {
         let Some(tenure) = &mut self.tenure else { return };
         (tenure.phase, tenure.recalled_at) = (Phase::Serving, None);
         self.queue.iter_mut().for_each(|call| call.blocked = false);
-        (tenure.lock.manner, tenure.lock.cells) = (Manner::Firm, None);
+        (tenure.lock.polite, tenure.lock.cells) = (false, None);
         (self.ticket, self.needs_takeover, self.relays.insist) = (None, false, false);
         if saved {
             let known = tenure.held().any(|(_, held)| held.standing.saved == tenure.start);

@@ -29,7 +29,7 @@ use sixfold_proto::head::Life;
 use sixfold_proto::item::{Entry, Family, Key};
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, Stamp, WallTime, wire};
+use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime, wire};
 
 use self::combine::Heat;
 use self::commit::Pipeline;
@@ -172,20 +172,6 @@ impl Inode {
             Life::Alive(attrs) => attrs.links == 0 && self.tenure.is_none(),
             Life::Gone => true,
         }
-    }
-
-    /// Whether it has never had its lock, nor heard from a combiner, and is not about to.
-    pub(crate) fn is_unused(&self) -> bool {
-        self.cache.stamp == Stamp::ZERO && self.tenure.is_none() && !self.is_hot() && !self.has_calls()
-    }
-
-    /// The inodes in a directory, if we hold it and have all its entries, and they are few enough.
-    pub(crate) fn children_at_hand(&self, limit: usize) -> Option<Vec<InodeId>> {
-        let keys = Family::Entry.keys();
-        let (entries, None) = self.cache.items(&keys) else { return None };
-        let children = entries.filter_map(|(_, value)| Some(wire::decode::<Entry>(value).ok()?.inode));
-        Some(children.take(limit + 1).collect())
-            .filter(|all: &Vec<_>| all.len() <= limit && self.tenure.is_some())
     }
 
     /// Roughly the memory that it takes.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sixfold_proto::head::Attrs;
-use sixfold_proto::message::{InodeRequest, Manner, Mode, Relay, Relayed};
+use sixfold_proto::message::{InodeRequest, Mode, Relay, Relayed};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, Instant, Result, SET_SIZE, TenureId};
 
@@ -98,9 +98,7 @@ impl Inode {
 
     pub(super) fn handle_hot(&mut self, cx: &mut Context, slot: usize, id: TenureId) {
         let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.lock.tenure == id) else { return };
-        if tenure.lock.manner == Manner::IfFree {
-            self.stop_foreseeing(cx);
-        } else if tenure.is_asking() {
+        if tenure.is_asking() {
             (self.relays.hot, self.ticket) = (true, None);
             self.release(cx);
         } else {

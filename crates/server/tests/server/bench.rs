@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sixfold_proto::head::Head;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Manner, Mode, Reply, Request};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Change, Record, Spare};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
@@ -112,7 +112,7 @@ impl Bench {
 
 pub(crate) fn lock(client: u64) -> Request {
     let (tenure, ticket) = (TenureId(client), OpId { time: WallTime(0), client: ClientId(client) });
-    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, manner: Manner::Firm, cells: None };
+    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
     Request::Inode(INODE, InodeRequest::Lock(lock))
 }
 

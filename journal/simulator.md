@@ -68,7 +68,7 @@ in the 12,000 seeds that we gave them. Faults in repair that need a barrier and 
 "Overlook a moving ancestor" later ran out of time on a busy machine. It needs two directory moves that cross, and only 3 of
 about 26,000 seeds caught it. One seed in 32 now keeps moving two or three directories into each other, and 11 of the first
 3,000 catch it, the first being 14. A loop in the tree could also have kept a later move walking round it for ever, with
-the simulated clock standing still. That walk now ends.
+the simulated clock standing still. That walk now ends. At 383e5c1 all 22 were caught again, the last by seed 4,028.
 
 ## The long runs
 
@@ -83,6 +83,7 @@ Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine
 | about 2e05874 | 2 | from 200,000: one lost an inode, and one hung |
 | 94001fe | 0 | the same seeds, with both fixed |
 | 71c2f47 | 2 | from 300,000: two calls over 1 s, [with one cause](stalls.md) |
+| 3303dae | 0 | only 20,000 seeds, from 600,000 |
 
 What the run at 5cfefa9 reached:
 

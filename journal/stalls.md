@@ -72,9 +72,12 @@ The checker with 16 mounts, one or two runs each; times of the publishing rename
 | All workloads for 22 s: before | 1,194; 1,811 | 172; 123 | 797; 421 | 1,530; 1,073 |
 | losers queue | 1,249 | 195 | 736 | 1,274 |
 | newcomers queue too | 1,028 | 237 | 452 | 656 |
+| The same at load averages of 88 to 132: before | 694 | 285 | 1,060 | 1,490 |
+| chosen, at 3303dae | 422; 762 | 510; 312 | 1,216; 537 | **1,416**; 645 |
 
 Fairness costs some of the rate at which one name can be replaced. A rename that
 loses no race pays nothing. The wait is now the number of racers times one rename, so enough racers will still pass a second.
+So will a machine that is slow enough, as one of the last two runs shows. No run was made on a quiet machine.
 
 ### A write of 4 s, with one server cut off
 

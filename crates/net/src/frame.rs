@@ -44,15 +44,24 @@ impl Inbox {
 
     /// The next packet, if all of it is here.
     pub(crate) fn pop<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Fault> {
+        let Some(encoding) = self.next_frame()? else { return Ok(None) };
+        let packet = wire::decode(encoding)?;
+        self.start += LENGTH_BYTES + encoding.len();
+        Ok(Some(packet))
+    }
+
+    /// The next packet's encoding, if all of it is here.
+    pub(crate) fn next_frame(&self) -> Result<Option<&[u8]>, Fault> {
         let Some((length, rest)) = self.buffer[self.start..].split_first_chunk() else { return Ok(None) };
         let length = u32::from_le_bytes(*length) as usize;
         if length > MESSAGE_BYTES_MAX {
             return Err(Fault::Oversized(length));
         }
-        let Some(encoding) = rest.get(..length) else { return Ok(None) };
-        let packet = wire::decode(encoding)?;
-        self.start += LENGTH_BYTES + length;
-        Ok(Some(packet))
+        Ok(rest.get(..length))
+    }
+
+    pub(crate) fn peak(&self) -> usize {
+        self.peak
     }
 
     /// Gives back memory that has not been needed since the last call.

@@ -12,6 +12,7 @@ mod door;
 mod fault;
 mod frame;
 mod handshake;
+mod intake;
 mod lane;
 mod links;
 mod pool;

@@ -21,6 +21,7 @@ use sixfold_proto::message::Reply;
 use crate::channel::{Channel, TURN_BYTES};
 use crate::fault::{Complaints, Fault};
 use crate::frame::Packet;
+use crate::intake::Taps;
 use crate::stream::Stream;
 use crate::{Access, Volume};
 
@@ -87,6 +88,15 @@ impl Links {
         }
         if !link.stream.is_flushed() {
             self.flush_later(id);
+        }
+    }
+
+    /// Taps the readable links that are streaming.
+    pub(crate) fn tap(&self, taps: &mut Taps) {
+        for id in &self.readable {
+            if let Some(intake) = self.links.get(id).and_then(|link| link.stream.streaming()) {
+                taps.add(Token(id.0 as usize), intake);
+            }
         }
     }
 

@@ -7,7 +7,8 @@
 //! ever larger batches, and never stands idle while the next in a queue wakes up.
 //!
 //! A server's connections to its clients are apart from that, in [`lanes`](crate::lane). They feed two
-//! machines, the server and its combiner, each with a runtime of its own.
+//! machines, the server and its combiner, each with a runtime of its own. On other connections, large
+//! messages are read before the mutex is taken, through [`taps`](crate::intake).
 //!
 //! Handshakes cost far more than messages, and none is done under the mutex. A call has a thread of its
 //! own until it is through, and callers are answered at the [`door`].
@@ -30,6 +31,7 @@ use sixfold_server::Combiner;
 
 use crate::channel::Channel;
 use crate::door::{self, Doorstop};
+use crate::intake::Taps;
 use crate::lane::{Arrivals, Lane, Mail, lane_of};
 use crate::links::Links;
 use crate::system::Alarm;
@@ -232,13 +234,14 @@ impl<M: Machine + 'static> Runtime<M> {
     }
 
     fn poll_until_dropped(mut poll: Poll, node: &Weak<Shared<M>>) {
-        let mut events = Events::with_capacity(BATCH_EVENTS_MAX);
+        let (mut events, mut taps) = (Events::with_capacity(BATCH_EVENTS_MAX), Taps::new());
         let mut more = false;
         loop {
             wait(&mut poll, &mut events, more);
             let Some(runtime) = node.upgrade().map(Self) else { return };
+            taps.read(&events);
             runtime.0.is_woken.store(false, Ordering::SeqCst);
-            more = runtime.visit(None, |node| node.handle_batch(&events));
+            more = runtime.visit(None, |node| node.handle_batch(&events, &mut taps));
         }
     }
 
@@ -292,7 +295,7 @@ impl<M> Drop for Node<M> {
 
 impl<M: Machine + 'static> Node<M> {
     /// Says whether some connection has more to read already.
-    fn handle_batch(&mut self, events: &Events) -> bool {
+    fn handle_batch(&mut self, events: &Events, taps: &mut Taps) -> bool {
         for event in events {
             match event.token() {
                 ALARM => self.handle_alarm(),
@@ -300,6 +303,7 @@ impl<M: Machine + 'static> Node<M> {
                 _ => self.links.handle_ready(event),
             }
         }
+        self.links.tap(taps);
         let more = self.links.receive(|event| self.machine.handle(event));
         if let Some(volume) = self.links.news.take() {
             self.adopt(volume);

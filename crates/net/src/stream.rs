@@ -3,10 +3,12 @@
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sixfold_proto::access::Badge;
@@ -15,7 +17,8 @@ use socket2::SockRef;
 
 use crate::channel::Channel;
 use crate::fault::Fault;
-use crate::frame::{Inbox, Outbox, Packet};
+use crate::frame::{Outbox, Packet};
+use crate::intake::Intake;
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
 const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
@@ -23,8 +26,7 @@ const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 #[derive(Default)]
 pub(crate) struct Stream {
     /// Absent until the handshake is over. Packets wait in the outbox meanwhile.
-    channel: Option<Channel>,
-    inbox: Inbox,
+    intake: Option<Arc<Mutex<Intake>>>,
     outbox: Outbox,
     /// A write would fail now, and the socket will say when that changes.
     full: bool,
@@ -39,13 +41,18 @@ impl Stream {
         channel.socket.set_nonblocking(true)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         registry.register(&mut SourceFd(&channel.socket.as_raw_fd()), token, interest)?;
-        self.channel = Some(channel);
+        self.intake = Some(Arc::new(Mutex::new(Intake::new(channel))));
         Ok(())
     }
 
     /// Who is at the other end, once that is known.
     pub(crate) fn peer(&self) -> Option<Badge> {
-        self.channel.as_ref().map(|channel| channel.peer)
+        self.intake.as_ref().map(|intake| intake.lock().channel.peer)
+    }
+
+    /// Its intake, if that is worth a tap.
+    pub(crate) fn streaming(&self) -> Option<&Arc<Mutex<Intake>>> {
+        self.intake.as_ref().filter(|intake| intake.lock().is_streaming())
     }
 
     /// Takes note of what the socket can do, and says whether there is something to receive.
@@ -61,14 +68,14 @@ impl Stream {
         scratch: &mut [u8],
         mut deliver: impl FnMut(Badge, Packet<M>) -> Result<(), Fault>,
     ) -> Result<bool, Fault> {
-        let Some(channel) = &mut self.channel else { return Ok(false) };
-        let more = match channel.read(scratch, |bytes| self.inbox.push(bytes)) {
+        let Some(mut intake) = self.intake.as_deref().map(Mutex::lock) else { return Ok(false) };
+        let more = match intake.take_turn(scratch) {
             Ok(more) => more || self.ending,
             Err(Fault::Io(error)) if error.kind() == ErrorKind::WouldBlock => false,
             Err(fault) => return Err(self.write_error.take().map_or(fault, Fault::Io)),
         };
-        while let Some(packet) = self.inbox.pop()? {
-            deliver(channel.peer, packet)?;
+        while let Some(packet) = intake.inbox.pop()? {
+            deliver(intake.channel.peer, packet)?;
         }
         Ok(more)
     }
@@ -80,7 +87,8 @@ impl Stream {
 
     /// Sends all that the socket will take.
     pub(crate) fn flush(&mut self) -> Result<(), Fault> {
-        if let Some(channel) = self.channel.as_mut().filter(|_| !self.full && self.write_error.is_none()) {
+        if let Some(intake) = self.intake.as_ref().filter(|_| !self.full && self.write_error.is_none()) {
+            let channel = &mut intake.lock().channel;
             match self.outbox.drain(&mut *channel) {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.full = true,
@@ -95,20 +103,21 @@ impl Stream {
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
-        self.outbox.unsent_bytes() == 0 && self.channel.as_ref().is_none_or(Channel::is_flushed)
+        self.outbox.unsent_bytes() == 0
+            && self.intake.as_ref().is_none_or(|intake| intake.lock().channel.is_flushed())
     }
 
     /// Gives back memory that has not been needed since the last call.
     pub(crate) fn shrink(&mut self) {
-        self.inbox.shrink();
+        self.intake.iter().for_each(|intake| intake.lock().inbox.shrink());
         self.outbox.shrink();
     }
 
     /// Closes the connection, and makes the kernel too discard what it has not yet sent.
     pub(crate) fn abort(self) {
-        if let Some(Channel { socket, .. }) = &self.channel {
+        if let Some(intake) = &self.intake {
             // The network can deliver late in any case, so the protocol does not depend on this.
-            let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
+            let _ = SockRef::from(&intake.lock().channel.socket).set_linger(Some(Duration::ZERO));
         }
     }
 }

@@ -178,7 +178,9 @@ impl Inode {
     pub(super) fn read_ahead(&mut self, cx: &mut Context, op: &Op) {
         let (Op::Look(Look::Read(bytes)), Life::Alive(attrs)) = (op, &self.cache.head.life) else { return };
         let streak = &mut self.fetches.streak;
-        *streak = if streak.end == bytes.start { streak.start } else { bytes.start }..bytes.end;
+        // A read that has to wait comes here twice.
+        let goes_on = streak.end == bytes.start || (streak.end == bytes.end && streak.start <= bytes.start);
+        *streak = if goes_on { streak.start } else { bytes.start }..bytes.end;
         let sequential = streak.start < bytes.start || bytes.start == 0;
         let keeps_lock = cx.config.locking != Locking::PerOp
             && self.tenure.as_ref().is_some_and(|tenure| !tenure.is_recalled());

@@ -116,8 +116,9 @@ impl Inode {
             }
             (None, _) => {}
         }
+        let waiting = self.queue.front().filter(|_| !wants.is_empty()).map(|call| call.op.clone());
         wants.into_iter().for_each(|want| self.fetch(cx, want));
-        results.iter().for_each(|(call, _)| self.read_ahead(cx, &call.op));
+        results.iter().map(|(call, _)| &call.op).chain(&waiting).for_each(|op| self.read_ahead(cx, op));
         results.append(&mut riders);
         self.answer_when_saved(cx, results);
         count

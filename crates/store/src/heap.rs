@@ -20,6 +20,8 @@ use crate::storage::Storage;
 pub(crate) const SEGMENT: u64 = 256 << 20;
 /// With two at once, one is being copied and checksummed while the other is with the disk.
 const WRITES_MAX: usize = 2;
+/// Fewer cells than this wait while a write is under way, so that they share the next one and its syncs.
+const SECOND_WRITE_BYTES_MIN: u64 = 1 << 20;
 
 /// Hands out addresses, and knows which bulk cells are not on disk yet.
 pub(crate) struct Heap {
@@ -66,7 +68,8 @@ impl Heap {
     }
 
     pub(crate) fn poll_pack(&mut self, dead: &mut Dead) -> Option<Pack> {
-        if self.writing == WRITES_MAX {
+        let is_small = self.queued.is_empty() && self.gathering.bytes() < SECOND_WRITE_BYTES_MIN;
+        if self.writing >= if is_small { 1 } else { WRITES_MAX } {
             return None;
         }
         if self.queued.is_empty() && !self.gathering.spans.is_empty() {
@@ -79,6 +82,11 @@ impl Heap {
         self.writing -= 1;
         let written = self.unwritten.extract_if(pack.addresses.clone(), |_, _| true);
         self.unwritten_bytes -= written.map(|(_, cells)| cells.len() as u64).sum::<u64>();
+    }
+
+    /// Whether the span that was placed at `address` has been handed out to be written.
+    pub(crate) fn is_begun(&self, address: u64) -> bool {
+        address < self.queued.front().unwrap_or(&self.gathering).addresses.start
     }
 
     /// Whether the span that was placed at `address` is synced.

@@ -3,8 +3,9 @@
 //! An entry with bulk cells is held back until those are synced, and so are later entries of the same
 //! inode. Other inodes' entries pass them.
 //!
-//! The usual bulk entry, an ordinary pending record, goes ahead and is synced alongside its cells. It
-//! counts only once both are done, and if its cells never arrive a restart forgets it.
+//! The usual bulk entry, an ordinary pending record, waits only until its cells set off, and is synced
+//! alongside them. So records that share a write to the heap share a frame too. Such an entry counts only
+//! once both are done, and if its cells never arrive a restart forgets it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -49,6 +50,8 @@ struct Group {
 enum Held {
     /// An entry that waits for what is before it.
     Entry(Group),
+    /// The address of bulk cells, which nothing passes until their write has begun.
+    Start(u64),
     /// The address of an entry's bulk cells, which nothing passes until they are synced.
     Cells(u64, Option<Waiter>),
 }
@@ -85,7 +88,10 @@ impl Log {
         let mut group = Group::default();
         add_to(&mut group);
         let (entry, cells) = (Some(Held::Entry(group)), address.map(|address| Held::Cells(address, waiter)));
-        let order = if logged.entry.can_be_forgotten() { [entry, cells] } else { [cells, entry] };
+        let order = match logged.entry.can_be_forgotten() {
+            true => [address.map(Held::Start), entry, cells],
+            false => [cells, entry, None],
+        };
         self.held.entry(logged.inode).or_default().extend(order.into_iter().flatten());
         self.release_inode(logged.inode, heap);
     }
@@ -99,14 +105,18 @@ impl Log {
 
     fn release_inode(&mut self, inode: InodeId, heap: &Heap) {
         let mut queue = self.held.remove(&inode).unwrap_or_default();
-        let is_free =
-            |held: &mut Held| !matches!(held, Held::Cells(address, _) if !heap.is_written(*address));
+        let is_free = |held: &mut Held| match *held {
+            Held::Entry(_) => true,
+            Held::Start(address) => heap.is_begun(address),
+            Held::Cells(address, _) => heap.is_written(address),
+        };
         while let Some(held) = queue.pop_front_if(is_free) {
             match held {
                 Held::Entry(group) => {
                     self.gathering.entries.extend(group.entries);
                     self.gathering.waiters.extend(group.waiters);
                 }
+                Held::Start(_) => {}
                 Held::Cells(_, waiter) => waiter.into_iter().for_each(|waiter| self.count_sync(waiter)),
             }
         }

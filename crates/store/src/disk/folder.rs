@@ -111,7 +111,7 @@ impl Disk for FolderDisk {
         let Some(opened) = if_found(self.open_file(file, File::options().read(true), cache))? else {
             return Ok(());
         };
-        // Read-ahead could cache zeros from blocks that a direct write is just filling.
+        // What lies next in the heap is usually another file's, and clients read ahead by themselves.
         rustix::fs::fadvise(&opened, 0, None, Advice::Random)?;
         while !buffer.is_empty() {
             let count = opened.read_at(buffer, offset)?;
@@ -125,9 +125,10 @@ impl Disk for FolderDisk {
 
     fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let described = |error| about(&self.path_of(file))(error);
-        let opened = self
-            .open_file(file, File::options().write(true).create(true), Cache::Bypass)
-            .map_err(described)?;
+        // What has just been written is soon read, and those reads would hold up syncs at the disk.
+        let cache = if let FileName::Segment(_) = file { Cache::Use } else { Cache::Bypass };
+        let opened =
+            self.open_file(file, File::options().write(true).create(true), cache).map_err(described)?;
         opened.write_all_at(bytes, offset).map_err(described)?;
         // After a failed sync nobody knows what the disk has, so it must not pass for a full disk.
         let unsynced = |error| described(io::Error::other(format!("sync failed: {error}")));

@@ -44,8 +44,12 @@ impl Store {
         if is_full {
             self.begin_checkpoint();
         }
+        if let Some(pack) = self.heap.poll_pack(&mut self.active.dead) {
+            self.log.release(&self.heap);
+            self.ready.push_front(Work::Pack(pack));
+        }
         let work = (self.log.poll_frame(&self.options).map(Work::Frame))
-            .or_else(|| self.heap.poll_pack(&mut self.active.dead).map(Work::Pack))
+            .or_else(|| self.ready.pop_front_if(|work| matches!(work, Work::Pack(_))))
             .or_else(|| self.poll_background())?;
         Some(Job { storage: self.storage.clone(), work })
     }

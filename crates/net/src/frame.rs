@@ -16,6 +16,8 @@ use crate::fault::Fault;
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// The size of a quiet connection's buffers.
 const QUIET_BYTES: usize = 4 << 10;
+/// Encrypting and copying this much takes far longer than the machine does over any message.
+const STREAMING_BYTES: usize = 128 << 10;
 
 /// What travels in a frame.
 #[derive(Serialize, Deserialize)]
@@ -60,8 +62,9 @@ impl Inbox {
         Ok(rest.get(..length))
     }
 
-    pub(crate) fn peak(&self) -> usize {
-        self.peak
+    /// Whether it has lately held a large message.
+    pub(crate) fn is_streaming(&self) -> bool {
+        self.peak >= STREAMING_BYTES
     }
 
     /// Gives back memory that has not been needed since the last call.
@@ -102,6 +105,11 @@ impl Outbox {
             self.buffer.drain(..std::mem::take(&mut self.start));
         }
         outcome.and_then(|()| sink.flush())
+    }
+
+    /// Whether it has lately held a large message.
+    pub(crate) fn is_streaming(&self) -> bool {
+        self.peak >= STREAMING_BYTES
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {

@@ -15,9 +15,6 @@ use crate::channel::{Channel, TURN_BYTES};
 use crate::fault::Fault;
 use crate::frame::Inbox;
 
-/// A channel is tapped while its inbox has lately held this much.
-const STREAMING_BYTES: usize = 64 << 10;
-
 /// A channel, and what has been read from it.
 pub(crate) struct Intake {
     pub(crate) channel: Channel,
@@ -44,10 +41,6 @@ impl Intake {
         let read = self.ahead.take().unwrap_or_else(|| self.read(scratch));
         self.has_more = matches!(read, Ok(true));
         read
-    }
-
-    pub(crate) fn is_streaming(&self) -> bool {
-        self.inbox.peak() >= STREAMING_BYTES
     }
 
     fn read(&mut self, scratch: &mut [u8]) -> Result<bool, Fault> {
@@ -80,7 +73,7 @@ impl Taps {
                 // A sender needs the channel too, and can have it between two reads.
                 while intake.lock().read_ahead(&mut self.scratch) {}
             }
-            intake.lock().is_streaming()
+            intake.lock().inbox.is_streaming()
         });
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use sixfold_proto::machine::{Action, Event, LinkId};
 
 use crate::channel::Channel;
-use crate::links::Links;
+use crate::links::{Link, Links};
 use crate::{Access, Volume};
 
 const WAKER: Token = Token(usize::MAX);
@@ -26,6 +26,7 @@ const LITTLE_MAIL: usize = 2;
 pub(crate) enum Mail {
     Act(Action),
     Admit(Box<Channel>, SocketAddr),
+    TakeOver(LinkId, Box<Link>),
     Adopt(Volume),
     Tidy,
 }
@@ -35,6 +36,7 @@ pub(crate) struct Lane {
     mail: Mutex<Vec<Mail>>,
     waker: Waker,
     is_woken: AtomicBool,
+    is_for_streams: bool,
 }
 
 /// What a lane has for the machine.
@@ -44,16 +46,22 @@ pub(crate) struct Arrivals {
     pub(crate) volume: Option<Volume>,
 }
 
-/// The index of the lane that has this link, if one does.
-pub(crate) fn lane_of(link: LinkId) -> Option<usize> {
+/// The index of the lane that admitted this link, if one did.
+pub(crate) fn home_of(link: LinkId) -> Option<usize> {
     ((link.0 >> LINK_BITS) as usize).checked_sub(1)
 }
 
 impl Lane {
-    pub(crate) fn new(index: usize, poll: &Poll, access: Access) -> io::Result<Self> {
+    pub(crate) fn new(index: usize, poll: &Poll, access: Access, is_for_streams: bool) -> io::Result<Self> {
         let links = Links::new(poll.registry().try_clone()?, access, LinkId((index as u64 + 1) << LINK_BITS));
         let waker = Waker::new(poll.registry(), WAKER)?;
-        Ok(Self { links: Mutex::new(links), mail: Mutex::default(), waker, is_woken: AtomicBool::new(false) })
+        Ok(Self {
+            links: Mutex::new(links),
+            mail: Mutex::default(),
+            waker,
+            is_woken: AtomicBool::new(false),
+            is_for_streams,
+        })
     }
 
     /// Adds mail, which waits for [`dispatch`](Self::dispatch) or [`deliver`](Self::deliver).
@@ -66,6 +74,8 @@ impl Lane {
         let waiting = self.mail.lock().len();
         let needs_thread = match waiting {
             0 => false,
+            // The caller may have small writes to get back to.
+            _ if self.is_for_streams => true,
             1..=LITTLE_MAIL if let Some(mut links) = self.links.try_lock() => self.deliver_to(&mut links),
             _ => true,
         };
@@ -82,16 +92,32 @@ impl Lane {
         self.waker.wake().expect("a valid eventfd does not fail");
     }
 
-    /// Reads from the sockets that are ready. Says whether any has more.
-    pub(crate) fn receive(&self, ready: &Events, arrivals: &mut Arrivals) -> bool {
+    /// Reads from the sockets that are ready, and notes which belong in the other kind of lane. Says
+    /// whether any has more.
+    pub(crate) fn receive(
+        &self,
+        ready: &Events,
+        arrivals: &mut Arrivals,
+        misplaced: &mut Vec<LinkId>,
+    ) -> bool {
         self.is_woken.store(false, Ordering::Release);
         let links = &mut *self.links.lock();
         ready.iter().filter(|event| event.token() != WAKER).for_each(|event| links.handle_ready(event));
         self.deliver_to(links);
+        *misplaced = links.readable_if(!self.is_for_streams);
         let more = links.receive(|event| arrivals.events.push(event));
         arrivals.events.extend(links.drain_ended());
         arrivals.volume = links.news.take();
         more
+    }
+
+    /// Gives up a link, as mail for another lane, followed by the mail that was waiting for it here.
+    pub(crate) fn hand_over(&self, id: LinkId) -> Option<Vec<Mail>> {
+        let mut links = self.links.lock();
+        let mut moved = vec![Mail::TakeOver(id, Box::new(links.hand_over(id)?))];
+        let is_its = |mail: &mut Mail| matches!(mail, Mail::Act(Action::Reply(link, _) | Action::Close(link)) if *link == id);
+        moved.extend(self.mail.lock().extract_if(.., is_its));
+        Some(moved)
     }
 
     /// Delivers the mail. Says whether a link has ended, of which the machine has yet to hear.
@@ -107,6 +133,7 @@ impl Lane {
                     links.act(action, |_, _, _| Err(io::Error::other("a lane only answers")))
                 }
                 Mail::Admit(channel, address) => links.admit(*channel, address),
+                Mail::TakeOver(id, link) => links.take_over(id, *link),
                 Mail::Adopt(volume) => links.adopt(volume),
                 Mail::Tidy => links.tidy(),
             }

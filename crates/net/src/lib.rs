@@ -14,6 +14,7 @@ mod frame;
 mod handshake;
 mod intake;
 mod lane;
+mod lanes;
 mod links;
 mod pool;
 mod runtime;

@@ -6,6 +6,8 @@
 //! A caller's requests reach the machine only if its badge allows them. Links also spread the volume's
 //! description: servers and administrators send theirs when a link opens and when it changes.
 
+mod streaming;
+
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -21,7 +23,6 @@ use sixfold_proto::message::Reply;
 use crate::channel::{Channel, TURN_BYTES};
 use crate::fault::{Complaints, Fault};
 use crate::frame::Packet;
-use crate::intake::Taps;
 use crate::stream::Stream;
 use crate::{Access, Volume};
 
@@ -34,7 +35,7 @@ enum Peer {
     Client(SocketAddr),
 }
 
-struct Link {
+pub(crate) struct Link {
     peer: Peer,
     stream: Stream,
     /// Tidyings since it was accepted, until its first message comes.
@@ -88,15 +89,6 @@ impl Links {
         }
         if !link.stream.is_flushed() {
             self.flush_later(id);
-        }
-    }
-
-    /// Taps the readable links that are streaming.
-    pub(crate) fn tap(&self, taps: &mut Taps) {
-        for id in &self.readable {
-            if let Some(intake) = self.links.get(id).and_then(|link| link.stream.streaming()) {
-                taps.add(Token(id.0 as usize), intake);
-            }
         }
     }
 

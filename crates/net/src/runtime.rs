@@ -32,7 +32,8 @@ use sixfold_server::Combiner;
 use crate::channel::Channel;
 use crate::door::{self, Doorstop};
 use crate::intake::Taps;
-use crate::lane::{Arrivals, Lane, Mail, lane_of};
+use crate::lane::{Arrivals, Lane, Mail};
+use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::system::Alarm;
 use crate::{Access, SystemClock, Volume};
@@ -43,9 +44,6 @@ const ERRANDS: Token = Token(usize::MAX - 1);
 const ERRANDS_MAX: usize = 256;
 /// A batch is what the machine does between two chances for others to have it.
 const BATCH_EVENTS_MAX: usize = 64;
-const LANES_MAX: usize = 3;
-/// More lanes mean more wake-ups and smaller batches, so the first has this many clients to itself.
-const FIRST_LANE_LINKS: usize = 80;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// A running machine. Clones share it, and it stops when the last of them is dropped.
@@ -76,7 +74,7 @@ struct Node<M> {
     volume_file: Option<PathBuf>,
     door: Option<Doorstop>,
     links: Links,
-    lanes: Arc<[Lane]>,
+    lanes: Arc<Lanes>,
     alarm: Alarm,
     tidy_at: Instant,
     /// Kept between runs for its capacity.
@@ -94,18 +92,15 @@ impl<M: Machine + 'static> Runtime<M> {
     /// Starts to drive `machine`, whose clock must be the [`SystemClock`].
     pub fn start(machine: M, access: &Access, post: Option<Post>) -> io::Result<Self> {
         let Some(Post { listener, volume_file, combiner }) = post else {
-            return Self::start_beside(machine, access, Arc::new([]));
+            return Self::start_beside(machine, access, Arc::default());
         };
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let polls: Vec<Poll> =
-            (0..(cores / 2).clamp(1, LANES_MAX)).map(|_| Poll::new()).collect::<io::Result<_>>()?;
-        let lanes = polls.iter().enumerate().map(|(index, poll)| Lane::new(index, poll, access.clone()));
-        let lanes: Arc<[Lane]> = lanes.collect::<io::Result<_>>()?;
+        let (lanes, polls) = Lanes::new(access)?;
+        let lanes = Arc::new(lanes);
         let runtime = Self::start_beside(machine, access, lanes.clone())?;
         let combiner = combiner.map(|it| Runtime::start_beside(it, access, lanes.clone())).transpose()?;
         for (index, poll) in polls.into_iter().enumerate() {
             let (node, combiner, lanes) = (Arc::downgrade(&runtime.0), combiner.clone(), lanes.clone());
-            let drive = move || Self::drive_lane(poll, (&lanes[index], index), &node, combiner.as_ref());
+            let drive = move || Self::drive_lane(poll, (&lanes, index), &node, combiner.as_ref());
             thread::Builder::new().name("lane".into()).spawn(drive)?;
         }
         let this = Arc::downgrade(&runtime.0);
@@ -121,7 +116,7 @@ impl<M: Machine + 'static> Runtime<M> {
     }
 
     /// Starts a machine that may reply through `lanes`.
-    fn start_beside(machine: M, access: &Access, lanes: Arc<[Lane]>) -> io::Result<Self> {
+    fn start_beside(machine: M, access: &Access, lanes: Arc<Lanes>) -> io::Result<Self> {
         let poll = Poll::new()?;
         let links = Links::new(poll.registry().try_clone()?, access.clone(), LinkId(0));
         let (alarm, waker) = (Alarm::new(poll.registry(), ALARM)?, Waker::new(poll.registry(), ERRANDS)?);
@@ -247,7 +242,7 @@ impl<M: Machine + 'static> Runtime<M> {
 
     fn drive_lane(
         mut poll: Poll,
-        (lane, index): (&Lane, usize),
+        (lanes, index): (&Lanes, usize),
         node: &Weak<Shared<M>>,
         combiner: Option<&Runtime<Combiner>>,
     ) {
@@ -256,8 +251,9 @@ impl<M: Machine + 'static> Runtime<M> {
         loop {
             wait(&mut poll, &mut events, more);
             let Some(runtime) = node.upgrade().map(Self) else { return };
-            let mut arrivals = Arrivals::default();
-            more = lane.receive(&events, &mut arrivals);
+            let (lane, mut arrivals, mut misplaced) = (&lanes[index], Arrivals::default(), Vec::new());
+            more = lane.receive(&events, &mut arrivals, &mut misplaced);
+            lanes.forget_closed(&arrivals);
             if let Some(combiner) = combiner
                 && let relays = Vec::from_iter(arrivals.events.extract_if(.., |event| Combiner::wants(event)))
                 && !relays.is_empty()
@@ -272,6 +268,7 @@ impl<M: Machine + 'static> Runtime<M> {
                     arrivals.volume.into_iter().for_each(|volume| node.adopt(volume));
                 });
             }
+            misplaced.into_iter().for_each(|link| lanes.move_on(link, index));
             more |= lane.deliver();
         }
     }
@@ -315,9 +312,7 @@ impl<M: Machine + 'static> Node<M> {
         if matches!(channel.peer.role, Role::Server(_)) {
             return self.links.admit(channel, address);
         }
-        let first = self.lanes.first().filter(|lane| lane.count() < FIRST_LANE_LINKS);
-        let lane = first.or_else(|| self.lanes.iter().min_by_key(|lane| lane.count()));
-        lane.expect("a server has lanes").post(Mail::Admit(Box::new(channel), address));
+        self.lanes.next_home().post(Mail::Admit(Box::new(channel), address));
     }
 
     /// A combiner only replies through its server's lanes. The server looks after them.
@@ -365,11 +360,7 @@ impl<M: Machine + 'static> Node<M> {
     }
 
     fn act(&mut self, action: Action) {
-        if let Action::Reply(link, _) | Action::Close(link) = action
-            && let Some(lane) = lane_of(link)
-        {
-            return self.lanes[lane].post(Mail::Act(action));
-        }
+        let Some(action) = self.lanes.route(action) else { return };
         self.links.act(action, |id, server, access| {
             let node = self.this.clone();
             let call = move || {

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ pub(crate) struct Stream {
     /// Absent until the handshake is over. Packets wait in the outbox meanwhile.
     intake: Option<Arc<Mutex<Intake>>>,
     outbox: Outbox,
+    was_streaming: bool,
     /// A write would fail now, and the socket will say when that changes.
     full: bool,
     /// The peer has closed its end, so no later event will prompt another read.
@@ -39,10 +40,22 @@ pub(crate) struct Stream {
 impl Stream {
     pub(crate) fn attach(&mut self, channel: Channel, registry: &Registry, token: Token) -> io::Result<()> {
         channel.socket.set_nonblocking(true)?;
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        registry.register(&mut SourceFd(&channel.socket.as_raw_fd()), token, interest)?;
         self.intake = Some(Arc::new(Mutex::new(Intake::new(channel))));
-        Ok(())
+        self.register(registry, token)
+    }
+
+    /// The first event tells of all that the socket can do already.
+    pub(crate) fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.descriptor().map_or(Ok(()), |socket| registry.register(&mut SourceFd(&socket), token, interest))
+    }
+
+    pub(crate) fn deregister(&self, registry: &Registry) -> io::Result<()> {
+        self.descriptor().map_or(Ok(()), |socket| registry.deregister(&mut SourceFd(&socket)))
+    }
+
+    fn descriptor(&self) -> Option<RawFd> {
+        self.intake.as_ref().map(|intake| intake.lock().channel.socket.as_raw_fd())
     }
 
     /// Who is at the other end, once that is known.
@@ -51,8 +64,13 @@ impl Stream {
     }
 
     /// Its intake, if that is worth a tap.
-    pub(crate) fn streaming(&self) -> Option<&Arc<Mutex<Intake>>> {
-        self.intake.as_ref().filter(|intake| intake.lock().is_streaming())
+    pub(crate) fn busy_intake(&self) -> Option<&Arc<Mutex<Intake>>> {
+        self.intake.as_ref().filter(|intake| intake.lock().inbox.is_streaming())
+    }
+
+    /// Whether it has carried a large message since the [`shrink`](Self::shrink) before last.
+    pub(crate) fn is_streaming(&self) -> bool {
+        self.was_streaming || self.outbox.is_streaming() || self.busy_intake().is_some()
     }
 
     /// Takes note of what the socket can do, and says whether there is something to receive.
@@ -109,6 +127,7 @@ impl Stream {
 
     /// Gives back memory that has not been needed since the last call.
     pub(crate) fn shrink(&mut self) {
+        self.was_streaming = self.outbox.is_streaming() || self.busy_intake().is_some();
         self.intake.iter().for_each(|intake| intake.lock().inbox.shrink());
         self.outbox.shrink();
     }

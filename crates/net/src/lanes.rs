@@ -1,0 +1,95 @@
+//! Which [`Lane`] has which client.
+//!
+//! A large message takes a lane as long as dozens of small ones. So some lanes are for **streams** only. A
+//! client is moved to one of those while it sends or is sent large messages, and then back to its **home**.
+
+use std::io;
+use std::ops::Deref;
+use std::thread;
+
+use mio::Poll;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use sixfold_proto::machine::{Action, Event, LinkId};
+
+use crate::Access;
+use crate::lane::{Arrivals, Lane, Mail, home_of};
+
+const HOMES_MAX: usize = 3;
+const STREAMS_MAX: usize = 2;
+/// More lanes mean more wake-ups and smaller batches, so the first has this many clients to itself.
+const FIRST_LANE_LINKS: usize = 80;
+
+/// A client has none.
+#[derive(Default)]
+pub(crate) struct Lanes {
+    /// The homes, and then the lanes for streams.
+    all: Vec<Lane>,
+    homes: usize,
+    /// The links that are not at home, and where they are. It is locked while mail for a link is posted.
+    away: Mutex<FxHashMap<LinkId, usize>>,
+}
+
+impl Lanes {
+    /// A server's lanes, and what each one's thread is to wait on.
+    pub(crate) fn new(access: &Access) -> io::Result<(Self, Vec<Poll>)> {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let [homes, streams] = [HOMES_MAX, STREAMS_MAX].map(|most| (cores / 2).clamp(1, most));
+        let polls: Vec<Poll> = (0..homes + streams).map(|_| Poll::new()).collect::<io::Result<_>>()?;
+        let lane = |(index, poll)| Lane::new(index, poll, access.clone(), index >= homes);
+        let all = polls.iter().enumerate().map(lane).collect::<io::Result<_>>()?;
+        Ok((Self { all, homes, away: Mutex::default() }, polls))
+    }
+
+    /// The home for a new client.
+    pub(crate) fn next_home(&self) -> &Lane {
+        let homes = &self.all[..self.homes];
+        let first = homes.first().filter(|lane| lane.count() < FIRST_LANE_LINKS);
+        first.or_else(|| homes.iter().min_by_key(|lane| lane.count())).expect("a server has lanes")
+    }
+
+    /// Posts an action to the lane that has its link, or else gives it back.
+    pub(crate) fn route(&self, action: Action) -> Option<Action> {
+        let (Action::Reply(link, _) | Action::Close(link)) = action else { return Some(action) };
+        let Some(home) = home_of(link) else { return Some(action) };
+        let mut away = self.away.lock();
+        let lane = if let Action::Close(_) = action { away.remove(&link) } else { away.get(&link).copied() };
+        self.all[lane.unwrap_or(home)].post(Mail::Act(action));
+        None
+    }
+
+    /// Forgets where the links were that have ended.
+    pub(crate) fn forget_closed(&self, arrivals: &Arrivals) {
+        for event in &arrivals.events {
+            if let Event::Closed(link) = event {
+                self.away.lock().remove(link);
+            }
+        }
+    }
+
+    /// Moves a link out of a lane where it no longer belongs. The machines must have been given all that
+    /// it has brought so far, so that nothing overtakes that.
+    pub(crate) fn move_on(&self, link: LinkId, from: usize) {
+        let Some(home) = home_of(link) else { return };
+        let mut away = self.away.lock();
+        let streams = self.homes..self.all.len();
+        let users = |lane: &usize| away.values().filter(|other| *other == lane).count();
+        let to = streams.min_by_key(users).filter(|_| from == home).unwrap_or(home);
+        let Some(mail) = self.all[from].hand_over(link) else { return };
+        mail.into_iter().for_each(|mail| self.all[to].post(mail));
+        if to == home {
+            away.remove(&link)
+        } else {
+            away.insert(link, to)
+        };
+        self.all[to].wake();
+    }
+}
+
+impl Deref for Lanes {
+    type Target = [Lane];
+
+    fn deref(&self) -> &[Lane] {
+        &self.all
+    }
+}

@@ -118,6 +118,35 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
 }
 
 #[test]
+fn a_client_that_starts_and_stops_streaming_loses_no_message_either_way() {
+    let (server, address) = Node::server();
+    let client = Node::client(&address);
+    let link = server.next_caller();
+    let request = |serial| Request::Inode(InodeId(serial), InodeRequest::Saved(Stamp::ZERO));
+    // Two quiet seconds send it back to its first lane, so each round moves it there and back.
+    for _ in 0..2 {
+        let (began, mut first) = (SystemClock.now(), 0);
+        while SystemClock.now() - began < Duration::from_millis(2500) {
+            let length = |serial| if serial == 30 { 1 << 20 } else { serial as usize % 100 };
+            for serial in first..first + 20 {
+                client.act([Action::Send(SERVER, request(serial))]);
+                server.act([Action::Reply(link, text(length(serial)))]);
+            }
+            for serial in first..first + 20 {
+                let heard = server.next();
+                assert!(
+                    matches!(heard, Event::Request(from, Request::Inode(id, _)) if (from, id.0) == (link, serial))
+                );
+                assert!(
+                    matches!(client.next(), Event::Reply(SERVER, reply) if reply == text(length(serial)))
+                );
+            }
+            first += 20;
+        }
+    }
+}
+
+#[test]
 fn last_words_arrive_before_the_close() {
     let (server, address) = Node::server();
     let client = Node::client(&address);

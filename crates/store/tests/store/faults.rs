@@ -52,6 +52,21 @@ fn bulk_cells_are_written_once_and_hold_up_only_their_own_inode() {
     assert!(store.stats().heap_bytes + store.stats().log_bytes < 1050 * CELL as u64);
 }
 
+#[test]
+fn bulk_records_that_arrive_during_a_write_share_the_next_one_and_one_frame() {
+    let (_, mut store, jobs) = accepting_bulk();
+    store.log(OTHER, Entry::Accept(write(2, 0..16))).unwrap();
+    for job in jobs {
+        assert!(store.poll_job().is_none());
+        store.handle_done(job.run()).unwrap();
+    }
+    store.log(FILE, Entry::Accept(write(3, 0..16))).unwrap();
+    let jobs: Vec<_> = std::iter::from_fn(|| store.poll_job()).collect();
+    assert_eq!(jobs.len(), 2);
+    jobs.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+    assert!(store.position(FILE).is_none() && store.position(OTHER).is_none());
+}
+
 /// A store that has just accepted a bulk record, and the jobs for its entry and for its cells.
 fn accepting_bulk() -> (MemoryDisk, Store, [Job; 2]) {
     let (disk, mut store, _) = new();

@@ -205,3 +205,8 @@ but one reader, and hot writes had a p99 of 27 to 101 ms.
 
 Writers alone lost a twentieth, and one `dd` may have lost a tenth. Both now wait for a lane's thread to wake for each reply,
 but we have not shown that to be the cause.
+
+**Small writes may have paid too.** Timed straight after `frames`, while its files were being freed, `lone` had a p50 of 0.94 to
+1.04 ms against 0.89 to 0.93 before, and `manifest` did 10,300 to 10,800 writes a second against 10,500 to 13,200. On fresh
+clusters on the busy machine the ranges overlap: 1.04 to 1.31 ms against 0.96 to 1.56, and 10,300 to 11,200 against 8,700 to
+15,700. We have not timed fresh clusters on the quiet one, so a cost of about a tenth is neither shown nor ruled out.

@@ -58,6 +58,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
     // All that has been acknowledged is synced already, so there is nothing to finish.
     on_termination(|| std::process::exit(0))?;
+    allocator::keep_returning_free_pages().context("cannot start a thread")?;
     let ready = |probe: Probe| {
         metrics.serve(move || probe.read().map(|(stats, health)| Page::of_server(server, &stats, &health)));
         say(format_args!("Server {server} is listening on {address}."));

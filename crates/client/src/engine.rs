@@ -26,6 +26,9 @@ const TICK: Duration = Duration::from_millis(50);
 /// A client that has had no call for this long keeps only a part of its cache.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 const IDLE_CACHE_DIVISOR: usize = 8;
+/// After a walk over more inodes than this it keeps none, for a scattered few would pin most pages.
+const IDLE_INODES_MAX: usize = 4096;
+const EMPTYING_STEP_BYTES: usize = 2 << 20;
 /// A kept lock takes memory on six servers, so it must not outlast its use by much.
 const UNUSED_MAX: Duration = Duration::from_secs(300);
 
@@ -42,6 +45,8 @@ pub(crate) struct Engine {
     cached_bytes: usize,
     /// When the client will count as idle, unless it does already.
     idle_at: Option<Instant>,
+    /// It is idle, and is letting go of every inode.
+    emptying: bool,
     /// Called when going idle has freed memory.
     pub(crate) on_idle: fn(),
     next_tick: Instant,
@@ -81,6 +86,7 @@ impl Engine {
             with_news: BTreeSet::new(),
             cached_bytes: 0,
             idle_at: None,
+            emptying: false,
             on_idle: || (),
             next_tick: Instant(0),
             next_ping: Instant(0),
@@ -119,7 +125,7 @@ impl Engine {
     fn touch(&mut self, id: InodeId) -> (&mut Inode, Context<'_>) {
         let cx = self.shared.context();
         cx.sessions.need(id.set(), cx.now);
-        self.idle_at = Some(cx.now + IDLE_AFTER);
+        (self.idle_at, self.emptying) = (Some(cx.now + IDLE_AFTER), false);
         if self.inodes.to_back(&id).is_none() {
             let inode = Box::new(Inode::new(id));
             self.cached_bytes += inode.bytes();
@@ -210,7 +216,7 @@ impl Engine {
 
         let tick = (!self.busy.is_empty()).then_some(self.next_tick);
         let alarm = self.sleepers.first_key_value().map(|((at, _), _)| *at);
-        [tick, alarm, query_due, waves.wake_at()]
+        [tick, alarm, query_due, waves.wake_at(), self.idle_at]
             .into_iter()
             .flatten()
             .fold(self.next_ping.min(sessions.wake_at), Instant::min)
@@ -276,10 +282,26 @@ impl Engine {
     /// The contents of large files go first, so that one of them does not push out many small ones.
     fn go_idle(&mut self, now: Instant) {
         let limit = self.shared.config.cache_bytes / IDLE_CACHE_DIVISOR;
-        if self.cached_bytes > limit {
+        self.emptying |= self.inodes.len() > IDLE_INODES_MAX;
+        if self.emptying {
+            self.empty_further(now);
+        } else if self.cached_bytes > limit {
             self.inodes.values_mut().for_each(|inode| inode.shed_idle(limit / 4));
             self.cached_bytes = self.inodes.values().map(|inode| inode.bytes()).sum();
             self.trim_cache(limit, now);
+            (self.on_idle)();
+        }
+    }
+
+    /// A step at a time, because the buffers that carry the releases stay as large as they have been.
+    fn empty_further(&mut self, now: Instant) {
+        let before = self.cached_bytes;
+        self.trim_cache(before.saturating_sub(EMPTYING_STEP_BYTES), now);
+        if self.cached_bytes < before {
+            self.idle_at = Some(now + TICK);
+        } else {
+            self.emptying = false;
+            self.inodes.shrink_to_fit();
             (self.on_idle)();
         }
     }

@@ -49,6 +49,8 @@ use crate::{Config, Locking, Stats};
 
 /// A call that has taken this long may be waiting for a server that has stopped.
 const HELD_UP: Duration = Duration::from_millis(100);
+/// About what an inode's queue and maps take once they have held anything at all.
+const COLLECTIONS_BYTES: usize = 2048;
 
 /// For each server, the grant under which it can accept a record.
 type Members = [Option<GrantId>; SET_SIZE];
@@ -176,7 +178,7 @@ impl Inode {
 
     /// Roughly the memory that it takes.
     pub(crate) fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Tenure>() + self.cache.bytes
+        size_of::<Self>() + size_of::<Tenure>() + COLLECTIONS_BYTES + self.cache.bytes
     }
 
     /// What a directory's entries from `from` on led to when last seen. It is good only for a guess.

@@ -22,6 +22,8 @@ the commits that they name, and are not rewritten when the code moves on.
 | [peak](peak.md) | 600 mounts at 90,000 operations a second: six bottlenecks, and faults under that load |
 | [lone-writer](lone-writer.md) | One write, microsecond by microsecond |
 | [bulk-data](bulk-data.md) | Why frames are bound by syncs and wake-ups, and how streams keep out of the way |
+| [small-files](small-files.md) | Head starts for `rm -r`, and how far that is from five times GlusterFS |
+| [memory](memory.md) | Why a server grew, and why a mount stayed large |
 | [scale](scale.md) | More sets, and more machines |
 | [soak](soak.md) | Half an hour of load, and five minutes of renames |
 | [load-generator](load-generator.md) | Measuring while checking every answer |

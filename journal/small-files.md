@@ -51,6 +51,9 @@ A real tree of 763 files, on a quiet machine: three runs in turn, and one of Glu
 | `ls -lR` | 126-144 | 118-130 | 13,794 | 106 |
 | `rm -r` | 2,380-2,645 | 1,243-1,388 | 3,975 | 3.0 |
 
+A tree of 2,100 files and 69 MiB, unpacked without owners and modes, took 17.3 to 18.1 s against 64.8 s, which is 3.7
+times as fast. Listing it took 1.1 to 1.2 s and removing it 5.1 to 6.0 s; GlusterFS was stopped after 70 s of listing.
+
 **So two of the three still miss five times.** We had thought that unpacking met it, because `bench smallfiles` does. But
 that opens every file by its whole path, which costs GlusterFS a lookup for each directory on the way.
 

@@ -4,6 +4,8 @@ Short runs cannot show a leak, or a log that is never trimmed. Both runs here ar
 each on its own 12 servers and 40 mounts on one 32-core machine. Other work kept its load average between 11 and 280,
 so they say little about speed.
 
+[A later entry](memory.md) finds out why memory grew.
+
 ## `peak` at 3,000 operations a second, for 30 minutes
 
 It made 5,396,042 operations, with no error, hang or wrong answer.

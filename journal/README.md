@@ -12,7 +12,7 @@ the commits that they name, and are not rewritten when the code moves on.
 | [handoff](handoff.md) | Why a recalled holder does not linger; records in flight; what spares cost |
 | [who-combines](who-combines.md) | A server or the holding client: both built, both timed |
 | [loans](loans.md) | What the kernel may remember, and the gap that this leaves |
-| [permits](permits.md) | Checking a hot inode's permissions without a round trip |
+| [permits](permits.md) | Checking a hot directory's permissions without a round trip |
 
 ## Speed
 

@@ -1,4 +1,4 @@
-# Checking permissions on a hot inode
+# Checking permissions on a hot directory
 
 ## The problem
 
@@ -19,35 +19,43 @@ The mode, owner and group of such an inode hardly ever change. Its times and siz
 | Answer from memory, and have the rename verify it | Nothing follows a refusal or an `open` that could verify. Not built. |
 | **A permit for the mode, owner and group, and a look at why the kernel asks** | Chosen. |
 
-**The permit** rests on the side lock, which a directory's name already had. A client shares that lock and then has the inode
+**The permit** rests on the side lock, which a directory's name already had. A client shares that lock and then has the directory
 count one more permit. A `chmod` or `chown` of an inode with permits is refused with the count, takes the side lock, and comes
 back with the count. We first meant to use an intent, as moves do. A count is less code, and leaves nothing to tidy.
 
 **Why the kernel asks** is not in its request. A lookup needs no answer to that, because a `stat` always asks again. For the
-rest, the mount reads `/proc/THREAD/syscall`, and only for a hot inode. It is not pretty. But every doubt falls on the slow
+rest, the mount reads `/proc/THREAD/syscall`, and only for a hot directory. It is not pretty. But every doubt falls on the slow
 side: a mount that may not look, or does not know the call, makes the round trip as before.
+
+## Files had permits too, and that was wrong
+
+At 23168e3 a hot file's lookup, and the check in an `open` for writing, were answered from its permit with the size that the
+client had last seen. That took both round trips out of a write that opens its file first. We had reasoned that an old size
+did no harm, since the kernel asks again before it shows one. An independent review found what we had missed: the kernel
+installs every size that it is given, and then *discards* the answer to any request that began before that. With one thread
+looking the file up, 66 and 155 of 500 `lseek`s to the end were stale in another, and 12 and 24 of 500 `sendfile`s came short.
+
+We looked for a way to keep the gain. Pushing the true size in with a `STORE` notification makes the kernel discard the new
+mtime instead, and with it the cue to empty its page cache. So files get no permits, and a write that opens a hot file is
+still four round trips. With fresh answers the same race remains within one round trip (2 and 10 of 500 seeks, and no short
+`sendfile`). It is older than permits, and [SEMANTICS.md](../docs/SEMANTICS.md) now owns up to it.
+
+The review also pointed out that before Linux 5.7 a look at `/proc` can wait for the very thread that waits for us. The mount
+now looks only on 5.11 and later.
 
 ## What it gave
 
-The same group, before and after, on one machine. Counts do not depend on how busy that was.
-
-| Relays a second | Before | After |
-|---|---|---|
-| stats of directories | 2,151 | 92 |
-| stats of files | 624 | 313 |
-| all | 5,900 | 3,500 |
-
-[peak.md](peak.md) has the timings, together with the changes that came with this one.
+In the same group of 40, stats of directories fell from 2,151 relays a second to 92. A rename is now two lookups, an intent and a
+commit. [peak.md](peak.md) has the timings, together with the changes that came with this one.
 
 ## What it costs
 
-- A `chmod` or `chown` of an inode that has ever been hot takes two more round trips, and waits out a dead client's lease if
-  that had a permit. On a directory it may also wait 0.4 s for a loan of its name.
-- Files opened for reading still make one round trip, because they may be mapped, and a mapping ends at the size that the
-  kernel has.
+- A `chmod` or `chown` of a directory that has ever been hot takes two more round trips. It may also wait 0.4 s for a loan of
+  the directory's name, or for the lease of a dead client that had a permit.
 - A mount by an ordinary user cannot read other programs' system calls where Yama forbids it, and gains only on lookups.
 
 ## How it is checked
 
-One seed in eight of the simulator mixes changes of group with glances, which must be linearizable. Two planted bugs, a change
-that skips the side lock and a permit that outlives its tenure, fail at seeds 84 and 170. `posix::hot` does it through mounts.
+One seed in eight of the simulator mixes changes of the top directory's group with glances, which must be linearizable. Two
+planted bugs show that this bites: a change that skips the side lock, and a permit that outlives its tenure. `posix::hot` does
+it through mounts.

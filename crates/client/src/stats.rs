@@ -37,7 +37,7 @@ counts! {
     relayed,
     /// Those of them that had to be tried again elsewhere.
     relays_failed,
-    /// Looks at a hot inode's permissions that a permit spared a round trip.
+    /// Looks at a hot directory's permissions that a permit spared a round trip.
     glances,
     /// Operations taken on for other clients.
     combined,

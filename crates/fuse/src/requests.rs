@@ -111,7 +111,7 @@ impl Filesystem for Dispatcher {
 
     fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.on_inode("stat", ino, reply, |mount, inode| {
-            let glance = mount.client.is_hot(inode) && purpose::is_permission_check(request.pid(), inode);
+            let glance = mount.client.is_hot_directory(inode) && purpose::is_permission_check(request.pid());
             mount.stat(inode, ino, glance)
         });
     }

@@ -122,7 +122,7 @@ impl InodeId {
         self.0 & 1 == 1
     }
 
-    /// A second lock, for what seldom changes: an inode's permissions, and a directory's name. No inode has its id.
+    /// A directory's second lock, for what seldom changes: its name and its permissions. No inode has this id.
     pub fn side_lock(self) -> Self {
         Self(self.0 | 1 << 63)
     }

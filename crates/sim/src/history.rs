@@ -84,7 +84,8 @@ impl History {
         if observed.ending == Ending::Crashed {
             // A dead client cannot take back what it has relayed, and nobody else knows of it.
             let inodes = observed.call.handles().into_iter().map(|handle| handle.inode);
-            let until = inodes.map(|inode| world.relayed_until(running.caller.node, inode)).max();
+            let until =
+                inodes.map(|inode| world.relayed_until(running.caller.node, inode, observed.start)).max();
             observed.end = until.unwrap_or_default().clamp(observed.end, observed.end + LATE_MAX);
         }
         world.note(format_args!("node {} ends {observed}", running.caller.node));

@@ -4,7 +4,7 @@
 //! everything at once rarely gets deep into anything.
 
 use fastrand::Rng;
-use sixfold_client::Locking;
+use sixfold_client::{Locking, Rename};
 
 use crate::check::Service;
 use crate::dice::Dice;
@@ -57,7 +57,7 @@ pub(crate) enum Scenario {
 
 impl Plan {
     pub(crate) fn draw(rng: &mut Rng) -> Self {
-        // Dice of its own leave the other seeds as they were, and with them those that once failed.
+        // These have dice of their own, so that most seeds keep the plans that they had before.
         let mut dice = rng.clone().fork();
         let (nests, glances) = (dice.one_in(32), dice.one_in(8));
         let mut plan = Self::draw_plain(rng);
@@ -66,13 +66,18 @@ impl Plan {
             plan.moves.extend(vec![Move::Nest; plan.moves.len()]);
         }
         if glances {
-            // Permits are given only for hot files, and only to clients that keep looking.
+            // Permits are given only for hot directories, and only to clients that keep looking.
             plan.lockings.fill(Locking::Combine);
             let others = plan.moves.len();
             plan.moves.extend(
-                [(Move::Glance, 2 * others), (Move::Append, others), (Move::SetGroup, 1)]
-                    .into_iter()
-                    .flat_map(|(it, times)| vec![it; times]),
+                [
+                    (Move::Glance, 2 * others),
+                    (Move::Create, others / 2),
+                    (Move::Rename(Rename::Replace), others),
+                    (Move::SetGroup, 1),
+                ]
+                .into_iter()
+                .flat_map(|(it, times)| vec![it; times]),
             );
         }
         plan

@@ -35,7 +35,7 @@ impl Default for Options {
             changed_inodes: 4096,
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
-            bulk_cells: 16,
+            bulk_cells: 32,
             cached_replicas: 32_768,
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,

@@ -1,12 +1,14 @@
-//! Knowing who may use a hot inode, without asking its combiner.
+//! Knowing who may use a hot directory, without asking its combiner.
 //!
-//! The kernel wants an inode's attributes at each step of a path, if only to check permissions. Those of a
-//! hot inode cannot be cached, for its times keep changing. Its mode, owner and group hardly ever do, so a
-//! client may have a **permit** to trust them for one tenure of the inode's side lock.
+//! The kernel wants a directory's attributes at each step of a path, if only to check permissions. Those of
+//! a hot one cannot be cached, for its times keep changing. Its mode, owner and group hardly ever do, so a
+//! client may have a **permit** to trust them for one tenure of the directory's side lock.
 //!
-//! The client takes the side lock first, and then has the inode count the permit. Whoever changes the mode,
-//! owner or group reads that count, takes the side lock from everybody, and makes the change only if the
-//! count is still the same. Nothing is left to tidy if either of them dies.
+//! The client takes the side lock first, and then has the directory count the permit. Whoever changes the
+//! mode, owner or group reads that count, takes the side lock from everybody, and makes the change only if
+//! the count is still the same. Nothing is left to tidy if either of them dies.
+//!
+//! Files get no permits. The kernel goes by whichever size it was given last, so it must never get an old one.
 
 use std::time::Duration;
 
@@ -34,22 +36,19 @@ pub(super) struct Permit {
 }
 
 impl Client {
-    /// Whether calls on an inode go to a combiner at present, so that even a stat is a round trip.
-    pub fn is_hot(&self, inode: InodeId) -> bool {
-        self.engine().with_held(inode, |inode, _| inode.is_hot().then_some(())).is_some()
+    /// Whether this is a directory whose calls go to a combiner at present, so that even a stat is a round trip.
+    pub fn is_hot_directory(&self, inode: InodeId) -> bool {
+        inode.is_directory() && self.engine().with_held(inode, |inode, _| Some(inode.is_hot())) == Some(true)
     }
 
-    /// Like [`stat`](Self::stat), but only the mode, owner and group are sure to be current. The rest may be
-    /// as this client last saw them, even if the inode has been deleted since.
+    /// Like [`stat`](Self::stat), but of a directory only the mode, owner and group are sure to be current.
+    /// The rest may be old, and it may have been deleted since.
     pub async fn glance(&self, inode: InodeId) -> Result<Attrs> {
-        let last_seen = self.engine().with_held(inode, |inode, _| inode.last_seen());
-        match last_seen.and_then(|seen| Some((seen, self.permitted(inode)?))) {
-            Some((seen, Attrs { mode, uid, gid, .. })) => {
-                self.engine().shared.stats.glances += 1;
-                Ok(Attrs { mode, uid, gid, ..seen })
-            }
-            None => self.stat(inode).await,
-        }
+        let Some(attrs) = self.is_hot_directory(inode).then(|| self.permitted(inode)).flatten() else {
+            return self.stat(inode).await;
+        };
+        self.engine().shared.stats.glances += 1;
+        Ok(attrs)
     }
 
     /// The tenure in which we share an inode's side lock. Our own exclusive tenure is no use: it would

@@ -114,7 +114,7 @@ impl Client {
         directories.for_each(|(entry, from, to)| transaction.move_directory(entry.inode, from, to));
 
         // Anything else that moves changes only its ctime, which need not wait for the commit.
-        let has_time = self.is_hot(from.dir) || self.is_hot(to.dir);
+        let has_time = self.is_hot_directory(from.dir) || self.is_hot_directory(to.dir);
         let touches = moves.iter().map(|(entry, ..)| self.touch(entry.inode, has_time));
         join(self.transact(&transaction), join_all(touches)).await.0
     }

@@ -116,7 +116,6 @@ impl Inode {
     /// A new request replaces the old one at each server, so an upgrade needs no release of its own.
     fn begin_tenure(&mut self, cx: &mut Context, mode: Mode) {
         cx.stats.tenures += 1;
-        self.relays.last_seen = None;
         self.fetches.cancel();
         let ticket = *self.ticket.get_or_insert_with(|| cx.ids.op(cx.wall));
         let (polite, cells) = (self.would_relay(cx), self.first_needed(cx));

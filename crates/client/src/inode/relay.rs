@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sixfold_proto::head::Attrs;
 use sixfold_proto::message::{InodeRequest, Mode, Relay, Relayed};
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{Error, Instant, Result, SET_SIZE, TenureId};
+use sixfold_proto::op::Update;
+use sixfold_proto::{Instant, SET_SIZE, TenureId};
 
 use super::tenure::Seat;
 use super::{Context, Inode};
@@ -18,8 +17,9 @@ use crate::call::Call;
 
 /// Larger calls are worth a lock of their own, rather than a second trip through the network.
 const RELAY_BYTES_MAX: usize = 256 << 10;
-/// How long a combiner may take to start a call. It outlasts a dead holder's lease.
-const START_WITHIN: Duration = Duration::from_millis(2500);
+/// How long a combiner may take to start a call. It outlasts a dead holder's lease, and with the time for
+/// which a stat may overtake the call's record it makes the 2.5 s that a dead client's change may come late.
+const START_WITHIN: Duration = Duration::from_millis(2400);
 /// By then the combiner's clock has passed the deadline, even if it runs slow.
 const SURELY_OVER: Duration = Duration::from_millis(3000);
 /// A combiner that answers pings but not this call is given up on.
@@ -37,8 +37,6 @@ pub(super) struct Relays {
     /// By serial. Only the answer to a call's latest try is heeded.
     sent: BTreeMap<u64, Sent>,
     shunned_until: [Instant; SET_SIZE],
-    /// The attributes that a combiner last gave, unless we have had the lock since.
-    pub(super) last_seen: Option<Box<Attrs>>,
 }
 
 struct Sent {
@@ -56,30 +54,11 @@ impl Relays {
     pub(super) fn calls(&self) -> impl Iterator<Item = &Call> {
         self.sent.values().map(|sent| &sent.call)
     }
-
-    /// The size must never fall behind our own changes, for the kernel would cut its mappings short.
-    fn note_seen(&mut self, call: &Call, result: &Result<Outcome>) {
-        match (call.update(), result, &mut self.last_seen) {
-            (_, Ok(Outcome::Attrs(attrs)), seen) => *seen = Some(Box::new(*attrs)),
-            (Some(Update::Write { data, .. }), Ok(Outcome::Number(start)), Some(seen)) => {
-                seen.size = seen.size.max(start.saturating_add(data.len() as u64));
-            }
-            (Some(Update::Allocate(_)), ..) | (_, Err(Error::Gone(_)), _) => self.last_seen = None,
-            _ => {}
-        }
-    }
 }
 
 impl Inode {
     pub(crate) fn is_hot(&self) -> bool {
         self.relays.hot
-    }
-
-    /// The attributes of a hot inode as we last saw them, unless a file's newer size is on its way.
-    pub(crate) fn last_seen(&self) -> Option<Attrs> {
-        let awaited =
-            !self.id.is_directory() && self.relays.calls().any(|call| call.op == Op::Look(Look::Stat));
-        self.relays.last_seen.as_deref().copied().filter(|_| self.relays.hot && !awaited)
     }
 
     /// Whether the waiting calls could all go to a combiner.
@@ -145,7 +124,6 @@ impl Inode {
         match relayed {
             Relayed::Done { result, quiet } => {
                 (self.relays.hot, self.relays.insist) = (!quiet, quiet);
-                self.relays.note_seen(&call, &result);
                 call.answer(cx, result);
             }
             Relayed::BelowFloor(floor) if !call.in_doubt => {

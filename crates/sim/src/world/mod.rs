@@ -140,9 +140,13 @@ impl World {
         set.servers().map(|server| self.nodes[usize::from(server.0)].heard).collect()
     }
 
-    /// Until when a combiner may start an update of `inode` that `node` has handed to it.
-    pub(crate) fn relayed_until(&self, node: NodeId, inode: InodeId) -> Duration {
-        self.nodes[node].relayed_until.get(&inode).copied().unwrap_or_default()
+    /// Until when a combiner may start an update of `inode` that `node` has handed to it, if any since `since`.
+    pub(crate) fn relayed_until(&self, node: NodeId, inode: InodeId, since: Duration) -> Duration {
+        self.nodes[node]
+            .relayed
+            .get(&inode)
+            .filter(|relayed| relayed.start >= since)
+            .map_or(Duration::ZERO, |relayed| relayed.end)
     }
 
     /// Does the next thing, if that is due before `limit`. If not, moves time on and returns false.
@@ -280,8 +284,8 @@ impl World {
             && let Op::Update(..) = relay.op
         {
             let deadline = self.nodes[usize::from(server.0)].clock.true_time_of(relay.start_by);
-            let until = self.nodes[id].relayed_until.entry(*inode).or_default();
-            *until = deadline.max(*until);
+            let relayed = self.nodes[id].relayed.entry(*inode).or_default();
+            *relayed = self.time.get()..deadline.max(relayed.end);
         }
     }
 

@@ -1,6 +1,7 @@
 //! One machine, and the production client or server that runs on it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,8 +103,8 @@ pub(super) struct Node {
     pub(super) unsent: VecDeque<Action>,
     /// When another node last got a message from it.
     pub(super) heard: Duration,
-    /// Until when a combiner may start an update of each inode that this node has handed to it.
-    pub(super) relayed_until: BTreeMap<InodeId, Duration>,
+    /// When this node last handed an update of each inode to a combiner, and until when one may start.
+    pub(super) relayed: BTreeMap<InodeId, Range<Duration>>,
 }
 
 impl Node {
@@ -120,7 +121,7 @@ impl Node {
             readable: VecDeque::new(),
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
-            relayed_until: BTreeMap::new(),
+            relayed: BTreeMap::new(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! A mount checks a hot inode's permissions without asking anybody. Programs must not be able to tell.
+//! A mount checks a hot directory's permissions without asking anybody. Programs must not be able to tell.
 
 use std::fs::{self, File};
 use std::io::Write;

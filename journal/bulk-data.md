@@ -143,10 +143,11 @@ with no disk it takes 1.6 to 2.0: a call goes through FUSE, six encrypted sends,
 each wake-up on the way costs about 50 µs. With the disk it takes 4 to 5 ms. Larger calls do better: eight `dd` with blocks of
 1 MiB write 620 to 650 MB/s on the quiet machine, while also making their random bytes.
 
-We kept the gathering, and the threshold of 16 cells, so that a write of 64 KiB reaches the disk once. Neither made writing
+We kept the gathering. We also tried a threshold of 16 cells (91744f3), so that a write of 64 KiB reaches the disk once. Neither made writing
 measurably faster. The threshold has a lasting price: 16 cells that share their write with nobody take five blocks, so a
 file that one program wrote 64 KiB at a time takes 1.9 times its size, not 1.5. Filling up the last block with the next
-write would cure that, but a power cut could then tear the same saved stripes on all six servers.
+write would cure that, but a power cut could then tear the same saved stripes on all six servers. Room is what an erasure code is for,
+so the threshold went back to 32 cells, and writes under 128 KiB reach the disk twice.
 
 ### Hot writes waited for readers, at the server's mutex
 

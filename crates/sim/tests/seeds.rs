@@ -7,7 +7,7 @@ const REGRESSIONS: &[&[u64]] = &[
     // These failed as they are.
     &[58578, 71659, 97744, 216183, 217720, 7212885, 339511, 382307],
     // These failed when a fix was taken out again, or with a planted bug that the batch missed.
-    &[87, 1157, 1279, 2500, 2728, 5568, 5902, 7003, 7067, 28372, 31138],
+    &[87, 1005, 1157, 1279, 2500, 2728, 5568, 5902, 7003, 7067, 28372, 31138],
     // These failed before plans were drawn as they are now.
     &[19, 54, 140, 296, 401, 1053, 1093, 2212, 3304, 4388, 7509, 9515, 16465, 25822, 28219, 47592, 76763],
 ];

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{self, Duration};
 
 use rustix::time::{ClockId, clock_gettime};
-use sixfold_net::{Access, Authority, Post, Runtime, Volume, listen};
+use sixfold_net::{Access, Authority, Runtime, Station, Volume, listen};
 use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::message::{Data, InodeReply, InodeRequest, Reply, Request};
@@ -73,8 +73,8 @@ fn runtime(bytes: usize, depth: usize, trips: usize, insecure: bool) {
     let volume = Volume::new(VolumeId(0), &addresses).unwrap().with_insecure(insecure);
     let authority = Authority::generate(volume.id());
     let access = |role| Access::new(volume.clone(), authority.lend(role)).unwrap();
-    let post = Post { listener, volume_file: None, combiner: None };
-    let _server = Runtime::start(Echo::default(), &access(Role::Server(SERVER)), Some(post)).unwrap();
+    let station = Station { listener, volume_file: None, combiner: None };
+    let _server = Runtime::start_server(Echo::default(), &access(Role::Server(SERVER)), station).unwrap();
 
     let (mut change, zero) = (Change::default(), Stamp::ZERO);
     change.runs.insert(0, vec![7; bytes].into());
@@ -83,7 +83,7 @@ fn runtime(bytes: usize, depth: usize, trips: usize, insecure: bool) {
     let (done, finished) = channel();
     let echo =
         Echo { actions: vec![Action::Connect(SERVER)], request, left: trips - depth, done: Some(done) };
-    let client = Runtime::start(echo, &access(Role::Client), None).unwrap();
+    let client = Runtime::start(echo, &access(Role::Client)).unwrap();
     measure(&format!("{}, {depth} at once", if insecure { "insecure" } else { "TLS" }), bytes, trips, || {
         client.with(|echo| (0..depth).for_each(|_| echo.send()));
         finished.iter().take(depth).for_each(drop);

@@ -68,7 +68,7 @@ impl Connection {
         config.locking = options.locking;
         config.cache_bytes = options.cache_bytes.unwrap_or(config.cache_bytes);
         let client = Client::new(config, Arc::new(SystemClock));
-        let runtime = Runtime::start(client.clone(), access, None).map_err(OpenError::Start)?;
+        let runtime = Runtime::start(client.clone(), access).map_err(OpenError::Start)?;
         Ok(Self { client, runtime })
     }
 
@@ -77,11 +77,12 @@ impl Connection {
         &self.client
     }
 
-    /// Starts a task. Unless the client is busy, it is first polled, and its first messages are sent, on this thread.
+    /// Starts a task. Unless the client is busy, it is first polled, and its first messages are sent, on
+    /// this thread.
     ///
     /// A task must not block, nor use the connection: it starts others with [`Client::spawn`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.post(|client| client.spawn(task));
+        self.runtime.with_or_leave(|client| client.spawn(task));
     }
 
     /// Runs a task, and waits for its result.

@@ -25,8 +25,10 @@ const LITTLE_MAIL: usize = 2;
 /// Work for a lane, which it does in the order posted.
 pub(crate) enum Mail {
     Act(Action),
+    /// A client that has just come through the door.
     Admit(Box<Channel>, SocketAddr),
-    TakeOver(LinkId, Box<Link>),
+    /// A link from another lane.
+    TakeIn(LinkId, Box<Link>),
     Adopt(Volume),
     Tidy,
 }
@@ -114,8 +116,11 @@ impl Lane {
     /// Gives up a link, as mail for another lane, followed by the mail that was waiting for it here.
     pub(crate) fn hand_over(&self, id: LinkId) -> Option<Vec<Mail>> {
         let mut links = self.links.lock();
-        let mut moved = vec![Mail::TakeOver(id, Box::new(links.hand_over(id)?))];
-        let is_its = |mail: &mut Mail| matches!(mail, Mail::Act(Action::Reply(link, _) | Action::Close(link)) if *link == id);
+        let mut moved = vec![Mail::TakeIn(id, Box::new(links.hand_over(id)?))];
+        let is_its = |mail: &mut Mail| match mail {
+            Mail::Act(Action::Reply(link, _) | Action::Close(link)) => *link == id,
+            _ => false,
+        };
         moved.extend(self.mail.lock().extract_if(.., is_its));
         Some(moved)
     }
@@ -133,7 +138,7 @@ impl Lane {
                     links.act(action, |_, _, _| Err(io::Error::other("a lane only answers")))
                 }
                 Mail::Admit(channel, address) => links.admit(*channel, address),
-                Mail::TakeOver(id, link) => links.take_over(id, *link),
+                Mail::TakeIn(id, link) => links.take_in(id, *link),
                 Mail::Adopt(volume) => links.adopt(volume),
                 Mail::Tidy => links.tidy(),
             }

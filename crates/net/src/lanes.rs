@@ -20,7 +20,7 @@ const STREAMS_MAX: usize = 2;
 /// More lanes mean more wake-ups and smaller batches, so the first has this many clients to itself.
 const FIRST_LANE_LINKS: usize = 80;
 
-/// A client has none.
+/// A server's lanes. A client has none.
 #[derive(Default)]
 pub(crate) struct Lanes {
     /// The homes, and then the lanes for streams.
@@ -56,6 +56,12 @@ impl Lanes {
         let lane = if let Action::Close(_) = action { away.remove(&link) } else { away.get(&link).copied() };
         self.all[lane.unwrap_or(home)].post(Mail::Act(action));
         None
+    }
+
+    /// Sees that every lane's mail is delivered, but for the one whose thread is calling.
+    pub(crate) fn dispatch_except(&self, own: Option<usize>) {
+        let others = self.all.iter().enumerate().filter(|(index, _)| own != Some(*index));
+        others.for_each(|(_, lane)| lane.dispatch());
     }
 
     /// Forgets where the links were that have ended.

@@ -23,7 +23,7 @@ use sixfold_proto::message::Reply;
 use crate::channel::{Channel, TURN_BYTES};
 use crate::fault::{Complaints, Fault};
 use crate::frame::Packet;
-use crate::stream::Stream;
+use crate::pipe::Pipe;
 use crate::{Access, Volume};
 
 /// A caller that sends no message for this many tidyings is dropped. The machine never knew of it.
@@ -37,7 +37,7 @@ enum Peer {
 
 pub(crate) struct Link {
     peer: Peer,
-    stream: Stream,
+    pipe: Pipe,
     /// Tidyings since it was accepted, until its first message comes.
     mute_for: Option<u8>,
     in_readable: bool,
@@ -84,10 +84,10 @@ impl Links {
     pub(crate) fn handle_ready(&mut self, event: &mio::event::Event) {
         let id = LinkId(event.token().0 as u64);
         let Some(link) = self.links.get_mut(&id) else { return };
-        if link.stream.handle_ready(event) && !std::mem::replace(&mut link.in_readable, true) {
+        if link.pipe.handle_ready(event) && !std::mem::replace(&mut link.in_readable, true) {
             self.readable.push_back(id);
         }
-        if !link.stream.is_flushed() {
+        if !link.pipe.is_flushed() {
             self.flush_later(id);
         }
     }
@@ -105,7 +105,7 @@ impl Links {
                 }
             };
             let more = match link.peer {
-                Peer::Server(server) => link.stream.receive(&mut self.scratch, |peer, packet| {
+                Peer::Server(server) => link.pipe.receive(&mut self.scratch, |peer, packet| {
                     match packet {
                         Packet::Volume(volume) => hear(peer, volume),
                         Packet::Message(reply) => {
@@ -117,7 +117,7 @@ impl Links {
                     }
                     Ok(())
                 }),
-                Peer::Client(_) => link.stream.receive(&mut self.scratch, |peer, packet| {
+                Peer::Client(_) => link.pipe.receive(&mut self.scratch, |peer, packet| {
                     match packet {
                         Packet::Volume(volume) => hear(peer, volume),
                         Packet::Message(request) => match peer.judge(&request) {
@@ -163,7 +163,7 @@ impl Links {
             Action::Reply(id, reply) => self.push(id, &Packet::Message(reply)),
             Action::Close(id) => {
                 if let Some(mut link) = self.links.remove(&id) {
-                    let _ = link.stream.flush(); // It ends now, however that went.
+                    let _ = link.pipe.flush(); // It ends now, however that went.
                 }
             }
         }
@@ -179,7 +179,7 @@ impl Links {
     pub(crate) fn attach(&mut self, id: LinkId, channel: Result<Channel, Fault>) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let token = Token(id.0 as usize);
-        match channel.and_then(|channel| Ok(link.stream.attach(channel, &self.registry, token)?)) {
+        match channel.and_then(|channel| Ok(link.pipe.attach(channel, &self.registry, token)?)) {
             Ok(()) => self.greet(id),
             Err(fault) => self.fail(id, &fault),
         }
@@ -201,7 +201,7 @@ impl Links {
         for id in unflushed.drain(..) {
             let Some(link) = self.links.get_mut(&id) else { continue };
             link.in_unflushed = false;
-            if let Err(fault) = link.stream.flush() {
+            if let Err(fault) = link.pipe.flush() {
                 self.fail(id, &fault);
             }
         }
@@ -221,7 +221,7 @@ impl Links {
     pub(crate) fn tidy(&mut self) {
         let mut mute = Vec::new();
         for (&id, link) in &mut self.links {
-            link.stream.shrink();
+            link.pipe.shrink();
             link.mute_for = link.mute_for.map(|tidyings| tidyings + 1);
             mute.extend((link.mute_for == Some(MUTE_TIDYINGS_MAX)).then_some(id));
         }
@@ -234,7 +234,7 @@ impl Links {
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
-        self.links.values().all(|link| link.stream.is_flushed())
+        self.links.values().all(|link| link.pipe.is_flushed())
     }
 
     pub(crate) fn fault(&self, server: ServerId) -> Option<String> {
@@ -243,7 +243,7 @@ impl Links {
 
     /// Ends a link whose peer is revoked. Any other is told of the volume, if it would believe us.
     fn greet(&mut self, id: LinkId) {
-        let Some(peer) = self.links.get(&id).and_then(|link| link.stream.peer()) else { return };
+        let Some(peer) = self.links.get(&id).and_then(|link| link.pipe.peer()) else { return };
         match self.access.check_standing(peer) {
             Err(fault) => self.fail(id, &fault),
             Ok(()) if self.access.badge().role < Role::Admin => self.flush_later(id),
@@ -253,15 +253,14 @@ impl Links {
 
     fn add(&mut self, peer: Peer, mute_for: Option<u8>) -> LinkId {
         self.next_id += 1;
-        let link =
-            Link { peer, stream: Stream::default(), mute_for, in_readable: false, in_unflushed: false };
+        let link = Link { peer, pipe: Pipe::default(), mute_for, in_readable: false, in_unflushed: false };
         self.links.insert(LinkId(self.next_id), link);
         LinkId(self.next_id)
     }
 
     fn push(&mut self, id: LinkId, packet: &Packet<impl Serialize>) {
         if let Some(link) = self.links.get_mut(&id) {
-            link.stream.push(packet);
+            link.pipe.push(packet);
             self.flush_later(id);
         }
     }
@@ -275,7 +274,7 @@ impl Links {
     fn disconnect(&mut self, server: ServerId) {
         self.ended.retain(|event| !matches!(event, Event::Lost(lost) if *lost == server));
         if let Some(link) = self.servers.remove(&server).and_then(|id| self.links.remove(&id)) {
-            link.stream.abort();
+            link.pipe.abort();
         }
     }
 
@@ -295,11 +294,11 @@ impl Links {
                 self.complaints.note(address, fault);
                 self.ended.extend(link.mute_for.is_none().then_some(Event::Closed(id)));
                 if let Fault::Refused(reason) = fault {
-                    link.stream.push(&Packet::Message(Reply::Rejected(reason.clone())));
-                    return drop(link.stream.flush());
+                    link.pipe.push(&Packet::Message(Reply::Rejected(reason.clone())));
+                    return drop(link.pipe.flush());
                 }
             }
         }
-        link.stream.abort();
+        link.pipe.abort();
     }
 }

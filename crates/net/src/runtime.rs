@@ -6,16 +6,15 @@
 //! leaves the work as an **errand** for the first thread. So a busy machine stays on that one thread, in
 //! ever larger batches, and never stands idle while the next in a queue wakes up.
 //!
-//! A server's connections to its clients are apart from that, in [`lanes`](crate::lane). They feed two
-//! machines, the server and its combiner, each with a runtime of its own. On other connections, large
-//! messages are read before the mutex is taken, through [`taps`](crate::intake).
+//! Slow work stays outside the mutex. Large messages are read first, through [`taps`](crate::intake), and a
+//! call to a server has a thread of its own until its handshake is through.
 //!
-//! Handshakes cost far more than messages, and none is done under the mutex. A call has a thread of its
-//! own until it is through, and callers are answered at the [`door`].
+//! [`node`] is what the mutex guards, and [`station`] is what a server needs besides.
+
+mod node;
+mod station;
 
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -23,20 +22,16 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_proto::access::Role;
-use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::{Clock, Instant, ServerId};
+use sixfold_proto::machine::{LinkId, Machine};
+use sixfold_proto::{Clock, ServerId};
 
-use sixfold_server::Combiner;
-
-use crate::channel::Channel;
-use crate::door::{self, Doorstop};
+use self::node::Node;
+pub use self::station::Station;
 use crate::intake::Taps;
-use crate::lane::{Arrivals, Lane, Mail};
 use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::system::Alarm;
-use crate::{Access, SystemClock, Volume};
+use crate::{Access, SystemClock};
 
 const ALARM: Token = Token(usize::MAX);
 const ERRANDS: Token = Token(usize::MAX - 1);
@@ -59,29 +54,6 @@ struct Shared<M> {
     is_woken: AtomicBool,
 }
 
-/// What a server has and a client has not.
-pub struct Post {
-    /// Where it is called.
-    pub listener: TcpListener,
-    /// Where it keeps each newer description of the volume that it hears of.
-    pub volume_file: Option<PathBuf>,
-    /// What takes the relays.
-    pub combiner: Option<Combiner>,
-}
-
-struct Node<M> {
-    machine: M,
-    volume_file: Option<PathBuf>,
-    door: Option<Doorstop>,
-    links: Links,
-    lanes: Arc<Lanes>,
-    alarm: Alarm,
-    tidy_at: Instant,
-    /// Kept between runs for its capacity.
-    actions: Vec<Action>,
-    this: Weak<Shared<M>>,
-}
-
 impl<M> Clone for Runtime<M> {
     fn clone(&self) -> Self {
         Self(Arc::clone(&self.0))
@@ -90,29 +62,8 @@ impl<M> Clone for Runtime<M> {
 
 impl<M: Machine + 'static> Runtime<M> {
     /// Starts to drive `machine`, whose clock must be the [`SystemClock`].
-    pub fn start(machine: M, access: &Access, post: Option<Post>) -> io::Result<Self> {
-        let Some(Post { listener, volume_file, combiner }) = post else {
-            return Self::start_beside(machine, access, Arc::default());
-        };
-        let (lanes, polls) = Lanes::new(access)?;
-        let lanes = Arc::new(lanes);
-        let runtime = Self::start_beside(machine, access, lanes.clone())?;
-        let combiner = combiner.map(|it| Runtime::start_beside(it, access, lanes.clone())).transpose()?;
-        for (index, poll) in polls.into_iter().enumerate() {
-            let (node, combiner, lanes) = (Arc::downgrade(&runtime.0), combiner.clone(), lanes.clone());
-            let drive = move || Self::drive_lane(poll, (&lanes, index), &node, combiner.as_ref());
-            thread::Builder::new().name("lane".into()).spawn(drive)?;
-        }
-        let this = Arc::downgrade(&runtime.0);
-        let admit = move |channel: Channel, address| {
-            let Some(runtime) = this.upgrade().map(Self) else { return };
-            runtime.visit(None, |node| node.admit(channel, address));
-        };
-        let mut node = runtime.lock();
-        (node.door, node.volume_file) =
-            (Some(door::open(listener, access.credential.clone(), admit)?), volume_file);
-        drop(node);
-        Ok(runtime)
+    pub fn start(machine: M, access: &Access) -> io::Result<Self> {
+        Self::start_beside(machine, access, Arc::default())
     }
 
     /// Starts a machine that may reply through `lanes`.
@@ -121,17 +72,7 @@ impl<M: Machine + 'static> Runtime<M> {
         let links = Links::new(poll.registry().try_clone()?, access.clone(), LinkId(0));
         let (alarm, waker) = (Alarm::new(poll.registry(), ALARM)?, Waker::new(poll.registry(), ERRANDS)?);
         let runtime = Self(Arc::new_cyclic(|this| {
-            let node = Mutex::new(Node {
-                machine,
-                volume_file: None,
-                door: None,
-                links,
-                lanes,
-                alarm,
-                tidy_at: SystemClock.now() + TIDY_EVERY,
-                actions: Vec::new(),
-                this: this.clone(),
-            });
+            let node = Mutex::new(Node::new(machine, links, lanes, alarm, this.clone()));
             Shared { node, errands: Mutex::default(), waker, is_woken: AtomicBool::new(false) }
         }));
         let node = Arc::downgrade(&runtime.0);
@@ -148,7 +89,7 @@ impl<M: Machine + 'static> Runtime<M> {
     }
 
     /// Like [`with`](Self::with), but leaves `work` to another thread rather than wait for the machine.
-    pub fn post(&self, work: impl FnOnce(&mut M) + Send + 'static) {
+    pub fn with_or_leave(&self, work: impl FnOnce(&mut M) + Send + 'static) {
         self.visit_or_leave(None, |node| work(&mut node.machine));
     }
 
@@ -181,19 +122,19 @@ impl<M: Machine + 'static> Runtime<M> {
         }
     }
 
-    /// Calls `work` and runs the machine. The lane `own` will deliver its mail by itself.
-    fn visit<R>(&self, own: Option<usize>, work: impl FnOnce(&mut Node<M>) -> R) -> R {
-        self.run(self.lock(), own, work)
+    /// Calls `work` and runs the machine. A lane's thread names its `own_lane`, whose mail it will deliver.
+    fn visit<R>(&self, own_lane: Option<usize>, work: impl FnOnce(&mut Node<M>) -> R) -> R {
+        self.run(self.lock(), own_lane, work)
     }
 
-    fn visit_or_leave(&self, own: Option<usize>, work: impl FnOnce(&mut Node<M>) + Send + 'static) {
+    fn visit_or_leave(&self, own_lane: Option<usize>, work: impl FnOnce(&mut Node<M>) + Send + 'static) {
         if let Some(node) = self.0.node.try_lock() {
-            return self.run(node, own, work);
+            return self.run(node, own_lane, work);
         }
         let mut errands = self.0.errands.lock();
         if errands.len() >= ERRANDS_MAX {
             drop(errands);
-            return self.visit(own, work);
+            return self.visit(own_lane, work);
         }
         errands.push(Box::new(work));
         drop(errands);
@@ -206,7 +147,7 @@ impl<M: Machine + 'static> Runtime<M> {
     fn run<R>(
         &self,
         mut node: MutexGuard<Node<M>>,
-        own: Option<usize>,
+        own_lane: Option<usize>,
         work: impl FnOnce(&mut Node<M>) -> R,
     ) -> R {
         let errands = std::mem::take(&mut *self.0.errands.lock());
@@ -216,11 +157,7 @@ impl<M: Machine + 'static> Runtime<M> {
         let lanes = node.lanes.clone();
         // Under load this thread would be back before a waiter woke.
         MutexGuard::unlock_fair(node);
-        lanes
-            .iter()
-            .enumerate()
-            .filter(|(index, _)| own != Some(*index))
-            .for_each(|(_, lane)| lane.dispatch());
+        lanes.dispatch_except(own_lane);
         result
     }
 
@@ -239,39 +176,6 @@ impl<M: Machine + 'static> Runtime<M> {
             more = runtime.visit(None, |node| node.handle_batch(&events, &mut taps));
         }
     }
-
-    fn drive_lane(
-        mut poll: Poll,
-        (lanes, index): (&Lanes, usize),
-        node: &Weak<Shared<M>>,
-        combiner: Option<&Runtime<Combiner>>,
-    ) {
-        let mut events = Events::with_capacity(BATCH_EVENTS_MAX);
-        let mut more = false;
-        loop {
-            wait(&mut poll, &mut events, more);
-            let Some(runtime) = node.upgrade().map(Self) else { return };
-            let (lane, mut arrivals, mut misplaced) = (&lanes[index], Arrivals::default(), Vec::new());
-            more = lane.receive(&events, &mut arrivals, &mut misplaced);
-            lanes.forget_closed(&arrivals);
-            if let Some(combiner) = combiner
-                && let relays = Vec::from_iter(arrivals.events.extract_if(.., |event| Combiner::wants(event)))
-                && !relays.is_empty()
-            {
-                combiner.visit_or_leave(Some(index), |node| {
-                    relays.into_iter().for_each(|relay| node.machine.handle(relay))
-                });
-            }
-            if !arrivals.is_empty() {
-                runtime.visit_or_leave(Some(index), move |node| {
-                    arrivals.events.into_iter().for_each(|event| node.machine.handle(event));
-                    arrivals.volume.into_iter().for_each(|volume| node.adopt(volume));
-                });
-            }
-            misplaced.into_iter().for_each(|link| lanes.move_on(link, index));
-            more |= lane.deliver();
-        }
-    }
 }
 
 /// Waits for sockets, unless there is `more` to do already. It also ends now and then by itself, so that
@@ -280,94 +184,5 @@ fn wait(poll: &mut Poll, events: &mut Events, more: bool) {
     match poll.poll(events, Some(if more { Duration::ZERO } else { 2 * TIDY_EVERY })) {
         Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
         polled => polled.expect("a valid epoll descriptor does not fail"),
-    }
-}
-
-impl<M> Drop for Node<M> {
-    /// The lanes' connections close when their threads end.
-    fn drop(&mut self) {
-        self.lanes.iter().for_each(Lane::wake);
-    }
-}
-
-impl<M: Machine + 'static> Node<M> {
-    /// Says whether some connection has more to read already.
-    fn handle_batch(&mut self, events: &Events, taps: &mut Taps) -> bool {
-        for event in events {
-            match event.token() {
-                ALARM => self.handle_alarm(),
-                ERRANDS => {}
-                _ => self.links.handle_ready(event),
-            }
-        }
-        self.links.tap(taps);
-        let more = self.links.receive(|event| self.machine.handle(event));
-        if let Some(volume) = self.links.news.take() {
-            self.adopt(volume);
-        }
-        more
-    }
-
-    fn admit(&mut self, channel: Channel, address: SocketAddr) {
-        if matches!(channel.peer.role, Role::Server(_)) {
-            return self.links.admit(channel, address);
-        }
-        self.lanes.next_home().post(Mail::Admit(Box::new(channel), address));
-    }
-
-    /// A combiner only replies through its server's lanes. The server looks after them.
-    fn post_to_lanes(&self, mail: impl Fn() -> Mail) {
-        self.lanes.iter().filter(|_| self.door.is_some()).for_each(|lane| lane.post(mail()));
-    }
-
-    /// The file is synced on the spot: changes are rare, and whoever is told of one may rely on it.
-    fn adopt(&mut self, volume: Volume) {
-        // Two lanes may have heard the same news.
-        if !volume.supersedes(&self.links.access.volume) {
-            return;
-        }
-        tracing::info!(version = volume.version(), sets = volume.sets(), "the volume has changed");
-        if let Some(Err(error)) = self.volume_file.as_ref().map(|path| volume.save(path)) {
-            tracing::error!(%error, "after a restart, this server will have to hear of the change again");
-        }
-        self.machine.handle(Event::Grown(volume.open_sets()));
-        self.post_to_lanes(|| Mail::Adopt(volume.clone()));
-        self.links.adopt(volume);
-    }
-
-    fn handle_alarm(&mut self) {
-        self.alarm.handle_ring();
-        let now = SystemClock.now();
-        if now >= self.tidy_at {
-            self.tidy_at = now + TIDY_EVERY;
-            self.links.tidy();
-            self.post_to_lanes(|| Mail::Tidy);
-        }
-    }
-
-    fn run(&mut self) {
-        let mut actions = std::mem::take(&mut self.actions);
-        loop {
-            self.links.drain_ended().for_each(|event| self.machine.handle(event));
-            let wake_at = self.machine.run(&mut actions);
-            actions.drain(..).for_each(|action| self.act(action));
-            self.links.flush();
-            if !self.links.has_ended() {
-                self.actions = actions;
-                return self.alarm.ring_by(wake_at.min(self.tidy_at));
-            }
-        }
-    }
-
-    fn act(&mut self, action: Action) {
-        let Some(action) = self.lanes.route(action) else { return };
-        self.links.act(action, |id, server, access| {
-            let node = self.this.clone();
-            let call = move || {
-                let channel = access.call(server);
-                Runtime::with_links(&node, |links| links.attach(id, channel));
-            };
-            thread::Builder::new().name("call".into()).spawn(call).map(drop)
-        });
     }
 }

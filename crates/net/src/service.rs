@@ -1,7 +1,7 @@
 //! A server on real sockets and a real disk.
 //!
-//! Disk jobs run on pools of threads. The thread that finishes a job runs the server and sends the
-//! replies itself. Writes sync on a pool of their own, so no number of reads can hold one up. While only
+//! Disk jobs run on pools of threads. The thread that finishes a job runs the server itself, unless that
+//! is busy. Writes sync on a pool of their own, so no number of reads can hold one up. While only
 //! one client is talking there is nobody to hold up, and a sync is done without waking another thread.
 
 use std::convert::Infallible;
@@ -21,7 +21,7 @@ use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
 use crate::pool::Pool;
-use crate::{Access, Post, Runtime, SystemClock, Volume, random};
+use crate::{Access, Runtime, Station, SystemClock, Volume, random};
 
 /// A client counts as the only one once no other has asked for anything for this long.
 const ALONE_AFTER: Duration = Duration::from_millis(5);
@@ -75,13 +75,13 @@ pub fn serve(
         let (server, combiner) = Server::new(config, store, Arc::new(SystemClock));
         let host =
             Host { server, disk: None, failed, caller: (LinkId(0), Instant(0)), last_sync: QUICK_SYNC };
-        let post = |listener| Post {
+        let station = |listener| Station {
             listener,
             volume_file: Some(folder.join(KEPT_VOLUME)),
             combiner: Some(combiner),
         };
         let started =
-            listener.try_clone().and_then(|listener| Runtime::start(host, access, Some(post(listener))));
+            listener.try_clone().and_then(|listener| Runtime::start_server(host, access, station(listener)));
         let runtime = started.map_err(ServeError::Network)?;
         runtime.with(|host| host.disk = Some(DiskThreads::new(&runtime)));
         probe.point_at(Some(runtime.clone()));
@@ -215,7 +215,7 @@ impl DiskThreads {
             let runtime = runtime.clone();
             Pool::new(name, threads_max, move |job: Job| {
                 let done = run_job(job);
-                runtime.post(|host| host.finish(done));
+                runtime.with_or_leave(|host| host.finish(done));
             })
         };
         Self {

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use sixfold_net::{Access, Authority, Post, Runtime, SystemClock, Volume, listen};
+use sixfold_net::{Access, Authority, Runtime, Station, SystemClock, Volume, listen};
 use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeRequest, Reply, Request};
@@ -44,10 +44,14 @@ struct Node {
 
 impl Node {
     fn start(access: &Access, listener: Option<TcpListener>) -> Self {
-        let post = listener.map(|listener| Post { listener, volume_file: None, combiner: None });
+        let station = listener.map(|listener| Station { listener, volume_file: None, combiner: None });
         let (sender, events) = channel();
         let puppet = Puppet { events: sender, orders: Vec::new() };
-        Self { runtime: Runtime::start(puppet, access, post).unwrap(), events }
+        let runtime = match station {
+            Some(station) => Runtime::start_server(puppet, access, station),
+            None => Runtime::start(puppet, access),
+        };
+        Self { runtime: runtime.unwrap(), events }
     }
 
     fn server() -> (Self, String) {

@@ -22,7 +22,7 @@ async fn read(client: &Client, name: String) -> sixfold_proto::Result<Vec<u8>> {
 /// A client that knows of one set only, and takes itself for a writer whatever its credential says.
 fn naive_client(access: &Access) -> Runtime<Client> {
     let config = Config::new(access.volume().id(), 1, access.badge().client_id(1));
-    Runtime::start(Client::new(config, Arc::new(SystemClock)), access, None).unwrap()
+    Runtime::start(Client::new(config, Arc::new(SystemClock)), access).unwrap()
 }
 
 #[test]

@@ -24,10 +24,11 @@ use crate::intake::Intake;
 const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 
 #[derive(Default)]
-pub(crate) struct Stream {
+pub(crate) struct Pipe {
     /// Absent until the handshake is over. Packets wait in the outbox meanwhile.
     intake: Option<Arc<Mutex<Intake>>>,
     outbox: Outbox,
+    /// It had carried a large message at the last [`shrink`](Self::shrink).
     was_streaming: bool,
     /// A write would fail now, and the socket will say when that changes.
     full: bool,
@@ -37,7 +38,7 @@ pub(crate) struct Stream {
     write_error: Option<io::Error>,
 }
 
-impl Stream {
+impl Pipe {
     pub(crate) fn attach(&mut self, channel: Channel, registry: &Registry, token: Token) -> io::Result<()> {
         channel.socket.set_nonblocking(true)?;
         self.intake = Some(Arc::new(Mutex::new(Intake::new(channel))));
@@ -64,13 +65,17 @@ impl Stream {
     }
 
     /// Its intake, if that is worth a tap.
-    pub(crate) fn busy_intake(&self) -> Option<&Arc<Mutex<Intake>>> {
+    pub(crate) fn streaming_intake(&self) -> Option<&Arc<Mutex<Intake>>> {
         self.intake.as_ref().filter(|intake| intake.lock().inbox.is_streaming())
     }
 
     /// Whether it has carried a large message since the [`shrink`](Self::shrink) before last.
     pub(crate) fn is_streaming(&self) -> bool {
-        self.was_streaming || self.outbox.is_streaming() || self.busy_intake().is_some()
+        self.was_streaming || self.has_large_buffer()
+    }
+
+    fn has_large_buffer(&self) -> bool {
+        self.outbox.is_streaming() || self.streaming_intake().is_some()
     }
 
     /// Takes note of what the socket can do, and says whether there is something to receive.
@@ -80,7 +85,7 @@ impl Stream {
         self.ending || event.is_readable()
     }
 
-    /// Delivers one turn's worth of packets, and says whether the stream needs another turn.
+    /// Delivers one turn's worth of packets, and says whether the pipe needs another turn.
     pub(crate) fn receive<M: DeserializeOwned>(
         &mut self,
         scratch: &mut [u8],
@@ -127,7 +132,7 @@ impl Stream {
 
     /// Gives back memory that has not been needed since the last call.
     pub(crate) fn shrink(&mut self) {
-        self.was_streaming = self.outbox.is_streaming() || self.busy_intake().is_some();
+        self.was_streaming = self.has_large_buffer();
         self.intake.iter().for_each(|intake| intake.lock().inbox.shrink());
         self.outbox.shrink();
     }

@@ -11,6 +11,10 @@ use crate::inode::LOAN_MAX;
 
 /// A server that leaves a ping unanswered this long is not counted on until it speaks again.
 const SUSPECT_AFTER: Duration = Duration::from_millis(250);
+/// That is, if others have been heard meanwhile. A client that is starved of processor time finds every
+/// server silent, and would only add to the load by acting on that. It gives them this long instead.
+const SUSPECT_ALL_AFTER: Duration = Duration::from_secs(1);
+const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// After this long the connection is dropped, and with it all that was queued for the server.
 const CLOSE_AFTER: Duration = Duration::from_secs(3);
 /// A server that has said nothing for this long is pinged early if an operation is held up.
@@ -253,10 +257,17 @@ impl Sessions {
 
     pub(crate) fn tick(&mut self, now: Instant) {
         self.wake_at = Instant(u64::MAX);
+        let heard_at = self.sessions.iter().map(|session| session.heard_at).max().unwrap_or_default();
         for server in self.servers() {
             let due = match (self[server].state, self[server].unanswered_since) {
                 (State::Closed { retry_at }, _) => retry_at,
-                (_, Some(since)) => since + if self[server].suspect { CLOSE_AFTER } else { SUSPECT_AFTER },
+                (_, Some(since)) if self[server].suspect => since + CLOSE_AFTER,
+                (_, Some(since)) if heard_at - since >= SUSPECT_AFTER - PROBE_AFTER / 2 => {
+                    since + SUSPECT_AFTER
+                }
+                (_, Some(since)) => {
+                    (now + LISTEN_AGAIN_AFTER).clamp(since + SUSPECT_AFTER, since + SUSPECT_ALL_AFTER)
+                }
                 (_, None) => continue,
             };
             if now < due {

@@ -51,6 +51,12 @@ struct Holder {
     unaccepted: usize,
 }
 
+impl Asked {
+    fn is_shared(&self) -> bool {
+        self.request.mode == Mode::Shared
+    }
+}
+
 impl Queue {
     /// The session that holds the lock exclusively under this very grant. This is the fence.
     pub(crate) fn writer(&self, grant: GrantId) -> Option<LinkId> {
@@ -69,6 +75,11 @@ impl Queue {
         self.holders.values().next().is_none_or(|holder| holder.asked.request.mode.max(mode) == Mode::Shared)
     }
 
+    /// Readers that have come in the same batch are waiters still, but are in nobody's way.
+    fn would_keep_waiting(&self, mode: Mode) -> bool {
+        !self.admits(mode) || self.waiters.values().any(|asked| mode == Mode::Exclusive || !asked.is_shared())
+    }
+
     fn is_with_a_server(&self) -> bool {
         self.holders.values().next().is_some_and(|holder| holder.asked.by_server)
     }
@@ -83,8 +94,11 @@ impl Core {
         self.release(link, inode);
         let Some(session) = self.sessions.get_mut(link) else { return };
         let lock = self.locks.entry(inode).or_default();
-        let conflicts = !(lock.waiters.is_empty() && lock.admits(request.mode));
-        if conflicts {
+        let conflicts = lock.would_keep_waiting(request.mode);
+        // However many readers queue together, they take the lock from a writer only once.
+        let joins_readers =
+            request.mode == Mode::Shared && lock.waiters.values().next_back().is_some_and(Asked::is_shared);
+        if conflicts && !joins_readers {
             let streak = if self.now - lock.conflict_at < COOL_AFTER { lock.conflicts } else { 0 };
             (lock.conflicts, lock.conflict_at) = (streak.saturating_add(1), self.now);
         }

@@ -2,5 +2,6 @@
 
 mod bench;
 mod eviction;
+mod locks;
 mod queries;
 mod repair;

@@ -1,5 +1,7 @@
 //! The one owner of a client's state. It routes events to inodes, and advances those that they touch.
 
+mod forget;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use sixfold_proto::message::{Relay, Reply, Request};
 use sixfold_proto::op::{Op, Outcome};
 use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
+use self::forget::IDLE_AFTER;
 use crate::call::Call;
 use crate::ids::Ids;
 use crate::inode::{Context, Inode};
@@ -23,14 +26,6 @@ use crate::{Config, Stats};
 
 /// How often busy inodes look at the time. No healthy operation waits for it.
 const TICK: Duration = Duration::from_millis(50);
-/// A client that has had no call for this long keeps only a part of its cache.
-const IDLE_AFTER: Duration = Duration::from_secs(5);
-const IDLE_CACHE_DIVISOR: usize = 8;
-/// After a walk over more inodes than this it keeps none, for a scattered few would pin most pages.
-const IDLE_INODES_MAX: usize = 4096;
-const EMPTYING_STEP_BYTES: usize = 2 << 20;
-/// A kept lock takes memory on six servers, so it must not outlast its use by much.
-const UNUSED_MAX: Duration = Duration::from_secs(300);
 
 pub(crate) struct Engine {
     /// Everything but the inodes, so that one of them can borrow it.
@@ -202,10 +197,7 @@ impl Engine {
         let now = self.shared.clock.now();
         self.keep_sessions(now);
         self.advance_inodes(now);
-        self.trim_cache(self.shared.config.cache_bytes, now);
-        if self.idle_at.take_if(|at| now >= *at).is_some() {
-            self.go_idle(now);
-        }
+        self.forget_what_is_due(now);
         while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
             // A task that has gone away needs no waking.
             let _ = sleeper.remove().send(());
@@ -277,54 +269,5 @@ impl Engine {
             };
         }
         deleted.into_iter().for_each(|id| self.forget(id));
-    }
-
-    /// The contents of large files go first, so that one of them does not push out many small ones.
-    fn go_idle(&mut self, now: Instant) {
-        let limit = self.shared.config.cache_bytes / IDLE_CACHE_DIVISOR;
-        self.emptying |= self.inodes.len() > IDLE_INODES_MAX;
-        if self.emptying {
-            self.empty_further(now);
-        } else if self.cached_bytes > limit {
-            self.inodes.values_mut().for_each(|inode| inode.shed_idle(limit / 4));
-            self.cached_bytes = self.inodes.values().map(|inode| inode.bytes()).sum();
-            self.trim_cache(limit, now);
-            (self.on_idle)();
-        }
-    }
-
-    /// A step at a time, because the buffers that carry the releases stay as large as they have been.
-    fn empty_further(&mut self, now: Instant) {
-        let before = self.cached_bytes;
-        self.trim_cache(before.saturating_sub(EMPTYING_STEP_BYTES), now);
-        if self.cached_bytes < before {
-            self.idle_at = Some(now + TICK);
-        } else {
-            self.emptying = false;
-            self.inodes.shrink_to_fit();
-            (self.on_idle)();
-        }
-    }
-
-    /// Forgets the inodes that have gone unused for longest, until the rest are recent and fit.
-    fn trim_cache(&mut self, limit: usize, now: Instant) {
-        let is_due = |bytes: usize, inode: &Inode| bytes > limit || now >= inode.used_at + UNUSED_MAX;
-        while let Some((&id, _)) = (self.inodes.iter())
-            .take_while(|(_, inode)| is_due(self.cached_bytes, inode))
-            .find(|(id, inode)| !self.busy.contains(id) && !inode.is_kept(now))
-        {
-            self.forget(id);
-        }
-    }
-
-    /// Drops an inode that is not busy, and gives up its lock.
-    fn forget(&mut self, id: InodeId) {
-        let Some(mut inode) = self.inodes.remove(&id) else { return };
-        let mut cx = self.shared.context();
-        self.cached_bytes -= inode.bytes();
-        inode.release(&mut cx);
-        if inode.must_call_in(cx.now) {
-            (self.call_in)(id);
-        }
     }
 }

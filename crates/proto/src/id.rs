@@ -122,7 +122,7 @@ impl InodeId {
         self.0 & 1 == 1
     }
 
-    /// A directory's second lock, for what seldom changes: its name and its permissions. No inode has this id.
+    /// A directory's second lock, for what seldom changes: its name and permissions. No inode has this id.
     pub fn side_lock(self) -> Self {
         Self(self.0 | 1 << 63)
     }

@@ -89,7 +89,7 @@ pub enum InodeRequest {
     Saved(Stamp),
     /// Tells a laggard of a barrier that is decided on four others, so that it can be the fifth.
     CatchUp(Stamp),
-    /// Asks the server's own client to run an operation.
+    /// Asks the server's combiner to run an operation.
     Relay(Box<Relay>),
     /// Reads from the version `at`.
     Fetch {

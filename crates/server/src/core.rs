@@ -14,7 +14,7 @@ use crate::heal::Backlog;
 use crate::jobs::Job;
 use crate::locks::Queue;
 use crate::parked::Parked;
-use crate::queries::Held;
+use crate::queries::HeldAnswer;
 use crate::reads::Asker;
 use crate::records::Unsynced;
 use crate::sessions::Sessions;
@@ -44,7 +44,7 @@ pub(crate) struct Core {
     pub(crate) touched: BTreeSet<InodeId>,
     pub(crate) parked: BTreeMap<InodeId, Parked>,
     pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
-    pub(crate) held: Vec<Held>,
+    pub(crate) held_answers: Vec<HeldAnswer>,
     /// Inodes with records that the store had no room for.
     pub(crate) starved: BTreeSet<InodeId>,
     pub(crate) backlog: Backlog,
@@ -73,7 +73,7 @@ impl Core {
             touched: BTreeSet::new(),
             parked: BTreeMap::new(),
             unsynced: FxHashMap::default(),
-            held: Vec::new(),
+            held_answers: Vec::new(),
             starved: BTreeSet::new(),
             backlog: Backlog::default(),
             jobs: VecDeque::new(),

@@ -24,7 +24,6 @@ use parking_lot::Mutex;
 use sixfold_client::{Client, Locking};
 use sixfold_proto::histogram::Histogram;
 use sixfold_proto::machine::{Action, Event, Machine};
-
 use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, ClientId, Clock, Instant};
 use sixfold_store::{Store, StoreError};
@@ -89,10 +88,9 @@ pub struct Stats {
 /// One server.
 pub struct Server {
     core: Arc<Mutex<Core>>,
-    /// The healer's.
-    client: Client,
+    healer_client: Client,
     /// Kept only for its counts.
-    combiner: Client,
+    combiner_client: Client,
     healer: Healer,
     failure: Option<StoreError>,
 }
@@ -104,7 +102,7 @@ impl Server {
     /// If the configuration names no host.
     pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> (Self, Combiner) {
         // The two ids differ in their last bit, which is random.
-        let [client, combiner] = [0, 1].map(|bit| {
+        let [healer_client, combiner_client] = [0, 1].map(|bit| {
             let id = ClientId(config.client.id.0 ^ bit);
             Client::new(
                 sixfold_client::Config { id, locking: Locking::Eager, ..config.client.clone() },
@@ -112,10 +110,10 @@ impl Server {
             )
         });
         let core = Core::new(&config, store, clock);
-        let machine = Combiner::new(combiner.clone(), core.id.set(), core.sessions.guests.clone());
+        let combiner = Combiner::new(combiner_client.clone(), core.id.set(), core.sessions.guests.clone());
         let core = Arc::new(Mutex::new(core));
-        let healer = Healer::start(core.clone(), client.clone());
-        (Self { core, client, combiner, healer, failure: None }, machine)
+        let healer = Healer::start(core.clone(), healer_client.clone());
+        (Self { core, healer_client, combiner_client, healer, failure: None }, combiner)
     }
 
     /// The next piece of disk work. Take all there is after every run.
@@ -137,7 +135,7 @@ impl Server {
     pub fn stats(&self) -> Stats {
         let core = self.core.lock();
         Stats {
-            client: self.client.stats() + self.combiner.stats(),
+            client: self.healer_client.stats() + self.combiner_client.stats(),
             store: core.store.stats(),
             ..core.stats.clone()
         }
@@ -163,7 +161,7 @@ impl Machine for Server {
         match event {
             Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
             Event::Closed(link) => self.core.lock().handle_closed(link),
-            Event::Reply(..) | Event::Lost(_) | Event::Grown(_) => self.client.handle(event),
+            Event::Reply(..) | Event::Lost(_) | Event::Grown(_) => self.healer_client.handle(event),
         }
     }
 
@@ -172,7 +170,7 @@ impl Machine for Server {
             return Instant(u64::MAX);
         }
         self.healer.start_repairs();
-        let client_due = self.client.run(actions);
+        let client_due = self.healer_client.run(actions);
         // The healer runs among the client's tasks, and may have moved inodes on.
         self.try_core(|core| core.run(actions)).map_or(Instant(u64::MAX), |due| due.min(client_due))
     }
@@ -180,6 +178,6 @@ impl Machine for Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        self.client.halt();
+        self.healer_client.halt();
     }
 }

@@ -36,7 +36,7 @@ pub(crate) struct Queue {
 
 struct Asked {
     request: Lock,
-    /// It comes from the client inside a server, which runs others' operations too.
+    /// It comes from a client inside a server, which may be running others' operations.
     by_server: bool,
     /// Since when it has waited, or has held.
     since: Instant,

@@ -50,7 +50,7 @@ impl Core {
     }
 
     pub(crate) fn handle_evict(&mut self, client: ClientId) -> Answer {
-        // A server without its own client could never heal.
+        // A server without its own clients could neither heal nor combine.
         if self.sessions.all().any(|session| session.hello.client == client && session.hello.host.is_some()) {
             return Answer::Unable;
         }

@@ -15,10 +15,10 @@ use crate::logged::Logged;
 use crate::reads::Asker;
 
 /// Bounds the memory that answers take while the disk is stuck.
-const HELD_MAX: usize = 512;
+const HELD_ANSWERS_MAX: usize = 512;
 
 /// An answer that waits for what it shows to be synced.
-pub(crate) struct Held {
+pub(crate) struct HeldAnswer {
     link: LinkId,
     serial: u64,
     answer: Answer,
@@ -74,16 +74,17 @@ impl Core {
     pub(crate) fn answer(&mut self, link: LinkId, serial: u64, answer: Answer, mut shown: Logged) {
         if shown.is_synced(&self.store) {
             self.reply(link, Reply::Answer(serial, answer));
-        } else if self.held.len() < HELD_MAX {
-            self.held.push(Held { link, serial, answer, shown });
+        } else if self.held_answers.len() < HELD_ANSWERS_MAX {
+            self.held_answers.push(HeldAnswer { link, serial, answer, shown });
         } else {
             self.reply(link, Reply::Answer(serial, Answer::Unable));
         }
     }
 
     pub(crate) fn send_synced_answers(&mut self) {
-        let synced: Vec<Held> = self.held.extract_if(.., |held| held.shown.is_synced(&self.store)).collect();
-        for Held { link, serial, answer, .. } in synced {
+        let synced: Vec<HeldAnswer> =
+            self.held_answers.extract_if(.., |held| held.shown.is_synced(&self.store)).collect();
+        for HeldAnswer { link, serial, answer, .. } in synced {
             self.reply(link, Reply::Answer(serial, answer));
         }
     }

@@ -29,6 +29,7 @@ pub(crate) struct Sessions {
     by_link: BTreeMap<LinkId, Session>,
     pins: BTreeSet<(InodeId, LinkId)>,
     pub(crate) evicted: BTreeSet<ClientId>,
+    /// Shared with the combiner, which takes relays only from these.
     pub(crate) guests: Guests,
 }
 

@@ -53,7 +53,7 @@ struct Claimed {
     exclusive: bool,
     seconds: f64,
     servers: usize,
-    /// The holder is a server's own client, which runs operations for others.
+    /// The holder is one of a server's own clients, usually its combiner.
     combiner: bool,
     /// It has not asked for a lease for longer than one lasts.
     silent: bool,

@@ -83,7 +83,7 @@ impl Client {
         Some(())
     }
 
-    /// A directory whose name has been reclaimed is a stranger again, even if it comes back to its place.
+    /// A directory whose side lock has been taken from us is a stranger again, even in its old place.
     fn note_loan(&self, found: InodeId, is_lent: bool) {
         let now = self.now();
         if let Some(seen) = self.local().familiar.lock().get_mut(&found)

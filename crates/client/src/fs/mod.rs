@@ -1,4 +1,8 @@
 //! The file system, built from operations on single inodes.
+//!
+//! `file` and `file_lock` need one inode each. `names` and `rename` change several in a `transaction`, where
+//! `ancestry` keeps moves from making a loop and `bid` makes rivals take turns. The rest only save round
+//! trips: `hints`, `clearing`, `loan` and `permit`.
 
 mod ancestry;
 mod bid;

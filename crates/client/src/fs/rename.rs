@@ -114,19 +114,19 @@ impl Client {
         directories.for_each(|(entry, from, to)| transaction.move_directory(entry.inode, from, to));
 
         // Anything else that moves changes only its ctime, which need not wait for the commit.
-        let has_time = self.is_hot_directory(from.dir) || self.is_hot_directory(to.dir);
-        let touches = moves.iter().map(|(entry, ..)| self.touch(entry.inode, has_time));
-        join(self.transact(&transaction), join_all(touches)).await.0
+        let is_hot = self.is_hot_directory(from.dir) || self.is_hot_directory(to.dir);
+        let ctimes = moves.iter().map(|(entry, ..)| self.update_ctime(entry.inode, is_hot));
+        join(self.transact(&transaction), join_all(ctimes)).await.0
     }
 
-    /// A hot directory makes the rename wait for a combiner anyway. Then the file's may as well do the
-    /// work, which takes one message instead of six, and no lock.
-    async fn touch(&self, inode: InodeId, has_time: bool) {
-        if has_time {
+    /// A hot directory makes the rename wait for a combiner anyway. Then the file's combiner may as well
+    /// do this, which takes one message instead of six, and no lock.
+    async fn update_ctime(&self, inode: InodeId, by_combiner: bool) {
+        if by_combiner {
             self.engine().leave_to_combiner(inode);
         }
         _ = self.update(inode, Update::SetAttrs(SetAttrs::default())).await;
-        if has_time {
+        if by_combiner {
             self.engine().leave_to_combiner(inode);
         }
     }

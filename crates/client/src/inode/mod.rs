@@ -3,7 +3,7 @@
 //! Replies only note facts. [`Inode::advance`] then does whatever those facts allow, in the order in
 //! which a write travels: `acquire` gets the lock, `serve` runs calls under it, `commit` sees their
 //! record saved, and `turn` lets the lock go when somebody else asks. On a hot inode, `relay` hands the
-//! calls to a server instead, where `combine` puts them in the queue of that server's own client.
+//! calls to a server instead, where `combine` puts them in the queue of that server's combiner.
 //!
 //! Off that path, `fetch` fills the cache, `takeover` settles what a dead holder left, and `fifth` brings
 //! in the server that a write lacks. `defer` and `loan` save round trips, and `per_op` is the yardstick.

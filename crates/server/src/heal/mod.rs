@@ -1,7 +1,7 @@
 //! Healing: everything that a server does of its own accord.
 //!
 //! `sweep` finds the inodes on which this server is behind, `repair` copies what it missed, and
-//! `chores` finishes what dead clients began. All three are async tasks of the server's own client.
+//! `chores` finishes what dead clients began. All three are async tasks of a client in the server.
 
 mod backlog;
 mod chores;

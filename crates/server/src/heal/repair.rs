@@ -146,7 +146,8 @@ impl Healer {
     }
 }
 
-/// Whether four whole copies end at one stamp. They can supply all that is decided, so the fifth is not needed.
+/// Whether four whole copies end at one stamp. They can supply all that is decided, so the fifth is
+/// not needed.
 fn four_agree(views: &[View]) -> bool {
     let ends = || views.iter().filter(|(_, view)| !view.standing.partial).map(|(_, view)| view.standing.last);
     ends().any(|end| ends().filter(|other| *other == end).count() >= READ_QUORUM)

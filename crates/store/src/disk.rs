@@ -45,7 +45,7 @@ impl fmt::Display for FileName {
     }
 }
 
-/// Whether a read goes through the host's page cache.
+/// Whether a read or write goes through the host's page cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cache {
     /// For what clients read, since many may want the same.

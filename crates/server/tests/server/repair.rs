@@ -1,4 +1,5 @@
-//! Writers may be waiting for a laggard to be their fifth server, so it waits for no peer that it can do without.
+//! Writers may be waiting for a laggard to be their fifth server, so it waits for no peer that it
+//! can do without.
 
 use sixfold_proto::head::Head;
 use sixfold_proto::item::Page;

@@ -44,10 +44,16 @@ impl Client {
     /// Like [`stat`](Self::stat), but of a directory only the mode, owner and group are sure to be current.
     /// The rest may be old, and it may have been deleted since.
     pub async fn glance(&self, inode: InodeId) -> Result<Attrs> {
-        let Some(attrs) = self.is_hot_directory(inode).then(|| self.permitted(inode)).flatten() else {
-            return self.stat(inode).await;
-        };
-        self.engine().shared.stats.glances += 1;
+        if let Some(attrs) = self.is_hot_directory(inode).then(|| self.permitted(inode)).flatten() {
+            self.engine().shared.stats.glances += 1;
+            return Ok(attrs);
+        }
+        let attrs = self.stat(inode).await?;
+        // Only now has a combiner vouched that others are changing it. Counting a permit is a change too, and
+        // would take the lock of a quiet directory from all its readers.
+        if self.is_hot_directory(inode) {
+            self.note_miss(inode);
+        }
         Ok(attrs)
     }
 
@@ -67,28 +73,29 @@ impl Client {
         self.update(inode.side_lock(), Update::Hold).await.map(drop)
     }
 
-    /// The attributes that came with a permit that still stands. Without one, it may ask for the next.
+    /// The attributes that came with a permit that still stands.
     fn permitted(&self, inode: InodeId) -> Option<Attrs> {
-        let (now, tenure) = (self.now(), self.side_tenure(inode));
+        let (tenure, attrs) = self.local().permits.lock().get(&inode)?.given?;
+        (self.side_tenure(inode) == Some(tenure)).then_some(attrs)
+    }
+
+    fn note_miss(&self, inode: InodeId) {
+        let now = self.now();
         let permits = &mut *self.local().permits.lock();
         if permits.len() >= PERMITS_MAX {
             permits.clear();
         }
         let permit = permits.entry(inode).or_default();
-        if let Some((_, attrs)) = permit.given.filter(|(given, _)| Some(*given) == tenure) {
-            return Some(attrs);
-        }
         permit.misses += 1;
         if permit.misses >= MISSES_MIN && now >= permit.ask_at {
             (permit.misses, permit.ask_at) = (0, now + ASK_EVERY);
             self.spawn(self.clone().ask_for_permit(inode));
         }
-        None
     }
 
     async fn ask_for_permit(self, inode: InodeId) {
         self.share_side_lock(inode).await;
-        if let Some(tenure) = self.side_tenure(inode)
+        if let Some(tenure) = self.side_tenure(inode).filter(|_| self.is_hot_directory(inode))
             && let Ok(Outcome::Attrs(attrs)) = self.update(inode, Update::Permit).await
         {
             self.local().permits.lock().entry(inode).or_default().given = Some((tenure, attrs));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{Relay, Relayed};
-use sixfold_proto::op::Op;
+use sixfold_proto::op::{Op, Update};
 use sixfold_proto::{ClientId, Instant};
 
 use super::{Context, Inode};
@@ -27,7 +27,8 @@ impl Inode {
         if std::mem::replace(&mut heat.last_guest, relay.id.client) != relay.id.client {
             heat.guest_changed_at = cx.now;
         }
-        if let Op::Update(..) = relay.op {
+        // Permits are asked for because a directory is hot, and must not keep it so.
+        if matches!(&relay.op, Op::Update(update, _) if *update != Update::Permit) {
             heat.updated_at = Some(cx.now);
         }
         let quiet = heat.updated_at.is_none_or(|at| cx.now - at.min(heat.guest_changed_at) >= QUIET_AFTER);

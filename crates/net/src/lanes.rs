@@ -82,8 +82,9 @@ impl Lanes {
         let users = |lane: &usize| away.values().filter(|other| *other == lane).count();
         let to = streams.min_by_key(users).filter(|_| from == home).unwrap_or(home);
         let Some(mail) = self.all[from].hand_over(link) else { return };
+        let is_closing = mail.iter().any(|mail| matches!(mail, Mail::Act(Action::Close(_))));
         mail.into_iter().for_each(|mail| self.all[to].post(mail));
-        if to == home {
+        if to == home || is_closing {
             away.remove(&link)
         } else {
             away.insert(link, to)

@@ -45,6 +45,7 @@ impl Machine for Combiner {
             self.client.combine(link, inode, *relay);
         } else {
             let reason = "an operation is relayed to another set, or in another client's name";
+            tracing::warn!(reason, "turned a client away");
             self.refusals.push(Action::Reply(link, Reply::Rejected(reason.into())));
         }
     }

@@ -64,12 +64,25 @@ fn part_zero_reports_the_total_of_all_parts() {
 }
 
 #[test]
+fn no_part_is_left_out_of_the_total_when_there_are_many() {
+    const PARTS: usize = 40;
+    let volume = TempDir::new().unwrap();
+    let line = format!("manifest --writers {PARTS} --readers 0 --rate 200 --seconds 1 --run-name x");
+    let part = |index| run(&format!("{line} --part {index}/{PARTS}"), volume.path());
+    let reports: Vec<Report> = thread::scope(|scope| {
+        let parts: Vec<_> = (0..PARTS).map(|index| scope.spawn(move || part(index).unwrap())).collect();
+        parts.into_iter().map(|part| part.join().unwrap()).collect()
+    });
+    assert_eq!(reports[0].mounts, PARTS);
+}
+
+#[test]
 fn a_wrong_answer_in_one_part_leaves_the_whole_run_without_a_score() {
     let volume = TempDir::new().unwrap();
     let part = |index| run(&format!("lone --seconds 2 --run-name x --part {index}/2"), volume.path());
     thread::scope(|scope| {
         let parts = [0, 1].map(|index| scope.spawn(move || part(index)));
-        while !volume.path().join("bench-x/parts/started-0").exists() {
+        while !volume.path().join("bench-x/notices/started").exists() {
             thread::sleep(Duration::from_millis(10));
         }
         std::fs::write(volume.path().join("bench-x/homes/client-1/scene/cache-0"), "").unwrap();

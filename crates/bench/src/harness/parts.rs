@@ -2,16 +2,20 @@
 //!
 //! To meet, every other part leaves a note and waits for part 0's, which comes once it has seen them
 //! all. So the parts leave a meeting within about one poll of each other, whatever their clocks say.
+//!
+//! Notes for part 0 go in a directory that only it watches. The one that everybody watches changes once
+//! for each meeting, so a thousand waiting parts ask their caches, and put no load on the volume.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use fs_err as fs;
 
-use super::crew;
+use super::crew::{self, Crew, Job};
 use super::tally::Tally;
 use crate::site::Site;
 use crate::{Args, Part};
@@ -20,12 +24,15 @@ const POLL: Duration = Duration::from_millis(50);
 /// A part may be late because it is slow or was started late, so it gets longer than a call does.
 const PATIENCE_FACTOR: u32 = 5;
 const FAILED: &str = "failed";
+const TALLY: &str = "tally";
+const TALLY_READERS: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct Parts {
     part: Part,
     mounts: usize,
-    notes: PathBuf,
+    notices: PathBuf,
+    inbox: PathBuf,
     patience: Duration,
 }
 
@@ -36,17 +43,19 @@ impl Parts {
         let parts = Self {
             part: args.part,
             mounts: roots.len().min(args.mounts_needed()),
-            notes: roots[0].join("parts"),
+            notices: roots[0].join("notices"),
+            inbox: roots[0].join("inbox"),
             patience: args.patience(),
         };
         let command = serde_json::to_string(&(args, args.clients(), args.part.count))?;
         parts.visit(move |parts| {
             if parts.part.index == 0 {
                 fs::create_dir(&roots[0])?;
-                fs::create_dir(&parts.notes)?;
-                parts.post("command", &command)?;
+                fs::create_dir(&parts.notices)?;
+                fs::create_dir(&parts.inbox)?;
+                parts.post(&parts.notices, "command", &command)?;
             }
-            let first = parts.wait_for("command")?;
+            let first = parts.wait_until("command", || parts.notice("command"))?;
             ensure!(first == command, "part 0 runs {first}, but this part runs {command}");
             for root in roots {
                 fs::metadata(root).context("the mounts must all show one volume")?;
@@ -61,10 +70,12 @@ impl Parts {
         }
         self.visit(move |parts| {
             if parts.part.index == 0 {
-                parts.collect(stage)?;
+                parts.wait_for_others(stage)?;
+                fs::File::create(parts.notices.join(stage))?;
+            } else {
+                fs::File::create(parts.inbox.join(note_name(stage, parts.part.index)))?;
             }
-            parts.post(&format!("{stage}-{}", parts.part.index), "")?;
-            parts.wait_for(&format!("{stage}-0")).map(drop)
+            parts.wait_until(stage, || Ok(parts.notices.join(stage).try_exists()?.then_some(())))
         })
     }
 
@@ -73,11 +84,10 @@ impl Parts {
         tally.mounts = self.mounts;
         self.visit(move |parts| {
             if parts.part.index == 0 {
-                for note in parts.collect("tally")? {
-                    tally.add(serde_json::from_str(&note)?);
-                }
+                parts.collect_tallies()?.into_iter().for_each(|other| tally.add(other));
             } else {
-                parts.post(&format!("tally-{}", parts.part.index), &serde_json::to_string(&tally)?)?;
+                let name = note_name(TALLY, parts.part.index);
+                parts.post(&parts.inbox, &name, &serde_json::to_string(&tally)?)?;
             }
             Ok(tally)
         })
@@ -87,47 +97,76 @@ impl Parts {
     pub(super) fn give_up(&self, error: &anyhow::Error) {
         if self.part.count > 1 {
             let (parts, note) = (self.clone(), format!("part {} failed: {error:#}", self.part.index));
-            drop(crew::within(self.patience, move || parts.post(FAILED, &note)));
+            drop(crew::within(self.patience, move || parts.post(&parts.notices, FAILED, &note)));
         }
     }
 
     fn visit<T: Send + 'static>(&self, job: impl FnOnce(Self) -> Result<T> + Send + 'static) -> Result<T> {
         let parts = self.clone();
-        // A little longer than `wait_for`, whose message says more.
+        // A little longer than `wait_until`, whose message says more.
         let patience =
             if self.part.count == 1 { self.patience } else { self.patience * (PATIENCE_FACTOR + 1) };
         crew::within(patience, move || job(parts))
     }
 
-    fn collect(&self, stage: &str) -> Result<Vec<String>> {
-        (1..self.part.count).map(|index| self.wait_for(&format!("{stage}-{index}"))).collect()
+    fn collect_tallies(&self) -> Result<Vec<Tally>> {
+        let paths = self.wait_for_others(TALLY)?;
+        let reader = |path: PathBuf| -> Job<Tally> {
+            Box::new(move || Ok(serde_json::from_str(&fs::read_to_string(path)?)?))
+        };
+        let mut tallies = Vec::new();
+        for batch in paths.chunks(TALLY_READERS) {
+            let readers = batch.iter().cloned().map(reader).collect();
+            tallies.extend(Crew::start(readers)?.finish(self.patience)?);
+        }
+        Ok(tallies)
+    }
+
+    /// Returns the other parts' notes, once all are there. One listing sees them all.
+    fn wait_for_others(&self, stage: &str) -> Result<Vec<PathBuf>> {
+        let notes: Vec<_> =
+            (1..self.part.count).map(|index| self.inbox.join(note_name(stage, index))).collect();
+        let mut missing: BTreeSet<_> = notes.iter().cloned().collect();
+        let waited = self.wait_until(stage, || {
+            for entry in fs::read_dir(&self.inbox)? {
+                missing.remove(&entry?.path());
+            }
+            Ok(missing.is_empty().then_some(()))
+        });
+        let first = missing.first().unwrap_or(&self.inbox).display();
+        waited.with_context(|| format!("waiting for {} notes, such as {first}", missing.len()))?;
+        Ok(notes)
     }
 
     /// A note appears whole or not at all.
-    fn post(&self, name: &str, text: &str) -> Result<()> {
-        let draft = self.notes.join(format!("draft-{}", self.part.index));
+    fn post(&self, directory: &Path, name: &str, text: &str) -> Result<()> {
+        let draft = self.inbox.join(note_name("draft", self.part.index));
         fs::write(&draft, text)?;
-        Ok(fs::rename(draft, self.notes.join(name))?)
+        Ok(fs::rename(draft, directory.join(name))?)
     }
 
-    fn wait_for(&self, name: &str) -> Result<String> {
+    fn wait_until<T>(&self, stage: &str, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
         let began = Instant::now();
         while began.elapsed() < self.patience * PATIENCE_FACTOR {
-            if let Some(note) = self.read(name)? {
-                return Ok(note);
+            if let Some(found) = look()? {
+                return Ok(found);
             }
-            if let Some(failure) = self.read(FAILED)? {
+            if let Some(failure) = self.notice(FAILED)? {
                 bail!(failure);
             }
             thread::sleep(POLL);
         }
-        bail!("{} never appeared: are all parts running?", self.notes.join(name).display())
+        bail!("{} never appeared: are all parts running?", self.notices.join(stage).display())
     }
 
-    fn read(&self, name: &str) -> Result<Option<String>> {
-        match fs::read_to_string(self.notes.join(name)) {
+    fn notice(&self, name: &str) -> Result<Option<String>> {
+        match fs::read_to_string(self.notices.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             other => Ok(Some(other?)),
         }
     }
+}
+
+fn note_name(stage: &str, part: u32) -> String {
+    format!("{stage}-{part}")
 }

@@ -186,11 +186,14 @@ impl Sessions {
     }
 
     /// Finds out soon whether a held-up operation is waiting for a server that has stopped.
-    pub(crate) fn probe(&mut self, set: SetId, now: Instant) {
-        for server in set.servers() {
-            if self[server].unanswered_since.is_none() && now - self[server].heard_at >= PROBE_AFTER {
-                self.ping(server, now);
-            }
+    ///
+    /// Each answer doubles the wait for the next ping. A server that answers is only busy, and the pings
+    /// of a thousand waiting clients would keep it so.
+    pub(crate) fn probe(&mut self, server: ServerId, waiting_since: Instant, now: Instant) {
+        let Session { heard_at, unanswered_since, .. } = self[server];
+        let pause = PROBE_AFTER.max(heard_at.max(waiting_since) - waiting_since);
+        if unanswered_since.is_none() && now - heard_at >= pause {
+            self.ping(server, now);
         }
     }
 
@@ -306,5 +309,31 @@ impl Sessions {
 
     fn get(&mut self, server: ServerId) -> &mut Session {
         &mut self.sessions[usize::from(server.0)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_proto::{ClientId, VolumeId};
+
+    use super::*;
+
+    #[test]
+    fn a_server_that_answers_is_probed_less_and_less_often() {
+        let (server, since) = (ServerId(0), Instant(0));
+        let mut sessions = Sessions::new(Config::new(VolumeId(1), 1, ClientId(1)));
+        sessions.need(server.set(), since);
+        sessions.handle_heard(server, since);
+        let is_probed_at = |millis: &u64| {
+            let now = since + Duration::from_millis(*millis);
+            sessions.actions.clear();
+            sessions.probe(server, since, now);
+            let probed = !sessions.actions.is_empty();
+            if probed {
+                sessions.handle_heard(server, now);
+            }
+            probed
+        };
+        assert_eq!((0..2000).filter(is_probed_at).collect::<Vec<_>>(), [100, 200, 400, 800, 1600]);
     }
 }

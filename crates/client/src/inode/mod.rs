@@ -153,9 +153,13 @@ impl Inode {
 
     /// Like `advance`, for an inode that has been busy for a while.
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let calls = self.queue.iter().chain(self.pipeline.calls()).chain(self.relays.calls());
-        if calls.map(|call| call.arrived_at).min().is_some_and(|oldest| cx.now - oldest >= HELD_UP) {
-            cx.sessions.probe(self.id.set(), cx.now);
+        let own = self.queue.iter().chain(self.pipeline.calls()).map(|call| call.arrived_at).min();
+        for slot in 0..SET_SIZE {
+            // A relayed call waits only for its combiner, which watches the other five itself.
+            let oldest = self.relays.calls_at(slot).map(|call| call.arrived_at).chain(own).min();
+            if let Some(since) = oldest.filter(|&since| cx.now - since >= HELD_UP) {
+                cx.sessions.probe(self.id.set().server(slot), since, cx.now);
+            }
         }
         self.advance(cx);
     }

@@ -54,6 +54,10 @@ impl Relays {
     pub(super) fn calls(&self) -> impl Iterator<Item = &Call> {
         self.sent.values().map(|sent| &sent.call)
     }
+
+    pub(super) fn calls_at(&self, slot: usize) -> impl Iterator<Item = &Call> {
+        self.sent.values().filter(move |sent| sent.slot == slot).map(|sent| &sent.call)
+    }
 }
 
 impl Inode {

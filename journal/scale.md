@@ -60,7 +60,9 @@ thousand waiting mounts that is 10,000 pings a second for each server, which kep
 
 Now a relayed call probes only its combiner, and each answer doubles the pause before the next probe. We made both changes
 at once, so we do not know the share of each. The price is that a server that stops when a call has already waited a while
-is noticed later, at worst at the next regular ping. We did not stop a server at this size.
+is noticed later, at worst at the next regular ping. We did not stop a server at this size. Since these runs, a client
+suspects a server quickly only if it hears another, so a probe that stays unanswered is followed by one to a second server.
+That has not been measured at this size either.
 
 ### What is still broken: overload ends in errors
 

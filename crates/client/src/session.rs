@@ -14,6 +14,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(250);
 /// That is, if others have been heard meanwhile. A client that is starved of processor time finds every
 /// server silent, and would only add to the load by acting on that. It gives them this long instead.
 const SUSPECT_ALL_AFTER: Duration = Duration::from_secs(1);
+/// Another server counts as heard meanwhile if it spoke at least this long after the ping.
+const WITNESS_AFTER: Duration = Duration::from_millis(200);
 const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// After this long the connection is dropped, and with it all that was queued for the server.
 const CLOSE_AFTER: Duration = Duration::from_secs(3);
@@ -192,8 +194,21 @@ impl Sessions {
     pub(crate) fn probe(&mut self, server: ServerId, waiting_since: Instant, now: Instant) {
         let Session { heard_at, unanswered_since, .. } = self[server];
         let pause = PROBE_AFTER.max(heard_at.max(waiting_since) - waiting_since);
-        if unanswered_since.is_none() && now - heard_at >= pause {
-            self.ping(server, now);
+        match unanswered_since {
+            None if now - heard_at >= pause => self.ping(server, now),
+            Some(since) if now - since >= WITNESS_AFTER => self.call_witness(server.set(), since, now),
+            _ => {}
+        }
+    }
+
+    /// Pings one more server, whose answer shows that the silence of another is not our own deafness.
+    fn call_witness(&mut self, set: SetId, pinged_at: Instant, now: Instant) {
+        let is_free =
+            |&other: &ServerId| self[other].is_answering() && self[other].unanswered_since.is_none();
+        if self.sessions.iter().all(|session| session.heard_at < pinged_at + WITNESS_AFTER)
+            && let Some(witness) = set.servers().find(is_free)
+        {
+            self.ping(witness, now);
         }
     }
 
@@ -265,9 +280,7 @@ impl Sessions {
             let due = match (self[server].state, self[server].unanswered_since) {
                 (State::Closed { retry_at }, _) => retry_at,
                 (_, Some(since)) if self[server].suspect => since + CLOSE_AFTER,
-                (_, Some(since)) if heard_at - since >= SUSPECT_AFTER - PROBE_AFTER / 2 => {
-                    since + SUSPECT_AFTER
-                }
+                (_, Some(since)) if heard_at - since >= WITNESS_AFTER => since + SUSPECT_AFTER,
                 (_, Some(since)) => {
                     (now + LISTEN_AGAIN_AFTER).clamp(since + SUSPECT_AFTER, since + SUSPECT_ALL_AFTER)
                 }
@@ -318,22 +331,45 @@ mod tests {
 
     use super::*;
 
+    const START: Instant = Instant(0);
+    const WAITED_FOR: ServerId = ServerId(0);
+
+    fn open_sessions() -> Sessions {
+        let mut sessions = Sessions::new(Config::new(VolumeId(1), 1, ClientId(1)));
+        sessions.need(WAITED_FOR.set(), START);
+        for server in sessions.servers() {
+            sessions.handle_heard(server, START);
+            sessions.handle_welcome(server, START);
+        }
+        sessions.actions.clear();
+        sessions
+    }
+
+    /// Probes for a call that has waited `millis`, and returns the servers that were pinged and answered.
+    fn probe(sessions: &mut Sessions, millis: u64, dead: Option<ServerId>) -> Vec<ServerId> {
+        let now = START + Duration::from_millis(millis);
+        sessions.probe(WAITED_FOR, START, now);
+        let alive = |action| match action {
+            Action::Send(server, _) if Some(server) != dead => Some(server),
+            _ => None,
+        };
+        let answered: Vec<_> = sessions.actions.drain(..).filter_map(alive).collect();
+        answered.iter().for_each(|&server| sessions.handle_heard(server, now));
+        sessions.tick(now);
+        answered
+    }
+
     #[test]
     fn a_server_that_answers_is_probed_less_and_less_often() {
-        let (server, since) = (ServerId(0), Instant(0));
-        let mut sessions = Sessions::new(Config::new(VolumeId(1), 1, ClientId(1)));
-        sessions.need(server.set(), since);
-        sessions.handle_heard(server, since);
-        let is_probed_at = |millis: &u64| {
-            let now = since + Duration::from_millis(*millis);
-            sessions.actions.clear();
-            sessions.probe(server, since, now);
-            let probed = !sessions.actions.is_empty();
-            if probed {
-                sessions.handle_heard(server, now);
-            }
-            probed
-        };
-        assert_eq!((0..2000).filter(is_probed_at).collect::<Vec<_>>(), [100, 200, 400, 800, 1600]);
+        let mut sessions = open_sessions();
+        let times: Vec<_> = (0..2000).filter(|&at| !probe(&mut sessions, at, None).is_empty()).collect();
+        assert_eq!(times, [100, 200, 400, 800, 1600]);
+    }
+
+    #[test]
+    fn a_silent_server_is_soon_suspected_on_the_word_of_one_other() {
+        let mut sessions = open_sessions();
+        let witnesses = (0..=350).flat_map(|at| probe(&mut sessions, at, Some(WAITED_FOR))).count();
+        assert_eq!((witnesses, sessions.down(WAITED_FOR.set())), (1, vec![WAITED_FOR]));
     }
 }

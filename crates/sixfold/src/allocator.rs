@@ -1,19 +1,31 @@
-//! Keeps glibc's allocator from holding on to the memory of every burst of streaming.
+//! Two allocators, because a mount must be small and a server quick.
+//!
+//! A busy server frees on one thread what it allocated on another. glibc does that slowly if it has few
+//! arenas, and with ever more memory if it has many. mimalloc does it well, but would double an idle mount.
 
-use std::time::Duration;
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-/// Only the first arena can be trimmed all the way, and a mount's threads take turns under one lock anyway.
-pub(crate) const MOUNT_ARENAS: i32 = 1;
-/// Each arena stays as large as it has ever been. With one for each thread, a server would grow for hours.
-pub(crate) const SERVER_ARENAS: i32 = 4;
-const RETURN_EVERY: Duration = Duration::from_secs(20);
+use mimalloc::MiMalloc;
+
+#[global_allocator]
+static ALLOCATOR: Either = Either;
+static IS_SERVER: AtomicBool = AtomicBool::new(false);
+
+struct Either;
 
 /// Call it before any thread starts.
-pub(crate) fn limit_arenas(count: i32) {
+pub(crate) fn suit_a_server() {
+    IS_SERVER.store(true, Ordering::Relaxed);
+}
+
+/// Call it before any thread starts. Only glibc's first arena can be trimmed all the way, and a mount's
+/// threads take turns under one lock anyway.
+pub(crate) fn suit_a_mount() {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a limit, and no other thread is allocating.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, count);
+        libc::mallopt(libc::M_ARENA_MAX, 1);
     }
 }
 
@@ -26,13 +38,35 @@ pub(crate) fn return_free_pages() {
     }
 }
 
-/// For a server, which may never be idle.
-pub(crate) fn keep_returning_free_pages() -> std::io::Result<()> {
-    let keep_returning = || {
-        loop {
-            std::thread::sleep(RETURN_EVERY);
-            return_free_pages();
-        }
-    };
-    std::thread::Builder::new().name("trim".into()).spawn(keep_returning).map(drop)
+fn present() -> &'static dyn GlobalAlloc {
+    if IS_SERVER.load(Ordering::Relaxed) { &MiMalloc } else { &System }
+}
+
+/// A server has a few blocks from before it knew that it was one.
+fn owner(block: *mut u8) -> &'static dyn GlobalAlloc {
+    // SAFETY: it may be asked about any address.
+    if IS_SERVER.load(Ordering::Relaxed) && unsafe { mimalloc::sys::mi_any_heap_contains(block.cast()) } {
+        &MiMalloc
+    } else {
+        &System
+    }
+}
+
+// SAFETY: both keep the contract, and each block goes back to the one that it came from.
+unsafe impl GlobalAlloc for Either {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { present().alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { present().alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe { owner(block).realloc(block, layout, size) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { owner(block).dealloc(block, layout) }
+    }
 }

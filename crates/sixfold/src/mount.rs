@@ -40,7 +40,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    allocator::limit_arenas(allocator::MOUNT_ARENAS);
+    allocator::suit_a_mount();
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     let metrics = args.metrics.listen()?;
     clear_dead_mount(&args.at)?;

@@ -36,7 +36,7 @@ pub(crate) struct Args {
 const NICENESS: i32 = -15;
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    allocator::limit_arenas(allocator::SERVER_ARENAS);
+    allocator::suit_a_server();
     // The server's threads inherit it. Without the right to, it merely takes its turn with the rest.
     _ = rustix::process::setpriority_process(None, NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
@@ -58,7 +58,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 
     // All that has been acknowledged is synced already, so there is nothing to finish.
     on_termination(|| std::process::exit(0))?;
-    allocator::keep_returning_free_pages().context("cannot start a thread")?;
     let ready = |probe: Probe| {
         metrics.serve(move || probe.read().map(|(stats, health)| Page::of_server(server, &stats, &health)));
         say(format_args!("Server {server} is listening on {address}."));

@@ -45,28 +45,29 @@ fn present() -> &'static dyn GlobalAlloc {
 /// A server has a few blocks from before it knew that it was one.
 fn owner(block: *mut u8) -> &'static dyn GlobalAlloc {
     // SAFETY: it may be asked about any address.
-    if IS_SERVER.load(Ordering::Relaxed) && unsafe { mimalloc::sys::mi_any_heap_contains(block.cast()) } {
-        &MiMalloc
-    } else {
-        &System
-    }
+    let is_mimallocs = || unsafe { mimalloc::sys::mi_any_heap_contains(block.cast()) };
+    if IS_SERVER.load(Ordering::Relaxed) && is_mimallocs() { &MiMalloc } else { &System }
 }
 
 // SAFETY: both keep the contract, and each block goes back to the one that it came from.
 unsafe impl GlobalAlloc for Either {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
         unsafe { present().alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
         unsafe { present().alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
         unsafe { owner(block).realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller's promises are passed on.
         unsafe { owner(block).dealloc(block, layout) }
     }
 }

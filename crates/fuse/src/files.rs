@@ -32,12 +32,16 @@ pub(crate) struct Spot {
 
 impl Mount {
     pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, glance: bool) -> Result<Lent> {
-        let attrs = if glance { self.client.glance(inode).await } else { self.client.stat(inode).await }?;
+        let mut attrs = if glance { self.client.glance(inode).await } else { self.client.stat(inode).await }?;
+        if self.outwait_resize(inode).await {
+            attrs = self.client.stat(inode).await?;
+        }
         let attr = file_attr(inode, &attrs);
         Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
     }
 
     pub(crate) async fn set_attrs(self: Arc<Self>, inode: InodeId, changes: SetAttrs) -> Result<Lent> {
+        let _resize = changes.size.map(|_| self.begin_resize(inode));
         Ok(file_attr(inode, &self.client.set_attrs(inode, changes).await?).into())
     }
 
@@ -120,6 +124,7 @@ impl Mount {
         if !FallocateFlags::all().contains(mode) {
             return Err(Errno::EOPNOTSUPP.into());
         }
+        let _resize = self.begin_resize(from.inode);
         let allocate = Allocate {
             bytes: from.offset..from.offset.saturating_add(length),
             zero: mode

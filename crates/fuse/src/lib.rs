@@ -20,6 +20,7 @@ mod paths;
 mod purpose;
 mod reply;
 mod requests;
+mod resizes;
 mod trails;
 mod xattrs;
 

@@ -17,6 +17,7 @@ use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
 use crate::paths::Paths;
+use crate::resizes::Resizes;
 use crate::trails::Trails;
 
 /// Shared by the tasks that serve requests. Its methods are spread over the modules, by subject.
@@ -25,6 +26,7 @@ pub(crate) struct Mount {
     pub(crate) file_locks: Mutex<FileLocks>,
     pub(crate) nodes: Mutex<Nodes>,
     pub(crate) trails: Mutex<Trails>,
+    pub(crate) resizes: Mutex<Resizes>,
     pub(crate) borrower: Borrower,
     pub(crate) meter: Meter,
     paths: Mutex<Paths>,
@@ -48,6 +50,7 @@ impl Mount {
             nodes: Mutex::default(),
             meter: Meter::default(),
             trails: Mutex::default(),
+            resizes: Mutex::default(),
             paths: Mutex::new(Paths::new()),
             handles: Mutex::default(),
             handles_made: AtomicU64::new(0),

@@ -133,6 +133,7 @@ impl Core {
             self.tick_parked();
             self.touched.extend(&self.contended);
         }
+        self.tell_if_room_changed();
         while self.store.has_room()
             && let Some(inode) = self.starved.pop_first()
         {

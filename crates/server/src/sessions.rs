@@ -31,6 +31,7 @@ pub(crate) struct Sessions {
     pub(crate) evicted: BTreeSet<ClientId>,
     /// Shared with the combiner, which takes relays only from these.
     pub(crate) guests: Guests,
+    was_full: bool,
 }
 
 pub(crate) struct Session {
@@ -211,7 +212,14 @@ impl Core {
         for link in self.sessions.links(|session| now - session.pinged_at >= silence_max(session)) {
             self.handle_goodbye(link);
         }
+    }
+
+    /// Clients must hear at once that the disk is full, or a fast one would use up the reserve as well.
+    pub(crate) fn tell_if_room_changed(&mut self) {
         let full = self.store.space().free_bytes == 0;
+        if std::mem::replace(&mut self.sessions.was_full, full) == full {
+            return;
+        }
         for link in self.sessions.links(|session| session.state == State::Open && session.told_full != full) {
             self.tell_space(link);
         }

@@ -7,7 +7,7 @@ use sixfold_proto::record::Spare;
 use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
 
 use super::commit::{STALL_MAX, Shape, send_record};
-use super::tenure::Phase;
+use super::tenure::{Held, Phase};
 use super::{Context, Inode};
 use crate::takeover::{self, Verdict};
 
@@ -61,10 +61,16 @@ impl Inode {
                     }
                 }
             }
-            Phase::Deciding { since } => {
+            Phase::Deciding { members, since } => {
+                // A server whose grant came later is no member, so it cannot stand in for one that has died.
+                let may_take_it = |(slot, held): &(usize, &Held)| {
+                    members[*slot] == Some(held.id) || tenure.is_in_step(*slot)
+                };
                 if tenure.count_in_step() >= READ_QUORUM {
                     self.begin_serving(false);
-                } else if tenure.answering(cx).count() < READ_QUORUM || cx.now - *since >= STALL_MAX {
+                } else if tenure.answering(cx).filter(may_take_it).count() < READ_QUORUM
+                    || cx.now - *since >= STALL_MAX
+                {
                     self.back_off(cx);
                 }
             }
@@ -81,11 +87,8 @@ impl Inode {
         cx.stats.tails_dropped += u64::from(drops);
         tracing::debug!(inode = %self.id, ?base, ?tip, adopted, drops, "taking over");
 
-        let Phase::Preparing { asked, .. } =
-            std::mem::replace(&mut tenure.phase, Phase::Deciding { since: cx.now })
-        else {
-            return;
-        };
+        let Phase::Preparing { asked, .. } = tenure.phase else { return };
+        tenure.phase = Phase::Deciding { members: asked, since: cx.now };
         tenure.seats.iter_mut().for_each(|seat| seat.prompt_at = cx.now);
         let stamp = Stamp { epoch, seq: tip.seq.max(base.seq) + 1, tenure: tenure.lock.tenure };
         let whole = Spare::Whole(draft.runs.clone());

@@ -35,7 +35,7 @@ pub(super) enum Phase {
     /// Taking over: gathering promises.
     Preparing { epoch: u32, asked: [Option<GrantId>; SET_SIZE], promises: Box<Promises>, since: Instant },
     /// Taking over: waiting for the barrier to be on four.
-    Deciding { since: Instant },
+    Deciding { members: Members, since: Instant },
     /// Running calls.
     Serving,
 }

@@ -226,3 +226,27 @@ Seed 7212885, one of 20,000. A recalled holder runs a batch of its calls, and cu
 It took the queue to be in order of arrival, but a write that came back from a paused combiner stood behind two younger
 reads of 1 MiB. So the cutoff fell at the oldest call, and nothing was owed. Two clients in that state took some 120 turns
 each in half a second. The calls are now sorted first.
+
+### An old size displaced a fresh one in the kernel
+
+Permits for hot files let `lseek` and `sendfile` see an old size. An independent review showed it, and
+[files no longer get permits](permits.md#files-had-permits-too-and-that-was-wrong).
+
+### A takeover waited for members that it did not have
+
+Seed 1010181, one of 100,000. A barrier went to four members, and one of them died. Two grants had come since, so the holder
+still counted five live servers, and waited 3 s for a fourth acceptance. It now counts only those that can take the barrier.
+
+### A fast writer used up a full disk's reserve
+
+`full_disks_give_enospc_and_deleting_makes_room` failed once: a reader's `stat` of the top directory gave `EIO`. Servers told
+clients of a full disk only every 100 ms. On disks of 64 MiB one writer ate 3 to 5 MiB of the 8 in reserve meanwhile, and below 2
+a server logs nothing, not even a takeover. We could not make the test fail again, so that last step is inferred. Servers now
+tell at once, and in six tries the reserve stayed whole.
+
+### On Linux 7.3, a stat during a truncate showed an old size
+
+Three of the audit's 96 runs broke linearizability, on machines with a newer kernel than we had used. While any thread of the same
+mount is in `ftruncate` or `fallocate`, that kernel shows its own old size in place of our answer; 6.18 does not. A `stat` now
+waits for such a call, and looks again. That shrinks the gap from the length of the call to the kernel's own delays at its two
+ends, but cannot close it.

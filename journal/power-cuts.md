@@ -57,3 +57,22 @@ inside it can detect.
 
 These disks never tear a block and never lie about a flush; the simulator tears writes. Any sync here saves all earlier
 creates and renames, so a missing sync of a directory would go unseen. The client machines never lost power.
+
+## The audit's cuts
+
+By the time of [the audit](../docs/AUDIT.md), connections were encrypted, and bulk data went through the page cache before its sync. So the
+reviewer cut the power again: twelve servers on their own machines with 8 cores, and 42 mounts on ten others. The load was 20,800 small
+writes and appends a second, thousands of renames, creates and removals, and streams of 1 MiB writes. Each block of a stream was read through another mount
+before it was overwritten. At the end, two more servers of each set were killed, and a new mount read everything.
+
+| Commit | Cuts | Calls | Streamed | Lost or wrong |
+|---|---|---|---|---|
+| 7ad0938 | One server, twice; each set in turn; all twelve, twice | 3,043,565 | 2,989 MiB | 0 |
+| 5183b4a | All twelve 7 times, on disks held to 3,000 operations a second. One cut came 4 s after a restart, and one 5 s after a single server's | 2,107,360 | 15,612 MiB | 0 |
+| 5183b4a | All twelve, once; no servers were killed at the end | 440,979 | | 0 |
+| 613b91c | One server; one set; all twelve; one server, and 4 s later all twelve | 2,293,584 | 12,240 MiB | 0 |
+
+No call failed in the second run, whose cuts lasted about a second. Two runs with a preloaded library show that the test bites. With no syncs
+at all, one cut took the disks back to the run before, and nearly every check failed. With only the heap's syncs left out, cells failed their
+checksums after one cut, reads of large files gave `EIO`, and the final reading failed. The third run above was meant to be that one, but the
+library looked for the wrong file name and left every sync in place.

@@ -249,4 +249,5 @@ tell at once, and in six tries the reserve stayed whole.
 Three of the audit's 96 runs broke linearizability, on machines with a newer kernel than we had used. While any thread of the same
 mount is in `ftruncate` or `fallocate`, that kernel shows its own old size in place of our answer; 6.18 does not. A `stat` now
 waits for such a call, and looks again. That shrinks the gap from the length of the call to the kernel's own delays at its two
-ends, but cannot close it.
+ends, but cannot close it: **2 of 96 runs still fail, and this is not fixed.** What might close it is to make sure that the
+kernel has installed a fresh size before we answer, by a `stat` of the mount's own. That has not been tried.

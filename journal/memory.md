@@ -59,3 +59,10 @@ cache, and idled at 149.
 - An inode's queue and maps were not counted. With 2 KiB more for each, the mount stops at 93 MiB.
 - Going idle kept an eighth of the inodes, and those pinned most pages. Dropping them all left 57 MiB.
 - The releases went out in one burst, which raised the peak by 21 MiB. In steps of 50 ms, the mount idles at 28 MiB.
+
+## Servers then moved to mimalloc
+
+Four arenas turned out to [cost a great deal at the peak](peak-again.md), so a server now uses mimalloc, with no trimming thread.
+We ran the same half hour again at 5183b4a (`results/one-machine/soak-mimalloc.txt`), with no error and a clean `fsck`. The twelve
+servers averaged 735 MiB in the second ten minutes and 774 in the third, which is **0.3 MiB a minute for each**. The hot write p99
+of a typical second was 3.2 to 3.7 ms whenever the machine was otherwise quiet, from the fourth minute to the twenty-seventh.

@@ -84,6 +84,8 @@ Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine
 | 94001fe | 0 | the same seeds, with both fixed |
 | 71c2f47 | 2 | from 300,000: two calls over 1 s, [with one cause](stalls.md) |
 | 3303dae | 0 | only 20,000 seeds, from 600,000 |
+| 7ad0938 | 1 | from 1,000,000: [a takeover that waited too long](bugs-found.md#a-takeover-waited-for-members-that-it-did-not-have) |
+| 613b91c | 0 | the same seeds, with that fixed |
 
 What the run at 5cfefa9 reached:
 

@@ -42,7 +42,7 @@ directory that only seemed hot, and each took the lock from 600 readers, until c
 
 **7. Four malloc arenas,** which had [cured a server's growth](memory.md), spent 16% of a busy server and made its threads queue.
 From cold at 90,000 a second, the hot p50 was 121 ms with them (and no raised priority, which made no clear difference) and 40
-with mimalloc. On one machine, against glibc as it comes, mimalloc gave `manifest` 6 to 16%. But it took a fresh mount from 12 MiB
+with mimalloc. On one machine, also against four arenas, mimalloc gave `manifest` 6 to 16%. But it took a fresh mount from 12 MiB
 to 30, so only servers use it.
 
 ## What lost: foreseeing locks
@@ -56,7 +56,7 @@ an overload, against 48, 52 and 61%. Bottleneck 5 had handicapped it, so we trie
 
 12 servers of 8 cores, and 600 mounts on 30 machines of 6, encrypted. Under load, a bare round trip between servers took 3 to
 10 ms at the median and **9 to 29 ms at the p99**. A hot write is two round trips, or four if it opens its file.
-"After" is just short of 5183b4a. The reports are in `results/cluster/studio-again`.
+"After" is just short of 5183b4a; until the machines were replaced, the mounts had mimalloc too. The reports are in `results/cluster/studio-again`.
 
 | A second | Code | Warm-up + run, s | Served | Hot write p50, p99, longest (ms) | Stat p99 |
 |---|---|---|---|---|---|

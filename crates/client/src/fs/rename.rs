@@ -126,6 +126,7 @@ impl Client {
             self.engine().leave_to_combiner(inode);
         }
         _ = self.update(inode, Update::SetAttrs(SetAttrs::default())).await;
+        // The combiner has probably called the file quiet, and the next look would take its lock back.
         if by_combiner {
             self.engine().leave_to_combiner(inode);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_client::{Client, NewInode, Rename};
-use sixfold_proto::head::{Attrs, Kind};
+use sixfold_proto::head::{Attrs, Edit, Kind};
 use sixfold_proto::op::{Allocate, SetAttrs, Update};
 use sixfold_proto::{Error, InodeId, Result};
 
@@ -45,6 +45,13 @@ pub(crate) struct Place {
 impl Place {
     fn name(self) -> Bytes {
         vec![self.letter].into()
+    }
+
+    /// Whether this update of `inode` commits an edit of this name, or an intent on its directory.
+    fn is_committed_by(self, inode: InodeId, update: &Update) -> bool {
+        let Update::Commit(commit, edits) = update else { return false };
+        let is_edited = |edit: &Edit| matches!(edit, Edit::Name { name, .. } if *name == self.name());
+        commit.others.contains(&self.dir.inode) || inode == self.dir.inode && edits.iter().any(is_edited)
     }
 }
 
@@ -135,6 +142,27 @@ impl Call {
                 | Self::Lookup(_)
                 | Self::List(_)
         )
+    }
+
+    /// Whether this is the update with which the call takes effect. Intents alone change nothing.
+    pub(crate) fn is_decided_by(&self, inode: InodeId, update: &Update) -> bool {
+        let commits = |places: &[&Place]| places.iter().all(|place| place.is_committed_by(inode, update));
+        let fits = match (self, update) {
+            (Self::Write(_, at, ink), Update::Write { offset, data, .. }) => {
+                *offset == Some(*at) && data == ink.as_slice()
+            }
+            (Self::Append(_, ink), Update::Write { offset: None, data, .. }) => data == ink.as_slice(),
+            (Self::Truncate(_, size), Update::SetAttrs(set)) => set.size == Some(*size),
+            (Self::SetGroup(_, group), Update::SetAttrs(set)) => set.gid == Some(*group),
+            (Self::Punch(_, bytes), Update::Allocate(allocate)) => allocate.bytes == *bytes,
+            (Self::SetXattr(_, ink), Update::SetXattr { value: Some(value), .. }) => value == ink.as_slice(),
+            (Self::Create(at, ..) | Self::Link(_, at) | Self::Unlink(at) | Self::Rmdir(at), _) => {
+                commits(&[at])
+            }
+            (Self::Rename(from, to, _), _) => commits(&[from, to]),
+            _ => false,
+        };
+        fits && self.handles().iter().any(|handle| handle.inode == inode)
     }
 
     /// Makes the call on a real client.
@@ -246,5 +274,30 @@ pub(crate) struct Observed {
 impl fmt::Display for Observed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:.6?} to {:.6?}: {:?} gave {:?}", self.start, self.end, self.call, self.ending)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_proto::head::{Commit, Intent};
+    use sixfold_proto::{ClientId, OpId, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn a_call_is_decided_only_by_its_own_write_or_commit() {
+        let (root, ink) = (InodeId::ROOT, Ink::default().next(16));
+        let append = |ink: Ink| Update::Write { offset: None, data: ink.to_bytes(), drop_set_id: false };
+        assert!(Call::Append(Handle::ROOT, ink).is_decided_by(root, &append(ink)));
+        assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(root, &append(ink.next(16))));
+        assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(InodeId(2), &append(ink)));
+
+        let tx = OpId { time: WallTime(0), client: ClientId(0) };
+        let edits = vec![Edit::Name { name: "a".into(), from: None, to: None }];
+        let commit = Update::Commit(Commit { tx, others: Vec::new() }, edits.clone());
+        let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
+        assert!(unlink(b'a').is_decided_by(root, &commit));
+        assert!(!unlink(b'b').is_decided_by(root, &commit));
+        assert!(!unlink(b'a').is_decided_by(root, &Update::Intend(Intent { tx, decider: root, edits })));
     }
 }

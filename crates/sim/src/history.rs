@@ -83,10 +83,11 @@ impl History {
         let mut observed = running.end(running.caller.service.judge(&running.call, ending), world)?;
         if observed.ending == Ending::Crashed {
             // A dead client cannot take back what it has relayed, and nobody else knows of it.
-            let inodes = observed.call.handles().into_iter().map(|handle| handle.inode);
-            let until =
-                inodes.map(|inode| world.relayed_until(running.caller.node, inode, observed.start)).max();
-            observed.end = until.unwrap_or_default().clamp(observed.end, observed.end + LATE_MAX);
+            let is_its_own = |inode, update: &_| observed.call.is_decided_by(inode, update);
+            if let Some(until) = world.relays(running.caller.node).last_start(observed.start, is_its_own) {
+                world.tally.add("calls.crashed_with_a_relay", 1);
+                observed.end = until.clamp(observed.end, observed.end + LATE_MAX);
+            }
         }
         world.note(format_args!("node {} ends {observed}", running.caller.node));
         world.tally.add(observed.ending.name(), 1);

@@ -15,6 +15,7 @@ const REGRESSIONS: &[&[u64]] = &[
 /// A batch that stopped reaching one of these would pass for the wrong reason.
 const RARE_PATHS: &[&str] = &[
     "calls.crashed",
+    "calls.crashed_with_a_relay",
     "calls.unknown",
     "client.barriers_adopted",
     "client.bids",

@@ -6,6 +6,7 @@ mod clock;
 mod drive;
 mod network;
 mod node;
+mod relays;
 mod trap;
 
 use std::collections::BTreeSet;
@@ -14,8 +15,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_client::{Client, Config, Locking};
 use sixfold_proto::machine::{Action, Event};
-use sixfold_proto::message::{InodeRequest, Request};
-use sixfold_proto::op::Op;
+use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::{ClientId, InodeId, SET_SIZE, ServerId, SetId, VolumeId};
 
 use self::clock::{MachineClock, TrueTime};
@@ -23,6 +23,7 @@ pub(crate) use self::drive::Damage;
 use self::drive::Drive;
 use self::network::{Network, Notice};
 use self::node::{Node, Process, node_of};
+use self::relays::Relays;
 pub(crate) use self::trap::{Bait, Trap};
 use crate::dice::Dice;
 use crate::fault::Fault;
@@ -140,13 +141,8 @@ impl World {
         set.servers().map(|server| self.nodes[usize::from(server.0)].heard).collect()
     }
 
-    /// Until when a combiner may start an update of `inode` that `node` has handed to it, if any since `since`.
-    pub(crate) fn relayed_until(&self, node: NodeId, inode: InodeId, since: Duration) -> Duration {
-        self.nodes[node]
-            .relayed
-            .get(&inode)
-            .filter(|relayed| relayed.start >= since)
-            .map_or(Duration::ZERO, |relayed| relayed.end)
+    pub(crate) fn relays(&self, node: NodeId) -> &Relays {
+        &self.nodes[node].relays
     }
 
     /// Does the next thing, if that is due before `limit`. If not, moves time on and returns false.
@@ -250,6 +246,9 @@ impl World {
                 if from != id && matches!(event, Event::Reply(..)) {
                     self.nodes[from].heard = now;
                 }
+                if let Event::Reply(_, Reply::Inode(_, InodeReply::Relayed(serial, answer))) = &event {
+                    self.nodes[id].relays.note_answer(*serial, answer);
+                }
                 self.nodes[id].process.as_mut().expect("checked above").handle(event);
             }
         }
@@ -280,12 +279,9 @@ impl World {
     fn watch(&mut self, id: NodeId, action: &Action) {
         let Action::Send(server, Request::Inode(inode, request)) = action else { return };
         self.inodes.insert(*inode);
-        if let InodeRequest::Relay(relay) = request
-            && let Op::Update(..) = relay.op
-        {
-            let deadline = self.nodes[usize::from(server.0)].clock.true_time_of(relay.start_by);
-            let relayed = self.nodes[id].relayed.entry(*inode).or_default();
-            *relayed = self.time.get()..deadline.max(relayed.end);
+        if let InodeRequest::Relay(relay) = request {
+            let deadline = self.nodes[node_of(*server)].clock.true_time_of(relay.start_by);
+            self.nodes[id].relays.note_sent(*inode, relay, self.time.get(), deadline);
         }
     }
 

@@ -1,20 +1,20 @@
 //! One machine, and the production client or server that runs on it.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_client::{Client, Config};
 use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::{BootId, ClientId, InodeId, Instant, ServerId};
+use sixfold_proto::{BootId, ClientId, Instant, ServerId};
 use sixfold_server::{Combiner, Server};
 use sixfold_store::{Identity, Options, Store};
 
 use super::clock::MachineClock;
 use super::drive::Drive;
 use super::network::SocketId;
+use super::relays::Relays;
 use super::{NodeId, Stop};
 use crate::tally::Tally;
 
@@ -103,8 +103,7 @@ pub(super) struct Node {
     pub(super) unsent: VecDeque<Action>,
     /// When another node last got a message from it.
     pub(super) heard: Duration,
-    /// When this node last handed an update of each inode to a combiner, and until when one may start.
-    pub(super) relayed: BTreeMap<InodeId, Range<Duration>>,
+    pub(super) relays: Relays,
 }
 
 impl Node {
@@ -121,7 +120,7 @@ impl Node {
             readable: VecDeque::new(),
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
-            relayed: BTreeMap::new(),
+            relays: Relays::default(),
         }
     }
 

@@ -21,7 +21,7 @@ pub struct Args {
     pub seconds: u64,
 
     /// Apply the load for this long first, checked but not measured, so that caches are warm.
-    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    #[arg(long, default_value_t = 0, value_name = "SECONDS", value_parser = value_parser!(u64).range(..=1_000_000))]
     pub warm_up: u64,
     /// Decides the keys, sizes and arrival times. The data is fresh in every run.
     #[arg(long, default_value_t = 1)]
@@ -179,6 +179,14 @@ pub(crate) mod tests {
     pub(crate) fn parse(line: &str) -> Args {
         let command = Args::augment_args(Command::new("bench")).no_binary_name(true);
         Args::from_arg_matches(&command.get_matches_from(line.split(' '))).unwrap()
+    }
+
+    #[test]
+    fn a_time_that_would_overflow_the_clock_is_refused() {
+        for flag in ["--seconds", "--warm-up", "--patience"] {
+            let words = ["bench", "lone", flag, &u64::MAX.to_string()];
+            assert!(Args::augment_args(Command::new("bench")).try_get_matches_from(words).is_err(), "{flag}");
+        }
     }
 
     #[test]

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use sixfold_proto::ClientId;
 use sixfold_proto::activity::{Activity, Caller, Usage};
 
-use crate::survey::Outcome;
+use crate::survey::Heard;
+use crate::words::printable;
 
 pub(crate) struct Callers(pub(crate) BTreeMap<ClientId, Caller>);
 
 impl Callers {
-    pub(crate) fn new(activities: &[Outcome<Activity>]) -> Self {
+    pub(crate) fn new(activities: &[Heard<Activity>]) -> Self {
         let mut callers = BTreeMap::new();
         for caller in activities.iter().flatten().flat_map(|activity| &activity.callers) {
             let known = callers.entry(caller.client).or_insert_with(|| Caller {
@@ -31,19 +32,5 @@ impl Callers {
     /// The busy mounts, and their reports.
     pub(crate) fn usages(&self) -> impl Iterator<Item = (&Caller, &Usage)> {
         self.0.values().filter_map(|caller| Some((caller, &**caller.usage.as_ref()?)))
-    }
-}
-
-/// Clients choose their own names and their files', and must not steer an administrator's terminal with them.
-pub(crate) fn printable(text: &str) -> String {
-    text.replace(char::is_control, "?")
-}
-
-/// A time as people say it.
-pub(crate) fn seconds(seconds: f64) -> String {
-    match seconds {
-        ..0.001 => format!("{:.0} µs", seconds * 1e6),
-        ..1.0 => format!("{:.1} ms", seconds * 1e3),
-        _ => format!("{seconds:.1} s"),
     }
 }

@@ -12,7 +12,8 @@ use sixfold_proto::{READ_QUORUM, SET_SIZE, ServerId};
 
 use crate::callers::Callers;
 use crate::process::{self, Progress};
-use crate::survey::{POLL_EVERY, Survey, name_servers};
+use crate::survey::{POLL_EVERY, Survey};
+use crate::words::name_servers;
 
 /// Far longer than the leases that have to run out.
 const PATIENCE: Duration = Duration::from_secs(30);

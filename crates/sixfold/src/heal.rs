@@ -12,7 +12,8 @@ use sixfold_proto::ServerId;
 use sixfold_proto::query::Health;
 
 use crate::process::{Progress, say};
-use crate::survey::{Outcome, POLL_EVERY, Survey, name_servers, size};
+use crate::survey::{Heard, POLL_EVERY, Survey};
+use crate::words::{name_servers, size};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -27,7 +28,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let access = args.inquiry.access.as_admin()?;
     let volume = access.volume();
     let (survey, started) = (Survey::start(&access)?, Instant::now());
-    let mut news = Progress::start();
+    let mut progress = Progress::start();
     let mut goals = BTreeMap::<ServerId, u64>::new();
     let mut unasked: BTreeSet<_> = volume.servers().collect();
     loop {
@@ -57,15 +58,15 @@ pub(crate) fn run(args: &Args) -> Result<()> {
             } else if healed {
                 say(format_args!("Healed in {seconds:.1} s: every server holds everything."));
             }
-            ensure!(healed, "not healed after {} s: {}", args.wait, progress(&waiting, &health));
+            ensure!(healed, "not healed after {} s: {}", args.wait, describe_wait(&waiting, &health));
             return Ok(());
         }
-        news.tell(|| progress(&waiting, &health));
+        progress.tell(|| describe_wait(&waiting, &health));
         thread::sleep(POLL_EVERY);
     }
 }
 
-fn progress(waiting: &[ServerId], health: &[Outcome<Health>]) -> String {
+fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
     let total = |count: fn(&Health) -> u64| health.iter().flatten().map(count).sum::<u64>();
     let mut line = format!(
         "waiting for {}; {} inodes known to be behind, {} repaired ({})",

@@ -13,8 +13,9 @@ use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{ClientId, FILE_BYTES_MAX, InodeId, ServerId};
 
-use crate::callers::{Callers, seconds};
-use crate::survey::{Survey, name_servers};
+use crate::callers::Callers;
+use crate::survey::Survey;
+use crate::words::{name_servers, seconds};
 use crate::{paths, process};
 
 #[derive(clap::Args)]

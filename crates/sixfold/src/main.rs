@@ -18,6 +18,7 @@ mod setup;
 mod status;
 mod survey;
 mod top;
+mod words;
 
 use std::process::ExitCode;
 

@@ -11,18 +11,22 @@ use sixfold_proto::{DATA_CELLS, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QU
 
 use crate::access::Inquiry;
 use crate::process;
-use crate::survey::{Absence, Outcome, Survey, name_servers, size};
+use crate::survey::{Absence, Heard, Survey};
+use crate::words::{name_servers, size};
 
 pub(crate) fn run(args: &Inquiry) -> Result<()> {
     let access = args.access.as_admin()?;
     let volume = access.volume();
     let report = Report::new(volume, Survey::start(&access)?.health_within(2 * LEASE_MAX));
     process::report(&report, args.json)?;
-    ensure!(report.condition == Condition::Healthy, "not every server is up and level");
+    ensure!(
+        report.sets.iter().all(|set| set.condition == Condition::Healthy),
+        "not every server is up and level"
+    );
     Ok(())
 }
 
-/// How a set is, from best to worst. A volume is as its worst set.
+/// How a set is, from best to worst. A volume is as its worst open set, for the others hold no files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 enum Condition {
@@ -37,7 +41,7 @@ impl Condition {
     /// Its name, and what it means for the data.
     fn words(self) -> (&'static str, &'static str) {
         match self {
-            Self::Healthy => ("healthy", "Your data is safe: every server is up and level."),
+            Self::Healthy => ("healthy", "Your data is safe: every server that holds it is up and level."),
             Self::Healing => {
                 ("healing", "Reads and writes work. Until it ends, some files have less to spare.")
             }
@@ -79,7 +83,7 @@ struct Server {
 }
 
 impl Report {
-    fn new(volume: &Volume, health: Vec<Outcome<Health>>) -> Self {
+    fn new(volume: &Volume, health: Vec<Heard<Health>>) -> Self {
         let mut servers = volume.servers().zip(health).map(|(id, outcome)| Server {
             id,
             address: volume.address(id).unwrap_or_default().into(),
@@ -90,7 +94,8 @@ impl Report {
         let sets: Vec<_> = (0..volume.sets() as u16)
             .map(|id| Set::new(SetId(id), servers.by_ref().take(SET_SIZE).collect()))
             .collect();
-        let condition = sets.iter().map(|set| set.condition).max().unwrap_or(Condition::Healthy);
+        let condition =
+            sets[..volume.open_sets()].iter().map(|set| set.condition).max().unwrap_or(Condition::Healthy);
         Self { volume: volume.id().to_string(), condition, advice: advice(&sets), sets }
     }
 }
@@ -177,5 +182,16 @@ mod tests {
             down.iter().for_each(|&server: &usize| health[server] = Err(Absence::Silent));
             assert_eq!(Report::new(&volume, health).condition, expected, "{down:?}");
         }
+    }
+
+    #[test]
+    fn a_set_that_is_not_open_yet_puts_no_file_in_danger() {
+        let addresses: Vec<_> = (1..=2 * SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let volume = Volume::new(VolumeId(1), &addresses[..SET_SIZE]).unwrap();
+        let mut health = vec![Ok(Health { swept: 1, ..Health::default() }); SET_SIZE];
+        health.resize(2 * SET_SIZE, Err(Absence::Silent));
+        let report = Report::new(&volume.with_addresses(&addresses).unwrap(), health);
+        assert_eq!(report.condition, Condition::Healthy);
+        assert!(report.advice[0].starts_with("start servers 6, 7"));
     }
 }

@@ -16,7 +16,7 @@ use sixfold_proto::{Error, SET_SIZE, ServerId, SetId};
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
 
 /// What a server said, or why it said nothing.
-pub(crate) type Outcome<T> = Result<T, Absence>;
+pub(crate) type Heard<T> = Result<T, Absence>;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum Absence {
@@ -39,7 +39,7 @@ impl Survey {
     }
 
     /// The health of every server, in order.
-    pub(crate) fn health(&self) -> Vec<Outcome<Health>> {
+    pub(crate) fn health(&self) -> Vec<Heard<Health>> {
         self.ask(&self.servers, &Query::Health, |answer| match answer {
             Answer::Health(health) => Some(health),
             _ => None,
@@ -47,12 +47,12 @@ impl Survey {
     }
 
     /// Like [`health`](Self::health), but gives silent servers time.
-    pub(crate) fn health_within(&self, patience: Duration) -> Vec<Outcome<Health>> {
+    pub(crate) fn health_within(&self, patience: Duration) -> Vec<Heard<Health>> {
         until_none_is_silent(patience, || self.health())
     }
 
     /// What every server is doing, in order.
-    pub(crate) fn activity(&self) -> Vec<Outcome<Activity>> {
+    pub(crate) fn activity(&self) -> Vec<Heard<Activity>> {
         self.ask(&self.servers, &Query::Activity, |answer| match answer {
             Answer::Activity(activity) => Some(*activity),
             _ => None,
@@ -60,7 +60,7 @@ impl Survey {
     }
 
     /// Starts a sweep on each of `servers`, and gives its number.
-    pub(crate) fn sweep(&self, servers: &[ServerId]) -> Vec<Outcome<u64>> {
+    pub(crate) fn sweep(&self, servers: &[ServerId]) -> Vec<Heard<u64>> {
         self.ask(servers, &Query::Sweep, |answer| match answer {
             Answer::Sweep(number) => Some(number),
             _ => None,
@@ -86,7 +86,7 @@ impl Survey {
         servers: &[ServerId],
         query: &Query,
         pick: fn(Answer) -> Option<T>,
-    ) -> Vec<Outcome<T>> {
+    ) -> Vec<Heard<T>> {
         until_none_is_silent(2 * LEASE_MAX, || self.ask(servers, query, pick))
     }
 
@@ -96,7 +96,7 @@ impl Survey {
         servers: &[ServerId],
         query: &Query,
         pick: fn(Answer) -> Option<T>,
-    ) -> Vec<Outcome<T>> {
+    ) -> Vec<Heard<T>> {
         let asked = servers.iter().map(|&server| {
             let (client, query) = (self.connection.client().clone(), query.clone());
             let (sender, answer) = mpsc::channel();
@@ -120,7 +120,7 @@ impl Drop for Survey {
     }
 }
 
-fn until_none_is_silent<T>(patience: Duration, ask: impl Fn() -> Vec<Outcome<T>>) -> Vec<Outcome<T>> {
+fn until_none_is_silent<T>(patience: Duration, ask: impl Fn() -> Vec<Heard<T>>) -> Vec<Heard<T>> {
     let started = Instant::now();
     loop {
         let outcomes = ask();
@@ -131,17 +131,4 @@ fn until_none_is_silent<T>(patience: Duration, ask: impl Fn() -> Vec<Outcome<T>>
         }
         thread::sleep(POLL_EVERY);
     }
-}
-
-/// A size as people say it.
-pub(crate) fn size(bytes: u64) -> String {
-    let power = bytes.max(1).ilog(1000);
-    let unit = ["bytes", "kB", "MB", "GB", "TB", "PB", "EB"][power as usize];
-    format!("{:.*} {unit}", usize::from(power > 0), bytes as f64 / 1000f64.powi(power as i32))
-}
-
-/// "server 3", or "servers 3, 4".
-pub(crate) fn name_servers(servers: impl IntoIterator<Item = ServerId>) -> String {
-    let numbers: Vec<_> = servers.into_iter().map(|server| server.to_string()).collect();
-    format!("server{} {}", if numbers.len() == 1 { "" } else { "s" }, numbers.join(", "))
 }

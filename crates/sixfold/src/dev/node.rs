@@ -22,7 +22,7 @@ use crate::process::ERROR_PREFIX;
 /// How long a process gets to end after each signal.
 const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 /// Nodes are started and stopped this many at a time, which bounds the descriptors held for them.
-const WAVE: usize = 64;
+const NODES_AT_ONCE: usize = 64;
 
 pub(super) struct Node {
     /// Such as "server 3".
@@ -39,8 +39,8 @@ pub(super) struct Node {
 pub(super) fn start_all(nodes: &[Node], arguments: impl Fn(usize, &mut Command)) -> Result<usize> {
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let missing: Vec<_> = nodes.iter().enumerate().filter(|(_, node)| node.find().is_none()).collect();
-    for wave in missing.chunks(WAVE) {
-        let children = wave.iter().map(|&(index, node)| {
+    for batch in missing.chunks(NODES_AT_ONCE) {
+        let children = batch.iter().map(|&(index, node)| {
             let mut command = Command::new(&program);
             arguments(index, &mut command);
             Ok((node, node.spawn(command).with_context(|| format!("cannot start {}", node.name))?))
@@ -55,8 +55,8 @@ pub(super) fn start_all(nodes: &[Node], arguments: impl Fn(usize, &mut Command))
 
 /// Asks the nodes to stop, and kills those that will not.
 pub(super) fn stop_all(nodes: &[Node]) -> Result<()> {
-    for wave in nodes.chunks(WAVE) {
-        let mut running: Vec<_> = wave.iter().filter_map(|node| Some((node, node.find()?))).collect();
+    for batch in nodes.chunks(NODES_AT_ONCE) {
+        let mut running: Vec<_> = batch.iter().filter_map(|node| Some((node, node.find()?))).collect();
         for signal in [Signal::TERM, Signal::KILL] {
             for (_, process) in &running {
                 // A paused process has to wake to hear it. One that has just ended needs neither.

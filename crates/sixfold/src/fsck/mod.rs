@@ -17,7 +17,8 @@ use serde::Serialize;
 use self::census::{Census, Totals};
 use self::problems::Problem;
 use crate::process::{Progress, report};
-use crate::survey::{Survey, size};
+use crate::survey::Survey;
+use crate::words::size;
 
 const CENSUS_EVERY: Duration = Duration::from_millis(500);
 

@@ -9,7 +9,7 @@ use sixfold_proto::item::Name;
 use sixfold_proto::{InodeId, Stamp};
 
 use super::census::{Census, Stored};
-use crate::survey::name_servers;
+use crate::words::name_servers;
 
 #[derive(Clone, Serialize)]
 pub(super) struct Problem {

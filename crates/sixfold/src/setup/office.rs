@@ -87,7 +87,7 @@ impl Office {
     /// Brings the file and the servers to the newest description that any of them has.
     pub(crate) fn synchronize(&mut self) -> Result<Held> {
         // A credential for the occasion, so that any kept one can be revoked.
-        let held = Access::new(self.volume.clone(), self.authority.lend(Role::Admin))?.publish();
+        let held = Access::new(self.volume.clone(), self.authority.issue_in_memory(Role::Admin))?.publish();
         if let Some(newer) = held.iter().flatten().find(|theirs| theirs.supersedes(&self.volume)) {
             self.adopt(newer.clone())?;
             return self.synchronize();

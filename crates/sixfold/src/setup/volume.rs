@@ -13,7 +13,8 @@ use sixfold_proto::{SET_SIZE, ServerId, VolumeId};
 use super::{Args, Office};
 use crate::access::address;
 use crate::process::say;
-use crate::survey::{POLL_EVERY, name_servers};
+use crate::survey::POLL_EVERY;
+use crate::words::name_servers;
 
 /// How long new servers get to start listening.
 const START_PATIENCE: Duration = Duration::from_secs(10);

@@ -8,8 +8,9 @@ use sixfold_proto::activity::{Activity, Usage};
 use sixfold_proto::histogram::Histogram;
 use sixfold_proto::{InodeId, ServerId};
 
-use crate::callers::{Callers, printable};
-use crate::survey::{Outcome, Survey};
+use crate::callers::Callers;
+use crate::survey::{Heard, Survey};
+use crate::words::printable;
 
 #[derive(Serialize)]
 pub(super) struct Sample {
@@ -73,7 +74,7 @@ pub(super) struct Work {
 
 pub(super) struct Sampler {
     survey: Survey,
-    before: Vec<Outcome<Activity>>,
+    before: Vec<Heard<Activity>>,
     at: Instant,
 }
 
@@ -85,7 +86,7 @@ impl Sampler {
     pub(super) fn take(&mut self) -> Sample {
         let now = self.survey.activity();
         let span = std::mem::replace(&mut self.at, Instant::now()).elapsed().as_secs_f64();
-        let server = |(id, (now, before)): (u16, (&Outcome<Activity>, &Outcome<Activity>))| Server {
+        let server = |(id, (now, before)): (u16, (&Heard<Activity>, &Heard<Activity>))| Server {
             id: ServerId(id),
             fault: now.as_ref().err().map(|absence| printable(&absence.to_string())),
             work: now.as_ref().ok().map(|now| Work::new(now, before.as_ref().unwrap_or(now), span)),

@@ -7,8 +7,7 @@ use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, Borders, Row, Table};
 
 use super::sample::{Client, File, Sample, Server};
-use crate::callers::seconds;
-use crate::survey::{name_servers, size};
+use crate::words::{name_servers, seconds, size};
 
 /// The width of a column of figures.
 const FIGURE: u16 = 9;

@@ -1,0 +1,30 @@
+//! Figures and names, as the commands print them.
+
+use sixfold_proto::ServerId;
+
+/// A size as people say it.
+pub(crate) fn size(bytes: u64) -> String {
+    let power = bytes.max(1).ilog(1000);
+    let unit = ["bytes", "kB", "MB", "GB", "TB", "PB", "EB"][power as usize];
+    format!("{:.*} {unit}", usize::from(power > 0), bytes as f64 / 1000f64.powi(power as i32))
+}
+
+/// "server 3", or "servers 3, 4".
+pub(crate) fn name_servers(servers: impl IntoIterator<Item = ServerId>) -> String {
+    let numbers: Vec<_> = servers.into_iter().map(|server| server.to_string()).collect();
+    format!("server{} {}", if numbers.len() == 1 { "" } else { "s" }, numbers.join(", "))
+}
+
+/// Clients choose their own names and their files', and must not steer an administrator's terminal with them.
+pub(crate) fn printable(text: &str) -> String {
+    text.replace(char::is_control, "?")
+}
+
+/// A time as people say it.
+pub(crate) fn seconds(seconds: f64) -> String {
+    match seconds {
+        ..0.001 => format!("{:.0} µs", seconds * 1e6),
+        ..1.0 => format!("{:.1} ms", seconds * 1e3),
+        _ => format!("{seconds:.1} s"),
+    }
+}

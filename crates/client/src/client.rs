@@ -101,7 +101,7 @@ impl Client {
         answered(answer).await
     }
 
-    /// Runs an update on one inode. The servers tidy up with this; programs want the methods below.
+    /// Runs an update on one inode. The servers tidy up with this; programs want the file system's methods.
     pub async fn update(&self, inode: InodeId, update: Update) -> Result<Outcome> {
         self.call(inode, Op::Update(update, Vec::new())).await
     }

@@ -47,7 +47,7 @@ pub struct Config {
     pub volume: VolumeId,
     /// How many of its sets take new inodes.
     pub sets: usize,
-    /// Must be random, and new at every start.
+    /// Must be new at every start.
     pub id: ClientId,
     /// What operators see this client called.
     pub name: String,

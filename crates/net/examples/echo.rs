@@ -72,7 +72,7 @@ fn runtime(bytes: usize, depth: usize, trips: usize, insecure: bool) {
     let addresses: Vec<_> = (1..=6).map(|host| format!("127.0.0.{host}:{port}")).collect();
     let volume = Volume::new(VolumeId(0), &addresses).unwrap().with_insecure(insecure);
     let authority = Authority::generate(volume.id());
-    let access = |role| Access::new(volume.clone(), authority.lend(role)).unwrap();
+    let access = |role| Access::new(volume.clone(), authority.issue_in_memory(role)).unwrap();
     let station = Station { listener, volume_file: None, combiner: None };
     let _server = Runtime::start_server(Echo::default(), &access(Role::Server(SERVER)), station).unwrap();
 

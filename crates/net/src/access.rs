@@ -100,12 +100,12 @@ impl Access {
         let unknown = || Fault::Refused("the volume has no such server".into());
         let channel = call(self.volume.address(server).ok_or_else(unknown)?, &self.credential)?;
         match channel.peer.role {
-            role if role == Role::Server(server) => self.check_standing(channel.peer).map(|()| channel),
+            role if role == Role::Server(server) => self.check_not_revoked(channel.peer).map(|()| channel),
             role => Err(Fault::Refused(format!("it is {role}; check the addresses in the volume file"))),
         }
     }
 
-    pub(crate) fn check_standing(&self, peer: Badge) -> Result<(), Fault> {
+    pub(crate) fn check_not_revoked(&self, peer: Badge) -> Result<(), Fault> {
         if self.volume.has_revoked(peer.credential) {
             return Err(Fault::Refused(format!(
                 "the {} credential {} is revoked",

@@ -116,7 +116,7 @@ impl Authority {
     }
 
     /// A new credential that is never written down.
-    pub fn lend(&self, role: Role) -> Credential {
+    pub fn issue_in_memory(&self, role: Role) -> Credential {
         Credential::parse(&self.issue(role)).expect("what was just issued is valid")
     }
 

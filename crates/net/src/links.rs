@@ -62,7 +62,7 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    /// Its links get ids from `before_first` on.
+    /// Its links get the ids after `before_first`.
     pub(crate) fn new(registry: Registry, access: Access, before_first: LinkId) -> Self {
         Self {
             registry,
@@ -244,7 +244,7 @@ impl Links {
     /// Ends a link whose peer is revoked. Any other is told of the volume, if it would believe us.
     fn greet(&mut self, id: LinkId) {
         let Some(peer) = self.links.get(&id).and_then(|link| link.pipe.peer()) else { return };
-        match self.access.check_standing(peer) {
+        match self.access.check_not_revoked(peer) {
             Err(fault) => self.fail(id, &fault),
             Ok(()) if self.access.badge().role < Role::Admin => self.flush_later(id),
             Ok(()) => self.push(id, &Packet::<()>::Volume(self.access.volume.clone())),

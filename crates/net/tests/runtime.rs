@@ -96,7 +96,7 @@ fn volume(server_address: &str) -> Volume {
 }
 
 fn access(volume: Volume, role: Role) -> Access {
-    Access::new(volume, AUTHORITY.lend(role)).unwrap()
+    Access::new(volume, AUTHORITY.issue_in_memory(role)).unwrap()
 }
 
 fn port() -> (TcpListener, String) {

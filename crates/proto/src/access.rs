@@ -86,7 +86,7 @@ impl Badge {
             Request::Hello(_) | Request::Ping(_) | Request::Goodbye | Request::Pin { .. } => Role::ReadOnly,
             Request::Query(_, query) => query.role(),
             Request::Inode(_, request) => match request {
-                InodeRequest::Saved(_) | InodeRequest::CatchUp(_) if self.role == Role::ReadOnly => {
+                InodeRequest::Saved(_) | InodeRequest::CatchUp if self.role == Role::ReadOnly => {
                     return Verdict::Ignore;
                 }
                 InodeRequest::Lock(lock) if lock.mode == Mode::Shared => Role::ReadOnly,
@@ -101,7 +101,7 @@ impl Badge {
                 | InodeRequest::Prepare { .. }
                 | InodeRequest::Append { .. }
                 | InodeRequest::Saved(_)
-                | InodeRequest::CatchUp(_) => Role::Client,
+                | InodeRequest::CatchUp => Role::Client,
             },
         };
         if self.role >= needed {

@@ -43,7 +43,7 @@ number!(
     BootId(u32), "{:08x}"
 );
 number!(
-    /// Chosen at random each time a client starts.
+    /// New each time a client starts: the first bits are its credential's, and the rest are random.
     ClientId(u64), "{:016x}"
 );
 number!(

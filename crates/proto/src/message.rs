@@ -87,8 +87,8 @@ pub enum InodeRequest {
     },
     /// Tells of a saved stamp when there is no record to carry the news.
     Saved(Stamp),
-    /// Tells a laggard of a barrier that is decided on four others, so that it can be the fifth.
-    CatchUp(Stamp),
+    /// Tells a laggard to repair at once, because a barrier that is decided on four others needs a fifth.
+    CatchUp,
     /// Asks the server's combiner to run an operation.
     Relay(Box<Relay>),
     /// Reads from the version `at`.

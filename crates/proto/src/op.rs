@@ -44,7 +44,7 @@ pub enum Look {
     TestFileLock(FileLock),
     /// Gives [`Outcome::Committed`] as things stand. Unlike [`Update::Decide`], it settles nothing.
     Committed(OpId),
-    /// Nothing, once no earlier bid for the same name is ahead of this one.
+    /// Waits until no earlier bid for the same name is ahead of this one, and gives [`Outcome::Done`].
     Turn(OpId),
     /// Like `Stat`, without waiting for this transaction, which the caller knows has not committed.
     StatBefore(OpId),
@@ -146,15 +146,15 @@ pub struct Allocate {
 pub enum Outcome {
     /// It was done.
     Done,
-    /// See the operation.
+    /// An offset, a count or a block of inode numbers, as the operation says.
     Number(u64),
-    /// See the operation.
+    /// Part of a file, a symlink's target, or an extended attribute's value.
     Bytes(Bytes),
     /// The inode's attributes.
     Attrs(Attrs),
     /// What a name leads to, if anything.
     Entry(Option<Entry>),
-    /// The next entries of a directory. None means that it has ended.
+    /// The next entries of a directory. An empty list means that it has ended.
     Entries(Vec<Listed>),
     /// The directory above; `None` if it is being moved.
     Parent(Option<InodeId>),

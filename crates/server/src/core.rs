@@ -116,7 +116,7 @@ impl Core {
             InodeRequest::Append { record, saved } => self.handle_append(inode, record, saved)?,
             InodeRequest::Relay(_) => self.reject(link, "a server's own clients do not relay".into()),
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
-            InodeRequest::CatchUp(_) => self.backlog.want(inode, true),
+            InodeRequest::CatchUp => self.backlog.want(inode, true),
             InodeRequest::Fetch { serial, at, want } => {
                 self.read(link, Asker::Fetch { inode, serial }, inode, at, want)?
             }

@@ -10,13 +10,13 @@ mod core;
 mod heal;
 mod jobs;
 mod locks;
-mod logged;
 mod operator;
 mod parked;
 mod queries;
 mod reads;
 mod records;
 mod sessions;
+mod sync_point;
 
 use std::sync::Arc;
 

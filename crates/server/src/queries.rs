@@ -11,8 +11,8 @@ use sixfold_proto::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Quer
 use sixfold_proto::time::PIN_LEASE;
 
 use crate::core::{Core, Result};
-use crate::logged::Logged;
 use crate::reads::Asker;
+use crate::sync_point::SyncPoint;
 
 /// Bounds the memory that answers take while the disk is stuck.
 const HELD_ANSWERS_MAX: usize = 512;
@@ -22,17 +22,17 @@ pub(crate) struct HeldAnswer {
     link: LinkId,
     serial: u64,
     answer: Answer,
-    shown: Logged,
+    shown: SyncPoint,
 }
 
 impl Core {
     pub(crate) fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
         let shown = match &query {
-            Query::Compare(_) | Query::Inventory(_) => Logged::all(&self.store),
-            Query::Inspect(inodes) => Logged::of(&self.store, inodes),
-            Query::Barrier(inode) => Logged::of(&self.store, &[*inode]),
+            Query::Compare(_) | Query::Inventory(_) => SyncPoint::all(&self.store),
+            Query::Inspect(inodes) => SyncPoint::of(&self.store, inodes),
+            Query::Barrier(inode) => SyncPoint::of(&self.store, &[*inode]),
             // A copy is held back once it has been read, and health counts only what is synced.
-            _ => Logged::default(),
+            _ => SyncPoint::default(),
         };
         let answer = match query {
             Query::Health => Answer::Health(self.health()),
@@ -57,8 +57,7 @@ impl Core {
                 return self.read(link, Asker::Copy { inode, serial, at }, inode, at, want);
             }
             Query::Barrier(inode) => {
-                let barrier = self.store.replica(inode)?.pending.last().filter(|last| last.is_barrier());
-                barrier.cloned().map_or(Answer::Unable, Answer::Barrier)
+                self.store.replica(inode)?.barrier().cloned().map_or(Answer::Unable, Answer::Barrier)
             }
             Query::Report(usage) => self.handle_report(link, usage),
             Query::Activity => Answer::Activity(Box::new(self.activity())),
@@ -71,7 +70,7 @@ impl Core {
     }
 
     /// Sends an answer as soon as what it shows is synced.
-    pub(crate) fn answer(&mut self, link: LinkId, serial: u64, answer: Answer, mut shown: Logged) {
+    pub(crate) fn answer(&mut self, link: LinkId, serial: u64, answer: Answer, mut shown: SyncPoint) {
         if shown.is_synced(&self.store) {
             self.reply(link, Reply::Answer(serial, answer));
         } else if self.held_answers.len() < HELD_ANSWERS_MAX {
@@ -97,11 +96,7 @@ impl Core {
         Ok(Inspected {
             standing: replica.standing,
             head: replica.head.clone(),
-            barrier_head: replica
-                .pending
-                .last()
-                .filter(|last| last.is_barrier())
-                .map(|last| last.change.head.clone()),
+            barrier_head: replica.barrier().map(|barrier| barrier.change.head.clone()),
             pinned: !knows_all || self.sessions.is_pinned(inode, self.now),
             absent: lockers
                 .filter(|&client| knows_all && !self.sessions.is_present(client, self.now))

@@ -7,7 +7,7 @@ use sixfold_proto::{InodeId, Stamp};
 
 use crate::core::{Core, Result};
 use crate::jobs::Job;
-use crate::logged::Logged;
+use crate::sync_point::SyncPoint;
 
 /// The request that some data will answer.
 #[derive(Clone, Copy)]
@@ -55,7 +55,7 @@ impl Core {
             }
             Asker::Copy { inode, serial, at } => {
                 let answer = data.map_or(Answer::Unable, |data| Answer::Copied(at, data));
-                self.answer(link, serial, answer, Logged::of(&self.store, &[inode]));
+                self.answer(link, serial, answer, SyncPoint::of(&self.store, &[inode]));
             }
         }
     }

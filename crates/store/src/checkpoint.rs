@@ -55,25 +55,25 @@ pub(crate) struct Checkpoint {
 impl Checkpoint {
     /// All bulk cells below `mark.heap_end` must be synced. After an error it can be run again.
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
-        let mut draft = Draft {
+        let mut writes = Writes {
             storage,
             batch: Batch::new(),
             pack: Pack::at(self.room.start),
             dead: self.layer.dead.clone(),
         };
         for ((&inode, delta), changed) in self.layer.deltas.iter().zip(&self.changed) {
-            draft.add_inode(inode, changed, delta.below);
-            draft.add_items(inode, delta)?;
-            draft.add_spans(inode, delta)?;
+            writes.add_inode(inode, changed, delta.below);
+            writes.add_items(inode, delta)?;
+            writes.add_spans(inode, delta)?;
         }
-        draft.dead.push(draft.pack.addresses.end..self.room.end);
-        self.freed = draft.count_dead()?;
-        self.written_bytes = draft.pack.bytes();
+        writes.dead.push(writes.pack.addresses.end..self.room.end);
+        self.freed = writes.count_dead()?;
+        self.written_bytes = writes.pack.bytes();
         let mark = Mark { freed: [&self.mark.freed[..], &self.freed].concat(), ..self.mark.clone() };
-        draft.set(row::mark(), Some(&mark));
+        writes.set(row::mark(), Some(&mark));
 
-        draft.pack.write(storage)?;
-        storage.commit(draft.batch)?;
+        writes.pack.write(storage)?;
+        storage.commit(writes.batch)?;
         if let Err(error) = storage.disk.shorten(FileName::Log(!mark.start.file), self.log_kept_bytes) {
             tracing::warn!(%error, "cannot shorten the log");
         }
@@ -82,14 +82,14 @@ impl Checkpoint {
 }
 
 /// What a checkpoint is about to write.
-struct Draft<'a> {
+struct Writes<'a> {
     storage: &'a Storage,
     batch: Batch,
     pack: Pack,
     dead: Dead,
 }
 
-impl Draft<'_> {
+impl Writes<'_> {
     fn set(&mut self, key: Vec<u8>, value: Option<impl Serialize>) {
         self.batch.insert(key, value.map(|value| wire::encode(&value).into()));
     }

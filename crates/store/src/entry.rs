@@ -70,6 +70,11 @@ impl Replica {
         self.records_through(stamp).is_some()
     }
 
+    /// The pending record, if that is a barrier and nothing follows it.
+    pub fn barrier(&self) -> Option<&Arc<Record>> {
+        self.pending.last().filter(|last| last.is_barrier())
+    }
+
     /// The records that lead from the saved version to `stamp`, if any do.
     pub(crate) fn records_through(&self, stamp: Stamp) -> Option<&[Arc<Record>]> {
         if stamp == self.standing.saved {

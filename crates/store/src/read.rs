@@ -10,7 +10,7 @@ use sixfold_proto::{CELL, InodeId};
 
 use crate::disk::{BLOCK, Cache};
 use crate::heap;
-use crate::reclaim::Pin;
+use crate::reclaim::ReadGuard;
 use crate::span::{CHECKSUM, Place, STRIDE, Span, gaps, merged};
 use crate::storage::Storage;
 
@@ -20,7 +20,7 @@ pub struct Read {
     pub(crate) inode: InodeId,
     /// In order, and without holes.
     pub(crate) spans: Vec<Span>,
-    pub(crate) _pin: Pin,
+    pub(crate) _guard: ReadGuard,
 }
 
 impl Read {

@@ -13,13 +13,13 @@ use crate::heap::{SEGMENT, segments};
 use crate::span::merged;
 
 /// While one lives, all blocks that were in use when it was made stay.
-pub(crate) type Pin = Arc<()>;
+pub(crate) type ReadGuard = Arc<()>;
 
 #[derive(Default)]
 pub(crate) struct Reclaimer {
-    pin: Pin,
-    /// What each checkpoint freed, with the pin of the reads that began before it finished.
-    waiting: VecDeque<(Pin, Vec<Range<u64>>)>,
+    guard: ReadGuard,
+    /// What each checkpoint freed, with the guard of the reads that began before it finished.
+    waiting: VecDeque<(ReadGuard, Vec<Range<u64>>)>,
     /// How many of those are being punched.
     punching: usize,
     /// Nothing below this address will ever be written.
@@ -32,12 +32,12 @@ pub(crate) struct Punch {
 }
 
 impl Reclaimer {
-    pub(crate) fn pin(&self) -> Pin {
-        self.pin.clone()
+    pub(crate) fn guard(&self) -> ReadGuard {
+        self.guard.clone()
     }
 
     pub(crate) fn handle_checkpoint(&mut self, freed: Vec<Range<u64>>, heap_end: u64) {
-        self.waiting.push_back((std::mem::take(&mut self.pin), freed));
+        self.waiting.push_back((std::mem::take(&mut self.guard), freed));
         self.heap_end = heap_end;
     }
 
@@ -50,7 +50,7 @@ impl Reclaimer {
         if self.punching > 0 {
             return None;
         }
-        self.punching = self.waiting.iter().take_while(|(pin, _)| Arc::strong_count(pin) == 1).count();
+        self.punching = self.waiting.iter().take_while(|(guard, _)| Arc::strong_count(guard) == 1).count();
         let blocks = self.blocks(self.punching);
         if blocks.is_empty() {
             self.handle_punched();

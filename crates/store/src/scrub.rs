@@ -12,7 +12,7 @@ use sixfold_proto::{InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
-use crate::reclaim::Pin;
+use crate::reclaim::ReadGuard;
 use crate::span::Span;
 use crate::storage::Storage;
 use crate::{Options, read, row};
@@ -36,7 +36,7 @@ pub(crate) struct Step {
     cursor: Vec<u8>,
     budget_bytes: u64,
     stragglers: Vec<(InodeId, Fragment)>,
-    _pin: Pin,
+    _guard: ReadGuard,
 }
 
 impl Scrubber {
@@ -44,13 +44,13 @@ impl Scrubber {
         Self { cursor, ..Self::default() }
     }
 
-    pub(crate) fn poll_step(&mut self, now: Instant, pin: Pin, options: &Options) -> Option<Step> {
+    pub(crate) fn poll_step(&mut self, now: Instant, guard: ReadGuard, options: &Options) -> Option<Step> {
         let budget_bytes = (options.scrub_bytes_per_second as f64 * STEP.as_secs_f64()) as u64;
         if self.running || now < self.next || budget_bytes == 0 {
             return None;
         }
         (self.running, self.overtaken, self.next) = (true, false, now + STEP);
-        Some(Step { cursor: self.cursor.clone(), budget_bytes, stragglers: Vec::new(), _pin: pin })
+        Some(Step { cursor: self.cursor.clone(), budget_bytes, stragglers: Vec::new(), _guard: guard })
     }
 
     pub(crate) fn handle_checkpoint(&mut self) {

@@ -156,7 +156,7 @@ impl Store {
         let Some(view) = self.view(inode, at)? else { return Ok(None) };
         let (spans, _) = view.spans(stripes, usize::MAX)?;
         let spans = spans.into_iter().map(|span| self.heap.readable(span)).collect();
-        Ok(Some(Read { storage: self.storage.clone(), inode, spans, _pin: self.reclaimer.pin() }))
+        Ok(Some(Read { storage: self.storage.clone(), inode, spans, _guard: self.reclaimer.guard() }))
     }
 
     /// Cells that a read or the scrub found bad. They may have been overwritten since.

@@ -17,7 +17,7 @@ use sixfold_proto::{
 use sixfold_server::{Combiner, Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
-/// Links 0 to 5 are the servers' own.
+/// The links before it are those of the servers and their combiners.
 const CALLER: LinkId = LinkId(2 * SET_SIZE as u64);
 const STEPS_MAX: usize = 24;
 

@@ -23,7 +23,7 @@ use crate::programs::{Done, Program};
 use crate::{Args, Second};
 
 /// Time for every thread to wake before the first operation is due.
-const HEAD_START: Duration = Duration::from_millis(200);
+const WAKING: Duration = Duration::from_millis(200);
 /// Thousands of threads that exit hold up those still at work, so none exits until this long after the end.
 const LINGER: Duration = Duration::from_millis(500);
 /// How soon a sleeping program notices that another has failed.
@@ -57,7 +57,7 @@ pub(super) fn apply(args: &Args, runners: Vec<Runner>) -> Result<(Vec<Box<dyn Pr
         }) as Job<_>
     });
     let crew = Crew::start(jobs.collect()).inspect_err(|_| clock.failed.store(true, Relaxed));
-    let start = *clock.start.get_or_init(|| Instant::now() + HEAD_START) + warm_up;
+    let start = *clock.start.get_or_init(|| Instant::now() + WAKING) + warm_up;
     let crew = crew?;
 
     clock.sleep_until(start);

@@ -18,7 +18,7 @@ use crate::call::Call;
 
 /// Records on their way at once. Calls that arrive meanwhile share the next one.
 const IN_FLIGHT_MAX: usize = 4;
-/// A record of more stripes than this in one run is bulk data, and carries no spare.
+/// A record of more stripes than this in one run is too large to send twice, and carries no spare.
 const SPARE_RUN_MAX: u64 = 15;
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
 pub(super) const STALL_MAX: Duration = Duration::from_secs(3);
@@ -148,8 +148,8 @@ impl Inode {
         let stamp = Stamp { seq: prev.seq + 1, tenure: tenure.lock.tenure, ..prev };
         (self.cache.stamp, draft.head) = (stamp, self.cache.head.clone());
 
-        let bulk = draft.runs.spans().any(|span| span.end - span.start > SPARE_RUN_MAX);
-        let spare = |cells: &Cells| if bulk { Spare::None } else { Spare::Neighbour(cells.clone()) };
+        let is_large = draft.runs.spans().any(|span| span.end - span.start > SPARE_RUN_MAX);
+        let spare = |cells: &Cells| if is_large { Spare::None } else { Spare::Neighbour(cells.clone()) };
         send_record(cx, self.id, Shape { stamp, prev, members, saved: self.pipeline.saved }, &draft, spare);
 
         let share = |slot: usize| {

@@ -36,11 +36,7 @@ impl Inode {
     fn prompt_laggards(&mut self, cx: &mut Context) {
         let Some(tenure) = &mut self.tenure else { return };
         let saved = self.pipeline.saved();
-        let news = if saved >= tenure.start {
-            InodeRequest::Saved(saved)
-        } else {
-            InodeRequest::CatchUp(tenure.start)
-        };
+        let news = if saved >= tenure.start { InodeRequest::Saved(saved) } else { InodeRequest::CatchUp };
         for slot in 0..SET_SIZE {
             let lags = tenure.seats[slot].held.is_some() && !tenure.is_in_step(slot);
             if lags && cx.now >= tenure.seats[slot].prompt_at {

@@ -7,7 +7,7 @@ use rangemap::RangeSet;
 use sixfold_proto::InodeId;
 use sixfold_store::Store;
 
-use crate::logged::Logged;
+use crate::sync_point::SyncPoint;
 
 /// Repairs at once. More may start for inodes that a client is using.
 pub(super) const REPAIRS_MAX: usize = 8;
@@ -22,7 +22,7 @@ pub(crate) struct Backlog {
     /// The inodes that have turned out to be behind, and are not yet whole.
     pub(super) behind: BTreeSet<InodeId>,
     /// One for each that is whole again, but would not be after a power cut.
-    syncing: Vec<Logged>,
+    syncing: Vec<SyncPoint>,
     pub(super) damaged: BTreeMap<InodeId, RangeSet<u64>>,
     /// Buckets that a sweep which has had to repair something has still to go through.
     pub(super) buckets_left: usize,
@@ -78,12 +78,12 @@ impl Backlog {
 
     pub(super) fn note_whole(&mut self, inode: InodeId, store: &Store) {
         if self.behind.remove(&inode) {
-            self.syncing.push(Logged::of(store, &[inode]));
+            self.syncing.push(SyncPoint::of(store, &[inode]));
         }
     }
 
     pub(crate) fn forget_synced(&mut self, store: &Store) {
-        self.syncing.retain_mut(|logged| !logged.is_synced(store));
+        self.syncing.retain_mut(|point| !point.is_synced(store));
     }
 
     /// Returns the number of a sweep that has not begun yet.

@@ -14,7 +14,7 @@ use sixfold_store::{Entry, Patch};
 
 use super::{Healer, Result, Setback};
 use crate::core::{self, Core};
-use crate::logged::Logged;
+use crate::sync_point::SyncPoint;
 
 /// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
 const STEP: u64 = 128;
@@ -195,8 +195,8 @@ impl<'a> Pass<'a> {
 
     /// Waits for the step before to be synced, so that repair never runs ahead of the disk.
     async fn pace(&self) -> Result<()> {
-        let logged = self.healer.with_core(|core| Ok(Logged::of(&core.store, &[self.inode])))?;
-        self.healer.wait_until_synced(logged).await?;
+        let point = self.healer.with_core(|core| Ok(SyncPoint::of(&core.store, &[self.inode])))?;
+        self.healer.wait_until_synced(point).await?;
         self.healer.check_room()
     }
 }

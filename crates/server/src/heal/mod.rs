@@ -23,7 +23,7 @@ use sixfold_store::StoreError;
 
 pub(crate) use self::backlog::Backlog;
 use crate::core::Core;
-use crate::logged::Logged;
+use crate::sync_point::SyncPoint;
 
 const SYNC_POLL: Duration = Duration::from_millis(1);
 
@@ -84,8 +84,8 @@ impl Healer {
         self.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)
     }
 
-    async fn wait_until_synced(&self, mut logged: Logged) -> Result<()> {
-        while !self.with_core(|core| Ok(logged.is_synced(&core.store)))? {
+    async fn wait_until_synced(&self, mut point: SyncPoint) -> Result<()> {
+        while !self.with_core(|core| Ok(point.is_synced(&core.store)))? {
             self.client.sleep(SYNC_POLL).await;
         }
         Ok(())

@@ -15,7 +15,7 @@ use sixfold_proto::{InodeId, ServerId, Stamp};
 use super::backlog::REPAIRS_MAX;
 use super::repair::Found;
 use super::{Healer, Result, Setback};
-use crate::logged::Logged;
+use crate::sync_point::SyncPoint;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
@@ -88,8 +88,8 @@ impl Healer {
         }
         result?;
         // It has compared and repaired what was logged, and that is not yet what is on the disk.
-        let logged = Logged::all(&self.core.lock().store);
-        self.wait_until_synced(logged).await
+        let point = SyncPoint::all(&self.core.lock().store);
+        self.wait_until_synced(point).await
     }
 
     /// By peer, the buckets in which it differs from this server.

@@ -6,7 +6,7 @@ use sixfold_proto::query::Query;
 use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{ClientId, Instant};
 
-use crate::bench::{Bench, Replies, granted, lock};
+use crate::rig::{Replies, Rig, granted, lock};
 
 const STUCK: u64 = 1;
 const WAITER: u64 = 2;
@@ -17,18 +17,18 @@ fn grants(replies: &Replies) -> bool {
 
 #[test]
 fn an_evicted_holder_keeps_its_grant_for_its_lease_and_gets_no_new_session() {
-    let mut bench = Bench::new();
-    bench.hello(STUCK, STUCK);
-    bench.hello(WAITER, WAITER);
-    assert!(grants(&bench.send(STUCK, lock(STUCK))));
-    assert!(!grants(&bench.send(WAITER, lock(WAITER))));
+    let mut rig = Rig::new();
+    rig.hello(STUCK, STUCK);
+    rig.hello(WAITER, WAITER);
+    assert!(grants(&rig.send(STUCK, lock(STUCK))));
+    assert!(!grants(&rig.send(WAITER, lock(WAITER))));
 
-    let replies = bench.send(WAITER, Request::Query(0, Query::Evict(ClientId(STUCK))));
+    let replies = rig.send(WAITER, Request::Query(0, Query::Evict(ClientId(STUCK))));
     assert!(replies.contains(&(LinkId(STUCK), Reply::Evicted)) && !grants(&replies));
-    assert_eq!(bench.hello(3, STUCK), [(LinkId(3), Reply::Evicted)]);
-    assert!(!grants(&bench.pass(LEASE_MAX)));
+    assert_eq!(rig.hello(3, STUCK), [(LinkId(3), Reply::Evicted)]);
+    assert!(!grants(&rig.pass(LEASE_MAX)));
     assert!(
-        !bench.send(STUCK, Request::Ping(Instant(0))).iter().any(|(_, to)| matches!(to, Reply::Pong { .. }))
+        !rig.send(STUCK, Request::Ping(Instant(0))).iter().any(|(_, to)| matches!(to, Reply::Pong { .. }))
     );
-    assert!(grants(&bench.pass(LEASE_MAX / 4)));
+    assert!(grants(&rig.pass(LEASE_MAX / 4)));
 }

@@ -1,7 +1,7 @@
 //! One real server, with everybody else played by the test, so that each order of events is exact.
 
-mod bench;
 mod eviction;
 mod locks;
 mod queries;
 mod repair;
+mod rig;

@@ -1,6 +1,6 @@
 //! The phase in which tasks make calls and faults strike.
 //!
-//! A call takes a millisecond and a lease three seconds. So that faults land among calls and yet leases
+//! A call takes a millisecond and a lease two seconds. So that faults land among calls and yet leases
 //! run out, both come in bursts, with gaps of any length between them.
 
 use std::time::Duration;

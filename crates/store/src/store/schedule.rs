@@ -82,7 +82,8 @@ impl Store {
         if self.space().free_bytes == 0 && !std::mem::replace(&mut self.schedule.discarded, true) {
             self.ready.push_back(Work::Discard);
         }
-        self.ready.extend(self.scrubber.poll_step(now, self.reclaimer.pin(), &self.options).map(Work::Scrub));
+        self.ready
+            .extend(self.scrubber.poll_step(now, self.reclaimer.guard(), &self.options).map(Work::Scrub));
     }
 
     /// Checkpoints on this thread, with no jobs out.

@@ -5,9 +5,9 @@ use sixfold_store::{Position, Store};
 
 /// What had been logged at some moment, and may not be synced yet.
 #[derive(Default)]
-pub(crate) struct Logged(Vec<(InodeId, Position)>);
+pub(crate) struct SyncPoint(Vec<(InodeId, Position)>);
 
-impl Logged {
+impl SyncPoint {
     /// All that has been logged for these inodes by now.
     pub(crate) fn of(store: &Store, inodes: &[InodeId]) -> Self {
         Self(inodes.iter().filter_map(|&inode| Some((inode, store.position(inode)?))).collect())

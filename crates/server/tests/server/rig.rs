@@ -21,7 +21,7 @@ pub(crate) const INODE: InodeId = InodeId::ROOT;
 
 pub(crate) type Replies = Vec<(LinkId, Reply)>;
 
-pub(crate) struct Bench {
+pub(crate) struct Rig {
     pub(crate) server: Server,
     clock: Arc<ManualClock>,
     /// A peer that has just restarted, and so answers only pings.
@@ -30,7 +30,7 @@ pub(crate) struct Bench {
     pub(crate) asked: Vec<(ServerId, u64, Query)>,
 }
 
-impl Bench {
+impl Rig {
     pub(crate) fn new() -> Self {
         Self::with_starting_peer(None)
     }
@@ -41,9 +41,9 @@ impl Bench {
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
         let (server, _) = Server::new(Config { client, boot: BootId(1) }, store, clock.clone());
-        let mut bench = Self { server, clock, starting, asked: Vec::new() };
-        bench.pass(2 * LEASE_MAX);
-        bench
+        let mut rig = Self { server, clock, starting, asked: Vec::new() };
+        rig.pass(2 * LEASE_MAX);
+        rig
     }
 
     /// Runs the server until it has nothing more to say. Its peers keep their sessions going.

@@ -126,7 +126,9 @@ and left the inode on the list. The server then caught up by other means, and no
   Others read the file without it, and 14 ms later it ran. This is a price of relaying: a write under the
   client's own lock is fenced by the next holder, and a relayed one is not. So the check was not simply wrong. We narrowed
   the promise, in `docs/PROMISES.md`. An independent review found the new check too loose, for it excused every call of the
-  dead client, by that client's own deadline. It now excuses only calls on an inode with a relay, and for 2.5 s at most.
+  dead client, by that client's own deadline. It was cut down to calls on an inode with a relay, and to 2.5 s at most. A second
+  review found that this still excused a call for another's relay, for an intent, and for a relay that had been answered. Now
+  only the call's own write or commit counts, while it is unanswered.
 - **A retry on a deleted inode** (seeds 76838 and 81540, e63c0dc). A server died during an update of an inode
   that had been deleted long before. The retry had no receipt to go by and failed as unknown, in a run where
   nothing may fail. Such an ending is now judged as `Gone`: the inode must have had no name, must not have
@@ -251,3 +253,19 @@ mount is in `ftruncate` or `fallocate`, that kernel shows its own old size in pl
 waits for such a call, and looks again. That shrinks the gap from the length of the call to the kernel's own delays at its two
 ends, but cannot close it: **2 of 96 runs still fail, and this is not fixed.** What might close it is to make sure that the
 kernel has installed a fresh size before we answer, by a `stat` of the mount's own. That has not been tried.
+
+## By reading
+
+A reviewer who had written none of the code read all of it, and tried what looked doubtful. Nothing lost data.
+
+- **A file that has only just been opened is kept for less than 6 s.** The servers hear of an open with the next ping, and reap
+  after 2.5 s. One mount opened a file, another removed it, and the first was at once paused for 4.5 s. Its next read got `ESTALE`
+  in one try of three, and in neither of two in which the file had been open for a second. To close the gap, every open would
+  cost messages, or every deleted file would keep its room for over twice as long. We did neither, and
+  [SEMANTICS.md](../docs/SEMANTICS.md) now names the edge.
+- **`status` called a volume unavailable** between `volume add-set` and the start of the new servers, though a set that is not
+  open holds no files. Only open sets now decide how the volume is.
+- **`bench --warm-up` panicked** on a number that overflowed the clock.
+- **The promises said that only writes of 64 KiB go without a spare.** The rule counts stripes, and 16 of those can be touched by
+  a little over 56 KiB.
+- **`./quickstart` accepted Rust 1.89,** but the code uses `if let` guards, which came with 1.95.

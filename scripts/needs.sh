@@ -24,7 +24,7 @@ need() {
 }
 
 need_rust() {
-  local oldest=1.89 found
+  local oldest=1.95 found
   PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
   has cargo || fail "Rust is missing. Install it from https://rustup.rs"
   found=$(rustc --version | cut -d' ' -f2)

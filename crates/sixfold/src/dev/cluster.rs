@@ -11,6 +11,7 @@
 
 use std::fs::{self, File};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -73,7 +74,14 @@ impl Cluster {
     pub(crate) fn open(dir: &Path) -> Result<Self> {
         let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
         let lock = File::open(&dir).and_then(|folder| folder.lock().map(|()| folder));
-        Ok(Self { _lock: lock.with_context(|| format!("cannot lock {}", dir.display()))?, dir })
+        let cluster = Self { _lock: lock.with_context(|| format!("cannot lock {}", dir.display()))?, dir };
+        let is_foreign = cluster.volume_file().metadata().is_ok_and(|file| file.uid() != geteuid().as_raw());
+        ensure!(
+            !is_foreign || geteuid().is_root(),
+            "the cluster in {} is another user's; give yours a folder of its own with --dir",
+            cluster.dir.display()
+        );
+        Ok(cluster)
     }
 
     pub(crate) fn dir(&self) -> &Path {

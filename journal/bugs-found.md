@@ -269,3 +269,10 @@ A reviewer who had written none of the code read all of it, and tried what looke
 - **The promises said that only writes of 64 KiB go without a spare.** The rule counts stripes, and 16 of those can be touched by
   a little over 56 KiB.
 - **`./quickstart` accepted Rust 1.89,** but the code uses `if let` guards, which came with 1.95.
+
+Running the README as an ordinary user, after root had, showed two more.
+
+- **`dev up` wrote to the top directory at every start,** to give it to its user. A server that was a moment late missed that
+  write and repaired it, which failed a test that demands no repairs after a clean restart. Of 60 restarts as such a user, 17 ended
+  in a repair. It now writes only if the directory is root's, and none of 60 did.
+- **Root's cluster in the usual folder** stopped the next user with a complaint about a credential. The error now says what to do.

@@ -21,6 +21,7 @@ use rustix::process::{getegid, geteuid};
 use sixfold_client::Locking;
 use sixfold_net::{Access, Connection, Options, Volume, random};
 use sixfold_proto::access::Role;
+use sixfold_proto::head::Attrs;
 use sixfold_proto::op::SetAttrs;
 use sixfold_proto::{InodeId, SET_SIZE, ServerId, VolumeId};
 
@@ -274,7 +275,12 @@ fn claim_top_directory(access: &Access) -> Result<()> {
     let client = connection.client().clone();
     let owner =
         SetAttrs { uid: Some(geteuid().as_raw()), gid: Some(getegid().as_raw()), ..SetAttrs::default() };
-    let claimed = connection.block_on(async move { client.set_attrs(InodeId::ROOT, owner).await });
+    let claimed = connection.block_on(async move {
+        match client.stat(InodeId::ROOT).await? {
+            Attrs { uid: 0, .. } => client.set_attrs(InodeId::ROOT, owner).await,
+            claimed_already => Ok(claimed_already),
+        }
+    });
     connection.close();
     claimed.map(drop).context("cannot take ownership of the volume's top directory")
 }

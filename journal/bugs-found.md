@@ -249,10 +249,9 @@ tell at once, and in six tries the reserve stayed whole.
 ### On Linux 7.3, a stat during a truncate showed an old size
 
 Three of the audit's 96 runs broke linearizability, on machines with a newer kernel than we had used. While any thread of the same
-mount is in `ftruncate` or `fallocate`, that kernel shows its own old size in place of our answer; 6.18 does not. A `stat` now
-waits for such a call, and looks again. That shrinks the gap from the length of the call to the kernel's own delays at its two
-ends, but cannot close it: **2 of 96 runs still fail, and this is not fixed.** What might close it is to make sure that the
-kernel has installed a fresh size before we answer, by a `stat` of the mount's own. That has not been tried.
+mount is in `ftruncate` or `fallocate`, that kernel shows its own old size in place of our answer; 6.18 does not. A `stat` was made to
+wait for such a call, and look again. That shrank the gap from the length of the call to the kernel's own delays at its two
+ends, and 2 of 96 runs still failed. [Raising the kernel's size](sizes.md) has since replaced the wait.
 
 ## By reading
 

@@ -32,17 +32,27 @@ pub(crate) struct Spot {
 
 impl Mount {
     pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, glance: bool) -> Result<Lent> {
-        let mut attrs = if glance { self.client.glance(inode).await } else { self.client.stat(inode).await }?;
-        if self.outwait_resize(inode).await {
-            attrs = self.client.stat(inode).await?;
-        }
+        let attrs = if glance { self.client.glance(inode).await } else { self.client.stat(inode).await }?;
+        self.sizes.outwait_setter(node, attrs.size, &self.client).await;
         let attr = file_attr(inode, &attrs);
         Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
     }
 
-    pub(crate) async fn set_attrs(self: Arc<Self>, inode: InodeId, changes: SetAttrs) -> Result<Lent> {
-        let _resize = changes.size.map(|_| self.begin_resize(inode));
-        Ok(file_attr(inode, &self.client.set_attrs(inode, changes).await?).into())
+    pub(crate) async fn set_attrs(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+        changes: SetAttrs,
+    ) -> Result<Lent> {
+        self.sizes.note_change(node);
+        let mut attrs = self.client.set_attrs(inode, changes).await?;
+        // A `stat` that has overtaken this answer may yet be shown its size, which must then be as new.
+        if self.sizes.has_found_more(node, attrs.size) {
+            attrs = self.client.stat(inode).await.unwrap_or(attrs);
+        }
+        self.sizes.note_setter(node, attrs.size, thread);
+        Ok(file_attr(inode, &attrs).into())
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {
@@ -56,10 +66,14 @@ impl Mount {
     pub(crate) async fn open(
         self: Arc<Self>,
         inode: InodeId,
+        node: INodeNo,
+        thread: u32,
         flags: OpenFlags,
         drop_set_id: bool,
     ) -> Result<Opened> {
-        self.truncate_on_open(inode, flags, drop_set_id).await?;
+        if self.truncate_on_open(inode, flags, drop_set_id).await?.is_some() {
+            self.sizes.note_setter(node, 0, thread);
+        }
         Ok(self.opened(inode, flags))
     }
 
@@ -124,7 +138,6 @@ impl Mount {
         if !FallocateFlags::all().contains(mode) {
             return Err(Errno::EOPNOTSUPP.into());
         }
-        let _resize = self.begin_resize(from.inode);
         let allocate = Allocate {
             bytes: from.offset..from.offset.saturating_add(length),
             zero: mode

@@ -40,3 +40,13 @@ pub(crate) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     let flags = NEEDED | (WANTED & config.capabilities());
     config.add_capabilities(flags).map_err(|lack| too_old(format!("{lack:?}")))
 }
+
+/// Whether this is the given version of Linux, or a later one.
+pub(crate) fn is_at_least(version: [u32; 2]) -> bool {
+    let system = rustix::system::uname();
+    let release = system.release().to_string_lossy();
+    release
+        .split(|letter: char| !letter.is_ascii_digit())
+        .map_while(|part| part.parse::<u32>().ok())
+        .ge(version)
+}

@@ -20,11 +20,12 @@ mod paths;
 mod purpose;
 mod reply;
 mod requests;
-mod resizes;
+mod sizes;
 mod trails;
 mod xattrs;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -83,11 +84,13 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
     ];
     let (borrower, client) = (Borrower::default(), connection.client().clone());
     let dispatcher = Dispatcher::new(connection, borrower.clone());
-    let meter = dispatcher.meter();
+    let (meter, sizes) = (dispatcher.meter(), dispatcher.mount.sizes.clone());
     let mut session = Session::new(dispatcher, at, &config).map_err(|cause| {
         if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
     })?;
     borrower.attach(session.notifier(), &client);
+    let device = session.as_fd().try_clone_to_owned().map_err(refused)?;
+    sizes.attach(device.into(), session.notifier()).map_err(refused)?;
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
     Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter })
 }

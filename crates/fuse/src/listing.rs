@@ -5,14 +5,13 @@
 
 use std::sync::Arc;
 
-use fuser::{FileAttr, FopenFlags};
+use fuser::{FileAttr, FopenFlags, INodeNo};
 use futures::future::join_all;
 use sixfold_proto::InodeId;
 use sixfold_proto::head::Kind;
 use sixfold_proto::item::{Entry, Name};
 use sixfold_proto::op::Listed;
 
-use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::files::Opened;
 use crate::mount::Mount;
@@ -66,6 +65,11 @@ impl Mount {
     async fn with_attrs(&self, line: Listed) -> (Listed, Option<FileAttr>) {
         let inode = line.entry.inode;
         let attrs = if line.position > ABOVE { self.client.stat(inode).await.ok() } else { None };
-        (line, attrs.filter(|_| !inode.is_directory()).map(|attrs| file_attr(inode, &attrs)))
+        (
+            line,
+            attrs
+                .filter(|_| !inode.is_directory())
+                .map(|attrs| self.node_attr(INodeNo(inode.0), inode, &attrs)),
+        )
     }
 }

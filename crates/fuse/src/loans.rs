@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{FileAttr, INodeNo, Notifier};
+use fuser::{FileAttr, FileType, INodeNo, Notifier};
 use sixfold_client::Client;
 use sixfold_proto::{InodeId, Instant};
 
@@ -85,6 +85,10 @@ impl From<FileAttr> for Lent {
 }
 
 impl Lent {
+    pub(crate) fn file_size(&self) -> Option<u64> {
+        (self.attr.kind == FileType::RegularFile).then_some(self.attr.size)
+    }
+
     /// Has `send` answer the kernel, with timeouts for the attributes and for the name.
     pub(crate) fn send(self, send: impl FnOnce(&FileAttr, &Duration, &Duration)) {
         let Some(Loans { mount, attrs_until, name_until }) = self.loans else {

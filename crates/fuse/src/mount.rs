@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fuser::{FileAttr, FileHandle};
+use fuser::{FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_client::{Client, Open};
@@ -17,7 +17,7 @@ use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
 use crate::paths::Paths;
-use crate::resizes::Resizes;
+use crate::sizes::Sizes;
 use crate::trails::Trails;
 
 /// Shared by the tasks that serve requests. Its methods are spread over the modules, by subject.
@@ -26,7 +26,7 @@ pub(crate) struct Mount {
     pub(crate) file_locks: Mutex<FileLocks>,
     pub(crate) nodes: Mutex<Nodes>,
     pub(crate) trails: Mutex<Trails>,
-    pub(crate) resizes: Mutex<Resizes>,
+    pub(crate) sizes: Sizes,
     pub(crate) borrower: Borrower,
     pub(crate) meter: Meter,
     paths: Mutex<Paths>,
@@ -50,7 +50,7 @@ impl Mount {
             nodes: Mutex::default(),
             meter: Meter::default(),
             trails: Mutex::default(),
-            resizes: Mutex::default(),
+            sizes: Sizes::default(),
             paths: Mutex::new(Paths::new()),
             handles: Mutex::default(),
             handles_made: AtomicU64::new(0),
@@ -73,7 +73,14 @@ impl Mount {
     /// Notes what a name leads to, and puts it in the kernel's terms.
     pub(crate) fn entry(&self, place: Place, (inode, attrs): (InodeId, Attrs)) -> FileAttr {
         self.paths.lock().remember(place.dir, &place.name, inode);
-        FileAttr { ino: self.nodes.lock().enter((place.node, place.name), inode), ..file_attr(inode, &attrs) }
+        let node = self.nodes.lock().enter((place.node, place.name), inode);
+        self.node_attr(node, inode, &attrs)
+    }
+
+    /// The attributes with which the kernel is to make or refresh a node.
+    pub(crate) fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: &Attrs) -> FileAttr {
+        self.sizes.note(node, attrs.size);
+        FileAttr { ino: node, ..file_attr(inode, attrs) }
     }
 
     /// The path by which an inode was opened, or else last reached. For the log only.

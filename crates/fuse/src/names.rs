@@ -8,7 +8,6 @@ use sixfold_proto::head::{Attrs, Kind};
 use sixfold_proto::item::Name;
 use sixfold_proto::{Error, InodeId};
 
-use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::files::Opened;
 use crate::loans::Lent;
@@ -32,8 +31,8 @@ impl Mount {
         if let Some((old, _)) = before.filter(|(_, other)| *other == inode && !inode.is_directory())
             && !self.client.lookup(old.dir, old.name).await.is_ok_and(|(still, _)| still == inode)
         {
-            let ino = self.nodes.lock().enter_moved_file((place.node, place.name), inode);
-            return Ok(FileAttr { ino, ..file_attr(inode, &found.1) }.into());
+            let alias = self.nodes.lock().enter_moved_file((place.node, place.name), inode);
+            return Ok(self.node_attr(alias, inode, &found.1).into());
         }
         if !inode.is_directory() {
             return Ok(self.entry(place, found).into());

@@ -10,6 +10,8 @@ use std::{fs, process, thread};
 
 use libc::c_long;
 
+use crate::kernel;
+
 /// A caller that we have overtaken needs a moment to fall asleep.
 const TRIES: usize = 3;
 
@@ -33,14 +35,18 @@ const LINUX_MIN: [u32; 2] = [5, 11];
 
 /// A request names its thread as we would, which `/proc` does not if it belongs to another namespace.
 static MAY_LOOK: LazyLock<bool> = LazyLock::new(|| {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
-    let version =
-        release.split(|letter: char| !letter.is_ascii_digit()).map_while(|part| part.parse::<u32>().ok());
-    version.ge(LINUX_MIN) && fs::read_link("/proc/self").is_ok_and(|link| *link == *process::id().to_string())
+    kernel::is_at_least(LINUX_MIN)
+        && fs::read_link("/proc/self").is_ok_and(|link| *link == *process::id().to_string())
 });
 
 pub(crate) fn is_permission_check(thread: u32) -> bool {
     *MAY_LOOK && system_call(thread).is_some_and(|line| shows_no_attrs(&line))
+}
+
+/// False only if a thread is surely asleep, or gone.
+pub(crate) fn may_be_running(thread: u32) -> bool {
+    let is_running = |line: String| line.rsplit_once(") ").is_none_or(|(_, state)| state.starts_with('R'));
+    !*MAY_LOOK || thread == 0 || fs::read_to_string(format!("/proc/{thread}/stat")).is_ok_and(is_running)
 }
 
 fn system_call(thread: u32) -> Option<String> {

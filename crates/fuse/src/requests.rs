@@ -17,6 +17,7 @@ use crate::file_locks::{SetLock, WHOLE_FILE};
 use crate::files::Spot;
 use crate::mount::Mount;
 use crate::names::new_inode;
+use crate::sizes::StatReply;
 use crate::{attrs, kernel, purpose};
 
 fn is_root(request: &Request) -> bool {
@@ -48,6 +49,7 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
         self.mount.nodes.lock().forget(ino, lookups);
+        self.mount.sizes.forget(ino);
         // A lookup that crossed with this has made the node anew, perhaps just too late for a call-in.
         if InodeId(ino.0).is_directory() {
             self.mount.borrower.forget_attrs(InodeId(ino.0));
@@ -109,7 +111,9 @@ impl Filesystem for Dispatcher {
 
     // Attributes.
 
-    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        let thread = handle.is_none().then(|| request.pid());
+        let reply = StatReply { reply, sizes: self.mount.sizes.clone(), node: ino, thread };
         self.on_inode("stat", ino, reply, |mount, inode| {
             let glance = mount.client.is_hot_directory(inode) && purpose::is_permission_check(request.pid());
             mount.stat(inode, ino, glance)
@@ -117,11 +121,11 @@ impl Filesystem for Dispatcher {
     }
 
     fn setattr(
-        &self, _: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, drop_set_id: bool,
+        &self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, drop_set_id: bool,
         reply: ReplyAttr,
     ) {
         let changes = attrs::set_attrs(changes, drop_set_id);
-        self.on_inode("setattr", ino, reply, |mount, inode| mount.set_attrs(inode, changes));
+        self.on_inode("setattr", ino, reply, |mount, inode| mount.set_attrs(inode, ino, request.pid(), changes));
     }
 
     fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
@@ -150,8 +154,9 @@ impl Filesystem for Dispatcher {
 
     // Files.
 
-    fn open(&self, _: &Request, ino: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
-        self.on_inode("open", ino, reply, |mount, inode| mount.open(inode, flags, drop_set_id));
+    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
+        let thread = request.pid();
+        self.on_inode("open", ino, reply, |mount, inode| mount.open(inode, ino, thread, flags, drop_set_id));
     }
 
     fn read(
@@ -172,6 +177,7 @@ impl Filesystem for Dispatcher {
             data: Bytes::copy_from_slice(data),
             drop_set_id: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
+        self.mount.sizes.note_change(ino);
         self.on_inode("write", ino, reply, |mount, inode| mount.write(inode, write));
     }
 

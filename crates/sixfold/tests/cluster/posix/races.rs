@@ -1,12 +1,12 @@
-//! Mounts that go for one name at the same moment.
+//! Mounts that go for one name, or one file, at the same moment.
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Barrier;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, FallocateFlags, RenameFlags, fallocate, renameat_with};
 use rustix::io::Errno;
 
 use super::together;
@@ -182,4 +182,27 @@ fn directories_that_move_into_each_other_never_make_a_loop() {
     }
     let reachable = super::shell(&cluster.path(1, ""), "find . -mindepth 2").lines().count();
     assert_eq!(reachable, ROUNDS * MOUNTS);
+}
+
+/// Linux 7.3 would show its own size here, if the mount let that fall behind.
+#[test]
+fn a_stat_sees_another_mounts_growth_while_its_own_is_extending_the_file() {
+    const STEPS: u64 = 3000;
+    let cluster = cluster();
+    let here = File::create(cluster.path(0, "file")).unwrap();
+    let there = File::options().write(true).open(cluster.path(1, "file")).unwrap();
+    let (saved, stale) = (AtomicU64::new(0), AtomicU64::new(0));
+    together(4, |role| {
+        while let size @ ..STEPS = saved.load(Ordering::SeqCst) {
+            match role {
+                0 => {
+                    there.write_all_at(b"x", size).unwrap();
+                    saved.store(size + 1, Ordering::SeqCst);
+                }
+                1 => fallocate(&here, FallocateFlags::empty(), 0, size + 1).unwrap(),
+                _ => _ = stale.fetch_add((here.metadata().unwrap().len() < size).into(), Ordering::SeqCst),
+            }
+        }
+    });
+    assert_eq!(stale.into_inner(), 0);
 }

@@ -1,0 +1,48 @@
+# Making the kernel show the true size
+
+## The problem
+
+On Linux 7.3 the audit caught `stat` giving an old size, always while another thread on the same mount was in `ftruncate`.
+The first fix (613b91c) made a `stat` wait for such a call. It passed a gentle test all but twice in 418,591 answers, and still
+failed 2 of the audit's 96 runs. With twelve spinning processes on the 8 cores it failed **1,283 times in 89,550**, for the kernel
+can begin a resize after we have answered and before the caller has woken. No wait of ours covers that.
+
+## What the kernel does
+
+We had guessed that it shows its own size during any resize. That was wrong, and the mistake hid the way out. A FUSE server of forty
+lines, which holds one request back and answers a `stat` meanwhile, gave the rule. We have not read that kernel's source.
+
+| The kernel has 100, and is in | We answer 50 | We answer 200 |
+|---|---|---|
+| `ftruncate` or `fallocate` to 500 | 50 | **100** |
+| the same, to 100 or less | 50 | 200 |
+| a write, a copy, `chmod` or `O_TRUNC` | 50 | 200 |
+| any of these, on Linux 6.18 | 50 | 200 |
+
+So while it extends a file, it shows the *smaller* of the two. It is enough that its own size is not too small.
+
+## Options
+
+| | |
+|---|---|
+| Wait longer | Leaves the gap above, and kept a `stat` waiting 4.5 s with two servers down. Removed. |
+| The mount calls `stat` on itself first | It has no handle on the file, and the kernel drops an answer that races with any write. Not built. |
+| Answer a `truncate` with a huge size | `lseek` and appends would see it. Not built. |
+| Push no bytes into the page cache, at the new end | Tried: the size does not move. |
+| Push the last byte | Tried: the size moves, even during the resize. But the byte has to be read first, and could overwrite a store to a mapped page. |
+| **Offer the last byte from an unreadable address** | The kernel takes the size, and then fails to copy. Chosen. |
+
+The last leans on the order of two steps in the kernel, which nothing guarantees. So a test that races a `stat` with a resize is in the
+suite. It fails on 7.3 with the old code; on 6.18 it has nothing to catch, and the raising is off.
+
+## Two more races
+
+A `truncate` sets the kernel's size when its thread wakes, which could undo a raise. Our first try slept 50 ms after any `truncate`,
+on the one raising thread, and a test with many of them got through 9 stats a second for each file. Now a `stat` waits only until `/proc`
+shows that thread asleep again, or the file's next change arrives, or 0.1 s has passed. And if a `stat` has overtaken a `truncate` and found
+more, the `truncate` looks again before it answers.
+
+## Result
+
+The same harsh test gave **0 old sizes in 159,376**. A `stat` of a file that has grown costs a hand-over to a thread and two more
+system calls, and the mount keeps about 80 bytes for each file that the kernel remembers. Other stats cost a lookup in a map.

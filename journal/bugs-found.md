@@ -269,8 +269,12 @@ A reviewer who had written none of the code read all of it, and tried what looke
   a little over 56 KiB.
 - **`./quickstart` accepted Rust 1.89,** but the code uses `if let` guards, which came with 1.95.
 
-Running the README as an ordinary user, after root had, showed two more.
+Running the README as an ordinary user, after root had, showed three more. Root passes every permission check, which had hidden the first.
 
+- **A directory's old permissions could let a user in, or keep one out.** Two of forty new mounts got `EACCES` on their first open.
+  A call-in voids an answer whose caller has not woken yet, and the kernel then checks by what it had before: for the root of a new
+  mount, mode 0. It is as wrong after a `chmod` on another machine. With a caller that wakes late, 130 to 167 of 300 checks passed
+  after `chmod 0` had returned. Attributes are now lent only once the kernel has had the same permissions for 0.1 s.
 - **`dev up` wrote to the top directory at every start,** to give it to its user. A server that was a moment late missed that
   write and repaired it, which failed a test that demands no repairs after a clean restart. Of 60 restarts as such a user, 17 ended
   in a repair. It now writes only if the directory is root's, and none of 60 did.

@@ -42,6 +42,8 @@ about 3.
 - Moving a directory that others are walking through waits for the loan. It was 0.6 s. The kernel runs one such move at a
   time on a mount, so two in a row broke the one-second promise; it is now 0.4 s, and a directory that has moved is not
   lent again for a while. Three in a row can still pass a second.
+- **A call-in also voids an answer that is on its way,** and the kernel then checks permissions by an older one. So a directory's
+  attributes are not lent for 0.1 s after the kernel is told of a new mode, owner or group.
 - **A timeout is relative, and that leaves a gap.** If the mount is paused between reading its clock and answering the
   kernel, the timeout starts late. The mount notices straight afterwards and makes the kernel forget, but a call in those
   microseconds could use the old answer. The same goes for a caller that is not scheduled for over 0.1 s after its answer.

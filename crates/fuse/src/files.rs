@@ -52,7 +52,9 @@ impl Mount {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
         self.sizes.note_setter(node, attrs.size, thread);
-        Ok(file_attr(inode, &attrs).into())
+        let attr = file_attr(inode, &attrs);
+        self.note_permissions(node, &attr);
+        Ok(attr.into())
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {

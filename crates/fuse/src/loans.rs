@@ -12,13 +12,12 @@ use fuser::{FileAttr, FileType, INodeNo, Notifier};
 use sixfold_client::Client;
 use sixfold_proto::{InodeId, Instant};
 
-use crate::attrs::file_attr;
 use crate::kernel::TIMEOUT;
 use crate::mount::Mount;
 use crate::names::Place;
 
 /// The kernel counts a timeout from when the caller next runs, and rounds it up to a tick.
-const MARGIN: Duration = Duration::from_millis(100);
+pub(crate) const MARGIN: Duration = Duration::from_millis(100);
 
 /// The way to make the kernel forget. It exists only once the volume is mounted.
 #[derive(Clone, Default)]
@@ -62,6 +61,9 @@ impl Mount {
     /// Adds the loans that can be had to an answer about a directory. `settled` says that the kernel has
     /// its node already, under the inode's own number. Otherwise a loan of the attributes could not be
     /// called in.
+    ///
+    /// New permissions are not lent. A call-in would void the answer that brings them, and the kernel would
+    /// make its check by the old ones.
     pub(crate) fn lend(
         self: Arc<Self>,
         attr: FileAttr,
@@ -69,8 +71,9 @@ impl Mount {
         name_until: Option<(Instant, Place)>,
     ) -> Lent {
         let inode = InodeId(attr.ino.0);
-        let lent = settled.then(|| self.client.lend_attrs(inode)).flatten();
-        let attr = lent.map_or(attr, |(attrs, _)| file_attr(inode, &attrs));
+        let may_lend = settled && self.note_permissions(attr.ino, &attr);
+        let lent = may_lend.then(|| self.client.lend_attrs(inode)).flatten();
+        let attr = lent.map_or(attr, |(attrs, _)| self.node_attr(attr.ino, inode, &attrs));
         Lent {
             attr,
             loans: Some(Loans { mount: self, attrs_until: lent.map(|(_, until)| until), name_until }),

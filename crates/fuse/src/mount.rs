@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fuser::{FileAttr, FileHandle, INodeNo};
+use fuser::{FileAttr, FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_client::{Client, Open};
@@ -80,7 +80,17 @@ impl Mount {
     /// The attributes with which the kernel is to make or refresh a node.
     pub(crate) fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: &Attrs) -> FileAttr {
         self.sizes.note(node, attrs.size);
-        FileAttr { ino: node, ..file_attr(inode, attrs) }
+        let attr = FileAttr { ino: node, ..file_attr(inode, attrs) };
+        self.note_permissions(node, &attr);
+        attr
+    }
+
+    /// Must come before the kernel is told `attr`. Says whether these are a directory's permissions that it has already.
+    pub(crate) fn note_permissions(&self, node: INodeNo, attr: &FileAttr) -> bool {
+        attr.kind == FileType::Directory && {
+            let now = self.client.now();
+            self.nodes.lock().note_permissions(node, attr, now)
+        }
     }
 
     /// The path by which an inode was opened, or else last reached. For the log only.

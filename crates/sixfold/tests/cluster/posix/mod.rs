@@ -6,6 +6,7 @@ mod directories;
 mod file_locks;
 mod hot;
 mod outages;
+mod permissions;
 mod programs;
 mod races;
 mod unlinked;

@@ -1,0 +1,74 @@
+//! The kernel drops an answer that is called in before its caller wakes, and checks by what it had before.
+
+use std::fs::File;
+use std::os::unix::fs::fchown;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+use std::{hint, thread};
+
+use rustix::fs::{AtFlags, Mode, OFlags, fchmod, flistxattr, mkdirat, openat, statat};
+use rustix::io::Errno;
+use rustix::process::{Uid, geteuid};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity, set_thread_uid};
+
+use crate::support::Cluster;
+
+const ROUNDS: u64 = 300;
+
+/// Root passes every check, so it gives the directory away, and this thread becomes its owner.
+fn become_ordinary_owner(dir: &File) {
+    const NOBODY: u32 = 65534;
+    if geteuid().is_root() {
+        fchown(dir, Some(NOBODY), None).unwrap();
+        set_thread_uid(Uid::from_raw(NOBODY)).unwrap();
+    }
+}
+
+/// Runs `work` on a core that it must share with a busy thread, so that it wakes late from each call.
+fn waking_late<T>(work: impl FnOnce() -> T) -> T {
+    let (mut core, done) = (CpuSet::new(), AtomicBool::new(false));
+    core.set(sched_getcpu());
+    sched_setaffinity(None, &core).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                hint::spin_loop();
+            }
+        });
+        // A batch thread never displaces another when it wakes.
+        // SAFETY: the parameters outlive the call.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
+        let outcome = work();
+        done.store(true, Ordering::Relaxed);
+        outcome
+    })
+}
+
+/// One mount locks a new directory, and then touches it just as the other tries to look inside.
+fn is_kept_out(tops: &[File; 2], round: u64) -> bool {
+    let name = round.to_string();
+    mkdirat(&tops[0], &name, Mode::RWXU).unwrap();
+    let [changed, tried] =
+        tops.each_ref().map(|top| File::from(openat(top, &name, OFlags::RDONLY, Mode::empty()).unwrap()));
+    fchmod(&changed, Mode::empty()).unwrap();
+    // This gets the mount the lock, and so something to lend, but tells its kernel nothing.
+    flistxattr(&tried, &mut [0u8; 64]).unwrap();
+    thread::sleep(Duration::from_millis(5));
+    thread::scope(|scope| {
+        let found = scope.spawn(|| waking_late(|| statat(&tried, "absent", AtFlags::empty()).err()));
+        thread::sleep(Duration::from_micros(round * 10));
+        changed.set_modified(SystemTime::now()).unwrap();
+        found.join().unwrap() == Some(Errno::ACCESS)
+    })
+}
+
+#[test]
+fn a_chmod_binds_a_check_whose_loan_is_called_in() {
+    let cluster = Cluster::up("--sets 1");
+    let tops = [0, 1].map(|mount| File::open(cluster.path(mount, "")).unwrap());
+    let count_let_in = move || {
+        become_ordinary_owner(&tops[0]);
+        (0..ROUNDS).filter(|&round| !is_kept_out(&tops, round)).count()
+    };
+    assert_eq!(thread::spawn(count_let_in).join().unwrap(), 0, "of {ROUNDS} checks, this many passed");
+}

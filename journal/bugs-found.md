@@ -279,3 +279,6 @@ Running the README as an ordinary user, after root had, showed three more. Root 
   write and repaired it, which failed a test that demands no repairs after a clean restart. Of 60 restarts as such a user, 17 ended
   in a repair. It now writes only if the directory is root's, and none of 60 did.
 - **Root's cluster in the usual folder** stopped the next user with a complaint about a credential. The error now says what to do.
+
+Two tests were wrong, which showed on a busy machine. One took a killed server's port to be closed while the process was still
+ending. One looked for a refusal in server 0's log, though the client had given up before it reached that server.

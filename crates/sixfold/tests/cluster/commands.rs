@@ -1,12 +1,14 @@
 //! What `dev`, `status`, `heal` and `bench` promise to the people and scripts that run them.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::net::TcpStream;
 use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Cluster, Node, eventually, sixfold};
+use crate::support::{BASE_PORT, Cluster, Node, eventually, sixfold};
 
 fn is_mounted(cluster: &Cluster, mount: usize) -> bool {
     fs::read_to_string("/proc/mounts").unwrap().contains(&format!("cluster-{}/mnt/{mount} ", cluster.host))
@@ -19,6 +21,11 @@ fn status_and_heal_succeed_only_when_every_server_is_up_and_level() {
     assert!(cluster.tool("status").succeeded().contains("Your data is safe"));
 
     cluster.kill([Node::Server(7)]);
+    // A process that is dying keeps its port for a moment, and resets whoever connects.
+    eventually("its port closes", || {
+        let attempt = TcpStream::connect(format!("{}:{}", cluster.host, BASE_PORT + 7));
+        attempt.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    });
     cluster.tool("status").failed_with(&[
         "set 0: healthy",
         "set 1: degraded",

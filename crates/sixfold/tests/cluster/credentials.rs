@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
@@ -74,15 +75,17 @@ fn a_revoked_client_is_cut_off_and_its_locks_pass_on() {
 fn a_read_only_credential_changes_nothing_even_in_a_client_that_tries() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "file"), "before").unwrap();
-    let liar = naive_client(&cluster.access(Role::ReadOnly));
+    let inode = InodeId(fs::metadata(cluster.path(0, "file")).unwrap().ino());
+    let (liar, (sender, outcome)) = (naive_client(&cluster.access(Role::ReadOnly)), mpsc::channel());
     liar.with(|client| {
         let liar = client.clone();
-        client.spawn(async move {
-            let (inode, _) = liar.lookup(InodeId::ROOT, "file".into()).await.unwrap();
-            let _ = liar.write(inode, 0, "vandal".into()).await;
-        });
+        client.spawn(async move { sender.send(liar.write(inode, 0, "vandal".into()).await).unwrap() });
     });
-    eventually("it is refused", || cluster.log(Node::Server(0)).contains("takes the role client"));
+    // It gives up after two refusals, from whichever servers it reached first.
+    let written = outcome.recv().unwrap();
+    let Err(Error::Rejected { server, reason }) = written else { panic!("not refused: {written:?}") };
+    assert!(reason.contains("takes the role client"), "{reason}");
+    eventually("the server says why", || cluster.log(Node::Server(server.0.into())).contains(&*reason));
 
     let honest = Connection::open(&cluster.access(Role::ReadOnly), Options::default()).unwrap();
     let client = honest.client().clone();

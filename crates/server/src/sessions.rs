@@ -31,6 +31,7 @@ pub(crate) struct Sessions {
     pub(crate) evicted: BTreeSet<ClientId>,
     /// Shared with the combiner, which takes relays only from these.
     pub(crate) guests: Guests,
+    /// What every open session was last told about the disk.
     was_full: bool,
 }
 
@@ -38,8 +39,6 @@ pub(crate) struct Session {
     pub(crate) hello: Hello,
     state: State,
     pub(crate) pinged_at: Instant,
-    /// What it was last told about the disk.
-    told_full: bool,
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
     pinned: FxHashSet<InodeId>,
@@ -122,15 +121,7 @@ impl Core {
         let (inodes, pinned, usage) = Default::default();
         self.sessions.by_link.insert(
             link,
-            Session {
-                hello,
-                state: State::Waiting,
-                pinged_at: self.now,
-                told_full: false,
-                inodes,
-                pinned,
-                usage,
-            },
+            Session { hello, state: State::Waiting, pinged_at: self.now, inodes, pinned, usage },
         );
         self.welcome_if_ready(link);
     }
@@ -156,6 +147,8 @@ impl Core {
 
     /// A restart forgets the lock table, so nothing is granted until every forgotten lease has ended.
     fn welcome_if_ready(&mut self, link: LinkId) {
+        // What the newcomer is told must be `was_full`, or it might miss the next change.
+        self.tell_if_room_changed();
         if self.now - self.started_at >= outlasting(LEASE_MAX)
             && let Some(session) = self.sessions.get_mut(link)
         {
@@ -220,17 +213,13 @@ impl Core {
         if std::mem::replace(&mut self.sessions.was_full, full) == full {
             return;
         }
-        for link in self.sessions.links(|session| session.state == State::Open && session.told_full != full) {
+        for link in self.sessions.links(|session| session.state == State::Open) {
             self.tell_space(link);
         }
     }
 
     fn tell_space(&mut self, link: LinkId) {
-        let space = self.store.space();
-        if let Some(session) = self.sessions.get_mut(link) {
-            session.told_full = space.free_bytes == 0;
-        }
-        self.reply(link, Reply::Space(space));
+        self.reply(link, Reply::Space(self.store.space()));
     }
 
     fn release_all(&mut self, link: LinkId) {

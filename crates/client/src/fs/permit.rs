@@ -50,8 +50,8 @@ impl Client {
         }
         let attrs = self.stat(inode).await?;
         // Only now has a combiner vouched that others are changing it. Counting a permit is a change too, and
-        // would take the lock of a quiet directory from all its readers.
-        if self.is_hot_directory(inode) {
+        // would take the lock of a quiet directory from all its readers. A read-only client cannot make it.
+        if self.is_hot_directory(inode) && !self.engine().shared.config.read_only {
             self.note_miss(inode);
         }
         Ok(attrs)

@@ -27,6 +27,7 @@ the commits that they name, and are not rewritten when the code moves on.
 | [small-files](small-files.md) | Head starts for `rm -r`, and how far that is from five times GlusterFS |
 | [memory](memory.md) | Why a server grew, and why a mount stayed large |
 | [scale](scale.md) | More sets, and more machines |
+| [overload](overload.md) | How an overload fed itself, and why it now only slows programs down |
 | [soak](soak.md) | Half an hour of load, and five minutes of renames |
 | [load-generator](load-generator.md) | Measuring while checking every answer |
 

@@ -64,7 +64,9 @@ is noticed later, at worst at the next regular ping. We did not stop a server at
 suspects a server quickly only if it hears another, so a probe that stays unanswered is followed by one to a second server.
 That has not been measured at this size either.
 
-### What is still broken: overload ends in errors
+### Overload ended in errors
+
+This has since been [mended](overload.md), but not run again at this size.
 
 | `peak`, with fewer probes | Served | Hot write p50, p99, longest | Round trip p50, p99 | Servers' CPU, median and busiest |
 |---|---|---|---|---|

@@ -103,3 +103,38 @@ A server that has restarted serves nobody for 2 s, and the checker kills the nex
 servers of the set were out from 4.4 to 9.8 s, but for a gap of 0.4 s, and the calls waited from 4.4 to 9.9 s. That is the
 documented price of forgetting the lock table. A server could skip the wait if it knew that it had been down for a lease,
 but it would have to trust its disk for that, and an old copy of the disk would say so falsely. Nothing was changed.
+
+## The audit's calls of 2.3 s
+
+In one run of the [audit](../docs/AUDIT.md), 599 calls took over a second just after one server of each set was paused. The figure
+smelled of a mount's lease of 2 s, or a relay's 2.4 s. **It was neither, and it was not the pause.** We laid the recorded calls out by file:
+
+- The one hot file whose combiner had been paused went on after 0.39 s, as it should. All four then ran at full rate.
+- The three hot files of one set stopped 0.76, 0.84 and 1.06 s after the pause, and all went on at about 1.93 s. The other set's never stopped.
+- Meanwhile their reads were answered in bursts, 0.3 to 0.4 s apart, and a few writes got through. No log has a line from that time.
+- So the stall was 1.2 s. The 2.3 s was a rename over the contended name, which then had its turn to wait for.
+
+A set that has lost one server needs all the other five. Here it lost a second one for a second, and one connection at a time.
+**We do not know why,** for nothing recorded that network. We ran the audit's load on one machine, at its full rate, and tried these:
+
+| | What happened |
+|---|---|
+| Only the pause, 6 times | No write took over 0.53 s. That rules out leases, relays, healers and full socket buffers, as far as one machine can. |
+| A second server stopped for 0.4 s, 4 times | All three files stopped in the same instant, which is not what the audit saw. |
+| A second server lost 3% of its packets for 0.8 s, 5 times | Hardly anything. |
+| It lost 20%, 5 times | The files stopped at different times, reads came in bursts, and writes took up to 1.5 s. |
+
+The last is like the audit's, though its bursts were closer together, so we take lost packets for the likeliest cause. It also showed two things
+that made a bad second worse. A client suspected the second server after 250 ms, like the first. That saves no record, but every
+holder gave its records up and took over, and readers took the lock from the combiner. Now a second server gets 1 s. And Linux waits
+200 ms before it sends a lost packet again, and then 400. Where the kernel allows, we now ask for 50.
+
+We repeated the last experiment ten times before and ten times after these and the changes for [overload](overload.md). The slowest write of
+each had a median of 0.85 s before and 0.44 s after. It passed 1 s three times before, with 1.5 s at worst, and **still once after, with 1.2 s.** The
+machine's load average was 150 to 200. There the pause itself once cost 0.83 s after, against 0.77 s at most before: timeouts now grow on a busy machine.
+
+### Its renames of 1.05 to 1.22 s
+
+All four were by the two mounts on which two threads renamed in the contended directory. The kernel runs those one at a time, so each
+waited for two rounds of the other machines' renames: 24 to 28 of them, where one round is 14. In the run with slow disks a
+rename took about 45 ms. In the other, two of the renames ahead took 0.4 and 0.2 s, and we do not know why. Nothing was changed, but the promise now names this edge.

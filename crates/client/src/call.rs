@@ -8,10 +8,11 @@ use sixfold_proto::message::{InodeReply, Mode, Relay, Relayed, Reply};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{InodeId, Instant, OpId, Result, WallTime};
 
-use crate::inode::Context;
+use crate::inode::{Context, START_WITHIN};
 
-/// How long a call may wait for its inode, whatever the reason.
-const PATIENCE: Duration = Duration::from_secs(20);
+/// How long a call may wait for its inode, whatever the reason. Servers whose disks hang still answer pings,
+/// and nothing else tells them from busy ones. A retry within this time finds its receipt.
+const WAIT_MAX: Duration = Duration::from_secs(100);
 
 pub(crate) struct Call {
     pub(crate) id: OpId,
@@ -73,7 +74,10 @@ impl Call {
     ) -> Self {
         let Relay { serial, id, op, in_doubt, confirmed, start_by } = relay;
         let origin = Origin::Guest(Guest { link, inode, serial, confirmed, quiet });
-        Self { in_doubt, deadline: start_by.min(cx.now + PATIENCE), ..Self::new(id, op, cx, origin) }
+        // A look that runs late does no harm, and its client would only send it again.
+        let is_update = matches!(op, Op::Update(..));
+        let deadline = if is_update { start_by.min(cx.now + START_WITHIN) } else { cx.now + START_WITHIN };
+        Self { in_doubt, deadline, ..Self::new(id, op, cx, origin) }
     }
 
     fn new(id: OpId, op: Op, cx: &mut Context, origin: Origin) -> Self {
@@ -82,7 +86,7 @@ impl Call {
             op,
             serial: cx.ids.serial(),
             arrived_at: cx.now,
-            deadline: cx.now + PATIENCE,
+            deadline: cx.now + WAIT_MAX,
             in_doubt: false,
             blocker: None,
             blocked: false,

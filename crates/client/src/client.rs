@@ -14,7 +14,10 @@ use sixfold_proto::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId, 
 use crate::engine::Engine;
 use crate::fs::Local;
 use crate::tasks::Tasks;
-use crate::{Config, Stats};
+use crate::{Config, Stats, Timeout};
+
+/// How often a call that is held back looks whether the overload has passed.
+const HOLD_BACK_STEP: Duration = Duration::from_millis(100);
 
 /// A client of one volume. Clones share its locks and its cache.
 ///
@@ -80,6 +83,12 @@ impl Client {
         answered(woken).await;
     }
 
+    /// How long a timeout lasts, as busy as a set is now.
+    pub fn allow(&self, timeout: Timeout, set: SetId) -> Duration {
+        let shared = &self.engine().shared;
+        shared.sessions.allow(timeout, set, shared.clock.now())
+    }
+
     /// The servers of a set that have no session with this client, or have stopped answering it.
     pub fn down(&self, set: SetId) -> Vec<ServerId> {
         let shared = &mut self.engine().shared;
@@ -130,8 +139,21 @@ impl Client {
     }
 
     pub(crate) async fn call_once(&self, inode: InodeId, op: Op) -> Result<Outcome> {
+        if !self.engine().hold_back(inode, &op).is_zero() {
+            self.hold_back(inode, &op).await;
+        }
         let answer = self.engine().submit(inode, op);
         answered(answer).await
+    }
+
+    /// Each call waits for a share of its own, or all would come back together.
+    async fn hold_back(&self, inode: InodeId, op: &Op) {
+        let (share, mut waited) = (self.engine().shared.ids.chance(), Duration::ZERO);
+        self.engine().shared.stats.held_back += 1;
+        while waited < self.engine().hold_back(inode, op).mul_f32(share) {
+            self.sleep(HOLD_BACK_STEP).await;
+            waited += HOLD_BACK_STEP;
+        }
     }
 
     pub(crate) fn engine(&self) -> MutexGuard<'_, Engine> {

@@ -2,9 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
 
-use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{ClientId, ServerId, VolumeId};
 
 /// How a client uses locks. Every way keeps every promise, and clients may differ.
@@ -78,11 +76,5 @@ impl Config {
             cache_bytes: 64 << 20,
             clearing_pace: 2,
         }
-    }
-
-    /// Losing a server may hold others up for a second at most, so a client inside one has a short
-    /// lease. Other clients are many, and ping less often.
-    pub(crate) fn lease(&self) -> Duration {
-        if self.host.is_some() { Duration::from_millis(450) } else { LEASE_MAX }
     }
 }

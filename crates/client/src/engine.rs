@@ -11,7 +11,7 @@ use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Relay, Reply, Request};
-use sixfold_proto::op::{Op, Outcome};
+use sixfold_proto::op::{Op, Outcome, Update};
 use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
 use self::forget::IDLE_AFTER;
@@ -93,6 +93,18 @@ impl Engine {
         }
     }
 
+    /// The longest that an operation should wait before it adds to an overload. One that ends a transaction
+    /// does not, for others may be waiting for it. Nor does a look that the cache can probably answer.
+    pub(crate) fn hold_back(&self, id: InodeId, op: &Op) -> Duration {
+        use Update::{Commit, Decide, Forget, Resolve};
+        let is_exempt = || match op {
+            Op::Update(update, _) => matches!(update, Commit(..) | Decide(_) | Resolve(..) | Forget(_)),
+            Op::Look(_) | Op::Supposing(..) => self.inodes.get(&id).is_some_and(|inode| inode.is_ours()),
+        };
+        let pause = self.shared.sessions.hold_back(id.set());
+        if pause.is_zero() || is_exempt() { Duration::ZERO } else { pause }
+    }
+
     pub(crate) fn submit(&mut self, id: InodeId, op: Op) -> oneshot::Receiver<Result<Outcome>> {
         let mut cx = self.shared.context();
         let (call, answer) = Call::own(&mut cx, op);
@@ -167,7 +179,9 @@ impl Engine {
             }
             Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
             Reply::Evicted => cx.sessions.handle_evicted(server, cx.now),
-            Reply::Pong { sent, clock } => cx.sessions.handle_pong(server, sent, clock, cx.now),
+            Reply::Pong { lease, clock, disk_time } => {
+                cx.sessions.handle_pong(server, lease, clock, disk_time, cx.now)
+            }
             Reply::Space(space) => cx.sessions.handle_space(server, space),
             Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),
             Reply::Inode(id, reply) => {
@@ -215,13 +229,13 @@ impl Engine {
     }
 
     fn keep_sessions(&mut self, now: Instant) {
-        let Shared { config, sessions, .. } = &mut self.shared;
+        let sessions = &mut self.shared.sessions;
         if now >= sessions.wake_at {
             sessions.tick(now);
         }
         // All servers are pinged together, so that an idle client wakes once for the lot.
         if now >= self.next_ping {
-            self.next_ping = now + config.lease() / 3;
+            self.next_ping = now + sessions.lease(now) / 3;
             self.pins.tell_changes(sessions);
             sessions.servers().for_each(|server| sessions.ping(server, now));
             let mut cx = self.shared.context();

@@ -24,6 +24,7 @@ pub mod takeover;
 mod tasks;
 mod waves;
 
+pub use crate::session::Timeout;
 pub use client::Client;
 pub use config::{Config, Locking};
 pub use fs::{NewInode, Open, Rename, Write};

@@ -1,26 +1,31 @@
 //! The client's sessions with servers: connecting, leases, and who is answering.
 
+mod lag;
+
 use std::time::Duration;
 
 use sixfold_proto::machine::Action;
-use sixfold_proto::message::{Hello, InodeRequest, Mode, Request, Space};
+use sixfold_proto::message::{Hello, InodeRequest, Lease, Mode, Request, Space};
 use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
+use self::lag::Lateness;
+pub use self::lag::Timeout;
 use crate::Config;
 use crate::inode::LOAN_MAX;
 
 /// A server that leaves a ping unanswered this long is not counted on until it speaks again.
-const SUSPECT_AFTER: Duration = Duration::from_millis(250);
-/// That is, if others have been heard meanwhile. A client that is starved of processor time finds every
-/// server silent, and would only add to the load by acting on that. It gives them this long instead.
-const SUSPECT_ALL_AFTER: Duration = Duration::from_secs(1);
+const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
+/// That is, if the rest of its set answers, and somebody has been heard meanwhile. Otherwise it gets this
+/// long. Doing without a second server saves no record, and makes every writer start again. And a client that
+/// is starved of processor time finds all servers silent, and would only add to the load by acting on that.
+const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
 /// Another server counts as heard meanwhile if it spoke at least this long after the ping.
 const WITNESS_AFTER: Duration = Duration::from_millis(200);
 const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// After this long the connection is dropped, and with it all that was queued for the server.
-const CLOSE_AFTER: Duration = Duration::from_secs(3);
+const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
 /// A server that has said nothing for this long is pinged early if an operation is held up.
-const PROBE_AFTER: Duration = Duration::from_millis(100);
+const PROBE_AFTER: Timeout = Timeout::new(100, 1);
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 /// The same after two rejections in a row, so that a revoked farm does not keep the servers shaking hands.
 const REAPPLY_AFTER: Duration = Duration::from_secs(5);
@@ -49,8 +54,9 @@ pub(crate) struct Session {
     /// Counts connections. Whatever was granted under an earlier number is void.
     serial: u64,
     lease_until: Instant,
-    /// The server's steady clock in its last pong, and ours when that arrived.
-    clocks: (Instant, Instant),
+    /// The server's steady clock in the pong that says most about it, and ours when that arrived.
+    clocks: Option<(Instant, Instant)>,
+    lateness: Lateness,
     heard_at: Instant,
     /// When the oldest ping went out that nothing has followed.
     unanswered_since: Option<Instant>,
@@ -78,9 +84,8 @@ impl Session {
     }
 
     /// A time that the server's clock has surely reached, even if it runs 3% slower than ours.
-    pub(crate) fn their_time(&self, now: Instant) -> Instant {
-        let (theirs, ours) = self.clocks;
-        theirs + (now - ours) / 32 * 31
+    pub(crate) fn their_time(&self, now: Instant) -> Option<Instant> {
+        self.clocks.map(|(theirs, ours)| theirs + (now - ours) / 32 * 31)
     }
 
     pub(crate) fn has_room(&self) -> bool {
@@ -193,7 +198,7 @@ impl Sessions {
     /// of a thousand waiting clients would keep it so.
     pub(crate) fn probe(&mut self, server: ServerId, waiting_since: Instant, now: Instant) {
         let Session { heard_at, unanswered_since, .. } = self[server];
-        let pause = PROBE_AFTER.max(heard_at.max(waiting_since) - waiting_since);
+        let pause = self.allow_ping(PROBE_AFTER, server, now).max(heard_at - waiting_since);
         match unanswered_since {
             None if now - heard_at >= pause => self.ping(server, now),
             Some(since) if now - since >= WITNESS_AFTER => self.call_witness(server.set(), since, now),
@@ -214,9 +219,10 @@ impl Sessions {
 
     pub(crate) fn ping(&mut self, server: ServerId, now: Instant) {
         if matches!(self[server].state, State::Opening | State::Open) {
-            self.actions.push(Action::Send(server, Request::Ping(now)));
+            let lease = Lease { from: now, lasts: self.lease(now) };
+            self.actions.push(Action::Send(server, Request::Ping(lease)));
             self.get(server).unanswered_since.get_or_insert(now);
-            self.wake_at = self.wake_at.min(now + SUSPECT_AFTER);
+            self.wake_at = self.wake_at.min(now + self.allow_ping(SUSPECT_AFTER, server, now));
         }
     }
 
@@ -235,10 +241,21 @@ impl Sessions {
         self.note_change(server.set(), now);
     }
 
-    pub(crate) fn handle_pong(&mut self, server: ServerId, sent: Instant, clock: Instant, now: Instant) {
-        self.get(server).clocks = (clock, now);
+    pub(crate) fn handle_pong(
+        &mut self,
+        server: ServerId,
+        lease: Lease,
+        clock: Instant,
+        disk_time: Duration,
+        now: Instant,
+    ) {
         self.changed |= !self[server].is_leased(now);
-        self.get(server).lease_until = sent.min(now) + self.config.lease();
+        let session = self.get(server);
+        session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
+        session.lateness.note(now - lease.from, disk_time, now);
+        if session.their_time(now) < Some(clock) {
+            session.clocks = Some((clock, now));
+        }
     }
 
     pub(crate) fn handle_space(&mut self, server: ServerId, space: Space) {
@@ -279,11 +296,7 @@ impl Sessions {
         for server in self.servers() {
             let due = match (self[server].state, self[server].unanswered_since) {
                 (State::Closed { retry_at }, _) => retry_at,
-                (_, Some(since)) if self[server].suspect => since + CLOSE_AFTER,
-                (_, Some(since)) if heard_at - since >= WITNESS_AFTER => since + SUSPECT_AFTER,
-                (_, Some(since)) => {
-                    (now + LISTEN_AGAIN_AFTER).clamp(since + SUSPECT_AFTER, since + SUSPECT_ALL_AFTER)
-                }
+                (_, Some(since)) => self.silence_ends_at(server, since, heard_at, now),
                 (_, None) => continue,
             };
             if now < due {
@@ -295,9 +308,22 @@ impl Sessions {
                 self.handle_lost(server, now);
             } else {
                 self.get(server).suspect = true;
-                self.wake_at = self.wake_at.min(now + SUSPECT_AFTER);
+                self.wake_at = self.wake_at.min(now + LISTEN_AGAIN_AFTER);
                 self.note_change(server.set(), now);
             }
+        }
+    }
+
+    /// When to act on a ping that is unanswered `since`, or to look again. Any server last spoke `heard_at`.
+    fn silence_ends_at(&self, server: ServerId, since: Instant, heard_at: Instant, now: Instant) -> Instant {
+        let after = |timeout| since + self.allow_ping(timeout, server, since);
+        let is_alone = server.set().servers().all(|other| other == server || self[other].is_answering());
+        if self[server].suspect {
+            after(CLOSE_AFTER)
+        } else if is_alone && heard_at - since >= WITNESS_AFTER {
+            after(SUSPECT_AFTER)
+        } else {
+            (now + LISTEN_AGAIN_AFTER).clamp(after(SUSPECT_AFTER), after(SUSPECT_MORE_AFTER))
         }
     }
 
@@ -306,8 +332,7 @@ impl Sessions {
         let serial = serial + 1;
         *self.get(server) = Session { state: State::Opening, serial, rejected, space, ..Session::default() };
         let Config { volume, id: client, host, .. } = self.config;
-        let (lease, name) = (self.config.lease(), self.config.name.clone());
-        let hello = Hello { volume, server, client, serial, lease, host, name };
+        let hello = Hello { volume, server, client, serial, host, name: self.config.name.clone() };
         self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
         self.ping(server, now);
     }

@@ -29,6 +29,8 @@ macro_rules! counts {
 counts! {
     /// Operations on single inodes.
     calls,
+    /// Those of them that waited in this client first, because their servers were overloaded.
+    held_back,
     /// Requests for a lock.
     tenures,
     /// Locks given up because somebody else waited.
@@ -37,6 +39,8 @@ counts! {
     relayed,
     /// Those of them that had to be tried again elsewhere.
     relays_failed,
+    /// Those that had to be sent again, because the combiner was too busy to start them in time.
+    relays_late,
     /// Looks at a hot directory's permissions that a permit spared a round trip.
     glances,
     /// Operations taken on for other clients.

@@ -62,6 +62,7 @@ fn errno(error: &Error) -> Errno {
         Error::FileLockLost(_)
         | Error::Unreachable { .. }
         | Error::Undecided { .. }
+        | Error::Stalled(_)
         | Error::Unknown { .. }
         | Error::Silent(_)
         | Error::Rejected { .. } => Errno::EIO,

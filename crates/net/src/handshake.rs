@@ -13,6 +13,7 @@ use sixfold_proto::wire::VERSION;
 use crate::channel::Channel;
 use crate::credential::{SERVER_NAME, read_badge};
 use crate::fault::Fault;
+use crate::system::resend_sooner;
 use crate::{Credential, random};
 
 const MAGIC: &[u8; 8] = b"sixfold\n";
@@ -72,6 +73,7 @@ impl Handshake {
 
     fn new(socket: TcpStream, tls: Connection) -> Result<Self, Fault> {
         socket.set_nodelay(true)?;
+        resend_sooner(&socket);
         let unsent = [MAGIC.as_slice(), &VERSION.to_le_bytes()].concat();
         Ok(Self { socket, tls: Box::new(tls), unsent, received: Vec::new(), taken: 0 })
     }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::net::TcpStream;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -34,6 +35,17 @@ impl Clock for SystemClock {
 fn nanoseconds(clock: ClockId) -> i128 {
     let time = clock_gettime(clock);
     i128::from(time.tv_sec) * i128::from(SECOND) + i128::from(time.tv_nsec)
+}
+
+/// Has a lost packet sent again after 50 ms, where Linux would wait 200, and twice that if it is lost again.
+/// With one server of a set down, every write waits for such a packet. Any sooner, and an acknowledgement
+/// that is only delayed would pass for a loss. Kernels before 6.15 refuse, and keep their own time.
+pub(crate) fn resend_sooner(socket: &TcpStream) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let micros: libc::c_int = 50_000;
+    let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // SAFETY: the socket is open, and the call only reads `length` bytes at `value`, which outlives it.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
 }
 
 /// Wakes the polling thread at a time that any thread can bring forward without waking it now.

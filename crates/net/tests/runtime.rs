@@ -221,8 +221,8 @@ fn a_peer_that_stops_reading_is_dropped() {
 fn a_request_beyond_the_callers_badge_never_reaches_the_server() {
     let (server, address) = Node::server();
     let hello = |client, host| {
-        let (volume, lease, name) = (VolumeId(1), PATIENCE, String::new());
-        Request::Hello(Hello { volume, server: SERVER, client, serial: 1, lease, host, name })
+        let (volume, name) = (VolumeId(1), String::new());
+        Request::Hello(Hello { volume, server: SERVER, client, serial: 1, host, name })
     };
     let refusal = |role, request: &dyn Fn(ClientId) -> Request| {
         let access = access(volume(&address), role);

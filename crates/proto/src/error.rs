@@ -47,6 +47,10 @@ pub enum Error {
     Unreachable { set: SetId, down: Vec<ServerId> },
     #[error("too few servers agree on inode {inode} ({down:?} do not answer); see `sixfold status`")]
     Undecided { inode: InodeId, down: Vec<ServerId> },
+    #[error(
+        "the servers of inode {0} answer, but do not get to it; they are overloaded, or their disks hang"
+    )]
+    Stalled(InodeId),
     #[error("a change to inode {inode} was cut short, and is whole or absent ({down:?} do not answer)")]
     Unknown { inode: InodeId, down: Vec<ServerId> },
     #[error("server {0} does not answer")]

@@ -23,8 +23,8 @@ use crate::{
 pub enum Request {
     /// Opens a session. It comes first, and is answered by [`Reply::Welcome`] or [`Reply::Rejected`].
     Hello(Hello),
-    /// Asks for a new lease, counted from this time on the client's clock.
-    Ping(Instant),
+    /// Asks for a new lease.
+    Ping(Lease),
     /// Ends the session, and gives up everything that it holds.
     Goodbye,
     /// Changes the list of inodes that this client has open.
@@ -51,12 +51,19 @@ pub struct Hello {
     pub client: ClientId,
     /// Counts its sessions. A later one shows that it has given up the earlier ones.
     pub serial: u64,
-    /// How long it will trust its locks after each ping.
-    pub lease: Duration,
     /// The server that the client runs in, if it does.
     pub host: Option<ServerId>,
     /// What operators call it.
     pub name: String,
+}
+
+/// A time for which a client trusts its locks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lease {
+    /// When it asked, by its own clock.
+    pub from: Instant,
+    /// How long, which is never more than [`LEASE_MAX`](crate::time::LEASE_MAX).
+    pub lasts: Duration,
 }
 
 /// From a client to a server, about one inode.
@@ -144,7 +151,7 @@ pub struct Relay {
     pub in_doubt: bool,
     /// The client has had the answers to all its updates of this inode from before this time.
     pub confirmed: WallTime,
-    /// It must not be run from this time on, by the combiner's steady clock.
+    /// An update must not be run from this time on, by the combiner's steady clock.
     pub start_by: Instant,
 }
 
@@ -160,7 +167,12 @@ pub enum Relayed {
     },
     /// It has not run, and needs an id later than this.
     BelowFloor(WallTime),
-    /// The combiner has given up on it. It may have run.
+    /// Its time ran out while it waited behind other work.
+    Late {
+        /// It may have run.
+        in_doubt: bool,
+    },
+    /// The combiner cannot get on with the inode. It may have run.
     Declined,
 }
 
@@ -212,10 +224,12 @@ pub enum Reply {
     Evicted,
     /// Every grant of this session that has not been revoked still stands.
     Pong {
-        /// The time in the ping.
-        sent: Instant,
+        /// What the ping asked for.
+        lease: Lease,
         /// The server's own steady clock.
         clock: Instant,
+        /// The longest that its disk has lately taken over a sync or a read.
+        disk_time: Duration,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),

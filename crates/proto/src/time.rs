@@ -32,6 +32,30 @@ impl Sub for Instant {
     }
 }
 
+/// The longest that something has taken lately. It fades, and is forgotten a few seconds later.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peak {
+    took: Duration,
+    noted_at: Instant,
+}
+
+impl Peak {
+    const FADES_IN: Duration = Duration::from_secs(4);
+
+    /// Takes note of one more time.
+    pub fn note(&mut self, took: Duration, now: Instant) {
+        if took >= self.at(now) {
+            *self = Self { took, noted_at: now };
+        }
+    }
+
+    /// What is left of it.
+    pub fn at(&self, now: Instant) -> Duration {
+        let left = Self::FADES_IN.saturating_sub(now - self.noted_at);
+        (self.took / Self::FADES_IN.as_millis() as u32) * left.as_millis() as u32
+    }
+}
+
 /// Nanoseconds since 1970. It may jump, and machines may disagree on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WallTime(pub i128);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_proto::time::Peak;
 use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, VolumeId};
 use sixfold_store::{Store, StoreError};
 
@@ -49,6 +50,10 @@ pub(crate) struct Core {
     pub(crate) starved: BTreeSet<InodeId>,
     pub(crate) backlog: Backlog,
     pub(crate) jobs: VecDeque<Job>,
+    /// How many of those, or of the jobs that are out, are reads.
+    pub(crate) reads_waiting: usize,
+    /// How long syncs and reads take, with their time in any queue.
+    pub(crate) disk_time: Peak,
     pub(crate) actions: Vec<Action>,
     pub(crate) stats: Stats,
     /// An error of the store that the healer met.
@@ -77,6 +82,8 @@ impl Core {
             starved: BTreeSet::new(),
             backlog: Backlog::default(),
             jobs: VecDeque::new(),
+            reads_waiting: 0,
+            disk_time: Peak::default(),
             actions: Vec::new(),
             stats: Stats::default(),
             failure: None,
@@ -86,7 +93,7 @@ impl Core {
     pub(crate) fn handle_request(&mut self, link: LinkId, request: Request) -> Result<()> {
         match request {
             Request::Hello(hello) => self.handle_hello(link, hello),
-            Request::Ping(sent) => self.handle_ping(link, sent),
+            Request::Ping(lease) => self.handle_ping(link, lease),
             _ if !self.sessions.is_open(link) => self.reject(link, "the session is not open".into()),
             Request::Goodbye => self.handle_goodbye(link),
             Request::Pin { add, remove } => self.sessions.pin(link, add, remove),

@@ -16,7 +16,8 @@ pub struct Job(Work);
 enum Work {
     /// A group commit comes with the time at which it began.
     Store(sixfold_store::Job, Option<Instant>),
-    Read(LinkId, Asker, Read),
+    /// A read comes with the time at which it was asked for.
+    Read(LinkId, Asker, Read, Instant),
 }
 
 /// A job that has run.
@@ -24,19 +25,21 @@ pub struct Done(Finished);
 
 enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
-    Read(LinkId, Asker, Data),
+    Read(LinkId, Asker, Data, Instant),
 }
 
 impl Job {
-    pub(crate) fn read(link: LinkId, asker: Asker, read: Read) -> Self {
-        Self(Work::Read(link, asker, read))
+    pub(crate) fn read(link: LinkId, asker: Asker, read: Read, now: Instant) -> Self {
+        Self(Work::Read(link, asker, read, now))
     }
 
     /// Does the work. It blocks.
     pub fn run(self) -> Done {
         Done(match self.0 {
             Work::Store(job, began) => Finished::Store(job.run(), began),
-            Work::Read(link, asker, read) => Finished::Read(link, asker, Data::Cells(read.load())),
+            Work::Read(link, asker, read, asked_at) => {
+                Finished::Read(link, asker, Data::Cells(read.load()), asked_at)
+            }
         })
     }
 
@@ -47,7 +50,7 @@ impl Job {
 
     /// Whether this reads enough to be part of a stream.
     pub fn is_large_read(&self) -> bool {
-        matches!(&self.0, Work::Read(_, _, read) if read.count() >= LARGE_READ_CELLS)
+        matches!(&self.0, Work::Read(_, _, read, _) if read.count() >= LARGE_READ_CELLS)
     }
 }
 
@@ -63,10 +66,15 @@ impl Core {
             Finished::Store(done, began) => {
                 if let Some(began) = began {
                     self.stats.flushes.add_time(self.now - began);
+                    self.disk_time.note(self.now - began, self.now);
                 }
                 self.store.handle_done(done)?;
             }
-            Finished::Read(link, asker, data) => self.send_data(link, asker, Some(data)),
+            Finished::Read(link, asker, data, asked_at) => {
+                self.reads_waiting -= 1;
+                self.disk_time.note(self.now - asked_at, self.now);
+                self.send_data(link, asker, Some(data));
+            }
         }
         Ok(())
     }

@@ -80,8 +80,10 @@ impl Queue {
         !self.admits(mode) || self.waiters.values().any(|asked| mode == Mode::Exclusive || !asked.is_shared())
     }
 
+    /// Whether a client inside a server holds the lock, or is on its way to that.
     fn is_with_a_server(&self) -> bool {
-        self.holders.values().next().is_some_and(|holder| holder.asked.by_server)
+        let holder = self.holders.values().next().map(|holder| &holder.asked);
+        holder.into_iter().chain(self.waiters.values()).any(|asked| asked.by_server)
     }
 
     fn oldest_waiter(&self) -> Option<OpId> {

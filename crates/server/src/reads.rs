@@ -9,6 +9,10 @@ use crate::core::{Core, Result};
 use crate::jobs::Job;
 use crate::sync_point::SyncPoint;
 
+/// Readers go round a slow disk, and so do not wait for it before they ask again. Beyond this many, which is
+/// more than a thousand clients read ahead, it refuses them.
+const READS_WAITING_MAX: usize = 16_384;
+
 /// The request that some data will answer.
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
@@ -35,8 +39,10 @@ impl Core {
                 if !stripes.is_empty() && stripes.end - stripes.start <= Want::STRIPES_MAX =>
             {
                 match self.store.cells(inode, at, stripes)? {
+                    Some(read) if read.needs_disk() && self.reads_waiting >= READS_WAITING_MAX => None,
                     Some(read) if read.needs_disk() => {
-                        self.jobs.push_back(Job::read(link, asker, read));
+                        self.reads_waiting += 1;
+                        self.jobs.push_back(Job::read(link, asker, read, self.now));
                         return Ok(());
                     }
                     read => read.map(|read| Data::Cells(read.load())),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use sixfold_proto::activity::Usage;
 use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{Hello, Reply};
+use sixfold_proto::message::{Hello, Lease, Reply};
 use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
 use sixfold_proto::{ClientId, InodeId, Instant};
 
@@ -39,6 +39,8 @@ pub(crate) struct Session {
     pub(crate) hello: Hello,
     state: State,
     pub(crate) pinged_at: Instant,
+    /// By then every lease that it has been given is over.
+    expires_at: Instant,
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
     pinned: FxHashSet<InodeId>,
@@ -73,9 +75,7 @@ impl Sessions {
 
     /// Whether the client can no longer trust any grant of this session.
     pub(crate) fn has_expired(&self, link: LinkId, now: Instant) -> bool {
-        self.by_link
-            .get(&link)
-            .is_none_or(|session| now - session.pinged_at >= outlasting(session.hello.lease))
+        self.by_link.get(&link).is_none_or(|session| now >= session.expires_at)
     }
 
     pub(crate) fn pin(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
@@ -121,7 +121,15 @@ impl Core {
         let (inodes, pinned, usage) = Default::default();
         self.sessions.by_link.insert(
             link,
-            Session { hello, state: State::Waiting, pinged_at: self.now, inodes, pinned, usage },
+            Session {
+                hello,
+                state: State::Waiting,
+                pinged_at: self.now,
+                expires_at: self.now,
+                inodes,
+                pinned,
+                usage,
+            },
         );
         self.welcome_if_ready(link);
     }
@@ -136,8 +144,6 @@ impl Core {
                 "it is server {}, not {}; check the addresses in the volume file",
                 self.id, hello.server
             ))
-        } else if hello.lease > LEASE_MAX {
-            Err(format!("a lease may last {LEASE_MAX:?} at most"))
         } else if self.sessions.by_link.contains_key(&link) || self.sessions.by_link.values().any(overtaken) {
             Err("the client has a later session".into())
         } else {
@@ -160,11 +166,18 @@ impl Core {
         }
     }
 
-    pub(crate) fn handle_ping(&mut self, link: LinkId, sent: Instant) {
+    pub(crate) fn handle_ping(&mut self, link: LinkId, lease: Lease) {
         match self.sessions.get_mut(link).filter(|session| session.state != State::Closed) {
+            Some(_) if lease.lasts > LEASE_MAX => {
+                self.reject(link, format!("a lease may last {LEASE_MAX:?} at most"))
+            }
             Some(session) => {
                 session.pinged_at = self.now;
-                self.reply(link, Reply::Pong { sent, clock: self.now });
+                session.expires_at = session.expires_at.max(self.now + outlasting(lease.lasts));
+                self.reply(
+                    link,
+                    Reply::Pong { lease, clock: self.now, disk_time: self.disk_time.at(self.now) },
+                );
             }
             None => self.reject(link, "the session is not open".into()),
         }

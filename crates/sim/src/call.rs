@@ -253,7 +253,7 @@ impl From<Result<Output>> for Ending {
             Err(error) => match error {
                 Error::Unknown { .. } => Self::Unknown(error),
                 Error::Full(_) | Error::ReadOnly { .. } | Error::Unreachable { .. } => Self::Failed(error),
-                Error::Undecided { .. } | Error::Silent(_) => Self::Failed(error),
+                Error::Undecided { .. } | Error::Stalled(_) | Error::Silent(_) => Self::Failed(error),
                 _ => Self::Refused(error),
             },
         }

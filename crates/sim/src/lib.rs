@@ -7,6 +7,8 @@
 mod agenda;
 mod call;
 mod check;
+#[cfg(test)]
+mod crowd;
 mod dice;
 mod fault;
 mod history;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
     BootId, ClientId, Clock, GrantId, InodeId, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId, WallTime,
@@ -67,10 +67,11 @@ impl Set {
         let (servers, combiners) = servers.collect();
         let mut set = Self { servers, combiners, clock, events: VecDeque::new(), grants: [None; SET_SIZE] };
         set.wait(2 * LEASE_MAX);
-        let (client, lease) = (ClientId(0), LEASE_MAX);
+        let client = ClientId(0);
         let hello =
-            |server| Hello { volume, server, client, serial: 0, lease, host: None, name: String::new() };
+            |server| Hello { volume, server, client, serial: 0, host: None, name: String::new() };
         set.ask(|server| Some(Request::Hello(hello(server))));
+        set.ask(|_| Some(Request::Ping(Lease { lasts: LEASE_MAX, ..Lease::default() })));
         set
     }
 

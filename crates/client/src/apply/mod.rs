@@ -10,22 +10,23 @@ mod receipt;
 mod xattr;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_proto::head::{Attrs, Edit, FileLockOwner, Head, Intent, Kind, Life};
 use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
-use sixfold_proto::message::Want;
+use sixfold_proto::message::{Mode, Want};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::record::Draft;
 use sixfold_proto::{Error, InodeId, Instant, OpId, Result, STRIPE, WallTime, wire};
 
 pub(crate) use self::receipt::Caller;
+use crate::Timeout;
 use crate::cache::Cache;
 use crate::call::Call;
+use crate::session::Sessions;
 
 /// How long an intent may hold a call up before its transaction is taken for dead.
-const INTENT_PATIENCE: Duration = Duration::from_secs(1);
+const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
 
 /// Why an operation has not happened.
 pub(crate) enum Stop {
@@ -74,13 +75,7 @@ pub(crate) struct View<'a> {
 }
 
 impl View<'_> {
-    /// `is_writable` says whether an inode's set has the servers to save a record.
-    pub(crate) fn run(
-        &mut self,
-        call: &mut Call,
-        caller: Caller,
-        is_writable: impl Fn(InodeId) -> bool,
-    ) -> Tried {
+    pub(crate) fn run(&mut self, call: &mut Call, caller: Caller, sessions: &Sessions) -> Tried {
         let keeps_receipt = call.update().is_some_and(receipt::is_needed);
         if keeps_receipt && let Some(tried) = self.consult_receipt(call, caller) {
             return tried;
@@ -101,10 +96,12 @@ impl View<'_> {
             Err(Stop::Missing) => return Tried::Waiting,
             Err(Stop::Blocked(intent)) => {
                 let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
+                let sets = [self.inode.set(), intent.decider.set()];
                 // A look can get past an intent that nobody is able to resolve, so it does not wait.
                 let worth_waiting =
-                    call.is_update() || is_writable(self.inode) && is_writable(intent.decider);
-                if worth_waiting && self.now - since < INTENT_PATIENCE {
+                    call.is_update() || sets.iter().all(|&set| sessions.has_quorum(set, Mode::Exclusive));
+                let is_overdue = |&set| sessions.is_overdue(INTENT_PATIENCE, set, since, self.now);
+                if worth_waiting && !sets.iter().all(is_overdue) {
                     (call.blocker, call.blocked) = (Some((intent.tx, since)), true);
                     return Tried::Waiting;
                 }

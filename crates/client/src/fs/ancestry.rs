@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use sixfold_proto::op::Look;
-use sixfold_proto::{Error, InodeId, OpId, Result};
+use sixfold_proto::{Error, InodeId, Result};
 
 use super::take;
 use crate::Client;
@@ -42,14 +42,14 @@ impl Client {
         }
     }
 
-    /// Waits, after withdrawing `tx`, for the move of an ancestor to end.
-    pub(super) async fn give_way(&self, ancestor: InodeId, tx: OpId, tries: u32) -> Result<()> {
+    /// Waits, after withdrawing, for the move of an ancestor to end.
+    pub(super) async fn give_way(&self, ancestor: InodeId, tries: u32) -> Result<()> {
         match self.stat(ancestor).await {
             Ok(_) | Err(Error::Gone(_)) => {}
             Err(error) => return Err(error),
         }
-        let chance = xxhash_rust::xxh3::xxh3_64_with_seed(&tx.time.0.to_le_bytes(), tx.client.0) as u8;
-        self.sleep(PAUSE_STEP * tries.min(PAUSE_STEPS_MAX) * u32::from(chance) / 256).await;
+        let chance = self.engine().shared.ids.chance();
+        self.sleep((PAUSE_STEP * tries.min(PAUSE_STEPS_MAX)).mul_f32(chance)).await;
         Ok(())
     }
 

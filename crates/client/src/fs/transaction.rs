@@ -88,7 +88,7 @@ impl Client {
                 );
             }
             match outcome {
-                Ok(Attempt::Withdrawn(ancestor)) => self.give_way(ancestor, tx, tries).await?,
+                Ok(Attempt::Withdrawn(ancestor)) => self.give_way(ancestor, tries).await?,
                 Ok(Attempt::Ended(Outcome::Fenced(time))) => self.engine().shared.ids.witness(time),
                 Ok(Attempt::Ended(_)) => return Ok(committed),
                 Err(error) => return Err(error),

@@ -10,15 +10,16 @@ use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
 use super::commit::Pipeline;
 use super::tenure::{Phase, Seat, Tenure};
 use super::{Context, Inode};
+use crate::Timeout;
 use crate::cache::Cache;
 use crate::call::Call;
 use crate::session::QUORUMS;
 use crate::takeover::{self, Agreed};
 
 /// How long grants that disagree wait for the rest, which usually spare a takeover.
-const GRACE: Duration = Duration::from_millis(50);
+const GRACE: Timeout = Timeout::new(50, 2);
 /// How long a client may keep some grants from others while it cannot get enough.
-const PARTIAL_MAX: Duration = Duration::from_millis(200);
+const PARTIAL_MAX: Timeout = Timeout::new(200, 3);
 /// The pause after a try that failed, in which others get their chance.
 const BACK_OFF: Duration = Duration::from_millis(40);
 
@@ -69,7 +70,7 @@ impl Inode {
         if let Some(tenure) = &mut self.tenure {
             tenure.drop_dead_seats(cx);
             let lost = !tenure.is_asking() && tenure.held().count() < READ_QUORUM;
-            let unwanted = tenure.is_asking() && self.queue.is_empty();
+            let unwanted = tenure.is_asking() && self.queue.is_empty() && cx.now >= self.heat.expects_until;
             if lost || unwanted {
                 self.release(cx);
             }
@@ -120,7 +121,7 @@ impl Inode {
         let ticket = *self.ticket.get_or_insert_with(|| cx.ids.op(cx.wall));
         let (polite, cells) = (self.would_relay(cx), self.first_needed(cx));
         let lock = Lock { tenure: cx.ids.tenure(), ticket, mode, polite, cells };
-        self.tenure = Some(Box::new(Tenure::new(lock, self.id.set())));
+        self.tenure = Some(Box::new(Tenure::new(lock, self.id.set(), cx.now)));
     }
 
     /// Asks every server that has not been asked in its present session.
@@ -163,7 +164,7 @@ impl Inode {
             );
             self.take_offers(offers);
             self.begin_serving(agreed.saved);
-        } else if !all_in && cx.now - *disagreeing_since.get_or_insert(cx.now) < GRACE {
+        } else if !all_in && !cx.is_overdue(GRACE, self.id, *disagreeing_since.get_or_insert(cx.now)) {
             self.stand_aside(cx);
         } else if exclusive {
             self.begin_takeover(cx);
@@ -189,7 +190,7 @@ impl Inode {
             }
         }
         tenure.recalled_at = tenure.is_recalled().then(|| tenure.recalled_at.unwrap_or(cx.now));
-        if tenure.recalled_at.is_some_and(|since| cx.now - since >= PARTIAL_MAX) {
+        if tenure.recalled_at.is_some_and(|since| cx.is_overdue(PARTIAL_MAX, self.id, since)) {
             self.back_off(cx);
         }
     }

@@ -1,17 +1,16 @@
 //! Running other clients' calls. They join the queue like any others, so there is little to it.
 
-use std::time::Duration;
-
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{Relay, Relayed};
 use sixfold_proto::op::{Op, Update};
 use sixfold_proto::{ClientId, Instant};
 
-use super::{Context, Inode};
+use super::{Context, Inode, START_WITHIN};
+use crate::Timeout;
 use crate::call::Call;
 
 /// An inode is quiet once it has had only one user, or no update, for this long.
-const QUIET_AFTER: Duration = Duration::from_secs(1);
+const QUIET_AFTER: Timeout = Timeout::new(1000, 6);
 
 /// Who has been using an inode through this combiner.
 #[derive(Default)]
@@ -19,6 +18,8 @@ pub(super) struct Heat {
     last_guest: ClientId,
     guest_changed_at: Instant,
     updated_at: Option<Instant>,
+    /// Guests that were too late will be back by then, so a place in the lock's queue is worth keeping.
+    pub(super) expects_until: Instant,
 }
 
 impl Inode {
@@ -28,10 +29,16 @@ impl Inode {
             heat.guest_changed_at = cx.now;
         }
         // Permits are asked for because a directory is hot, and must not keep it so.
-        if matches!(&relay.op, Op::Update(update, _) if *update != Update::Permit) {
+        let is_change = |op: &Op| matches!(op, Op::Update(update, _) if *update != Update::Permit);
+        // Writers that wait for a slow record send nothing, but have not gone away.
+        if is_change(&relay.op)
+            || self.pipeline.calls().chain(self.queue.front()).any(|call| is_change(&call.op))
+        {
             heat.updated_at = Some(cx.now);
         }
-        let quiet = heat.updated_at.is_none_or(|at| cx.now - at.min(heat.guest_changed_at) >= QUIET_AFTER);
+        let quiet = heat
+            .updated_at
+            .is_none_or(|at| cx.is_overdue(QUIET_AFTER, self.id, at.min(heat.guest_changed_at)));
         cx.stats.combined += 1;
         self.submit(Call::for_guest(cx, link, self.id, relay, quiet));
     }
@@ -39,13 +46,19 @@ impl Inode {
     /// Hands back the calls whose time is up, or that this combiner has too few servers for. Their own
     /// clients may reach more.
     pub(super) fn decline_guests(&mut self, cx: &mut Context) {
-        let set = self.id.set();
-        self.queue.retain(|call| match call.guest() {
-            Some(guest) if cx.now >= call.deadline || !cx.sessions.has_quorum(set, call.mode()) => {
-                guest.tell(cx, Relayed::Declined);
-                false
-            }
-            _ => true,
+        let (set, is_troubled) = (self.id.set(), self.trouble.is_lasting(cx.now));
+        self.queue.retain(|call| {
+            let Some(guest) = call.guest() else { return true };
+            let relayed = match (cx.sessions.has_quorum(set, call.mode()), cx.now >= call.deadline) {
+                (true, false) => return true,
+                (true, true) if !is_troubled => {
+                    self.heat.expects_until = cx.now + START_WITHIN;
+                    Relayed::Late { in_doubt: call.in_doubt }
+                }
+                _ => Relayed::Declined,
+            };
+            guest.tell(cx, relayed);
+            false
         });
     }
 }

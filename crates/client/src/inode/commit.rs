@@ -13,6 +13,7 @@ use sixfold_proto::runs::Cells;
 use sixfold_proto::{GrantId, InodeId, Instant, SET_SIZE, Stamp, WRITE_QUORUM, code};
 
 use super::{Context, Inode, Members, Results};
+use crate::Timeout;
 use crate::apply;
 use crate::call::Call;
 
@@ -21,7 +22,7 @@ const IN_FLIGHT_MAX: usize = 4;
 /// A record of more stripes than this in one run is too large to send twice, and carries no spare.
 const SPARE_RUN_MAX: u64 = 15;
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
-pub(super) const STALL_MAX: Duration = Duration::from_secs(3);
+pub(super) const STALL_MAX: Timeout = Timeout::new(3000, 4);
 /// Receipts are pruned once in this many records.
 const PRUNE_EVERY: u64 = 8192;
 
@@ -205,7 +206,9 @@ impl Inode {
             matches!(share, Share::Awaited { session, .. } if *session == server.serial())
                 && server.is_answering()
         });
-        if synced(flight) + awaited.count() < WRITE_QUORUM || cx.now - flight.sent_at >= STALL_MAX {
+        if synced(flight) + awaited.count() < WRITE_QUORUM
+            || cx.is_overdue(STALL_MAX, self.id, flight.sent_at)
+        {
             self.abandon_flights(cx);
         }
     }
@@ -213,6 +216,7 @@ impl Inode {
     /// The next tenure will decide what became of these records, and the receipts will tell their calls.
     fn abandon_flights(&mut self, cx: &mut Context) {
         cx.stats.records_failed += self.pipeline.flights.len() as u64;
+        self.trouble.note_setback(cx.now);
         let results = self.pipeline.flights.drain(..).flat_map(|flight| flight.calls).collect();
         self.requeue(results);
         self.release(cx);

@@ -34,11 +34,11 @@ impl Inode {
     /// Sends what has waited long enough, or is in the way of a handoff.
     pub(super) fn send_deferred_if_due(&mut self, cx: &mut Context) {
         let recalled = self.tenure.as_ref().is_some_and(|tenure| tenure.is_recalled());
-        let Some(waited) = self.deferred.as_ref().map(|deferred| cx.now - deferred.since) else { return };
-        if waited >= STALL_MAX {
+        let Some(since) = self.deferred.as_ref().map(|deferred| deferred.since) else { return };
+        if cx.is_overdue(STALL_MAX, self.id, since) {
             // No record can be sent. Back in the queue, the calls will find out why.
             self.release(cx);
-        } else if (recalled || waited >= DEFER_MAX)
+        } else if (recalled || cx.now - since >= DEFER_MAX)
             && let Some(members) = self.members(cx)
             && let Some(deferred) = self.deferred.take()
         {

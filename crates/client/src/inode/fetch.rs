@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -18,9 +17,10 @@ use sixfold_proto::{CELL, DATA_CELLS, FILE_BYTES_MAX, InodeId, Instant, SET_SIZE
 
 use super::{Context, Inode};
 use crate::Locking;
+use crate::Timeout;
 
 /// How long the first servers asked may take before the others are asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(50);
+const HEDGE_AFTER: Timeout = Timeout::new(50, 2);
 const FETCH_STRIPES: u64 = 256;
 /// How far ahead of a sequential reader the cache is filled, at most.
 const READ_AHEAD_MAX: u64 = 8 << 20;
@@ -201,7 +201,7 @@ impl Inode {
             if self.fill_cache(&mut fetch) {
                 continue;
             }
-            if !fetch.awaits(cx, self.id) || cx.now - fetch.sent_at >= HEDGE_AFTER {
+            if !fetch.awaits(cx, self.id) || cx.is_overdue(HEDGE_AFTER, self.id, fetch.sent_at) {
                 for slot in 0..SET_SIZE {
                     if matches!(fetch.asked[slot], Asked::Not) {
                         fetch.ask(cx, self.id, slot);
@@ -212,7 +212,7 @@ impl Inode {
                 self.fetches.under_way.push(fetch);
             } else if fetch.at == self.cache.stamp && self.pipeline.is_empty() {
                 // Too few have this version, or their copies are damaged. Look at the inode afresh.
-                return self.back_off(cx);
+                return self.give_up_try(cx);
             }
         }
     }

@@ -1,16 +1,15 @@
 //! Four servers in step are enough to read, but a write needs a fifth. A holder that has only four
 //! prompts the laggards to catch up, and takes over if a stray record or promise keeps one out.
 
-use std::time::Duration;
-
 use sixfold_proto::head::Life;
 use sixfold_proto::message::{InodeRequest, Mode};
 use sixfold_proto::{SET_SIZE, WRITE_QUORUM};
 
 use super::{Context, Inode};
+use crate::Timeout;
 
 /// A laggard is told again and again, since it may have been busy repairing to an older version.
-const PROMPT_EVERY: Duration = Duration::from_millis(100);
+const PROMPT_EVERY: Timeout = Timeout::new(100, 1);
 
 impl Inode {
     pub(super) fn gather_fifth(&mut self, cx: &mut Context) {
@@ -40,7 +39,8 @@ impl Inode {
         for slot in 0..SET_SIZE {
             let lags = tenure.seats[slot].held.is_some() && !tenure.is_in_step(slot);
             if lags && cx.now >= tenure.seats[slot].prompt_at {
-                tenure.seats[slot].prompt_at = cx.now + PROMPT_EVERY;
+                self.trouble.note_setback(cx.now);
+                tenure.seats[slot].prompt_at = cx.now + cx.sessions.allow(PROMPT_EVERY, tenure.set, cx.now);
                 cx.sessions.send_about(self.id, slot, news.clone());
             }
         }

@@ -6,7 +6,8 @@
 //! calls to a server instead, where `combine` puts them in the queue of that server's combiner.
 //!
 //! Off that path, `fetch` fills the cache, `takeover` settles what a dead holder left, and `fifth` brings
-//! in the server that a write lacks. `defer` and `loan` save round trips, and `per_op` is the yardstick.
+//! in the server that a write lacks. `patience` says when to give up.
+//! `defer` and `loan` save round trips, and `per_op` is the yardstick.
 
 mod acquire;
 mod combine;
@@ -15,6 +16,7 @@ mod defer;
 mod fetch;
 mod fifth;
 mod loan;
+mod patience;
 mod per_op;
 mod relay;
 mod serve;
@@ -29,7 +31,7 @@ use sixfold_proto::head::Life;
 use sixfold_proto::item::{Entry, Family, Key};
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{Error, GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime, wire};
+use sixfold_proto::{GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime, wire};
 
 use self::combine::Heat;
 use self::commit::Pipeline;
@@ -37,15 +39,17 @@ use self::defer::Deferred;
 use self::fetch::Fetches;
 pub(crate) use self::loan::LOAN_MAX;
 use self::loan::Loans;
+use self::patience::Trouble;
 use self::per_op::PerOp;
 use self::relay::Relays;
+pub(crate) use self::relay::START_WITHIN;
 use self::tenure::Tenure;
 use crate::cache::Cache;
 use crate::call::Call;
 use crate::ids::Ids;
 use crate::session::Sessions;
 use crate::waves::Waves;
-use crate::{Config, Locking, Stats};
+use crate::{Config, Locking, Stats, Timeout};
 
 /// A call that has taken this long may be waiting for a server that has stopped.
 const HELD_UP: Duration = Duration::from_millis(100);
@@ -69,6 +73,13 @@ pub(crate) struct Context<'a> {
     pub(crate) waves: &'a mut Waves,
 }
 
+impl Context<'_> {
+    /// Whether a wait for an inode's servers, which began `since`, has lasted its time.
+    fn is_overdue(&self, timeout: Timeout, inode: InodeId, since: Instant) -> bool {
+        self.sessions.is_overdue(timeout, inode.set(), since, self.now)
+    }
+}
+
 pub(crate) struct Inode {
     id: InodeId,
     /// When the engine last had a use for it.
@@ -78,10 +89,11 @@ pub(crate) struct Inode {
     tenure: Option<Box<Tenure>>,
     /// Our place in the lock's queue. A try that fails keeps it.
     ticket: Option<OpId>,
-    /// No new request for the lock goes out before this.
+    /// No new request for the lock, and no relay, goes out before this.
     retry_at: Instant,
     /// The next tenure must begin with a takeover.
     needs_takeover: bool,
+    trouble: Trouble,
     cache: Cache,
     fetches: Fetches,
     deferred: Option<Box<Deferred>>,
@@ -102,6 +114,7 @@ impl Inode {
             ticket: None,
             retry_at: Instant(0),
             needs_takeover: false,
+            trouble: Trouble::default(),
             cache: Cache::default(),
             fetches: Fetches::default(),
             deferred: None,
@@ -171,6 +184,10 @@ impl Inode {
         self.has_calls() || unsettled || self.deferred.is_some() || !self.fetches.is_empty()
     }
 
+    pub(crate) fn is_ours(&self) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| tenure.is_serving())
+    }
+
     /// Whether nothing is likely to want it again, because it is gone, or nameless and no longer ours.
     pub(crate) fn is_deleted(&self) -> bool {
         match self.cache.head.life {
@@ -197,26 +214,6 @@ impl Inode {
             || !self.pipeline.is_empty()
             || !self.relays.is_empty()
             || self.per_op.has_calls()
-    }
-
-    /// Fails the calls that have waited too long, or that their set has too few servers for.
-    fn expire(&mut self, cx: &mut Context) {
-        let (inode, set) = (self.id, self.id.set());
-        let outage = |cx: &Context, call: &Call| cx.sessions.outage(set, call.mode(), cx.now);
-        let is_over = |cx: &Context, call: &Call| {
-            (cx.now >= call.deadline || outage(cx, call).is_some()) && cx.now >= call.relayed_until
-        };
-        while let Some(index) = self.queue.iter().position(|call| is_over(cx, call))
-            && let Some(call) = self.queue.remove(index)
-        {
-            let down = cx.sessions.down(set);
-            let error = match outage(cx, &call) {
-                _ if call.in_doubt => Error::Unknown { inode, down },
-                Some(error) => error,
-                None => Error::Undecided { inode, down },
-            };
-            call.answer(cx, Err(error));
-        }
     }
 
     /// Answers a call whose result is saved.

@@ -10,20 +10,24 @@ use sixfold_proto::message::{InodeRequest, Mode, Relay, Relayed};
 use sixfold_proto::op::Update;
 use sixfold_proto::{Instant, SET_SIZE, TenureId};
 
-use super::tenure::Seat;
+use super::tenure::{Seat, Tenure};
 use super::{Context, Inode};
 use crate::Locking;
+use crate::Timeout;
 use crate::call::Call;
 
 /// Larger calls are worth a lock of their own, rather than a second trip through the network.
 const RELAY_BYTES_MAX: usize = 256 << 10;
 /// How long a combiner may take to start a call. It outlasts a dead holder's lease, and with the time for
 /// which a stat may overtake the call's record it makes the 2.5 s that a dead client's change may come late.
-const START_WITHIN: Duration = Duration::from_millis(2400);
+pub(crate) const START_WITHIN: Duration = Duration::from_millis(2400);
 /// By then the combiner's clock has passed the deadline, even if it runs slow.
 const SURELY_OVER: Duration = Duration::from_millis(3000);
 /// A combiner that answers pings but not this call is given up on.
-const ANSWER_WITHIN: Duration = Duration::from_secs(7);
+const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
+/// A client that has waited this long for a lock is in a queue where each saves one record in turn. It leaves
+/// that for the combiner, which would save them all in one, even if it was told that the inode is quiet.
+const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
 /// How long a combiner that has declined is passed over.
 const SHUN_FOR: Duration = Duration::from_secs(2);
 
@@ -66,43 +70,56 @@ impl Inode {
     }
 
     /// Whether the waiting calls could all go to a combiner.
-    pub(super) fn would_relay(&self, cx: &Context) -> bool {
+    fn can_relay(&self, cx: &Context) -> bool {
         let relayable = |call: &Call| {
             call.bytes() <= RELAY_BYTES_MAX
                 && call.update() != Some(&Update::Settle)
-                && cx.now + SURELY_OVER < call.deadline
+                && cx.now + SURELY_OVER < self.trouble.deadline(call, cx.now)
         };
         cx.config.locking == Locking::Combine
-            && !(self.relays.insist || self.needs_takeover || self.id.is_side_lock())
+            && !(self.needs_takeover || self.id.is_side_lock())
             && cx.sessions.has_quorum(self.id.set(), Mode::Exclusive)
             && self.queue.iter().all(relayable)
             && self.combiner(cx).is_some()
     }
 
+    pub(super) fn would_relay(&self, cx: &Context) -> bool {
+        !self.relays.insist && self.can_relay(cx)
+    }
+
     pub(super) fn handle_hot(&mut self, cx: &mut Context, slot: usize, id: TenureId) {
         let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.lock.tenure == id) else { return };
         if tenure.is_asking() {
-            (self.relays.hot, self.ticket) = (true, None);
-            self.release(cx);
+            self.leave_queue(cx);
         } else {
             tenure.seats[slot] = Seat::default();
         }
     }
 
+    fn leave_queue(&mut self, cx: &mut Context) {
+        (self.relays.hot, self.relays.insist, self.ticket) = (true, false, None);
+        self.release(cx);
+    }
+
     pub(crate) fn leave_to_combiner(&mut self, cx: &mut Context) {
         if !self.is_busy() {
-            (self.relays.hot, self.relays.insist) = (true, false);
-            self.release(cx);
+            self.leave_queue(cx);
         }
     }
 
     pub(super) fn relay(&mut self, cx: &mut Context) {
-        let idle = self.tenure.is_none() && !self.queue.is_empty();
+        let is_stuck =
+            |tenure: &Tenure| tenure.is_asking() && cx.is_overdue(QUEUE_FOR, self.id, tenure.asked_at);
+        if self.tenure.as_deref().is_some_and(is_stuck) && self.can_relay(cx) {
+            self.leave_queue(cx);
+        }
+        let idle = self.tenure.is_none() && !self.queue.is_empty() && cx.now >= self.retry_at;
         let wanted = idle && (self.relays.forced || self.relays.hot && self.would_relay(cx));
         let Some(slot) = wanted.then(|| self.combiner(cx)).flatten() else { return };
         self.relays.forced = false;
         let combiner = &cx.sessions[self.id.set().server(slot)];
-        let (session, start_by) = (combiner.serial(), combiner.their_time(cx.now) + START_WITHIN);
+        let (session, start_by) =
+            (combiner.serial(), combiner.their_time(cx.now).unwrap_or_default() + START_WITHIN);
         let confirmed = self.own_caller().confirmed;
         for mut call in self.queue.drain(..) {
             cx.stats.relayed += 1;
@@ -124,7 +141,7 @@ impl Inode {
     }
 
     pub(super) fn handle_relayed(&mut self, cx: &mut Context, serial: u64, relayed: Relayed) {
-        let Some(Sent { mut call, slot, .. }) = self.relays.sent.remove(&serial) else { return };
+        let Some(Sent { mut call, slot, at, .. }) = self.relays.sent.remove(&serial) else { return };
         match relayed {
             Relayed::Done { result, quiet } => {
                 (self.relays.hot, self.relays.insist) = (!quiet, quiet);
@@ -134,7 +151,18 @@ impl Inode {
                 call.renumber_after(cx, floor);
                 self.queue.push_front(call);
             }
+            Relayed::Late { in_doubt } => {
+                cx.stats.relays_late += 1;
+                call.in_doubt |= in_doubt;
+                // Once is enough for all the calls that went out together.
+                if at >= self.retry_at {
+                    let pause = cx.sessions[self.id.set().server(slot)].hold_back();
+                    self.retry_at = cx.now + pause.mul_f32(cx.ids.chance());
+                }
+                self.submit(call);
+            }
             Relayed::BelowFloor(_) | Relayed::Declined => {
+                self.trouble.note_setback(cx.now);
                 self.relays.shunned_until[slot] = cx.now + SHUN_FOR;
                 self.try_again(cx, call);
             }
@@ -145,7 +173,9 @@ impl Inode {
     pub(super) fn take_back_relays(&mut self, cx: &mut Context) {
         let lost = self.relays.sent.extract_if(.., |_, sent| {
             let combiner = &cx.sessions[self.id.set().server(sent.slot)];
-            combiner.serial() != sent.session || !combiner.is_answering() || cx.now - sent.at >= ANSWER_WITHIN
+            combiner.serial() != sent.session
+                || !combiner.is_answering()
+                || cx.is_overdue(ANSWER_WITHIN, self.id, sent.at)
         });
         for (_, Sent { call, .. }) in lost.collect::<Vec<_>>() {
             self.try_again(cx, call);
@@ -158,11 +188,13 @@ impl Inode {
         self.submit(call);
     }
 
-    /// A deadline on the combiner's clock needs a recent pong.
+    /// A deadline on the combiner's clock needs a pong.
     fn combiner(&self, cx: &Context) -> Option<usize> {
         self.id.slots().into_iter().find(|&slot| {
             let server = &cx.sessions[self.id.set().server(slot)];
-            server.is_answering() && server.is_leased(cx.now) && cx.now >= self.relays.shunned_until[slot]
+            server.is_answering()
+                && server.their_time(cx.now).is_some()
+                && cx.now >= self.relays.shunned_until[slot]
         })
     }
 }

@@ -142,7 +142,7 @@ fn try_call(
     queue: &mut VecDeque<Call>,
 ) -> Option<(Call, Result<Outcome>)> {
     let caller = call.guest().map_or(own, |guest| Caller { confirmed: guest.confirmed, clean: false });
-    match view.run(&mut call, caller, |inode| cx.sessions.has_quorum(inode.set(), Mode::Exclusive)) {
+    match view.run(&mut call, caller, cx.sessions) {
         Tried::Done(result) => return Some((call, result)),
         Tried::Repeated(result) => {
             cx.stats.repeats_stopped += 1;

@@ -1,7 +1,5 @@
 //! The messages of a takeover: prepare, then the barrier. The decision itself is in `crate::takeover`.
 
-use std::time::Duration;
-
 use sixfold_proto::message::InodeRequest;
 use sixfold_proto::record::Spare;
 use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
@@ -9,10 +7,11 @@ use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
 use super::commit::{STALL_MAX, Shape, send_record};
 use super::tenure::{Held, Phase};
 use super::{Context, Inode};
+use crate::Timeout;
 use crate::takeover::{self, Verdict};
 
 /// How long four promises wait for the others, whose disks may be slow.
-const STRAGGLERS: Duration = Duration::from_millis(300);
+const STRAGGLERS: Timeout = Timeout::new(300, 2);
 
 impl Inode {
     pub(super) fn begin_takeover(&mut self, cx: &mut Context) {
@@ -26,7 +25,7 @@ impl Inode {
             asked[slot] = Some(held.id);
         }
         if asked.iter().flatten().count() < READ_QUORUM {
-            return self.back_off(cx);
+            return self.give_up_try(cx);
         }
         for (slot, grant) in asked.iter().enumerate().filter_map(|(slot, grant)| Some((slot, (*grant)?))) {
             cx.sessions.send_about(self.id, slot, InodeRequest::Prepare { grant, epoch });
@@ -39,9 +38,9 @@ impl Inode {
         match &tenure.phase {
             Phase::Preparing { epoch, asked, promises, since } => {
                 let awaited = |(slot, _): (usize, _)| asked[slot].is_some() && promises[slot].is_none();
-                let hopeful = tenure.answering(cx).any(awaited) && cx.now - *since < STALL_MAX;
+                let hopeful = tenure.answering(cx).any(awaited) && !cx.is_overdue(STALL_MAX, self.id, *since);
                 let all_in = promises.iter().flatten().count() == asked.iter().flatten().count();
-                if hopeful && !all_in && cx.now - *since < STRAGGLERS {
+                if hopeful && !all_in && !cx.is_overdue(STRAGGLERS, self.id, *since) {
                     return;
                 }
                 match takeover::decide(self.id, promises) {
@@ -57,7 +56,7 @@ impl Inode {
                         if let Some(verdict) = verdict {
                             self.send_to_all(cx, InodeRequest::Saved(verdict.base));
                         }
-                        self.back_off(cx);
+                        self.give_up_try(cx);
                     }
                 }
             }
@@ -69,9 +68,9 @@ impl Inode {
                 if tenure.count_in_step() >= READ_QUORUM {
                     self.begin_serving(false);
                 } else if tenure.answering(cx).filter(may_take_it).count() < READ_QUORUM
-                    || cx.now - *since >= STALL_MAX
+                    || cx.is_overdue(STALL_MAX, self.id, *since)
                 {
-                    self.back_off(cx);
+                    self.give_up_try(cx);
                 }
             }
             Phase::Asking { .. } | Phase::Serving => {}

@@ -16,6 +16,7 @@ pub(super) struct Tenure {
     pub(super) seats: [Seat; SET_SIZE],
     /// The version that it began from. A takeover makes it begin again.
     pub(super) start: Stamp,
+    pub(super) asked_at: Instant,
     /// When it first heard that somebody waits.
     pub(super) recalled_at: Option<Instant>,
     /// Once recalled, it runs only the calls that arrived before this serial.
@@ -61,7 +62,7 @@ pub(super) struct Held {
 }
 
 impl Tenure {
-    pub(super) fn new(lock: Lock, set: SetId) -> Self {
+    pub(super) fn new(lock: Lock, set: SetId, now: Instant) -> Self {
         let phase = Phase::Asking { heads: Vec::new(), offers: Vec::new(), disagreeing_since: None };
         Self {
             lock,
@@ -69,6 +70,7 @@ impl Tenure {
             phase,
             seats: Default::default(),
             start: Stamp::ZERO,
+            asked_at: now,
             recalled_at: None,
             cutoff: None,
         }

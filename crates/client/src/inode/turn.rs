@@ -4,16 +4,15 @@
 //! behind their record. It does not wait for the record: the servers grant the lock on in the same
 //! breath as they acknowledge it, so a handoff costs no round trip of its own.
 
-use std::time::Duration;
-
 use sixfold_proto::WRITE_QUORUM;
 
 use super::serve::BATCH_BYTES;
 use super::{Context, Inode};
+use crate::Timeout;
 use crate::call::Call;
 
 /// The longest that a recalled holder waits for what its calls need.
-const TURN_MAX: Duration = Duration::from_millis(300);
+const TURN_MAX: Timeout = Timeout::new(300, 3);
 
 impl Inode {
     /// Once recalled, decides which calls still belong to this turn.
@@ -41,7 +40,7 @@ impl Inode {
         else {
             return;
         };
-        let overdue = cx.now - *tenure.recalled_at.get_or_insert(cx.now) >= TURN_MAX;
+        let overdue = cx.is_overdue(TURN_MAX, self.id, *tenure.recalled_at.get_or_insert(cx.now));
         let may_write = tenure.answering(cx).count() >= WRITE_QUORUM;
         let cutoff = tenure.cutoff.unwrap_or(u64::MAX);
         let owed = |call: &Call| call.serial < cutoff && !call.blocked && (may_write || !call.is_update());

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use sixfold_client::Timeout;
 use sixfold_proto::head::Life;
 use sixfold_proto::op::Update;
 use sixfold_proto::query::{INSPECT_MAX, Inspected};
@@ -18,15 +19,15 @@ use super::repair::{has_no_trace, is_forgotten};
 use super::{Healer, Result, View};
 
 const ROUND: Duration = Duration::from_millis(250);
-/// Longer than a lease, and than a client takes to report an open file.
-const SECOND_LOOK: Duration = Duration::from_millis(2500);
+/// Longer than a lease, and than a client takes to report an open file or to finish a transaction.
+const SECOND_LOOK: Timeout = Timeout::new(2500, 16);
 /// Each of the six servers waits this much longer than the one before it, so that one does the work.
 const STAGGER: Duration = Duration::from_millis(400);
 /// Chores at once, and inodes taken up in one round.
 const CHORES_MAX: usize = 32;
 const DUE_MAX: usize = 8 * INSPECT_MAX;
 
-/// By inode, when it is due for another look and what the last look showed.
+/// By inode, when it was last looked at and what that showed.
 type Watched = BTreeMap<InodeId, (Instant, Inspected)>;
 
 impl Healer {
@@ -50,11 +51,13 @@ impl Healer {
 
     /// Returns the inodes that are due and have something abandoned, with both looks at each.
     fn look(&self, watched: &mut Watched) -> Result<Vec<(InodeId, Inspected, Inspected)>> {
+        let second_look = self.client.allow(SECOND_LOOK, self.id.set());
         self.with_core(|core| {
             let (mut before, mut due) = (std::mem::take(watched), Vec::new());
             for inode in core.store.unsettled().collect::<Vec<_>>() {
+                let turn = STAGGER * inode.cell_index(core.id.slot()) as u32;
                 let then = match before.remove(&inode) {
-                    Some((at, then)) if core.now < at || due.len() >= DUE_MAX => {
+                    Some((at, then)) if core.now - at < second_look + turn || due.len() >= DUE_MAX => {
                         watched.insert(inode, (at, then));
                         continue;
                     }
@@ -65,8 +68,7 @@ impl Healer {
                     then.filter(|(_, then)| is_abandoned(then, &now))
                         .map(|(_, then)| (inode, then, now.clone())),
                 );
-                let turn = STAGGER * inode.cell_index(core.id.slot()) as u32;
-                watched.insert(inode, (core.now + SECOND_LOOK + turn, now));
+                watched.insert(inode, (core.now, now));
             }
             Ok(due)
         })

@@ -1,10 +1,10 @@
 //! An evicted client may not have heard, so the server must treat it as it would any silent one.
 
+use sixfold_proto::ClientId;
 use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Reply, Request};
+use sixfold_proto::message::{Lease, Reply, Request};
 use sixfold_proto::query::Query;
 use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{ClientId, Instant};
 
 use crate::rig::{Replies, Rig, granted, lock};
 
@@ -28,7 +28,9 @@ fn an_evicted_holder_keeps_its_grant_for_its_lease_and_gets_no_new_session() {
     assert_eq!(rig.hello(3, STUCK), [(LinkId(3), Reply::Evicted)]);
     assert!(!grants(&rig.pass(LEASE_MAX)));
     assert!(
-        !rig.send(STUCK, Request::Ping(Instant(0))).iter().any(|(_, to)| matches!(to, Reply::Pong { .. }))
+        !rig.send(STUCK, Request::Ping(Lease::default()))
+            .iter()
+            .any(|(_, to)| matches!(to, Reply::Pong { .. }))
     );
     assert!(grants(&rig.pass(LEASE_MAX / 4)));
 }

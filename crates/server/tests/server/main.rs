@@ -3,5 +3,6 @@
 mod eviction;
 mod locks;
 mod queries;
+mod reads;
 mod repair;
 mod rig;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sixfold_proto::head::Head;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lock, Mode, Reply, Request};
+use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Change, Record, Spare};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
@@ -69,7 +69,7 @@ impl Rig {
     fn play_peer(&mut self, peer: ServerId, request: Request) {
         let reply = match request {
             Request::Hello(_) if self.starting != Some(peer) => Reply::Welcome,
-            Request::Ping(sent) => Reply::Pong { sent, clock: sent },
+            Request::Ping(lease) => Reply::Pong { lease, clock: lease.from, disk_time: Duration::ZERO },
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
             _ => return,
         };
@@ -105,8 +105,12 @@ impl Rig {
 
     pub(crate) fn hello(&mut self, link: u64, client: u64) -> Replies {
         let (Identity { volume, server }, client, name) = (SERVER, ClientId(client), String::new());
-        let hello = Hello { volume, server, client, serial: link, lease: LEASE_MAX, host: None, name };
-        self.send(link, Request::Hello(hello))
+        let hello = Hello { volume, server, client, serial: link, host: None, name };
+        let replies = self.send(link, Request::Hello(hello));
+        if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {
+            self.send(link, Request::Ping(Lease { lasts: LEASE_MAX, ..Lease::default() }));
+        }
+        replies
     }
 }
 

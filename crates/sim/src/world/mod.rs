@@ -205,6 +205,12 @@ impl World {
         }
     }
 
+    /// Makes a node take `time` over each message.
+    #[cfg(test)]
+    pub(crate) fn slow_down(&mut self, node: NodeId, time: Duration) {
+        self.nodes[node].message_time = time;
+    }
+
     pub(crate) fn jump_clock(&mut self, node: NodeId, nanos: i64) {
         self.nodes[node].clock.jump(nanos);
     }
@@ -240,8 +246,10 @@ impl World {
         } else if !self.nodes[id].unsent.is_empty() {
             return self.send(id);
         }
+        let mut received = 0;
         while let Some(socket) = self.nodes[id].readable.pop_front() {
             while let Some((from, event)) = self.network.receive(socket) {
+                received += 1;
                 self.trace.event(now, from, id, &event);
                 if from != id && matches!(event, Event::Reply(..)) {
                     self.nodes[from].heard = now;
@@ -252,8 +260,13 @@ impl World {
                 self.nodes[id].process.as_mut().expect("checked above").handle(event);
             }
         }
-        match self.nodes[id].run(now) {
-            Ok(()) => self.send(id),
+        let node = &mut self.nodes[id];
+        match node.run(now) {
+            Ok(()) if node.message_time.is_zero() => self.send(id),
+            Ok(()) => {
+                node.busy_until = now + node.message_time * (received + node.unsent.len() as u32);
+                node.wake = if node.unsent.is_empty() { node.wake } else { now };
+            }
             Err(error) => self.fail(id, &error),
         }
     }

@@ -96,6 +96,9 @@ pub(super) struct Node {
     pub(super) stop: Stop,
     /// When the process must next run, or be started again after an error.
     pub(super) wake: Duration,
+    /// How long it takes over each message that it gets or sends, and when it will be through with the last.
+    pub(super) message_time: Duration,
+    pub(super) busy_until: Duration,
     pub(super) paused_since: Option<Duration>,
     pub(super) paused_before: Duration,
     pub(super) readable: VecDeque<SocketId>,
@@ -115,6 +118,8 @@ impl Node {
             process: None,
             stop: Stop::Crash,
             wake: Duration::MAX,
+            message_time: Duration::ZERO,
+            busy_until: Duration::ZERO,
             paused_since: None,
             paused_before: Duration::ZERO,
             readable: VecDeque::new(),
@@ -125,7 +130,8 @@ impl Node {
     }
 
     pub(super) fn next_time(&self) -> Duration {
-        if self.paused_since.is_some() { Duration::MAX } else { self.wake.min(self.drive.next_time()) }
+        let due = self.wake.min(self.drive.next_time()).max(self.busy_until);
+        if self.paused_since.is_some() { Duration::MAX } else { due }
     }
 
     pub(super) fn boot(&mut self, rng: &mut Rng) -> Result<(), String> {

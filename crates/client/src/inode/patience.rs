@@ -1,0 +1,77 @@
+//! When a call gives up.
+//!
+//! Waiting behind other work is no reason: every queue is fair, and a program that waits makes no more
+//! calls, so an overload only slows programs down. A call fails if its set is short of servers, or if its
+//! inode keeps meeting **setbacks**, which are tries that got their turn and came to nothing.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use sixfold_proto::{Error, Instant};
+
+use super::{Context, Inode, START_WITHIN};
+use crate::call::Call;
+
+/// How long a call puts up with one setback after another.
+const SETBACKS_MAX: Duration = Duration::from_secs(20);
+/// Setbacks that are further apart than this have nothing to do with each other. No try takes as long.
+const TROUBLE_GAP: Duration = Duration::from_secs(7);
+
+/// From the first to the last of an inode's latest run of setbacks.
+#[derive(Default)]
+pub(super) struct Trouble(Option<Range<Instant>>);
+
+impl Trouble {
+    pub(super) fn note_setback(&mut self, now: Instant) {
+        self.0 = Some(self.current(now).map_or(now, |run| run.start)..now);
+    }
+
+    /// Whether it has gone on for long enough to explain a relay that ran out of time.
+    pub(super) fn is_lasting(&self, now: Instant) -> bool {
+        self.current(now).is_some_and(|run| run.end - run.start >= START_WITHIN / 2)
+    }
+
+    fn current(&self, now: Instant) -> Option<&Range<Instant>> {
+        self.0.as_ref().filter(|run| now - run.end < TROUBLE_GAP)
+    }
+
+    /// When a call must end, as things stand.
+    pub(super) fn deadline(&self, call: &Call, now: Instant) -> Instant {
+        let troubled = self.current(now).map(|run| run.start.max(call.arrived_at) + SETBACKS_MAX);
+        troubled.map_or(call.deadline, |deadline| deadline.min(call.deadline))
+    }
+}
+
+impl Inode {
+    /// Ends a try that has come to nothing.
+    pub(super) fn give_up_try(&mut self, cx: &mut Context) {
+        self.trouble.note_setback(cx.now);
+        self.back_off(cx);
+    }
+
+    /// Fails our own calls that have waited too long, or that their set has too few servers for.
+    pub(super) fn expire(&mut self, cx: &mut Context) {
+        let (inode, set) = (self.id, self.id.set());
+        // Servers that keep coming and going never make an outage.
+        if self.queue.iter().any(|call| !cx.sessions.has_quorum(set, call.mode())) {
+            self.trouble.note_setback(cx.now);
+        }
+        let outage = |cx: &Context, call: &Call| cx.sessions.outage(set, call.mode(), cx.now);
+        let is_over = |cx: &Context, call: &Call| {
+            (cx.now >= self.trouble.deadline(call, cx.now) || outage(cx, call).is_some())
+                && cx.now >= call.relayed_until
+        };
+        while let Some(index) = self.queue.iter().position(|call| is_over(cx, call))
+            && let Some(call) = self.queue.remove(index)
+        {
+            let down = cx.sessions.down(set);
+            let error = match outage(cx, &call) {
+                _ if call.in_doubt => Error::Unknown { inode, down },
+                Some(error) => error,
+                None if cx.now >= call.deadline => Error::Stalled(inode),
+                None => Error::Undecided { inode, down },
+            };
+            call.answer(cx, Err(error));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+# Overload
+
+At [1,064 mounts](scale.md) a long overload ended in `EIO` with no server down, and we blamed a call's fixed patience of 20 s.
+**A longer patience would have cured nothing,** for the servers had stopped doing useful work. We saw that with 150 mounts on one
+machine, by confining all twelve servers to one core under `peak` at 60,000 operations a second. Hot writes fell to about ten a second.
+
+To see why, we made the simulator's servers take time over each message (`crates/sim/src/crowd.rs`). It has 60 clients, whose
+programs append to one file, read it, and make files and move them between two directories. At 0.5 ms a message no call failed. At
+1 ms three relays in four failed, 149 leases were revoked, and the servers got nearly five requests for a lock for each relay.
+
+## How it fed itself
+
+- A server that was 250 ms late counted as stopped. Its relays went to another combiner, and the two fought. With two late,
+  holders gave their records up, readers took the lock from the combiner, and after 5 s writes got `EROFS`.
+- A combiner's lease of 450 ms counts from the ping, so with a longer round trip it never began.
+- A relay that ran out of its 2.4 s was declined, which sent its client to the next combiner, and in the end to the lock.
+- A combiner whose guests had all run out of time gave up its place in the lock's queue, and so never got the lock.
+- A combiner called a file quiet when all its writers were waiting for one slow record. The readers then insisted on the lock,
+  and the combiner queued behind all of them, at one record each.
+- A live transaction was aborted after 1 s by whoever waited for it, or after 2.5 s by a server's chores.
+
+## What we tried
+
+These are simulated runs of 40 s at 1 ms a message, one each. Each row adds to those above it.
+
+| | 240 programs: appends; slowest chore | 960 programs: appends; slowest append |
+|---|---|---|
+| Before (60 s) | 990, and 202 failed; 34 s | 24, and 1,432 failed |
+| Timeouts and the combiner's lease follow the lag; a late relay goes back to the same combiner | 2,882; 7.9 s | 504; 54 s |
+| A late relay first waits, up to twice as long each time | | 504; 59 s |
+| New calls are held back, all for the same time; a combiner keeps its place, and counts waiting writers | 3,120; 7.9 s | 760; 57 s |
+| They and late relays wait a random time, in proportion to the queue | 3,117; 19 s | 3,128; 33 s |
+
+Longer timeouts were enough until the servers' queue passed what a relay may wait. That cannot be longer, since promise 1 rests on it.
+The 504 appends are about one for each program: they starved until the load ended, while files with a lock of their own went on.
+Doubling the pause was too slow to help, and went. Holding all calls back equally only brought them back together. The random pause
+costs fairness, as the slowest chore of the middle column shows.
+
+**A window of calls for each client** is the usual cure. But a call may wait for another client's transaction, so a window can deadlock,
+and a window of one is still too many from a thousand clients. Not built.
+
+**Wrong guesses.** We first let the lag fade while a ping was unanswered, so a server was suspected just when all its pongs were
+late. And chores fixed the time of their second look at the first, before the lag was known.
+
+## When a call gives up
+
+It counts only *setbacks* against its 20 s: a takeover, record or fetch that failed, a laggard that stays behind, a combiner that
+declines, or too few servers. A place in a queue is none. But servers whose disks hang answer pings just as busy ones do, so there is still a limit of 100 s, with
+an error that says so. That is less than the 120 s for which receipts are kept.
+
+## With real processes
+
+The run that we began with, for 45 s, once each. The machine was shared, with a load average of 50 to 65 on 32 cores.
+
+| | Before | After |
+|---|---|---|
+| Result | `EIO` after about 20 s | every answer right, 33% served |
+| Hot writes in the 6th, 12th and 18th second | 7, 4, 13 | 441, 512, 401 |
+| Relays that failed | 9,536 of 53,354 | 41 of 118,853, and 7 were late |
+| Leases revoked; takeovers | 5,302; 403 | 12; 2 |
+
+## Queues in a server
+
+Requests wait in their sockets once 256 errands are left, replies and parked records have limits, and a relay leaves a combiner's
+queue within 2.4 s. Reads had none. Readers go round one slow disk, so nothing stopped them asking it for more. It now refuses beyond 16,384.
+
+## What is left
+
+- A sudden overload still costs a few leases and records, before the first late pongs are in.
+- Pings are not held back. A server that cannot even keep up with those is as good as down.
+- Nothing is held back for slow disks, only timeouts grow. Syncs of 2 s left some renames waiting beyond 100 s, in a version before the last.
+- It has not been run again on many machines.

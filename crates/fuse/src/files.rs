@@ -12,9 +12,9 @@ use sixfold_proto::{IO_BYTES_MAX, InodeId};
 
 use crate::attrs::file_attr;
 use crate::failure::Result;
-use crate::kernel;
 use crate::loans::Lent;
 use crate::mount::Mount;
+use crate::{kernel, purpose};
 
 const SET_ID: u16 = 0o6000;
 
@@ -31,8 +31,15 @@ pub(crate) struct Spot {
 }
 
 impl Mount {
-    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, glance: bool) -> Result<Lent> {
-        let attrs = if glance { self.client.glance(inode).await } else { self.client.stat(inode).await }?;
+    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, thread: u32) -> Result<Lent> {
+        let seen = self.sights.lock().take(thread, inode);
+        let attrs = match seen {
+            Some(attrs) => attrs,
+            None if self.client.is_hot_directory(inode) && purpose::is_permission_check(thread) => {
+                self.client.glance(inode).await?
+            }
+            None => self.client.stat(inode).await?,
+        };
         self.sizes.outwait_setter(node, attrs.size, &self.client).await;
         let attr = file_attr(inode, &attrs);
         Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })

@@ -20,6 +20,7 @@ mod paths;
 mod purpose;
 mod reply;
 mod requests;
+mod sights;
 mod sizes;
 mod trails;
 mod xattrs;

@@ -17,6 +17,7 @@ use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
 use crate::paths::Paths;
+use crate::sights::Sights;
 use crate::sizes::Sizes;
 use crate::trails::Trails;
 
@@ -26,6 +27,7 @@ pub(crate) struct Mount {
     pub(crate) file_locks: Mutex<FileLocks>,
     pub(crate) nodes: Mutex<Nodes>,
     pub(crate) trails: Mutex<Trails>,
+    pub(crate) sights: Mutex<Sights>,
     pub(crate) sizes: Sizes,
     pub(crate) borrower: Borrower,
     pub(crate) meter: Meter,
@@ -50,6 +52,7 @@ impl Mount {
             nodes: Mutex::default(),
             meter: Meter::default(),
             trails: Mutex::default(),
+            sights: Mutex::default(),
             sizes: Sizes::default(),
             paths: Mutex::new(Paths::new()),
             handles: Mutex::default(),

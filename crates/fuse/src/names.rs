@@ -35,6 +35,9 @@ impl Mount {
             return Ok(self.node_attr(alias, inode, &found.1).into());
         }
         if !inode.is_directory() {
+            if self.client.is_hot(inode) {
+                self.sights.lock().note(thread, inode, found.1);
+            }
             return Ok(self.entry(place, found).into());
         }
         let until = self.client.lend_name(place.dir, place.name.clone(), inode).await;

@@ -40,7 +40,7 @@ static MAY_LOOK: LazyLock<bool> = LazyLock::new(|| {
 });
 
 pub(crate) fn is_permission_check(thread: u32) -> bool {
-    *MAY_LOOK && system_call(thread).is_some_and(|line| shows_no_attrs(&line))
+    system_call(thread).is_some_and(|line| shows_no_attrs(&line))
 }
 
 /// False only if a thread is surely asleep, or gone.
@@ -49,25 +49,32 @@ pub(crate) fn may_be_running(thread: u32) -> bool {
     !*MAY_LOOK || thread == 0 || fs::read_to_string(format!("/proc/{thread}/stat")).is_ok_and(is_running)
 }
 
-fn system_call(thread: u32) -> Option<String> {
+/// The call that a waiting thread is in: its number, its six arguments, the stack pointer and the program counter.
+pub(crate) fn system_call(thread: u32) -> Option<String> {
+    if !*MAY_LOOK {
+        return None;
+    }
     for _ in 0..TRIES {
         let mut line = [0; 256];
         let length = fs::File::open(format!("/proc/{thread}/syscall")).ok()?.read(&mut line).ok()?;
         if !line.starts_with(b"running") {
-            return String::from_utf8(line[..length].into()).ok();
+            return String::from_utf8(line[..length].into()).ok().filter(|line| is_own_call(line));
         }
         thread::yield_now();
     }
     None
 }
 
-/// The line has the call's number, its six arguments, the stack pointer and the program counter.
+/// An io_uring worker has no program counter, and shows whatever call it was started from.
+fn is_own_call(line: &str) -> bool {
+    line.split_whitespace().nth(8).is_some_and(|counter| counter != "0x0")
+}
+
 fn shows_no_attrs(line: &str) -> bool {
-    let [number, _, _, _, _, _, _, _, counter] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-        return false;
-    };
-    // An io_uring worker has no program counter, and shows whatever call it was started from.
-    counter != "0x0" && number.parse().is_ok_and(|number| ON_NAMES.contains(&number))
+    line.split(' ')
+        .next()
+        .and_then(|number| number.parse().ok())
+        .is_some_and(|number| ON_NAMES.contains(&number))
 }
 
 #[cfg(test)]
@@ -77,11 +84,12 @@ mod tests {
     #[test]
     fn only_calls_that_cannot_show_a_time_count_as_permission_checks() {
         let judge = |number: c_long, counter: u64| {
-            shows_no_attrs(&format!("{number} 0x1 0x2 0x3 0x4 0x5 0x6 0x7 {counter:#x}\n"))
+            let line = format!("{number} 0x1 0x2 0x3 0x4 0x5 0x6 0x7 {counter:#x}\n");
+            is_own_call(&line) && shows_no_attrs(&line)
         };
         assert!(judge(libc::SYS_renameat2, 8));
         assert!(!judge(libc::SYS_statx, 8));
         assert!(!judge(libc::SYS_renameat2, 0));
-        assert!(!shows_no_attrs("-1 0x7 0x8\n"));
+        assert!(!is_own_call("-1 0x7 0x8\n"));
     }
 }

@@ -18,7 +18,7 @@ use crate::files::Spot;
 use crate::mount::Mount;
 use crate::names::new_inode;
 use crate::sizes::StatReply;
-use crate::{attrs, kernel, purpose};
+use crate::{attrs, kernel};
 
 fn is_root(request: &Request) -> bool {
     request.uid() == Some(0)
@@ -114,10 +114,7 @@ impl Filesystem for Dispatcher {
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let thread = handle.is_none().then(|| request.pid());
         let reply = StatReply { reply, sizes: self.mount.sizes.clone(), node: ino, thread };
-        self.on_inode("stat", ino, reply, |mount, inode| {
-            let glance = mount.client.is_hot_directory(inode) && purpose::is_permission_check(request.pid());
-            mount.stat(inode, ino, glance)
-        });
+        self.on_inode("stat", ino, reply, |mount, inode| mount.stat(inode, ino, request.pid()));
     }
 
     fn setattr(

@@ -36,9 +36,14 @@ pub(super) struct Permit {
 }
 
 impl Client {
-    /// Whether this is a directory whose calls go to a combiner at present, so that even a stat is a round trip.
+    /// Whether an inode's calls go to a combiner at present, so that even a stat is a round trip.
+    pub fn is_hot(&self, inode: InodeId) -> bool {
+        self.engine().with_held(inode, |inode, _| Some(inode.is_hot())) == Some(true)
+    }
+
+    /// Whether this is a directory, and [hot](Self::is_hot).
     pub fn is_hot_directory(&self, inode: InodeId) -> bool {
-        inode.is_directory() && self.engine().with_held(inode, |inode, _| Some(inode.is_hot())) == Some(true)
+        inode.is_directory() && self.is_hot(inode)
     }
 
     /// Like [`stat`](Self::stat), but of a directory only the mode, owner and group are sure to be current.

@@ -59,6 +59,8 @@ pub struct Config {
     pub cache_bytes: usize,
     /// Once this many names have just gone in the order of their listing, the next get a head start.
     pub clearing_pace: usize,
+    /// If this many readers came to a directory just before, its files are first looked at through combiners.
+    pub rush_readers: u8,
 }
 
 impl Config {
@@ -75,6 +77,7 @@ impl Config {
             read_only: false,
             cache_bytes: 64 << 20,
             clearing_pace: 2,
+            rush_readers: 6,
         }
     }
 }

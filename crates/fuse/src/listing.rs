@@ -57,6 +57,9 @@ impl Mount {
             *room = room.checked_sub(LINE_BYTES + line.name.len().next_multiple_of(8))?;
             Some(line)
         });
+        if self.client.is_in_a_rush(dir) {
+            return Ok(fitting.map(|line| (line, None)).collect());
+        }
         Ok(join_all(fitting.map(|line| self.with_attrs(line))).await)
     }
 

@@ -285,6 +285,8 @@ pub struct Grant {
     pub head: Head,
     /// The oldest ticket that waits for this grant already.
     pub waiter: Option<OpId>,
+    /// How many readers have just had this lock, each soon after the one before.
+    pub rush: u8,
     /// The cells that the request asked for, at `standing.last`.
     pub cells: Option<(Range<u64>, Fragment)>,
 }

@@ -11,6 +11,7 @@ use sixfold_proto::time::Peak;
 use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, VolumeId};
 use sixfold_store::{Store, StoreError};
 
+use crate::gathering::Gathering;
 use crate::heal::Backlog;
 use crate::jobs::Job;
 use crate::locks::Queue;
@@ -45,6 +46,7 @@ pub(crate) struct Core {
     pub(crate) touched: BTreeSet<InodeId>,
     pub(crate) parked: BTreeMap<InodeId, Parked>,
     pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
+    pub(crate) gathering: Gathering,
     pub(crate) held_answers: Vec<HeldAnswer>,
     /// Inodes with records that the store had no room for.
     pub(crate) starved: BTreeSet<InodeId>,
@@ -78,6 +80,7 @@ impl Core {
             touched: BTreeSet::new(),
             parked: BTreeMap::new(),
             unsynced: FxHashMap::default(),
+            gathering: Gathering::default(),
             held_answers: Vec::new(),
             starved: BTreeSet::new(),
             backlog: Backlog::default(),
@@ -159,7 +162,8 @@ impl Core {
             self.backlog.note_damage(inode, stripes);
         }
         actions.append(&mut self.actions);
-        Ok(self.next_tick())
+        let is_gathering = self.now < self.gathering.until && self.store.positions().next().is_some();
+        Ok(if is_gathering { self.gathering.until.min(self.next_tick()) } else { self.next_tick() })
     }
 
     fn next_tick(&self) -> Instant {

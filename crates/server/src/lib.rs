@@ -7,6 +7,7 @@
 
 mod combiner;
 mod core;
+mod gathering;
 mod heal;
 mod jobs;
 mod locks;

@@ -30,6 +30,9 @@ pub(crate) struct Queue {
     waiters: BTreeMap<(OpId, LinkId), Asked>,
     conflicts: u8,
     conflict_at: Instant,
+    /// How many readers have been granted it, each within [`COOL_AFTER`] of the one before.
+    rush: u8,
+    granted_at: Instant,
     /// The inode has moved on without its holders' doing, and they have not been told.
     pub(crate) caught_up: bool,
 }
@@ -69,6 +72,11 @@ impl Queue {
         if let Some(holder) = self.holders.values_mut().next().filter(|holder| Some(holder.grant) == grant) {
             holder.unaccepted = holder.unaccepted.saturating_add_signed(change);
         }
+    }
+
+    fn note_grant(&mut self, mode: Mode, now: Instant) {
+        let goes_on = mode == Mode::Shared && now - self.granted_at < COOL_AFTER;
+        (self.rush, self.granted_at) = (if goes_on { self.rush.saturating_add(1) } else { 0 }, now);
     }
 
     fn admits(&self, mode: Mode) -> bool {
@@ -182,6 +190,7 @@ impl Core {
             }
             let Some(((_, link), mut asked)) = lock.waiters.pop_first() else { break };
             self.stats.grants += 1;
+            lock.note_grant(mode, self.now);
             self.stats.lock_waits.add_time(self.now - std::mem::replace(&mut asked.since, self.now));
             let grant = GrantId { boot: self.boot, serial: self.stats.grants };
             lock.holders.insert(link, Box::new(Holder { asked, grant, recalled: None, unaccepted: 0 }));
@@ -213,6 +222,7 @@ impl Core {
             let Some(holder) = lock.holders.get_mut(&link) else { continue };
             holder.recalled = waiter.map(|ticket| (ticket, self.now));
             let mut grant = self.describe(inode, holder.grant, waiter)?;
+            grant.rush = lock.rush;
             if let Some(needed) = holder.asked.request.cells.clone() {
                 self.add_cells(inode, &mut grant, needed)?;
             }
@@ -266,6 +276,6 @@ impl Core {
     fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<OpId>) -> Result<Box<Grant>> {
         let replica = self.store.replica(inode)?;
         let head = replica.pending.last().map_or(&replica.head, |record| &record.change.head).clone();
-        Ok(Box::new(Grant { id, standing: replica.standing, head, waiter, cells: None }))
+        Ok(Box::new(Grant { id, standing: replica.standing, head, waiter, rush: 0, cells: None }))
     }
 }

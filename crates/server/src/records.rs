@@ -150,6 +150,7 @@ impl Core {
         parked.remove(record.stamp);
         self.count_unaccepted(inode, &record, -1);
         self.stats.records_accepted += 1;
+        self.gathering.note_record(link, self.now);
         let reply = InodeReply::Accepted(record.stamp);
         self.log_synced(inode, Entry::Accept(record), Some((link, reply)))?;
         Ok(true)

@@ -29,6 +29,7 @@ const RARE_PATHS: &[&str] = &[
     "client.takeovers_on_four",
     "client.takeovers_undecided",
     "client.transactions_aborted",
+    "client.visited",
     "disk.empty",
     "disk.rollback",
     "server.barriers_learned",

@@ -30,6 +30,8 @@ pub(crate) struct Log {
     lengths: [u64; 2],
     /// The serial of the last entry.
     pub serial: u64,
+    /// Entries go on gathering, even though no frame is being written.
+    pub holds_frames: bool,
     gathering: Group,
     /// Who waits for the frame that is being written, if one is.
     writing: Option<Vec<Waiter>>,
@@ -64,6 +66,7 @@ impl Log {
             number: start.number,
             lengths,
             serial: 0,
+            holds_frames: false,
             gathering: Group::default(),
             writing: None,
             held: BTreeMap::new(),
@@ -133,7 +136,7 @@ impl Log {
     }
 
     pub(crate) fn poll_frame(&mut self, options: &Options) -> Option<Frame> {
-        if self.writing.is_some() || self.gathering.waiters.is_empty() {
+        if self.holds_frames || self.writing.is_some() || self.gathering.waiters.is_empty() {
             return None;
         }
         let Group { entries, waiters } = std::mem::take(&mut self.gathering);

@@ -57,6 +57,7 @@ impl Client {
         let found = self.entry(dir, &name).await?;
         self.leave_hint(dir, &name, found);
         let mut entry = found.ok_or(Error::NotFound)?;
+        self.engine().visit_if_rushed(dir, entry.inode);
         loop {
             match attrs(entry.inode).await {
                 // It may have been replaced, and deleted, since we looked.
@@ -79,6 +80,12 @@ impl Client {
             self.note_listing(dir);
         }
         Ok(listed)
+    }
+
+    /// Whether a crowd of clients began to read a directory together with this one. Nothing in it should then be
+    /// fetched on a mere guess, for they would all guess alike.
+    pub fn is_in_a_rush(&self, dir: InodeId) -> bool {
+        self.engine().is_in_a_rush(dir)
     }
 
     /// Makes a new inode of any kind, under a name that must be free.

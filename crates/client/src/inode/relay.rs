@@ -31,8 +31,13 @@ const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
 /// How long a combiner that has declined is passed over.
 const SHUN_FOR: Duration = Duration::from_secs(2);
 
+/// A lock costs as many messages as six relays, so a visitor that goes on to take one has wasted half as much.
+const VISITS: u8 = 3;
+
 #[derive(Default)]
 pub(super) struct Relays {
+    /// So many more looks go to the combiner before the lock is asked for, although the inode is not hot.
+    visits: u8,
     hot: bool,
     /// A combiner has called the inode quiet, so the next request for the lock is not polite.
     pub(super) insist: bool,
@@ -66,7 +71,17 @@ impl Relays {
 
 impl Inode {
     pub(crate) fn is_hot(&self) -> bool {
-        self.relays.hot
+        self.relays.hot || self.relays.visits > 0
+    }
+
+    /// Whether this client got the lock as one of a crowd of readers, as when a whole farm starts a job.
+    pub(crate) fn is_in_a_rush(&self, cx: &Context) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| tenure.rush >= cx.config.rush_readers)
+    }
+
+    /// Leaves the first few looks to the combiner, whose one lock and cache then serve the whole crowd.
+    pub(crate) fn begin_visits(&mut self) {
+        self.relays.visits = VISITS;
     }
 
     /// Whether the waiting calls could all go to a combiner.
@@ -108,13 +123,16 @@ impl Inode {
     }
 
     pub(super) fn relay(&mut self, cx: &mut Context) {
+        if self.relays.visits > 0 && (self.tenure.is_some() || self.queue.iter().any(Call::is_update)) {
+            self.relays.visits = 0;
+        }
         let is_stuck =
             |tenure: &Tenure| tenure.is_asking() && cx.is_overdue(QUEUE_FOR, self.id, tenure.asked_at);
         if self.tenure.as_deref().is_some_and(is_stuck) && self.can_relay(cx) {
             self.leave_queue(cx);
         }
         let idle = self.tenure.is_none() && !self.queue.is_empty() && cx.now >= self.retry_at;
-        let wanted = idle && (self.relays.forced || self.relays.hot && self.would_relay(cx));
+        let wanted = idle && (self.relays.forced || self.is_hot() && self.would_relay(cx));
         let Some(slot) = wanted.then(|| self.combiner(cx)).flatten() else { return };
         self.relays.forced = false;
         let combiner = &cx.sessions[self.id.set().server(slot)];
@@ -123,6 +141,7 @@ impl Inode {
         let confirmed = self.own_caller().confirmed;
         for mut call in self.queue.drain(..) {
             cx.stats.relayed += 1;
+            self.relays.visits = self.relays.visits.saturating_sub(1);
             if call.is_update() {
                 call.relayed_until = cx.now + SURELY_OVER;
             }
@@ -144,7 +163,7 @@ impl Inode {
         let Some(Sent { mut call, slot, at, .. }) = self.relays.sent.remove(&serial) else { return };
         match relayed {
             Relayed::Done { result, quiet } => {
-                (self.relays.hot, self.relays.insist) = (!quiet, quiet);
+                (self.relays.hot, self.relays.insist) = (!quiet, quiet && self.relays.visits == 0);
                 call.answer(cx, result);
             }
             Relayed::BelowFloor(floor) if !call.in_doubt => {

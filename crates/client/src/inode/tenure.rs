@@ -21,6 +21,8 @@ pub(super) struct Tenure {
     pub(super) recalled_at: Option<Instant>,
     /// Once recalled, it runs only the calls that arrived before this serial.
     pub(super) cutoff: Option<u64>,
+    /// The most readers that any server had seen come just before.
+    pub(super) rush: u8,
 }
 
 pub(super) enum Phase {
@@ -73,6 +75,7 @@ impl Tenure {
             asked_at: now,
             recalled_at: None,
             cutoff: None,
+            rush: 0,
         }
     }
 
@@ -98,7 +101,8 @@ impl Tenure {
     }
 
     pub(super) fn note_grant(&mut self, slot: usize, grant: Grant) {
-        let Grant { id, standing, head, waiter, cells } = grant;
+        let Grant { id, standing, head, waiter, rush, cells } = grant;
+        self.rush = self.rush.max(rush);
         self.seats[slot].held = Some(Held { id, standing, waiter });
         if let (Phase::Asking { heads, offers, .. }, false) = (&mut self.phase, standing.partial) {
             if heads.iter().all(|(stamp, _)| *stamp != standing.last) {

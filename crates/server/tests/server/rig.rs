@@ -10,7 +10,8 @@ use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Change, Record, Spare};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
-    BootId, ClientId, GrantId, InodeId, OpId, SET_SIZE, ServerId, Stamp, TenureId, VolumeId, WallTime,
+    BootId, ClientId, Clock, GrantId, InodeId, Instant, OpId, SET_SIZE, ServerId, Stamp, TenureId, VolumeId,
+    WallTime,
 };
 use sixfold_server::{Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
@@ -44,6 +45,10 @@ impl Rig {
         let mut rig = Self { server, clock, starting, asked: Vec::new() };
         rig.pass(2 * LEASE_MAX);
         rig
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.clock.now()
     }
 
     /// Runs the server until it has nothing more to say. Its peers keep their sessions going.

@@ -54,6 +54,11 @@ impl Store {
         Some(Job { storage: self.storage.clone(), work })
     }
 
+    /// While this is on, no frame is begun, so that more entries share the next.
+    pub fn hold_frames(&mut self, hold: bool) {
+        self.log.holds_frames = hold;
+    }
+
     /// Takes note of a finished job. A write that found the disk full is kept, and tried again later.
     pub fn handle_done(&mut self, Done { work, result }: Done) -> Result<()> {
         match result {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use super::{AS_NOBODY, may_switch_user, shell};
+use super::{AS_NOBODY, may_switch_user, shell, together};
 use crate::support::Cluster;
 
 /// Runs `work` while mounts 2 and 3 keep `dir` and `dir/log` hot.
@@ -67,4 +67,17 @@ fn a_stat_of_a_hot_inode_is_never_stale() {
             append(&cluster.path(1, "dir/log"));
         }
     });
+}
+
+#[test]
+fn files_that_a_crowd_reads_through_combiners_are_never_stale() {
+    const MOUNTS: usize = 10;
+    let cluster = Cluster::up(&format!("--sets 1 --mounts {MOUNTS}"));
+    fs::create_dir(cluster.path(0, "dir")).unwrap();
+    let path = |mount, file: usize| cluster.path(mount, &format!("dir/{file}"));
+    (0..20).for_each(|file| fs::write(path(0, file), "x").unwrap());
+    for (file, size) in (0..20).flat_map(|file| (2..6).map(move |size| (file, size))) {
+        together(MOUNTS, |mount| assert_eq!(fs::metadata(path(mount, file)).unwrap().len(), size - 1));
+        File::options().append(true).open(path(file % MOUNTS, file)).unwrap().write_all(b"x").unwrap();
+    }
 }

@@ -44,5 +44,5 @@ more, the `truncate` looks again before it answers.
 
 ## Result
 
-The same harsh test gave **0 old sizes in 159,376**. A `stat` of a file that has grown costs a hand-over to a thread and two more
+The same harsh test gave **0 old sizes in 159,376**, and none in 1,197,731 in a longer run. A `stat` of a file that has grown costs a hand-over to a thread and two more
 system calls, and the mount keeps about 80 bytes for each file that the kernel remembers. Other stats cost a lookup in a map.

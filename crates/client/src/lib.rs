@@ -24,8 +24,9 @@ pub mod takeover;
 mod tasks;
 mod waves;
 
-pub use crate::session::Timeout;
 pub use client::Client;
 pub use config::{Config, Locking};
 pub use fs::{NewInode, Open, Rename, Write};
+pub use inode::RELAY_OVER_AFTER;
+pub use session::Timeout;
 pub use stats::Stats;

@@ -14,6 +14,7 @@ mod listing;
 mod loans;
 mod meter;
 mod mount;
+mod mourner;
 mod names;
 mod nodes;
 mod paths;
@@ -37,6 +38,7 @@ use sixfold_net::Connection;
 use crate::dispatch::Dispatcher;
 use crate::loans::Borrower;
 pub use crate::meter::{Meter, Totals};
+use crate::mourner::Mourner;
 
 const DEVICE: &str = "/dev/fuse";
 
@@ -55,6 +57,8 @@ pub struct Options {
 pub enum MountError {
     #[error("{DEVICE} is missing; run `modprobe fuse`, or start the container with `--device {DEVICE}`")]
     NoDevice,
+    #[error("cannot start /bin/sh, which a mount needs: {0}")]
+    NoShell(io::Error),
     #[error("cannot mount on {at}: it is not a directory")]
     NotDirectory { at: PathBuf },
     #[error("cannot mount on {at}: {cause}")]
@@ -90,10 +94,11 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
     })?;
     borrower.attach(session.notifier(), &client);
-    let device = session.as_fd().try_clone_to_owned().map_err(refused)?;
-    sizes.attach(device.into(), session.notifier()).map_err(refused)?;
+    let device = || session.as_fd().try_clone_to_owned().map_err(refused);
+    sizes.attach(device()?.into(), session.notifier()).map_err(refused)?;
+    let mourner = Mourner::hire(device()?).map_err(MountError::NoShell)?;
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
-    Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter })
+    Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter, mourner })
 }
 
 /// A volume that is mounted. Dropping this unmounts it.
@@ -101,6 +106,7 @@ pub struct Mounted {
     session: BackgroundSession,
     unmounter: Unmounter,
     meter: Meter,
+    mourner: Mourner,
 }
 
 impl Mounted {
@@ -116,7 +122,7 @@ impl Mounted {
 
     /// Returns once the volume has been unmounted, by anyone, and its last file closed.
     pub fn wait(self) -> io::Result<()> {
-        self.session.join()
+        self.session.join().map(|()| self.mourner.dismiss())
     }
 }
 

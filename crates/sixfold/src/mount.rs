@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
@@ -15,6 +16,9 @@ use sixfold_proto::access::Role;
 use crate::allocator;
 use crate::metrics::{self, Page};
 use crate::process::{on_termination, say};
+
+/// A mount with no open files ends this soon after it is unmounted, and then leaves no process behind.
+const TIDY_WITHIN: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -65,7 +69,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     say(format_args!("Mounted at {at}."));
 
     // A signal does not wait for open files to be closed. They lose nothing: no write is ever held back.
-    let outcome = ended.recv()?.unwrap_or_else(|| unmounter.unmount());
+    let outcome = ended
+        .recv()?
+        .unwrap_or_else(|| unmounter.unmount().inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
     connection.close();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
 }

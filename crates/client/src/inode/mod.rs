@@ -41,6 +41,7 @@ pub(crate) use self::loan::LOAN_MAX;
 use self::loan::Loans;
 use self::patience::Trouble;
 use self::per_op::PerOp;
+pub use self::relay::RELAY_OVER_AFTER;
 use self::relay::Relays;
 pub(crate) use self::relay::START_WITHIN;
 use self::tenure::Tenure;

@@ -21,8 +21,8 @@ const RELAY_BYTES_MAX: usize = 256 << 10;
 /// How long a combiner may take to start a call. It outlasts a dead holder's lease, and with the time for
 /// which a stat may overtake the call's record it makes the 2.5 s that a dead client's change may come late.
 pub(crate) const START_WITHIN: Duration = Duration::from_millis(2400);
-/// By then the combiner's clock has passed the deadline, even if it runs slow.
-const SURELY_OVER: Duration = Duration::from_millis(3000);
+/// A relay can no longer start this long after it was sent. The combiner's clock has passed the deadline, even if it runs slow.
+pub const RELAY_OVER_AFTER: Duration = Duration::from_millis(3000);
 /// A combiner that answers pings but not this call is given up on.
 const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
 /// A client that has waited this long for a lock is in a queue where each saves one record in turn. It leaves
@@ -89,7 +89,7 @@ impl Inode {
         let relayable = |call: &Call| {
             call.bytes() <= RELAY_BYTES_MAX
                 && call.update() != Some(&Update::Settle)
-                && cx.now + SURELY_OVER < self.trouble.deadline(call, cx.now)
+                && cx.now + RELAY_OVER_AFTER < self.trouble.deadline(call, cx.now)
         };
         cx.config.locking == Locking::Combine
             && !(self.needs_takeover || self.id.is_side_lock())
@@ -143,7 +143,7 @@ impl Inode {
             cx.stats.relayed += 1;
             self.relays.visits = self.relays.visits.saturating_sub(1);
             if call.is_update() {
-                call.relayed_until = cx.now + SURELY_OVER;
+                call.relayed_until = cx.now + RELAY_OVER_AFTER;
             }
             let serial = cx.ids.serial();
             let relay = Relay {

@@ -2,8 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::thread;
+use std::time::Instant;
 
 use rustix::process::Signal;
+use sixfold_client::RELAY_OVER_AFTER;
 
 use super::cluster_for_load;
 use super::history::MOUNT_DIED;
@@ -59,4 +62,16 @@ fn a_holder_that_wakes_after_its_lease_trusts_nothing_that_it_had_cached() {
     assert!(cluster.path(0, "new").try_exists().unwrap());
     sleeper.write_all(b"after").unwrap();
     assert_eq!(fs::read_to_string(cluster.path(1, "log")).unwrap(), "before during after");
+}
+
+/// The simulator shows that nothing lands later than this.
+#[test]
+fn a_call_on_a_killed_mount_fails_only_once_it_can_no_longer_take_effect() {
+    let cluster = Cluster::up("--sets 1");
+    let mut log = File::create(cluster.path(0, "log")).unwrap();
+    cluster.pause(Node::Client(0));
+    let writer = thread::spawn(move || log.write_all(b"line").map_err(|_| Instant::now()));
+    let killed_at = Instant::now();
+    cluster.kill([Node::Client(0)]);
+    assert!(writer.join().unwrap().unwrap_err() - killed_at >= RELAY_OVER_AFTER);
 }

@@ -80,9 +80,7 @@ fn check_read(read: &Call, version: u64, calls: &[&Call]) -> Result<(), String> 
         |call: &&&Call| call.began > write.ended && call.confirmed().is_some_and(|seen| seen < version);
     match (write.error(), calls.iter().find(denies)) {
         (Some(Errno::ROFS), _) => Err(format!("shows the refused {write:?}")),
-        (Some(Errno::IO), Some(denial)) => {
-            Err(format!("shows a failed write that was absent for {denial:?}"))
-        }
+        (Some(_), Some(denial)) => Err(format!("shows a failed write that was absent for {denial:?}")),
         _ => Ok(()),
     }
 }
@@ -117,13 +115,14 @@ fn the_checks_catch_each_broken_promise() {
         };
         outcomes.iter().zip(0..).map(call).collect()
     };
-    let excused = [Errno::IO, Errno::ROFS];
+    let excused = [Errno::IO, Errno::ROFS, Errno::CONNABORTED];
     let sound = in_turn(&[Read(Ok(0)), Wrote(1, Ok(())), Wrote(2, Err(Errno::IO)), Read(Ok(2))]);
     assert_eq!(check(&sound, &excused), Ok(()));
     for (outcomes, complaint) in [
         (&[Wrote(1, Ok(())), Read(Ok(0))][..], "stale"),
         (&[Wrote(1, Err(Errno::IO)), Read(Ok(1)), Read(Ok(0))], "absent"),
         (&[Wrote(1, Err(Errno::IO)), Read(Ok(0)), Read(Ok(1))], "absent"),
+        (&[Wrote(1, Err(Errno::CONNABORTED)), Read(Ok(0)), Read(Ok(1))], "absent"),
         (&[Wrote(1, Err(Errno::ROFS)), Read(Ok(1))], "refused"),
         (&[Read(Ok(1)), Wrote(1, Ok(()))], "had not been written"),
         (&[Read(Err(Errno::NOENT))], "no excuse"),

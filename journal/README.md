@@ -9,6 +9,7 @@ the commits that they name, and are not rewritten when the code moves on.
 |---|---|
 | [takeover](takeover.md) | What a new holder does with a dead one's records, and why seals became barriers |
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
+| [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |
 | [handoff](handoff.md) | Why a recalled holder does not linger; records in flight; what spares cost |
 | [who-combines](who-combines.md) | A server or the holding client: both built, both timed |
 | [loans](loans.md) | What the kernel may remember, and the gap that this leaves |

@@ -32,7 +32,17 @@ pub(crate) struct Call {
     pub(crate) earlier: Option<Vec<OpId>>,
     /// Until this time a combiner may still start it, so it must not be reported as failed.
     pub(crate) relayed_until: Instant,
+    pub(crate) way: Way,
     origin: Origin,
+}
+
+/// Who should run a call.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Way {
+    /// This client, unless the inode is hot.
+    Any,
+    /// A combiner, as if it were hot. The next call goes there too.
+    Combiner,
 }
 
 enum Origin {
@@ -92,6 +102,7 @@ impl Call {
             blocked: false,
             earlier: None,
             relayed_until: Instant(0),
+            way: Way::Any,
             origin,
         }
     }

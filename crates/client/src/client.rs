@@ -11,6 +11,7 @@ use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId, SetId};
 
+use crate::call::Way;
 use crate::engine::Engine;
 use crate::fs::Local;
 use crate::tasks::Tasks;
@@ -124,10 +125,14 @@ impl Client {
         self.call(inode, Op::Look(look)).await
     }
 
-    /// Runs an operation, clearing away any abandoned transaction that blocks it.
     pub(crate) async fn call(&self, inode: InodeId, op: Op) -> Result<Outcome> {
+        self.call_by(Way::Any, inode, op).await
+    }
+
+    /// Runs an operation, clearing away any abandoned transaction that blocks it.
+    pub(crate) async fn call_by(&self, way: Way, inode: InodeId, op: Op) -> Result<Outcome> {
         loop {
-            match self.call_once(inode, op.clone()).await? {
+            match self.call_once_by(way, inode, op.clone()).await? {
                 Outcome::Blocked(intent) => {
                     if let Some(outcome) = self.get_past(inode, *intent, &op).await? {
                         return Ok(outcome);
@@ -139,10 +144,14 @@ impl Client {
     }
 
     pub(crate) async fn call_once(&self, inode: InodeId, op: Op) -> Result<Outcome> {
+        self.call_once_by(Way::Any, inode, op).await
+    }
+
+    async fn call_once_by(&self, way: Way, inode: InodeId, op: Op) -> Result<Outcome> {
         if !self.engine().hold_back(inode, &op).is_zero() {
             self.hold_back(inode, &op).await;
         }
-        let answer = self.engine().submit(inode, op);
+        let answer = self.engine().submit(inode, op, way);
         answered(answer).await
     }
 

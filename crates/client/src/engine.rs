@@ -15,7 +15,7 @@ use sixfold_proto::op::{Op, Outcome, Update};
 use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
 use self::forget::IDLE_AFTER;
-use crate::call::Call;
+use crate::call::{Call, Way};
 use crate::ids::Ids;
 use crate::inode::{Context, Inode};
 use crate::pins::Pins;
@@ -96,8 +96,9 @@ impl Engine {
     /// The longest that an operation should wait before it adds to an overload. One that ends a transaction
     /// does not, for others may be waiting for it. Nor does a look that the cache can probably answer.
     pub(crate) fn hold_back(&self, id: InodeId, op: &Op) -> Duration {
-        use Update::{Commit, Decide, Forget, Resolve};
+        use Update::{Commit, Decide, Forget, Intend, Resolve};
         let is_exempt = || match op {
+            Op::Update(Intend(intent), _) => intent.is_vote(),
             Op::Update(update, _) => matches!(update, Commit(..) | Decide(_) | Resolve(..) | Forget(_)),
             Op::Look(_) | Op::Supposing(..) => self.inodes.get(&id).is_some_and(|inode| inode.is_ours()),
         };
@@ -105,14 +106,19 @@ impl Engine {
         if pause.is_zero() || is_exempt() { Duration::ZERO } else { pause }
     }
 
-    pub(crate) fn submit(&mut self, id: InodeId, op: Op) -> oneshot::Receiver<Result<Outcome>> {
+    pub(crate) fn submit(&mut self, id: InodeId, op: Op, way: Way) -> oneshot::Receiver<Result<Outcome>> {
         let mut cx = self.shared.context();
-        let (call, answer) = Call::own(&mut cx, op);
+        let (mut call, answer) = Call::own(&mut cx, op);
         if cx.config.read_only && call.is_update() {
             call.answer(&mut cx, Err(Error::NotPermitted));
         } else {
             cx.stats.calls += 1;
-            self.touch(id).0.submit(call);
+            call.way = way;
+            let (inode, mut cx) = self.touch(id);
+            if way == Way::Combiner {
+                inode.leave_to_combiner(&mut cx);
+            }
+            inode.submit(call);
         }
         answer
     }
@@ -120,12 +126,6 @@ impl Engine {
     pub(crate) fn combine(&mut self, link: LinkId, id: InodeId, relay: Relay) {
         let (inode, mut cx) = self.touch(id);
         inode.submit_for_guest(&mut cx, link, relay);
-    }
-
-    /// Treats an inode as hot, until a combiner says otherwise.
-    pub(crate) fn leave_to_combiner(&mut self, id: InodeId) {
-        let (inode, mut cx) = self.touch(id);
-        inode.leave_to_combiner(&mut cx);
     }
 
     pub(crate) fn is_in_a_rush(&mut self, dir: InodeId) -> bool {

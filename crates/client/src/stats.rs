@@ -69,6 +69,8 @@ counts! {
     repeats_stopped,
     /// Renames that lost a race for a name, and waited their turn for it.
     bids,
+    /// Renames that were put to the vote of their two directories.
+    votes,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,
     /// Unlinks whose intent had been laid beforehand.

@@ -23,8 +23,9 @@ fn main() -> ExitCode {
 fn search_all() -> Result<(), Counterexample> {
     run(Relay { combiners: 4, flaw: None })?;
     for impatient in [false, true] {
-        run(Names { clients: 3, moves_only: false, impatient, flaw: None })?;
+        run(Names { clients: 3, voting: 0, moves_only: false, impatient, flaw: None })?;
     }
+    run(Names { clients: 3, voting: 3, moves_only: true, impatient: false, flaw: None })?;
     let rollback = Records { rollback: true, ..Records::default() };
     run(Records { writes: 3, takeovers: 1, ..Records::default() })?;
     run(Records { writes: 1, takeovers: 3, ..Records::default() })?;

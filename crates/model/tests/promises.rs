@@ -130,13 +130,13 @@ fn every_rule_about_relaying_is_needed() {
 
 #[test]
 fn transactions_are_atomic_whoever_crashes_or_interferes() {
-    holds(Names { clients: 2, moves_only: false, impatient: true, flaw: None });
+    holds(Names { clients: 2, voting: 2, moves_only: false, impatient: true, flaw: None });
 }
 
 #[test]
 fn transactions_never_deadlock() {
-    holds(Names { clients: 2, moves_only: false, impatient: false, flaw: None });
-    holds(Names { clients: 3, moves_only: true, impatient: false, flaw: None });
+    holds(Names { clients: 2, voting: 2, moves_only: false, impatient: false, flaw: None });
+    holds(Names { clients: 3, voting: 0, moves_only: true, impatient: false, flaw: None });
 }
 
 #[test]
@@ -151,11 +151,13 @@ fn every_rule_about_transactions_is_needed() {
         (NoFence, true, ATOMIC),
         (ForgetEarly, true, ATOMIC),
         (NoOrder, false, NO_DEADLOCK),
+        (OneVoteDecides, true, ATOMIC),
+        (VoteWaits, false, NO_DEADLOCK),
     ] {
-        breaks(Names { clients: 2, moves_only: false, impatient, flaw: Some(flaw) }, promise);
+        breaks(Names { clients: 2, voting: 2, moves_only: false, impatient, flaw: Some(flaw) }, promise);
     }
     breaks(
-        Names { clients: 3, moves_only: true, impatient: false, flaw: Some(GiveWayToOwnMove) },
+        Names { clients: 3, voting: 0, moves_only: true, impatient: false, flaw: Some(GiveWayToOwnMove) },
         NO_LIVELOCK,
     );
 }

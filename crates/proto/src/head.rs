@@ -148,6 +148,13 @@ pub enum Edit {
     Bid(Name),
     /// Changes nothing, but counts as outdated while there is a bid for this name.
     HeedBids(Name),
+    /// Makes the intent count as this directory's half of the commit.
+    Vote {
+        /// Which of its client's pegs remembers that, once the intent has been carried out.
+        peg: u32,
+        /// What hangs there.
+        commit: Commit,
+    },
 }
 
 /// Edits that have been checked and are kept possible, but happen only if their transaction commits.
@@ -155,10 +162,17 @@ pub enum Edit {
 pub struct Intent {
     /// The transaction.
     pub tx: OpId,
-    /// The inode whose head decides it.
-    pub decider: InodeId,
+    /// The inode on which it commits, or the two that vote on it.
+    pub deciders: Vec<InodeId>,
     /// What is to happen here.
     pub edits: Vec<Edit>,
+}
+
+impl Intent {
+    /// Whether it is one of the two that together commit their transaction.
+    pub fn is_vote(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::Vote { .. }))
+    }
 }
 
 /// The proof that a transaction committed.

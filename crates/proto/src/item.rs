@@ -41,6 +41,8 @@ pub enum Family {
     Target,
     /// Each client's recent operations and their outcomes.
     Receipt,
+    /// For each client, the last few commits that this directory voted for.
+    Peg,
 }
 
 impl Family {
@@ -83,6 +85,16 @@ impl Key {
     /// The key of a client's receipts.
     pub fn receipt(client: ClientId) -> Self {
         Family::Receipt.key(&client.0.to_be_bytes())
+    }
+
+    /// The key of one of a client's pegs.
+    pub fn peg(client: ClientId, number: u32) -> Self {
+        Family::Peg.key(&[&client.0.to_be_bytes()[..], &number.to_be_bytes()].concat())
+    }
+
+    /// The keys of all of a client's pegs.
+    pub fn pegs(client: ClientId) -> Range<Key> {
+        Self::peg(client, 0)..Self::peg(client, u32::MAX).next()
     }
 
     /// The key without its family.

@@ -85,7 +85,7 @@ pub enum Update {
     Intend(Intent),
     /// Checks and makes a transaction's last edits. This alone decides it.
     Commit(Commit, Vec<Edit>),
-    /// Gives [`Outcome::Committed`], and if the transaction has not committed, sees that it never will.
+    /// Gives [`Outcome::Committed`], and if the transaction has no commit or vote here, sees that it never will.
     Decide(OpId),
     /// Carries out a transaction's intent if it committed, or else drops it.
     Resolve(OpId, bool),
@@ -99,7 +99,7 @@ pub enum Update {
     Permit,
     /// Changes nothing, but needs the lock to itself for a moment.
     Hold,
-    /// Throws away old receipts.
+    /// Throws away old receipts, and clears old pegs.
     Prune,
     /// Changes nothing, but goes through a takeover, which clears away whatever a dead holder left.
     Settle,
@@ -162,7 +162,7 @@ pub enum Outcome {
     Names(Vec<Name>),
     /// A file lock that is in the way.
     Conflict(FileLock),
-    /// Whether a transaction committed.
+    /// Whether a transaction committed, as far as this inode decides that.
     Committed(bool),
     /// Nothing was done, because a name no longer leads where the transaction thought.
     Outdated,
@@ -170,7 +170,7 @@ pub enum Outcome {
     Fenced(WallTime),
     /// Nothing was done, because this many permits have been given, and some may still stand.
     Permits(u64),
-    /// Nothing was done, because this intent has been in the way for too long.
+    /// Nothing was done, because this intent has been in the way for too long, or in the way of a vote.
     Blocked(Box<Intent>),
 }
 

@@ -47,9 +47,15 @@ impl Place {
         vec![self.letter].into()
     }
 
-    /// Whether this update of `inode` commits an edit of this name, or an intent on its directory.
+    /// Whether this update of `inode` commits, or votes for, an edit of this name, or an intent on its directory.
     fn is_committed_by(self, inode: InodeId, update: &Update) -> bool {
-        let Update::Commit(commit, edits) = update else { return false };
+        let (commit, edits) = match update {
+            Update::Commit(commit, edits) => (commit, edits),
+            Update::Intend(intent) if let Some(Edit::Vote { commit, .. }) = intent.edits.last() => {
+                (commit, &intent.edits)
+            }
+            _ => return false,
+        };
         let is_edited = |edit: &Edit| matches!(edit, Edit::Name { name, .. } if *name == self.name());
         commit.others.contains(&self.dir.inode) || inode == self.dir.inode && edits.iter().any(is_edited)
     }
@@ -144,7 +150,7 @@ impl Call {
         )
     }
 
-    /// Whether this is the update with which the call takes effect. Intents alone change nothing.
+    /// Whether this is the update with which the call takes effect. Intents alone change nothing, unless they are votes.
     pub(crate) fn is_decided_by(&self, inode: InodeId, update: &Update) -> bool {
         let commits = |places: &[&Place]| places.iter().all(|place| place.is_committed_by(inode, update));
         let fits = match (self, update) {
@@ -297,7 +303,12 @@ mod tests {
         let commit = Update::Commit(Commit { tx, others: Vec::new() }, edits.clone());
         let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
         assert!(unlink(b'a').is_decided_by(root, &commit));
+        let vote = Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } };
+        let vote = Update::Intend(Intent { tx, deciders: vec![root], edits: vec![edits[0].clone(), vote] });
+        assert!(unlink(b'a').is_decided_by(root, &vote) && !unlink(b'b').is_decided_by(root, &vote));
         assert!(!unlink(b'b').is_decided_by(root, &commit));
-        assert!(!unlink(b'a').is_decided_by(root, &Update::Intend(Intent { tx, decider: root, edits })));
+        assert!(
+            !unlink(b'a').is_decided_by(root, &Update::Intend(Intent { tx, deciders: vec![root], edits }))
+        );
     }
 }

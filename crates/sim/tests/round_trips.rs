@@ -349,3 +349,40 @@ fn race_to_replace(clients: usize) {
         assert!(waits.all(|others| others.len() <= 2 * RACERS), "{racer} starves: {winners:?}");
     }
 }
+
+/// Moves a file from one new directory to another, and returns the directories and the rounds that it took.
+fn move_between_directories(world: &mut Lockstep) -> ([InodeId; 2], Vec<Round>) {
+    let [from, to] =
+        ["from", "to"].map(|name| world.create_kind(InodeId::ROOT, name.into(), Kind::Directory));
+    world.file = world.create_kind(from, NAME, Kind::File);
+    world.pass(LEASE_MAX);
+    world.call(0, async move |client, _| client.entry(to, &NAME).await).0.unwrap();
+    let rename =
+        async move |client: Client, _| client.rename(from, NAME, to, NAME, Rename::Replace).await.unwrap();
+    ([from, to], world.call(0, rename).1)
+}
+
+#[test]
+fn under_kept_locks_a_move_between_directories_is_one_round_trip() {
+    let (_, rounds) = move_between_directories(&mut Lockstep::new(Locking::Combine));
+    assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
+}
+
+#[test]
+fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_intent() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let ([from, to], _) = move_between_directories(&mut world);
+    // The mover dies before it has resolved either vote.
+    world.clients[0] = Client::new(Config::new(VOLUME, 1, ClientId(3)), world.time.clone());
+    world.pass(2 * LEASE_MAX);
+    let delete = async move |client: Client, _| {
+        assert_eq!(client.entry(from, &NAME).await, Ok(None));
+        client.rmdir(InodeId::ROOT, "from".into()).await.unwrap();
+        assert_eq!(client.stat(from).await.unwrap().links, 0);
+        client.update(from, Update::Reap).await.unwrap();
+        client.lookup(to, NAME).await.map(|(inode, _)| inode)
+    };
+    // It waits out two intents.
+    world.round_takes = 10 * ROUND;
+    assert_eq!(world.call(1, delete).0, Ok(world.file));
+}

@@ -30,6 +30,7 @@ const RARE_PATHS: &[&str] = &[
     "client.takeovers_undecided",
     "client.transactions_aborted",
     "client.visited",
+    "client.votes",
     "disk.empty",
     "disk.rollback",
     "server.barriers_learned",

@@ -7,6 +7,7 @@ mod file;
 mod file_lock;
 mod names;
 mod receipt;
+mod verdict;
 mod xattr;
 
 use std::ops::Range;
@@ -96,12 +97,15 @@ impl View<'_> {
             Err(Stop::Missing) => return Tried::Waiting,
             Err(Stop::Blocked(intent)) => {
                 let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
-                let sets = [self.inode.set(), intent.decider.set()];
-                // A look can get past an intent that nobody is able to resolve, so it does not wait.
-                let worth_waiting =
-                    call.is_update() || sets.iter().all(|&set| sessions.has_quorum(set, Mode::Exclusive));
-                let is_overdue = |&set| sessions.is_overdue(INTENT_PATIENCE, set, since, self.now);
-                if worth_waiting && !sets.iter().all(is_overdue) {
+                let sets = || intent.deciders.iter().chain([&self.inode]).map(|inode| inode.set());
+                let worth_waiting = match call.update() {
+                    Some(Update::Intend(own)) => !own.is_vote(),
+                    Some(_) => true,
+                    // A look can get past an intent that nobody is able to resolve, so it does not wait.
+                    None => sets().all(|set| sessions.has_quorum(set, Mode::Exclusive)),
+                };
+                let is_overdue = |set| sessions.is_overdue(INTENT_PATIENCE, set, since, self.now);
+                if worth_waiting && !sets().all(is_overdue) {
                     (call.blocker, call.blocked) = (Some((intent.tx, since)), true);
                     return Tried::Waiting;
                 }
@@ -134,7 +138,7 @@ impl View<'_> {
             Look::Xattrs => Outcome::Names(self.xattr_names()?),
             Look::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
             Look::Turn(bid) => self.wait_for_turn(*bid)?,
-            Look::Committed(tx) => Outcome::Committed(self.has_committed(*tx)),
+            Look::Committed(tx) => Outcome::Committed(self.has_committed(*tx)?),
         })
     }
 
@@ -150,13 +154,13 @@ impl View<'_> {
             Update::FreeAllFileLocks(client) => Ok(self.free_all_file_locks(*client)),
             Update::Intend(intent) => self.intend(intent),
             Update::Commit(commit, edits) => self.commit(commit, edits),
-            Update::Decide(tx) => Ok(self.decide(*tx)),
+            Update::Decide(tx) => self.decide(*tx),
             Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
             Update::Forget(txs) => Ok(self.forget(txs)),
             Update::Permit => self.permit(),
             Update::Reserve => self.reserve(),
             Update::Reap if self.cache.is_blank() => Ok(Outcome::Done),
-            Update::Reap => Ok(self.reap()),
+            Update::Reap => self.reap(),
             Update::Prune => self.prune(),
             Update::Hold | Update::Settle => Ok(Outcome::Done),
         }

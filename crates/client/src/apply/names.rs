@@ -18,7 +18,7 @@ const LINKS_MAX: u32 = 65_000;
 /// Whether a look must know if this edit happens.
 pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
     match (look, edit) {
-        (_, Edit::Bid(_) | Edit::HeedBids(_)) => false,
+        _ if changes_nothing(edit) => false,
         (Look::Lookup(wanted), Edit::Name { name, .. }) => wanted == name,
         (Look::List(_), Edit::Name { .. }) => true,
         (Look::Stat, Edit::Name { from, to, .. }) => subdirectories(from) != subdirectories(to),
@@ -30,10 +30,15 @@ pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
 fn conflict(a: &Edit, b: &Edit) -> bool {
     match (a, b) {
         (Edit::Name { name: a, .. }, Edit::Name { name: b, .. }) => a == b,
-        (Edit::Bid(_) | Edit::HeedBids(_), _) | (_, Edit::Bid(_) | Edit::HeedBids(_)) => false,
+        _ if changes_nothing(a) || changes_nothing(b) => false,
         (Edit::Name { .. }, Edit::Parent(_)) | (Edit::Parent(_), Edit::Name { .. }) => false,
         _ => true,
     }
+}
+
+/// Whether an edit leaves alone all that programs can see.
+fn changes_nothing(edit: &Edit) -> bool {
+    matches!(edit, Edit::Bid(_) | Edit::HeedBids(_) | Edit::Vote { .. })
 }
 
 fn subdirectories(entry: &Option<Entry>) -> u32 {
@@ -74,6 +79,9 @@ impl View<'_> {
     }
 
     pub(super) fn intend(&mut self, intent: &Intent) -> Step<Outcome> {
+        if intent.is_vote() && intent.tx.time <= self.cache.head.fence {
+            return Ok(Outcome::Fenced(self.cache.head.fence));
+        }
         if !self.check(&intent.edits)? {
             return Ok(Outcome::Outdated);
         }
@@ -106,10 +114,6 @@ impl View<'_> {
         ahead.map_or(Ok(Outcome::Done), |intent| Err(Stop::Blocked(Box::new(intent.clone()))))
     }
 
-    pub(super) fn has_committed(&self, tx: OpId) -> bool {
-        self.cache.head.commits.iter().any(|commit| commit.tx == tx)
-    }
-
     /// Resolves intents in a copy of the cache, and looks at that.
     ///
     /// The caller asks until it gets one answer twice, so a ctime must not come from the present.
@@ -127,32 +131,14 @@ impl View<'_> {
         if let Err(Stop::Blocked(intent)) = step { Ok(Outcome::Blocked(intent)) } else { step }
     }
 
-    pub(super) fn decide(&mut self, tx: OpId) -> Outcome {
-        let head = &self.cache.head;
-        let committed = self.has_committed(tx);
-        // A commit may be waiting here for the inode's own birth to be resolved.
-        let may_commit = matches!(head.life, Life::Alive(_)) || !head.intents.is_empty();
-        if !committed && head.fence < tx.time && may_commit {
-            self.head_mut().fence = tx.time;
-        }
-        Outcome::Committed(committed)
-    }
-
     pub(super) fn resolve(&mut self, tx: OpId, committed: bool) -> Outcome {
         if let Some(index) = self.cache.head.intents.iter().position(|intent| intent.tx == tx) {
             let intent = self.head_mut().intents.remove(index);
             if committed {
                 intent.edits.iter().for_each(|edit| self.make(edit));
             } else if self.cache.head.life == Life::Unborn {
-                self.reap();
+                self.end_life();
             }
-        }
-        Outcome::Done
-    }
-
-    pub(super) fn forget(&mut self, txs: &[OpId]) -> Outcome {
-        if self.cache.head.commits.iter().any(|commit| txs.contains(&commit.tx)) {
-            self.head_mut().commits.retain(|commit| !txs.contains(&commit.tx));
         }
         Outcome::Done
     }
@@ -163,13 +149,19 @@ impl View<'_> {
         Ok(Outcome::Number(self.store_attrs(Attrs { size: attrs.size + 1, ..attrs }).size))
     }
 
-    pub(super) fn reap(&mut self) -> Outcome {
-        let head = &self.cache.head;
-        let nameless = matches!(head.life, Life::Unborn | Life::Alive(Attrs { links: 0, .. }));
-        if nameless && head.intents.is_empty() && head.commits.is_empty() {
+    pub(super) fn reap(&mut self) -> Step<Outcome> {
+        if matches!(self.cache.head.life, Life::Unborn | Life::Alive(Attrs { links: 0, .. })) {
+            self.clear_pegs(WallTime(i128::MAX))?;
+            self.end_life();
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// It does nothing while a transaction may still need the inode.
+    fn end_life(&mut self) {
+        if self.cache.head.intents.is_empty() && self.cache.head.commits.is_empty() {
             *self.head_mut() = Head { life: Life::Gone, ..Head::default() };
         }
-        Outcome::Done
     }
 
     fn directory(&self) -> Step<Attrs> {
@@ -240,6 +232,7 @@ impl View<'_> {
             (Edit::Parent(parent), Life::Alive(attrs)) => {
                 _ = self.store_attrs(Attrs { parent: *parent, ..attrs })
             }
+            (Edit::Vote { peg, commit }, _) => self.hang(*peg, commit),
             (Edit::Bid(_) | Edit::HeedBids(_), _) | (_, Life::Unborn | Life::Gone) => {}
         }
     }
@@ -255,7 +248,7 @@ mod tests {
     #[test]
     fn a_stat_past_a_committed_intent_gives_one_answer_at_any_time() {
         let tx = OpId { time: WallTime(2), client: ClientId::default() };
-        let intents = vec![Intent { tx, decider: InodeId::VOLUME, edits: vec![Edit::Link] }];
+        let intents = vec![Intent { tx, deciders: vec![InodeId::VOLUME], edits: vec![Edit::Link] }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
         let mut cache = Cache::new(Stamp::ZERO, Head { life, intents, ..Head::default() });
         let [first, second] = [WallTime(3), WallTime(4)].map(|wall| {

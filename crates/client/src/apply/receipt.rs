@@ -93,7 +93,9 @@ impl View<'_> {
 
     pub(super) fn prune(&mut self) -> Step<Outcome> {
         let before = WallTime(self.wall.0 - KEPT_FOR.as_nanos() as i128);
-        for (key, _) in self.items(Family::Receipt.keys(), usize::MAX)? {
+        let receipts = self.items(Family::Receipt.keys(), usize::MAX)?;
+        self.clear_pegs(before)?;
+        for (key, _) in receipts {
             let latest = self.receipt(&key).latest();
             if latest < before {
                 self.head_mut().floor = self.cache.head.floor.max(latest);

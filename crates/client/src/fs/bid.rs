@@ -21,7 +21,7 @@ impl Client {
     /// Joins the queue for a name, and waits for its turn.
     pub(super) async fn bid(&self, dir: InodeId, name: Name, bid: OpId) -> Result<()> {
         self.engine().shared.stats.bids += 1;
-        let intent = Intent { tx: bid, decider: dir, edits: vec![Edit::Bid(name)] };
+        let intent = Intent { tx: bid, deciders: vec![dir], edits: vec![Edit::Bid(name)] };
         self.update(dir, Update::Intend(intent)).await.map_err(nothing_changed).map_err(not_found_if_gone)?;
         self.look(dir, Look::Turn(bid)).await.map(drop).map_err(not_found_if_gone)
     }

@@ -129,7 +129,7 @@ impl Client {
             Entry::Occupied(_) => return,
         };
         self.spawn(async move {
-            let intend = Update::Intend(Intent { tx, decider: dir, edits: vec![Edit::Unlink] });
+            let intend = Update::Intend(Intent { tx, deciders: vec![dir], edits: vec![Edit::Unlink] });
             let is_laid = client.update(file, intend).await == Ok(Outcome::Done);
             if let Some(say_laid) = is_laid.then_some(say_laid) {
                 _ = say_laid.send(());

@@ -2,7 +2,7 @@
 //!
 //! `file` and `file_lock` need one inode each. `names` and `rename` change several in a `transaction`, where
 //! `ancestry` keeps moves from making a loop and `bid` makes rivals take turns. The rest only save round
-//! trips: `hints`, `clearing`, `loan` and `permit`.
+//! trips: `vote`, `hints`, `clearing`, `loan` and `permit`.
 
 mod ancestry;
 mod bid;
@@ -15,6 +15,7 @@ mod names;
 mod permit;
 mod rename;
 mod transaction;
+mod vote;
 
 use std::ops::Range;
 
@@ -33,8 +34,10 @@ pub(crate) struct Local {
     file_locks: parking_lot::Mutex<file_lock::Held>,
     clearing: parking_lot::Mutex<clearing::Clearing>,
     hints: parking_lot::Mutex<hints::Hints>,
+    guesses: parking_lot::Mutex<hints::Guesses>,
     familiar: parking_lot::Mutex<loan::Familiar>,
     permits: parking_lot::Mutex<permit::Permits>,
+    pegs: parking_lot::Mutex<vote::Pegs>,
 }
 
 /// Takes the expected kind of [`Outcome`] apart.

@@ -1,6 +1,9 @@
 //! Looking names up, and making and removing them.
 
+use std::pin::pin;
+
 use bytes::Bytes;
+use futures::future::{maybe_done, poll_immediate};
 use sixfold_proto::head::{Attrs, Edit, Kind};
 use sixfold_proto::item::{Entry, Name};
 use sixfold_proto::message::Mode;
@@ -54,9 +57,19 @@ impl Client {
     where
         F: Future<Output = Result<Attrs>>,
     {
+        let guess = self.take_guess(dir, &name);
+        let mut early = pin!(maybe_done(async { attrs(guess?).await.ok() }));
+        poll_immediate(&mut early).await;
         let found = self.entry(dir, &name).await?;
         self.leave_hint(dir, &name, found);
         let mut entry = found.ok_or(Error::NotFound)?;
+        if guess == Some(entry.inode) {
+            self.leave_guess(dir, &name, entry.inode);
+            early.as_mut().await;
+            if let Some(attrs) = early.take_output().flatten() {
+                return Ok((entry.inode, attrs));
+            }
+        }
         self.engine().visit_if_rushed(dir, entry.inode);
         loop {
             match attrs(entry.inode).await {

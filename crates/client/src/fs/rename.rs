@@ -3,12 +3,13 @@
 use futures::future::{join, join_all, try_join};
 use sixfold_proto::head::{Edit, Kind};
 use sixfold_proto::item::{Entry, Name};
-use sixfold_proto::op::{SetAttrs, Update};
+use sixfold_proto::op::{Op, SetAttrs, Update};
 use sixfold_proto::{Error, InodeId, OpId, Result};
 
 use super::names::{check_kind, check_name, may_be_outdated, not_found_if_gone};
 use super::transaction::Transaction;
 use crate::Client;
+use crate::call::Way;
 
 /// What a rename does if the new name is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,22 +115,17 @@ impl Client {
         directories.for_each(|(entry, from, to)| transaction.move_directory(entry.inode, from, to));
 
         // Anything else that moves changes only its ctime, which need not wait for the commit.
-        let is_hot = self.is_hot_directory(from.dir) || self.is_hot_directory(to.dir);
-        let ctimes = moves.iter().map(|(entry, ..)| self.update_ctime(entry.inode, is_hot));
-        join(self.transact(&transaction), join_all(ctimes)).await.0
-    }
-
-    /// A hot directory makes the rename wait for a combiner anyway. Then the file's combiner may as well
-    /// do this, which takes one message instead of six, and no lock.
-    async fn update_ctime(&self, inode: InodeId, by_combiner: bool) {
-        if by_combiner {
-            self.engine().leave_to_combiner(inode);
+        let is_hot = self.is_hot(from.dir) || self.is_hot(to.dir);
+        // A hot directory makes the rename wait for a combiner anyway. Then the file's combiner may as well
+        // do this, which takes one message instead of six, and no lock.
+        let way = if is_hot { Way::Combiner } else { Way::Any };
+        let touch = Op::Update(Update::SetAttrs(SetAttrs::default()), Vec::new());
+        let ctimes = moves.iter().map(|(entry, ..)| self.call_by(way, entry.inode, touch.clone()));
+        let is_done = join(self.transact(&transaction), join_all(ctimes)).await.0?;
+        if is_done && is_hot && moved.kind != Kind::Directory {
+            self.leave_guess(to.dir, &to.name, moved.inode);
         }
-        _ = self.update(inode, Update::SetAttrs(SetAttrs::default())).await;
-        // The combiner has probably called the file quiet, and the next look would take its lock back.
-        if by_combiner {
-            self.engine().leave_to_combiner(inode);
-        }
+        Ok(is_done)
     }
 
     /// Whether both names are as seen at one moment. Looking again would not show that, since between

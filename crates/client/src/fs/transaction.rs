@@ -6,10 +6,11 @@
 //!
 //! If its client dies, whoever meets an intent asks the last inode what was decided, and carries
 //! that out. So every step but the commit may be repeated or left undone.
+//!
+//! Where there are two directories, the first try puts their [`vote`](super::vote) in the place of the commit.
 
 use std::collections::BTreeMap;
 
-use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use sixfold_proto::head::{Commit, Edit, Intent};
 use sixfold_proto::message::Mode;
@@ -18,6 +19,7 @@ use sixfold_proto::{Error, InodeId, OpId, Result};
 
 use super::names::nothing_changed;
 use super::take;
+use super::vote::Voters;
 use crate::Client;
 
 /// The one order of inodes: by rank, then by id.
@@ -63,6 +65,15 @@ impl Transaction {
         }
     }
 
+    /// Each inode with its edits, in the one order.
+    pub(super) fn parts(&self) -> impl Iterator<Item = (InodeId, &[Edit])> {
+        self.edits.iter().map(|((_, inode), edits)| (*inode, &edits[..]))
+    }
+
+    pub(super) fn edits_of(&self, inode: InodeId) -> Vec<Edit> {
+        self.parts().filter(|(other, _)| *other == inode).flat_map(|(_, edits)| edits).cloned().collect()
+    }
+
     fn decider(&self) -> InodeId {
         self.edits.keys().next_back().map_or(InodeId::VOLUME, |(_, inode)| *inode)
     }
@@ -76,20 +87,18 @@ impl Client {
             tries += 1;
             let tx =
                 transaction.head_start.filter(|_| tries == 1).unwrap_or_else(|| self.new_transaction_id());
+            let voters = (tries == 1).then(|| self.find_voters(transaction)).flatten();
             let mut others = Vec::new();
-            let outcome = self.attempt(transaction, tx, &mut others).await;
-            let decider = transaction.decider();
+            let outcome = self.attempt(transaction, tx, voters, &mut others).await;
             let committed = matches!(outcome, Ok(Attempt::Ended(Outcome::Done)));
             // If the commit itself is in doubt, the intents stay for those who can reach its inode.
-            if !others.is_empty() && !matches!(outcome, Err(Error::Unknown { .. })) {
-                let client = self.clone();
-                self.spawn(
-                    async move { _ = client.conclude(decider, Commit { tx, others }, committed).await },
-                );
+            if !matches!(outcome, Err(Error::Unknown { .. })) {
+                self.conclude_later(transaction.decider(), voters, Commit { tx, others }, committed);
             }
             match outcome {
                 Ok(Attempt::Withdrawn(ancestor)) => self.give_way(ancestor, tries).await?,
                 Ok(Attempt::Ended(Outcome::Fenced(time))) => self.engine().shared.ids.witness(time),
+                Ok(Attempt::Ended(Outcome::Blocked(_))) => {}
                 Ok(Attempt::Ended(_)) => return Ok(committed),
                 Err(error) => return Err(error),
             }
@@ -105,26 +114,48 @@ impl Client {
         shared.ids.op(shared.clock.wall())
     }
 
+    fn conclude_later(&self, decider: InodeId, voters: Option<Voters>, commit: Commit, committed: bool) {
+        let client = self.clone();
+        match voters {
+            Some(voters) => self.spawn(async move {
+                if client.resolve(&commit, committed).await.is_ok() || !committed {
+                    client.free_pegs(voters);
+                }
+            }),
+            None if commit.others.is_empty() => {}
+            None => self.spawn(async move { _ = client.conclude(decider, commit, committed).await }),
+        }
+    }
+
     /// Resolves a transaction's intents, after which its commit, if any, is no longer needed.
     pub async fn conclude(&self, decider: InodeId, commit: Commit, committed: bool) -> Result<()> {
-        let resolve = |&inode| self.update(inode, Update::Resolve(commit.tx, committed));
-        join_all(commit.others.iter().map(resolve))
-            .await
-            .into_iter()
-            .try_for_each(|result| result.map(drop))?;
+        self.resolve(&commit, committed).await?;
         if committed {
             self.update(decider, Update::Forget(vec![commit.tx])).await?;
         }
         Ok(())
     }
 
+    async fn resolve(&self, commit: &Commit, committed: bool) -> Result<()> {
+        let resolve = |&inode| self.update(inode, Update::Resolve(commit.tx, committed));
+        join_all(commit.others.iter().map(resolve)).await.into_iter().try_for_each(|result| result.map(drop))
+    }
+
     /// Carries out or aborts an intent whose client seems to have died.
     pub async fn resolve_abandoned(&self, inode: InodeId, intent: &Intent) -> Result<()> {
-        let step =
-            |inode, update| self.call_once(inode, Op::Update(update, Vec::new())).map_err(nothing_changed);
-        let committed = take!(step(intent.decider, Update::Decide(intent.tx)).await?, Committed)?;
+        let step = |update| Op::Update(update, Vec::new());
+        let committed =
+            self.verdict(intent, step(Update::Decide(intent.tx))).await.map_err(nothing_changed)?;
         self.engine().shared.stats.transactions_aborted += u64::from(!committed);
-        step(inode, Update::Resolve(intent.tx, committed)).await.map(drop)
+        let resolve = step(Update::Resolve(intent.tx, committed));
+        self.call_once(inode, resolve).await.map(drop).map_err(nothing_changed)
+    }
+
+    /// Whether every decider of an intent says yes to a question.
+    async fn verdict(&self, intent: &Intent, question: Op) -> Result<bool> {
+        let ask =
+            async |decider: &InodeId| take!(self.call_once(*decider, question.clone()).await?, Committed);
+        Ok(!try_join_all(intent.deciders.iter().map(ask)).await?.contains(&false))
     }
 
     /// Deals with an intent that has held `op` up for too long. Without an outcome, try `op` again.
@@ -132,7 +163,8 @@ impl Client {
         let Op::Look(look) = op else { return self.resolve_abandoned(inode, &intent).await.map(|()| None) };
         let writable =
             |inode: InodeId| self.engine().shared.sessions.has_quorum(inode.set(), Mode::Exclusive);
-        if writable(inode) && writable(intent.decider) && self.resolve_abandoned(inode, &intent).await.is_ok()
+        if intent.deciders.iter().copied().chain([inode]).all(writable)
+            && self.resolve_abandoned(inode, &intent).await.is_ok()
         {
             return Ok(None);
         }
@@ -148,8 +180,7 @@ impl Client {
         let (mut intents, mut last_round) = (vec![intent], None);
         loop {
             let ask = async |intent: &Intent| {
-                let outcome = self.call_once(intent.decider, Op::Look(Look::Committed(intent.tx))).await?;
-                Ok::<_, Error>((intent.tx, take!(outcome, Committed)?))
+                Ok::<_, Error>((intent.tx, self.verdict(intent, Op::Look(Look::Committed(intent.tx))).await?))
             };
             let verdicts = try_join_all(intents.iter().map(ask)).await?;
             let supposing = Op::Supposing(verdicts.clone(), look.clone());
@@ -168,22 +199,24 @@ impl Client {
         &self,
         transaction: &Transaction,
         tx: OpId,
+        voters: Option<Voters>,
         others: &mut Vec<InodeId>,
     ) -> Result<Attempt> {
         let (decider, mut last_edits) = (transaction.decider(), Vec::new());
-        for (&(_, inode), edits) in &transaction.edits {
+        let deciders = voters.map_or(vec![decider], Voters::directories);
+        for (inode, edits) in transaction.parts() {
             let loses_name = inode.is_directory()
                 && edits.iter().any(|edit| matches!(edit, Edit::Parent(_) | Edit::Unlink));
-            if inode == decider && !loses_name {
-                last_edits.clone_from(edits);
-                break;
+            if deciders.contains(&inode) && !loses_name {
+                last_edits = edits.to_vec();
+                continue;
             }
             others.push(inode);
             if transaction.head_start == Some(tx) {
                 self.engine().shared.stats.head_starts_used += 1;
                 continue;
             }
-            let intend = Update::Intend(Intent { tx, decider, edits: edits.clone() });
+            let intend = Update::Intend(Intent { tx, deciders: deciders.clone(), edits: edits.to_vec() });
             let outcome = self.update(inode, intend).await.map_err(nothing_changed)?;
             if outcome != Outcome::Done {
                 others.pop();
@@ -203,6 +236,9 @@ impl Client {
             if loses_name {
                 self.clear_side_lock(inode).await.map_err(nothing_changed)?;
             }
+        }
+        if let Some(voters) = voters {
+            return self.vote(transaction, tx, voters, others).await.map(Attempt::Ended);
         }
         let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits);
         self.update(decider, commit).await.map(Attempt::Ended)

@@ -1,9 +1,10 @@
 //! The one commit path: a draft becomes a record, and its calls are answered when five servers have it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::item::Key;
 use sixfold_proto::message::{InodeReply, InodeRequest};
@@ -29,6 +30,9 @@ const PRUNE_EVERY: u64 = 8192;
 /// How long after a record was sent a stat may still be answered from before it.
 const OVERTAKE_MAX: Duration = Duration::from_millis(100);
 
+/// New values of items, and `None` for those that go.
+type Items = BTreeMap<Key, Option<Bytes>>;
+
 /// The records that have been sent and are not yet saved. They may outlive their tenure.
 #[derive(Default)]
 pub(super) struct Pipeline {
@@ -45,8 +49,8 @@ struct Flight {
     prev: Stamp,
     sent_at: Instant,
     stat: Option<Attrs>,
-    /// The items that it changes.
-    keys: Vec<Key>,
+    /// The items that it changes, but for those whose values stand even if it fails.
+    items: Items,
     shares: [Share; SET_SIZE],
     /// The calls that changed or saw what this record does.
     calls: Results,
@@ -111,7 +115,14 @@ impl Pipeline {
     }
 
     pub(super) fn changes(&self, key: &Key) -> bool {
-        self.flights.iter().any(|flight| flight.keys.contains(key))
+        self.flights.iter().any(|flight| flight.items.contains_key(key))
+    }
+
+    /// Notes which changes the newest record only writes down, so that a lookup need not wait for them.
+    pub(super) fn note_decided(&mut self, decided: &Items) {
+        if let Some(flight) = self.flights.back_mut() {
+            flight.items.retain(|key, value| decided.get(key) != Some(value));
+        }
     }
 
     /// `told` says that the servers know already.
@@ -162,7 +173,7 @@ impl Inode {
             prev,
             sent_at: cx.now,
             stat: apply::stat(&draft.head),
-            keys: draft.items.into_keys().collect(),
+            items: draft.items,
             shares: std::array::from_fn(share),
             calls: Vec::new(),
         };

@@ -31,6 +31,16 @@ pub(super) fn can_wait(call: &Call) -> bool {
 }
 
 impl Inode {
+    /// Runs such calls without waiting for a wave. A lookup that their intents have held up can then overtake.
+    pub(super) fn defer_at_once(&mut self, cx: &mut Context) {
+        let count = self.queue.iter().take_while(|call| can_wait(call)).count();
+        if count > 0
+            && let members @ Some(_) = self.members(cx)
+        {
+            self.run_batch(cx, members, count);
+        }
+    }
+
     /// Sends what has waited long enough, or is in the way of a handoff.
     pub(super) fn send_deferred_if_due(&mut self, cx: &mut Context) {
         let recalled = self.tenure.as_ref().is_some_and(|tenure| tenure.is_recalled());

@@ -14,7 +14,7 @@ use super::tenure::{Seat, Tenure};
 use super::{Context, Inode};
 use crate::Locking;
 use crate::Timeout;
-use crate::call::Call;
+use crate::call::{Call, Way};
 
 /// Larger calls are worth a lock of their own, rather than a second trip through the network.
 const RELAY_BYTES_MAX: usize = 256 << 10;
@@ -163,6 +163,7 @@ impl Inode {
         let Some(Sent { mut call, slot, at, .. }) = self.relays.sent.remove(&serial) else { return };
         match relayed {
             Relayed::Done { result, quiet } => {
+                let quiet = quiet && call.way == Way::Any;
                 (self.relays.hot, self.relays.insist) = (!quiet, quiet && self.relays.visits == 0);
                 call.answer(cx, result);
             }

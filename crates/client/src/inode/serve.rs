@@ -26,6 +26,7 @@ impl Inode {
             match cx.config.locking {
                 Locking::PerOp => self.serve_one(cx),
                 _ => {
+                    self.defer_at_once(cx);
                     self.overtake(cx);
                     while !self.queue.is_empty() {
                         let members = self.members(cx).filter(|_| cx.waves.is_leaving(cx.now));
@@ -87,6 +88,7 @@ impl Inode {
             Some(Deferred { draft, results, since }) => (Some(draft), results, since),
             None => (None, Vec::new(), cx.now),
         };
+        let decided = draft.as_ref().map(|draft| draft.items.clone()).unwrap_or_default();
         let cache = &mut self.cache;
         let mut view =
             View { inode, now: cx.now, wall: cx.wall, full, cache, draft, changed: false, wants: Vec::new() };
@@ -109,7 +111,10 @@ impl Inode {
         }
         let View { draft, wants, .. } = view;
         match (draft, members.filter(|_| urgent)) {
-            (Some(draft), Some(members)) => self.send_draft(cx, draft, members),
+            (Some(draft), Some(members)) => {
+                self.send_draft(cx, draft, members);
+                self.pipeline.note_decided(&decided);
+            }
             (Some(draft), None) => {
                 self.deferred =
                     Some(Box::new(Deferred { draft, results: std::mem::take(&mut riders), since }))

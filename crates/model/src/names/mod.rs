@@ -23,6 +23,8 @@ pub const NO_LIVELOCK: Promise = "no transaction gives way to itself";
 pub struct Names {
     /// How many clients there are, up to three.
     pub clients: u8,
+    /// How many of them may put a transaction to the vote of its two directories.
+    pub voting: u8,
     /// Whether they only move directories to new parents.
     pub moves_only: bool,
     /// Whether clients may crash, and anybody may ask a decider at any time. Without this, nothing
@@ -51,6 +53,10 @@ pub enum Flaw {
     ForgetEarly,
     /// One client visits inodes in the opposite order.
     NoOrder,
+    /// Whoever meets an intent takes one vote for a commit.
+    OneVoteDecides,
+    /// A vote waits for an intent that is in its way.
+    VoteWaits,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -68,9 +74,15 @@ enum Stage {
 struct Transaction {
     plan: Plan,
     stage: Stage,
+    /// The two directories that vote on it, if any do.
+    voters: Set,
+    /// Those of them on which a vote has ever been laid.
+    votes: Set,
+    /// The deciders that have said yes to somebody who asked.
+    ayes: Set,
     /// The truth, which no rule may look at.
     committed: bool,
-    /// Whether its decider still has the commit.
+    /// Whether its deciders still have the commit: in a head, or as votes and then on pegs.
     remembered: bool,
     /// The inodes that have its intents.
     intents: Set,
@@ -126,11 +138,15 @@ impl Model for Names {
                 Stage::UnderWay(done, ancestor) => self.advance(state, number, (done, ancestor), next),
                 Stage::Over => {}
             }
-            if self.impatient && matches!(stage, Stage::UnderWay(1.., _)) {
+            if self.impatient
+                && matches!(stage, Stage::UnderWay(..))
+                && state.transactions[number].intents.count() > 0
+            {
                 next.step(format_args!("client {number} crashes"), |state| {
                     state.transactions[number].stage = Stage::Over;
                 });
             }
+            self.asking_steps(state, number, next);
             self.resolver_steps(state, number, next);
         }
     }
@@ -168,30 +184,53 @@ impl Names {
         for call in Call::all() {
             let Some(plan) = call.plan(&state.truth) else { continue };
             if plan.iter().any(|edits| edits.needs_walk) || !self.moves_only {
-                next.step(format_args!("client {number} plans {call:?}"), |state| {
-                    state.transactions[number] =
-                        Transaction { plan, stage: Stage::UnderWay(0, None), ..Transaction::default() };
-                });
+                let named = (0..INODES as Id).filter(|&it| plan[usize::from(it)].are_only_names());
+                let may_vote = |named: &Set| named.count() == 2 && number < usize::from(self.voting);
+                for voters in Some(named.collect()).filter(may_vote).into_iter().chain([Set::default()]) {
+                    next.step(
+                        format_args!("client {number} plans {call:?}, with voters {voters:?}"),
+                        |state| {
+                            let stage = Stage::UnderWay(0, None);
+                            state.transactions[number] =
+                                Transaction { plan, voters, stage, ..Transaction::default() };
+                        },
+                    );
+                }
             }
         }
     }
 
-    /// What the owner, a waiter or a server that is tidying up may do.
-    fn resolver_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
+    /// Somebody who has met an intent asks the deciders, one at a time.
+    fn asking_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
         let tx = &state.transactions[number];
         // Asking once the intents have gone could only raise a fence, which refuses and nothing more.
-        if self.impatient && tx.intents.count() > 0 && !tx.heard[usize::from(tx.remembered)] {
-            let Some(Step::Commit(decider)) = self.route(state, number).pop() else {
-                unreachable!("every route ends in a commit")
-            };
+        if !self.impatient || tx.intents.count() == 0 || tx.heard[usize::from(tx.remembered)] {
+            return;
+        }
+        let deciders = match self.route(state, number).pop() {
+            Some(Step::Commit(decider)) => Set::default().with(decider),
+            _ => tx.voters,
+        };
+        for decider in deciders.iter() {
             next.step(format_args!("somebody asks {decider} about transaction {number}"), |state| {
-                state.transactions[number].heard[usize::from(tx.remembered)] = true;
+                let tx = &mut state.transactions[number];
+                if tx.remembered || tx.voters.has(decider) && tx.intents.has(decider) {
+                    tx.ayes = tx.ayes.with(decider);
+                    tx.heard[usize::from(true)] |= tx.ayes == deciders || self.has(Flaw::OneVoteDecides);
+                    return;
+                }
+                tx.heard[usize::from(false)] = true;
                 if !self.has(Flaw::NoFence) {
                     let fence = &mut state.fences[usize::from(decider)];
                     *fence = (*fence).max(number as u8 + 1);
                 }
             });
         }
+    }
+
+    /// What the owner, a waiter or a server that is tidying up may do.
+    fn resolver_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
+        let tx = &state.transactions[number];
         for committed in [false, true].into_iter().filter(|&it| tx.heard[usize::from(it)]) {
             for inode in tx.intents.iter() {
                 next.step(

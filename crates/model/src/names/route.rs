@@ -10,10 +10,12 @@ pub(super) enum Step {
     /// Follows the ancestors of this directory's new parent to the top.
     Walk(Id),
     Commit(Id),
+    /// Lays the two votes, in either order.
+    Vote,
 }
 
 impl Names {
-    /// A transaction's steps. They visit its inodes in the one order, and the last is its decider.
+    /// A transaction's steps. They visit its inodes in the one order, and the last is its decider, unless two vote.
     pub(super) fn route(&self, state: &State, number: usize) -> Vec<Step> {
         let edits = |inode: Id| &state.transactions[number].plan[usize::from(inode)];
         let mut inodes: Vec<Id> = (0..INODES as Id).filter(|&it| *edits(it) != Edits::default()).collect();
@@ -21,15 +23,20 @@ impl Names {
             inodes.reverse();
         }
         let decider = *inodes.last().expect("every call edits something");
+        let voters = state.transactions[number].voters;
+        let (last, deciders) = match voters.count() {
+            0 => (Step::Commit(decider), voters.with(decider)),
+            _ => (Step::Vote, voters),
+        };
         let mut route = Vec::new();
-        for inode in inodes.into_iter().filter(|&it| it != decider || edits(it).loses_name(it)) {
+        for inode in inodes.into_iter().filter(|&it| !deciders.has(it) || edits(it).loses_name(it)) {
             match (edits(inode).needs_walk, self.has(Flaw::WalkBeforeIntent)) {
                 (false, _) => route.push(Step::Intend(inode)),
                 (true, false) => route.extend([Step::Intend(inode), Step::Walk(inode)]),
                 (true, true) => route.extend([Step::Walk(inode), Step::Intend(inode)]),
             }
         }
-        route.push(Step::Commit(decider));
+        route.push(last);
         route
     }
 
@@ -56,15 +63,20 @@ impl Names {
                 self.walk(state, number, done, (moved, ancestor), next);
             }
             Step::Commit(decider) => self.commit(state, number, decider, next),
+            Step::Vote => self.vote(state, number, next),
         }
+    }
+
+    fn is_blocked(&self, state: &State, inode: Id, edits: &Edits) -> bool {
+        let undercut = |other: &Edits| edits.undercut(other) || other.undercut(edits);
+        let conflict =
+            |other| edits.overlap(other) || undercut(other) && !self.has(Flaw::RemovalIgnoresIntents);
+        state.intents(inode).any(|(_, other)| conflict(other))
     }
 
     /// Whether the edits can be made now. If they never can, offers the refusal.
     fn admits(&self, state: &State, number: usize, inode: Id, edits: &Edits, next: &mut Next<State>) -> bool {
-        let undercut = |other: &Edits| edits.undercut(other) || other.undercut(edits);
-        let conflict =
-            |other| edits.overlap(other) || undercut(other) && !self.has(Flaw::RemovalIgnoresIntents);
-        if state.intents(inode).any(|(_, other)| conflict(other)) {
+        if self.is_blocked(state, inode, edits) {
             return false;
         }
         let possible = edits.are_possible(&state.stored[usize::from(inode)]);
@@ -85,6 +97,27 @@ impl Names {
                 edits.inspect(|edits| edits.apply(&mut state.stored[usize::from(decider)]));
                 state.commit(number);
             });
+        }
+    }
+
+    fn vote(&self, state: &State, number: usize, next: &mut Next<State>) {
+        let tx = &state.transactions[number];
+        for voter in tx.voters.iter().filter(|&it| !tx.votes.has(it)) {
+            let edits = &tx.plan[usize::from(voter)];
+            let gives_way = self.is_blocked(state, voter, edits) && !self.has(Flaw::VoteWaits);
+            if gives_way || number < usize::from(state.fences[usize::from(voter)]) {
+                next.step(format_args!("client {number} gets no vote from {voter}"), |state| {
+                    state.abort(number)
+                });
+            } else if self.admits(state, number, voter, edits, next) {
+                next.step(format_args!("client {number} lays a vote on {voter}"), |state| {
+                    let tx = &mut state.transactions[number];
+                    (tx.intents, tx.votes) = (tx.intents.with(voter), tx.votes.with(voter));
+                    if tx.votes == tx.voters {
+                        state.commit(number);
+                    }
+                });
+            }
         }
     }
 

@@ -75,6 +75,11 @@ impl Edits {
         inode != FILE && self.changes_place()
     }
 
+    /// Whether a directory with these edits can vote.
+    pub(super) fn are_only_names(&self) -> bool {
+        self.names != [None; NAMES] && !self.changes_place()
+    }
+
     fn changes_place(&self) -> bool {
         self.links != 0 || self.parent.is_some()
     }

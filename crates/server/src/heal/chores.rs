@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use sixfold_client::Timeout;
 use sixfold_proto::head::Life;
@@ -121,9 +122,11 @@ impl Healer {
         for intent in now.head.intents.iter().filter(|intent| then.head.intents.contains(intent)) {
             done += u64::from(self.client.resolve_abandoned(inode, intent).await.is_ok());
         }
-        for commit in now.head.commits.iter().filter(|commit| then.head.commits.contains(commit)) {
-            done += u64::from(self.client.conclude(inode, commit.clone(), true).await.is_ok());
-        }
+        // Pegs are cleared many at a time, and their commits can share records.
+        let commits = now.head.commits.iter().filter(|commit| then.head.commits.contains(commit));
+        let concluded =
+            join_all(commits.map(|commit| self.client.conclude(inode, commit.clone(), true))).await;
+        done += concluded.iter().flatten().count() as u64;
         self.core.lock().stats.chores += done;
     }
 

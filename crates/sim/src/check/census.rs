@@ -144,8 +144,11 @@ mod tests {
 
     #[test]
     fn leftovers_are_caught() {
-        let intent =
-            Intent { tx: OpId { time: WallTime(0), client: ClientId(0) }, decider: DIR, edits: vec![] };
+        let intent = Intent {
+            tx: OpId { time: WallTime(0), client: ClientId(0) },
+            deciders: vec![DIR],
+            edits: vec![],
+        };
         let intend = |head: &mut Head| head.intents.push(intent.clone());
         assert!(complaint(|census| change_file(census, intend)).contains("never tidied"));
         assert!(

@@ -74,7 +74,10 @@ fn every_planted_fault_is_reported_and_nothing_else() {
     vandal.point(inner, "outer", None, Some(outer));
     vandal.edit(stray, Edit::Parent(home));
     vandal.point(home, "dangling", None, Some(nowhere));
-    vandal.update(intended, Update::Intend(Intent { tx: TX, decider: nowhere, edits: vec![Edit::Link] }));
+    vandal.update(
+        intended,
+        Update::Intend(Intent { tx: TX, deciders: vec![nowhere], edits: vec![Edit::Link] }),
+    );
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
     vandal.update(leaked, Update::Commit(Commit { tx: TX, others: vec![nowhere] }, vec![Edit::Unlink]));
 
@@ -106,7 +109,7 @@ fn what_is_on_its_way_out_is_waited_for_and_an_open_file_is_no_leak() {
     let [file, _, _] = ["file", "open", "deleted"].map(|name| make(&cluster, name));
     let _open = File::open(cluster.path(0, "open")).unwrap();
     ["open", "deleted"].iter().for_each(|name| fs::remove_file(cluster.path(0, name)).unwrap());
-    let intent = Intent { tx: TX, decider: InodeId::ROOT, edits: vec![Edit::Link] };
+    let intent = Intent { tx: TX, deciders: vec![InodeId::ROOT], edits: vec![Edit::Link] };
     Vandal::new(&cluster).update(file, Update::Intend(intent));
 
     let report = report(&cluster, "");

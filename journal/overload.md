@@ -48,6 +48,11 @@ It counts only *setbacks* against its 20 s: a takeover, record or fetch that fai
 declines, or too few servers. A place in a queue is none. But servers whose disks hang answer pings just as busy ones do, so there is still a limit of 100 s, with
 an error that says so. That is less than the 120 s for which receipts are kept.
 
+That limit was not enough. With 2,880 programs for 240 s, relays were late again and again, and 380 chores failed. So a relay that is late at a server
+whose pings show a queue now starts its 100 s afresh. None then failed, but the slowest append took 164 s. If such a call is in doubt
+and its receipt has been pruned, it fails as unknown, and is never done twice. **Letting older calls retry sooner** should have been fairer. It fed the
+overload again: a quarter of the appends got through, and the slowest took 336 s.
+
 ## With real processes
 
 The run that we began with, for 45 s, once each. The machine was shared, with a load average of 50 to 65 on 32 cores.
@@ -59,6 +64,8 @@ The run that we began with, for 45 s, once each. The machine was shared, with a 
 | Relays that failed | 9,536 of 53,354 | 41 of 118,853, and 7 were late |
 | Leases revoked; takeovers | 5,302; 403 | 12; 2 |
 
+With the mounts confined too, all on two cores, it served a steady 2,000 operations a second, and every answer was right.
+
 ## Queues in a server
 
 Requests wait in their sockets once 256 errands are left, replies and parked records have limits, and a relay leaves a combiner's
@@ -68,5 +75,6 @@ queue within 2.4 s. Reads had none. Readers go round one slow disk, so nothing s
 
 - A sudden overload still costs a few leases and records, before the first late pongs are in.
 - Pings are not held back. A server that cannot even keep up with those is as good as down.
-- Nothing is held back for slow disks, only timeouts grow. Syncs of 2 s left some renames waiting beyond 100 s, in a version before the last.
+- In the heaviest overloads, calls on a hot file can wait until the load ends.
+- Nothing is held back for slow disks, only timeouts grow. With syncs of 2 s no call failed.
 - It has not been run again on many machines.

@@ -10,8 +10,8 @@ use sixfold_proto::{InodeId, Instant, OpId, Result, WallTime};
 
 use crate::inode::{Context, START_WITHIN};
 
-/// How long a call may wait for its inode, whatever the reason. Servers whose disks hang still answer pings,
-/// and nothing else tells them from busy ones. A retry within this time finds its receipt.
+/// How long a call may wait with no sign that its queue moves. Servers whose disks hang still answer pings,
+/// as busy ones do. A retry within this time finds its receipt.
 const WAIT_MAX: Duration = Duration::from_secs(100);
 
 pub(crate) struct Call {
@@ -105,6 +105,11 @@ impl Call {
             way: Way::Any,
             origin,
         }
+    }
+
+    /// It has been kept waiting by a queue that pings show too, and so not by a disk that hangs.
+    pub(crate) fn renew_wait(&mut self, now: Instant) {
+        self.deadline = now + WAIT_MAX;
     }
 
     /// Gives a later id to an update that has never run. Its client's clock is slow.

@@ -203,6 +203,14 @@ fn a_long_overload_slows_every_program_down_and_fails_none() {
 }
 
 #[test]
+fn a_relay_that_is_late_again_and_again_keeps_waiting() {
+    let mut crowd = Crowd::new(60, &[Chore::Append, Chore::Append, Chore::Follow].repeat(16));
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(240 * SECOND);
+    crowd.finish();
+}
+
+#[test]
 fn an_overload_ends_no_healthy_lease() {
     let mut crowd = Crowd::new(60, &CHORES);
     crowd.slow_down_servers(MILLISECOND);

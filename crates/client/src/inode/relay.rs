@@ -174,9 +174,12 @@ impl Inode {
             Relayed::Late { in_doubt } => {
                 cx.stats.relays_late += 1;
                 call.in_doubt |= in_doubt;
+                let pause = cx.sessions[self.id.set().server(slot)].hold_back();
+                if !pause.is_zero() {
+                    call.renew_wait(cx.now);
+                }
                 // Once is enough for all the calls that went out together.
                 if at >= self.retry_at {
-                    let pause = cx.sessions[self.id.set().server(slot)].hold_back();
                     self.retry_at = cx.now + pause.mul_f32(cx.ids.chance());
                 }
                 self.submit(call);

@@ -42,6 +42,14 @@ and a window of one is still too many from a thousand clients. Not built.
 **Wrong guesses.** We first let the lag fade while a ping was unanswered, so a server was suspected just when all its pongs were
 late. And chores fixed the time of their second look at the first, before the lag was known.
 
+**What the checks then found.** The table predates these three.
+
+- Held calls all came back in the first lull, and in one test a program finished nothing in 120 s. A pause now shrinks only slowly.
+- A crowd of 2,880 relays silenced one combiner after another, until two at once gave `EROFS`. A call that has already waited a second now stays with
+  its combiner until the session ends, and pauses before it tries the next.
+- Seed 3301742: pongs that a partition had held up counted as lag, so dead connections were kept, and a write got `EROFS` 5 s after the last
+  fault. Only a standing queue now keeps a silent connection beyond 3 s.
+
 ## When a call gives up
 
 It counts only *setbacks* against its 20 s: a takeover, record or fetch that failed, a laggard that stays behind, a combiner that

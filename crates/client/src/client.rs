@@ -20,6 +20,9 @@ use crate::{Config, Stats, Timeout};
 /// How often a call that is held back looks whether the overload has passed.
 const HOLD_BACK_STEP: Duration = Duration::from_millis(100);
 
+/// How much of its pause is left after each such step at least. If all came back in the first lull, they would end it.
+const HOLD_BACK_EASING: f32 = 0.99;
+
 /// A client of one volume. Clones share its locks and its cache.
 ///
 /// Its async methods must be awaited inside tasks given to [`spawn`](Self::spawn). It checks no
@@ -159,9 +162,11 @@ impl Client {
     async fn hold_back(&self, inode: InodeId, op: &Op) {
         let (share, mut waited) = (self.engine().shared.ids.chance(), Duration::ZERO);
         self.engine().shared.stats.held_back += 1;
-        while waited < self.engine().hold_back(inode, op).mul_f32(share) {
+        let mut pause = self.engine().hold_back(inode, op);
+        while waited < pause.mul_f32(share) {
             self.sleep(HOLD_BACK_STEP).await;
             waited += HOLD_BACK_STEP;
+            pause = self.engine().hold_back(inode, op).max(pause.mul_f32(HOLD_BACK_EASING));
         }
     }
 

@@ -316,10 +316,11 @@ impl Sessions {
 
     /// When to act on a ping that is unanswered `since`, or to look again. Any server last spoke `heard_at`.
     fn silence_ends_at(&self, server: ServerId, since: Instant, heard_at: Instant, now: Instant) -> Instant {
-        let after = |timeout| since + self.allow_ping(timeout, server, since);
+        let close_after = self.allow_queue(CLOSE_AFTER, server);
+        let after = |timeout| since + self.allow_ping(timeout, server, since).min(close_after);
         let is_alone = server.set().servers().all(|other| other == server || self[other].is_answering());
         if self[server].suspect {
-            after(CLOSE_AFTER)
+            since + close_after
         } else if is_alone && heard_at - since >= WITNESS_AFTER {
             after(SUSPECT_AFTER)
         } else {

@@ -28,6 +28,10 @@ const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
 /// A client that has waited this long for a lock is in a queue where each saves one record in turn. It leaves
 /// that for the combiner, which would save them all in one, even if it was told that the inode is quiet.
 const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
+/// A call that has waited this long stays with its combiner until their session ends. If it then needs
+/// another, it first pauses for up to as long again.
+const CROWDED_AFTER: Duration = Duration::from_secs(1);
+const DISPERSE_MAX: Duration = Duration::from_secs(10);
 /// How long a combiner that has declined is passed over.
 const SHUN_FOR: Duration = Duration::from_secs(2);
 
@@ -196,11 +200,18 @@ impl Inode {
     pub(super) fn take_back_relays(&mut self, cx: &mut Context) {
         let lost = self.relays.sent.extract_if(.., |_, sent| {
             let combiner = &cx.sessions[self.id.set().server(sent.slot)];
+            // Where a call has had to wait already, a silent combiner is more likely swamped than stopped.
+            let is_patient = sent.at - sent.call.arrived_at >= CROWDED_AFTER;
             combiner.serial() != sent.session
-                || !combiner.is_answering()
+                || !(combiner.is_answering() || is_patient)
                 || cx.is_overdue(ANSWER_WITHIN, self.id, sent.at)
         });
         for (_, Sent { call, .. }) in lost.collect::<Vec<_>>() {
+            // A crowd of relays can itself be what silences one combiner after another.
+            let waited = cx.now - call.arrived_at;
+            if waited >= CROWDED_AFTER && cx.now >= self.retry_at {
+                self.retry_at = cx.now + waited.min(DISPERSE_MAX).mul_f32(cx.ids.chance());
+            }
             self.try_again(cx, call);
         }
     }

@@ -106,6 +106,12 @@ impl Sessions {
         timeout.under(self[server].lateness.queue().clamp(lag, lag * SKEW_MAX))
     }
 
+    /// The same, but by standing queues alone. Pongs that a partition held up say nothing about now.
+    pub(super) fn allow_queue(&self, timeout: Timeout, server: ServerId) -> Duration {
+        let lag = self.fifth(server.set(), Lateness::queue);
+        timeout.under(self[server].lateness.queue().max(lag))
+    }
+
     /// The lease to ask for. It counts from the ping, so one that is shorter than the lag never begins.
     /// Clients outside the servers are many, and always have the longest, so that they ping seldom.
     pub(crate) fn lease(&self, now: Instant) -> Duration {

@@ -72,7 +72,8 @@ The run that we began with, for 45 s, once each. The machine was shared, with a 
 | Relays that failed | 9,536 of 53,354 | 41 of 118,853, and 7 were late |
 | Leases revoked; takeovers | 5,302; 403 | 12; 2 |
 
-With the mounts confined too, all on two cores, it served a steady 2,000 operations a second, and every answer was right.
+With the mounts confined too, all on two cores, it served a steady 2,000 operations a second, and every answer was right. Those runs came
+before the three fixes above. One more with them, while more of the machine was taken, served 21% with every answer right, and 162 leases were revoked.
 
 ## Queues in a server
 
@@ -81,7 +82,7 @@ queue within 2.4 s. Reads had none. Readers go round one slow disk, so nothing s
 
 ## What is left
 
-- A sudden overload still costs a few leases and records, before the first late pongs are in.
+- A sudden overload still costs some leases and records. We think that happens before the first late pongs are in.
 - Pings are not held back. A server that cannot even keep up with those is as good as down.
 - In the heaviest overloads, calls on a hot file can wait until the load ends.
 - Nothing is held back for slow disks, only timeouts grow. With syncs of 2 s no call failed.

@@ -378,7 +378,8 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
     let delete = async move |client: Client, _| {
         assert_eq!(client.entry(from, &NAME).await, Ok(None));
         client.rmdir(InodeId::ROOT, "from".into()).await.unwrap();
-        assert_eq!(client.stat(from).await.unwrap().links, 0);
+        // Until it is forgotten, the removal's own commit would keep the directory.
+        client.sleep(LEASE_MAX).await;
         client.update(from, Update::Reap).await.unwrap();
         client.lookup(to, NAME).await.map(|(inode, _)| inode)
     };

@@ -40,6 +40,7 @@ impl Mount {
             }
             None => self.client.stat(inode).await?,
         };
+        self.sights.lock().note_answer(inode);
         self.sizes.outwait_setter(node, attrs.size, &self.client).await;
         let attr = file_attr(inode, &attrs);
         Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
@@ -58,6 +59,7 @@ impl Mount {
         if self.sizes.has_found_more(node, attrs.size) {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
+        self.sights.lock().note_answer(inode);
         self.sizes.note_setter(node, attrs.size, thread);
         let attr = file_attr(inode, &attrs);
         self.note_permissions(node, &attr);
@@ -81,6 +83,7 @@ impl Mount {
         drop_set_id: bool,
     ) -> Result<Opened> {
         if self.truncate_on_open(inode, flags, drop_set_id).await?.is_some() {
+            self.sights.lock().note_answer(inode);
             self.sizes.note_setter(node, 0, thread);
         }
         Ok(self.opened(inode, flags))
@@ -121,6 +124,7 @@ impl Mount {
     pub(crate) async fn write(self: Arc<Self>, inode: InodeId, write: Write) -> Result<u32> {
         let length = write.data.len() as u32;
         self.client.write_with(inode, write).await?;
+        self.sights.lock().note_answer(inode);
         self.meter.note(|usage| usage.written_bytes += u64::from(length));
         Ok(length)
     }
@@ -156,6 +160,8 @@ impl Mount {
         if drop_set_id && self.client.stat(from.inode).await?.mode & SET_ID != 0 {
             self.client.set_attrs(from.inode, SetAttrs { drop_set_id, ..SetAttrs::default() }).await?;
         }
-        Ok(self.client.allocate(from.inode, allocate).await?)
+        self.client.allocate(from.inode, allocate).await?;
+        self.sights.lock().note_answer(from.inode);
+        Ok(())
     }
 }

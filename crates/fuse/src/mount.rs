@@ -82,6 +82,7 @@ impl Mount {
 
     /// The attributes with which the kernel is to make or refresh a node.
     pub(crate) fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: &Attrs) -> FileAttr {
+        self.sights.lock().note_answer(inode);
         self.sizes.note(node, attrs.size);
         let attr = FileAttr { ino: node, ..file_attr(inode, attrs) };
         self.note_permissions(node, &attr);

@@ -25,6 +25,7 @@ pub(crate) struct Place {
 impl Mount {
     pub(crate) async fn lookup(self: Arc<Self>, place: Place, thread: u32) -> Result<Lent> {
         let before = self.trails.lock().before(thread, &place);
+        let answers = self.sights.lock().begin_lookup(thread);
         // Before the kernel shows these attributes to anyone, it asks for them again.
         let found @ (inode, _) = self.client.lookup_at_a_glance(place.dir, place.name.clone()).await?;
         self.trails.lock().note(thread, (place.clone(), inode), before.clone());
@@ -36,7 +37,7 @@ impl Mount {
         }
         if !inode.is_directory() {
             if self.client.is_hot(inode) {
-                self.sights.lock().note(thread, inode, found.1);
+                self.sights.lock().note(thread, found, &answers);
             }
             return Ok(self.entry(place, found).into());
         }

@@ -2,9 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
+
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use super::{AS_NOBODY, may_switch_user, shell, together};
 use crate::support::Cluster;
@@ -80,4 +83,31 @@ fn files_that_a_crowd_reads_through_combiners_are_never_stale() {
         together(MOUNTS, |mount| assert_eq!(fs::metadata(path(mount, file)).unwrap().len(), size - 1));
         File::options().append(true).open(path(file % MOUNTS, file)).unwrap().write_all(b"x").unwrap();
     }
+}
+
+/// The kernel cuts its page cache to any size that it is given, and with it the stores into a mapping.
+#[test]
+fn a_stat_of_a_hot_file_never_takes_back_another_threads_growth() {
+    const STEPS: u64 = 1500;
+    let cluster = Cluster::up("--sets 1 --mounts 4");
+    let path = |mount| cluster.path(mount, "file");
+    let here = File::create(path(0)).unwrap();
+    let (saved, shrunk) = (AtomicU64::new(0), AtomicU64::new(0));
+    let kernels_size = || {
+        statx(&here, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
+    };
+    together(8, |role| {
+        while let size @ ..STEPS = saved.load(Ordering::SeqCst) {
+            match role {
+                0 => {
+                    here.write_all_at(b"x", size).unwrap();
+                    saved.store(size + 1, Ordering::SeqCst);
+                }
+                1..4 => File::options().write(true).open(path(role)).unwrap().write_all(b"x").unwrap(),
+                4 => _ = shrunk.fetch_add((kernels_size() < size).into(), Ordering::SeqCst),
+                _ => _ = fs::metadata(path(0)).unwrap(),
+            }
+        }
+    });
+    assert_eq!(shrunk.into_inner(), 0);
 }

@@ -282,3 +282,12 @@ Running the README as an ordinary user, after root had, showed three more. Root 
 
 Two tests were wrong, which showed on a busy machine. One took a killed server's port to be closed while the process was still
 ending. One looked for a refusal in server 0's log, though the client had given up before it reached that server.
+
+A review of the changes that followed found two more.
+
+- **A `stat` of a hot file could take back another thread's write.** Its second look was answered from its lookup, and the kernel
+  took that for the newest size and cut its page cache to it. One thread grew a file, mapped the new page and stored into it, while
+  three called `stat`. In 1,079 rounds it got `SIGBUS` 11 times, and 33 stores were lost although `msync` had succeeded. What a lookup
+  saw is now void once any other answer has told the kernel of that file.
+- **A mount that got `SIGTERM` failed its calls after 0.1 s,** and a write landed after its `EIO`. It dropped its tasks on the way out,
+  and each answered the kernel before the [mourner](dead-relays.md) could hold it. They are now left unanswered.

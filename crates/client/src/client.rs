@@ -69,9 +69,8 @@ impl Client {
         self.0.tasks.clear();
     }
 
-    /// Halts, and at the next run hands every lock back so that nobody waits for a lease.
+    /// At the next run, hands every lock back so that nobody waits for a lease. No call ends from now on.
     pub fn leave(&self) {
-        self.halt();
         self.engine().leave();
     }
 

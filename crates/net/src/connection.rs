@@ -100,6 +100,12 @@ impl Connection {
     /// Gives up every lock, so that nobody has to wait for a lease to run out. A connection that is
     /// merely dropped looks to the servers like a crash.
     pub fn close(&self) {
+        self.runtime.with(|client| client.halt());
+        self.leave();
+    }
+
+    /// Like [`close`](Self::close), but the tasks are left waiting for ever instead of being dropped.
+    pub fn leave(&self) {
         self.runtime.with(|client| client.leave());
         self.runtime.flush(GOODBYE_PATIENCE);
     }

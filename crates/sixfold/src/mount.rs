@@ -72,7 +72,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let outcome = ended
         .recv()?
         .unwrap_or_else(|| unmounter.unmount().inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
-    connection.close();
+    // A task that is dropped fails its call at once, though its change may be on its way to a combiner.
+    connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
 }
 

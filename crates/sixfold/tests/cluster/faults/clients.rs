@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use rustix::process::Signal;
 use sixfold_client::RELAY_OVER_AFTER;
+use sixfold_proto::SET_SIZE;
 
 use super::cluster_for_load;
 use super::history::MOUNT_DIED;
@@ -74,4 +75,18 @@ fn a_call_on_a_killed_mount_fails_only_once_it_can_no_longer_take_effect() {
     let killed_at = Instant::now();
     cluster.kill([Node::Client(0)]);
     assert!(writer.join().unwrap().unwrap_err() - killed_at >= RELAY_OVER_AFTER);
+}
+
+/// Its servers are paused, so the write is surely sent, unanswered, and able to land.
+#[test]
+fn a_call_on_a_mount_that_is_told_to_stop_fails_no_sooner() {
+    let cluster = Cluster::up("--sets 1");
+    let mut log = File::create(cluster.path(0, "log")).unwrap();
+    (0..SET_SIZE).for_each(|server| cluster.pause(Node::Server(server)));
+    let writer = thread::spawn(move || log.write_all(b"line").map_err(|_| Instant::now()));
+    let told_at = Instant::now();
+    cluster.signal(Node::Client(0), Signal::TERM);
+    let failed_at = writer.join().unwrap().unwrap_err();
+    (0..SET_SIZE).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+    assert!(failed_at - told_at >= RELAY_OVER_AFTER);
 }

@@ -11,7 +11,7 @@ use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Relay, Reply, Request};
-use sixfold_proto::op::{Look, Op, Outcome, Update};
+use sixfold_proto::op::{Op, Outcome, Update};
 use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
 use self::forget::IDLE_AFTER;
@@ -132,17 +132,11 @@ impl Engine {
         self.with_held(dir, |dir, cx| Some(dir.is_in_a_rush(cx))) == Some(true)
     }
 
-    /// Spares the servers messages about an inode that a whole farm is meeting at once, in `dir`.
-    pub(crate) fn meet(&mut self, dir: InodeId, inode: InodeId) {
-        if self.inodes.contains_key(&inode) || !self.is_in_a_rush(dir) {
-            return;
-        }
-        if inode.is_directory() {
-            // Its name will be lent soon. Asked for now, the side lock shares packets with the directory's own.
-            drop(self.submit(inode.side_lock(), Op::Look(Look::Stat)));
-        } else {
+    /// Spares the servers a lock for each client on each file that a whole farm is looking at once.
+    pub(crate) fn visit_if_rushed(&mut self, dir: InodeId, file: InodeId) {
+        if !file.is_directory() && !self.inodes.contains_key(&file) && self.is_in_a_rush(dir) {
             self.shared.stats.visited += 1;
-            self.touch(inode).0.begin_visits();
+            self.touch(file).0.begin_visits();
         }
     }
 

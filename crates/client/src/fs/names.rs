@@ -70,7 +70,7 @@ impl Client {
                 return Ok((entry.inode, attrs));
             }
         }
-        self.engine().meet(dir, entry.inode);
+        self.engine().visit_if_rushed(dir, entry.inode);
         loop {
             match attrs(entry.inode).await {
                 // It may have been replaced, and deleted, since we looked.

@@ -283,7 +283,7 @@ Running the README as an ordinary user, after root had, showed three more. Root 
 Two tests were wrong, which showed on a busy machine. One took a killed server's port to be closed while the process was still
 ending. One looked for a refusal in server 0's log, though the client had given up before it reached that server.
 
-A review of the changes that followed found two more.
+A review of the changes that followed found three more.
 
 - **A `stat` of a hot file could take back another thread's write.** Its second look was answered from its lookup, and the kernel
   took that for the newest size and cut its page cache to it. One thread grew a file, mapped the new page and stored into it, while
@@ -291,3 +291,7 @@ A review of the changes that followed found two more.
   saw is now void once any other answer has told the kernel of that file.
 - **A mount that got `SIGTERM` failed its calls after 0.1 s,** and a write landed after its `EIO`. It dropped its tasks on the way out,
   and each answered the kernel before the [mourner](dead-relays.md) could hold it. They are now left unanswered.
+- **A dead holder and then a paused combiner held a waiter for up to 9.7 s,** in 200 simulated runs. The second that it had spent in the
+  lock's queue passed for an [overload](overload.md), so it stayed with the silent combiner and then paused for up to as long again.
+  That pause is now at most 1 s in a set without lag, and no run takes 7 s. We first tried to count only the time spent with combiners. That
+  gave 4.0 s, but made the heaviest overload test fail with 11 seeds of 12.

@@ -85,5 +85,6 @@ queue within 2.4 s. Reads had none. Readers go round one slow disk, so nothing s
 - A sudden overload still costs some leases and records. We think that happens before the first late pongs are in.
 - Pings are not held back. A server that cannot even keep up with those is as good as down.
 - In the heaviest overloads, calls on a hot file can wait until the load ends.
+- They can also still fail. With 40 seeds for the test of 2,880 programs, seed 11 left two servers silent at once, and 15,136 chores failed.
 - Nothing is held back for slow disks, only timeouts grow. With syncs of 2 s no call failed.
 - It has not been run again on many machines.

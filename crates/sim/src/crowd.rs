@@ -266,3 +266,22 @@ fn with_one_server_down_a_hiccup_of_another_is_waited_for() {
     crowd.finish();
     assert_eq!(crowd.count("client.records_failed"), 0);
 }
+
+/// The waiter must not take its long wait for an overload, and pause as long again.
+#[test]
+fn a_dead_holder_and_then_a_paused_combiner_delay_a_waiter_for_under_7_seconds() {
+    for run in 0..200 {
+        // Each number of clients gives the last one other pauses.
+        let (others, paused_after) = (1 + run as usize % 20, (1100 + 6 * run) * MILLISECOND);
+        let mut crowd = Crowd::new(others + 1, &[]);
+        let (log, holder, waiter) = (crowd.log, SET_SIZE, SET_SIZE + others);
+        crowd.call(async move |client| client.append(log, LINE).await).unwrap();
+        crowd.work(run % 7 * SECOND / 10);
+        crowd.world.pause(holder);
+        let answered = crowd.start(waiter, async move |client| client.append(log, LINE).await);
+        crowd.work(paused_after);
+        crowd.world.pause(log.slots()[0]);
+        crowd.work(7 * SECOND - paused_after);
+        assert!(matches!(answered.try_recv(), Ok(Ok(_))), "run {run}");
+    }
+}

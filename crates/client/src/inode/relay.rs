@@ -32,6 +32,8 @@ const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
 /// another, it first pauses for up to as long again.
 const CROWDED_AFTER: Duration = Duration::from_secs(1);
 const DISPERSE_MAX: Duration = Duration::from_secs(10);
+/// In a set with little lag the call has more likely waited for a dead holder, and the pause is no longer than this.
+const DISPERSE_FOR: Timeout = Timeout::new(1000, 100);
 /// How long a combiner that has declined is passed over.
 const SHUN_FOR: Duration = Duration::from_secs(2);
 
@@ -210,7 +212,9 @@ impl Inode {
             // A crowd of relays can itself be what silences one combiner after another.
             let waited = cx.now - call.arrived_at;
             if waited >= CROWDED_AFTER && cx.now >= self.retry_at {
-                self.retry_at = cx.now + waited.min(DISPERSE_MAX).mul_f32(cx.ids.chance());
+                let longest =
+                    cx.sessions.allow(DISPERSE_FOR, self.id.set(), call.arrived_at).min(DISPERSE_MAX);
+                self.retry_at = cx.now + waited.min(longest).mul_f32(cx.ids.chance());
             }
             self.try_again(cx, call);
         }

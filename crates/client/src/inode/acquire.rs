@@ -46,7 +46,9 @@ impl Inode {
                     held.waiter = Some(ticket);
                 }
             }
-            InodeReply::Revoked(id) if tenure.held_mut(slot, id).is_some() => {
+            InodeReply::Revoked(id)
+                if tenure.held_mut(slot, id).is_some() || tenure.seats[slot].yielded == Some(id) =>
+            {
                 tenure.seats[slot] = Seat::default()
             }
             InodeReply::Accepted(stamp) if stamp.tenure == tenure.lock.tenure => {
@@ -186,6 +188,7 @@ impl Inode {
             if let Some(held) =
                 seat.held.take_if(|held| held.waiter.is_some_and(|waiter| waiter < tenure.lock.ticket))
             {
+                seat.yielded = Some(held.id);
                 cx.sessions.send_about(self.id, slot, InodeRequest::Yield(held.id));
             }
         }

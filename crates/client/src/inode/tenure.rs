@@ -51,6 +51,8 @@ pub(super) struct Seat {
     /// The last record that it was not sent.
     pub(super) missed: Stamp,
     pub(super) held: Option<Held>,
+    /// The grant that it was last given back. If it had revoked that already, it has forgotten the request too.
+    pub(super) yielded: Option<GrantId>,
     /// When it may next be told that it is behind.
     pub(super) prompt_at: Instant,
 }

@@ -99,6 +99,14 @@ to catch up, and the laggard first asked all five peers. In both seeds the lost 
 A repair now goes on once four peers agree, and the healer does not ask a peer that is the only one missing.
 [stalls](stalls.md) has the options.
 
+**A yield crossed a revocation, and the client waited in a queue that it had left** (seeds 41045527 and 41057065, at 91e4aa4). A client with
+too few grants yields them, and the server puts it back in the queue. Here a partition had let its lease run out, so the server had revoked the
+grant and forgotten the request before the yield came. The client ignored the revocation of a grant that it no longer held, and never asked again.
+With two such servers it could not write, though every fault was over. While every call failed after 20 s, which a storm allows, this could not
+be seen; [longer patience](overload.md) made it a hang. The client now remembers what it yielded, and asks again if that is revoked.
+
+**Disks that hung held a call for 100 s.** We found this by reading, while we blamed those two seeds on the longer patience. See [overload](overload.md).
+
 ### Healing that never finished
 
 **A deleted inode began a second history** (seeds 4388 and 16465, fixed in 15efae8 and fa2164c). Once its
@@ -133,6 +141,10 @@ and left the inode on the list. The server then caught up by other means, and no
   that had been deleted long before. The retry had no receipt to go by and failed as unknown, in a run where
   nothing may fail. Such an ending is now judged as `Gone`: the inode must have had no name, must not have
   been open, and must not have changed.
+- **The search gave up on a sound history** (seed 41004640, at 91e4aa4). Twelve writes and appends of crashed clients overlapped. The search
+  first guessed that the earliest had not happened, and spent its 2,000,000 states on orders of the rest. With ten times as many it found an order.
+  After giving up it now tries the orders in which at most one, two and up to six such calls take effect in a row. Each must satisfy the same
+  rules, and if none does, the seed fails as before.
 - **`fsck` was given 2 s to see what a vanished client left** (c4f8190). Servers settle a pending record only after 2.5 s,
   so that case waits 15.
 - **A wake-up at the end of time** (seed 4, a6bc1f4) overflowed in the simulated clock and came at once.

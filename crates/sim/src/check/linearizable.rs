@@ -5,9 +5,13 @@
 //! that failed cleanly is left out, so any trace of it is unexplained, as is an append that shows twice
 //! or an acknowledged write that the last reads do not show.
 //!
-//! The search is Wing and Gong's, with Lowe's memory of the states that it has tried.
+//! The search is Wing and Gong's, with Lowe's memory of the states that it has tried. A dozen overlapping calls
+//! that were cut short have too many orders for it, if its first guess about one of them is wrong. It is then
+//! run again on only the orders in which few of those take effect in a row. That can find an order, but never
+//! rule one out.
 
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -16,6 +20,8 @@ use crate::call::{Ending, Handle, Observed};
 
 /// Giving up counts as a failure, so that no history passes unchecked.
 const STATES_MAX: usize = 2_000_000;
+/// How many calls that were cut short may take effect in a row, in each of the narrower searches.
+const NARROWER: RangeInclusive<usize> = 1..=6;
 
 /// Checks the calls on `top` and all below it, starting from when it was empty.
 pub(crate) fn linearizable<'a>(
@@ -29,30 +35,42 @@ pub(crate) fn linearizable<'a>(
     };
     let mut calls: Vec<&Observed> = history.into_iter().filter(matters).collect();
     calls.sort_by_key(|observed| observed.end);
-    let mut search = Search { placed: vec![false; calls.len()], calls, tried: FxHashSet::default(), best: 0 };
-    if search.extend(&Reference::new(top)) {
+    let (mut search, empty) = (Search::new(&calls, None), Reference::new(top));
+    if search.extend(&empty) {
         return Ok(());
     }
-    let verdict = if search.tried.len() < STATES_MAX { "no order explains" } else { "the search gave up at" };
-    Err(format!("not linearizable: {verdict} {}", search.calls[search.best]))
+    let gave_up = search.tried.len() >= STATES_MAX;
+    if gave_up && NARROWER.into_iter().any(|row_max| Search::new(&calls, Some(row_max)).extend(&empty)) {
+        return Ok(());
+    }
+    let verdict = if gave_up { "the search gave up at" } else { "no order explains" };
+    Err(format!("not linearizable: {verdict} {}", calls[search.best]))
 }
 
 struct Search<'a> {
     /// In order of their ends, which is the likeliest order of their effects.
-    calls: Vec<&'a Observed>,
+    calls: &'a [&'a Observed],
     placed: Vec<bool>,
     tried: FxHashSet<u64>,
     /// The first call that no order has yet got past.
     best: usize,
+    /// In a narrower search, how many calls that were cut short may take effect in a row, and how many more now.
+    row_max: Option<usize>,
+    row_left: Option<usize>,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    fn new(calls: &'a [&'a Observed], row_max: Option<usize>) -> Self {
+        let placed = vec![false; calls.len()];
+        Self { calls, placed, tried: FxHashSet::default(), best: 0, row_max, row_left: row_max }
+    }
+
     /// Whether the calls that are not yet placed can follow from `state`.
     fn extend(&mut self, state: &Reference) -> bool {
         let Some(first) = self.unplaced().next() else { return true };
         self.best = self.best.max(first);
-        if self.tried.len() >= STATES_MAX || !self.tried.insert(FxBuildHasher.hash_one((&self.placed, state)))
-        {
+        let key = FxBuildHasher.hash_one((&self.placed, self.row_left, state));
+        if self.tried.len() >= STATES_MAX || !self.tried.insert(key) {
             return false;
         }
         let by = self.calls[first].end;
@@ -61,30 +79,41 @@ impl Search<'_> {
         // A call that changes nothing loses nothing by going as early as it can.
         let fits = |observed: &Observed| changes_nothing(observed) && state.after(observed).is_some();
         if let Some(index) = ready.iter().find(|index| fits(self.calls[**index])) {
-            return self.place(*index, state);
+            return self.place(*index, state, self.row_max);
         }
-        let may_be_absent = !matches!(self.calls[first].ending, Ending::Ok(_) | Ending::Refused(_));
-        (may_be_absent && self.place(first, state)) || ready.into_iter().any(|index| self.apply(index, state))
+        let may_be_absent = was_cut_short(self.calls[first]);
+        (may_be_absent && self.place(first, state, self.row_left))
+            || ready.into_iter().any(|index| self.apply(index, state))
     }
 
     fn apply(&mut self, index: usize, state: &Reference) -> bool {
         let observed = self.calls[index];
+        let row_left = match self.row_left.filter(|_| was_cut_short(observed)) {
+            Some(0) => return false,
+            Some(left) => Some(left - 1),
+            None => self.row_max,
+        };
         let Some(next) = state.after(observed) else { return false };
         // Without this look ahead, the wrong order of two writes would show only at a far-off read.
         let spoils = self.unplaced().any(|later| state.spoils(&observed.call, self.calls[later]));
-        !spoils && self.place(index, &next)
+        !spoils && self.place(index, &next, row_left)
     }
 
-    fn place(&mut self, index: usize, next: &Reference) -> bool {
+    fn place(&mut self, index: usize, next: &Reference, row_left: Option<usize>) -> bool {
+        let before = std::mem::replace(&mut self.row_left, row_left);
         self.placed[index] = true;
         let explained = self.extend(next);
-        self.placed[index] = false;
+        (self.placed[index], self.row_left) = (false, before);
         explained
     }
 
     fn unplaced(&self) -> impl Iterator<Item = usize> {
         (0..self.calls.len()).filter(|index| !self.placed[*index])
     }
+}
+
+fn was_cut_short(observed: &Observed) -> bool {
+    !matches!(observed.ending, Ending::Ok(_) | Ending::Refused(_))
 }
 
 fn changes_nothing(observed: &Observed) -> bool {
@@ -182,6 +211,15 @@ mod tests {
         assert!(holds(&[crashed, &[read(&[ink(1)])], &[read(&[ink(1)])]]));
         assert!(!holds(&[crashed, &[read(&[])], &[read(&[ink(1)])]]));
         assert!(!holds(&[crashed, &[read(&[ink(1)])], &[read(&[])]]));
+    }
+
+    #[test]
+    fn a_crowd_of_crashed_appends_excuses_no_wrong_answer() {
+        let mut crashed = vec![(Call::Write(FILE, 1000, ink(0)), Ending::Crashed)];
+        crashed.extend((1..=11).map(|number| (Call::Append(FILE, ink(number)), Ending::Crashed)));
+        let append_at = |offset| [(Call::Append(FILE, ink(12)), Ending::Ok(Output::Offset(offset)))];
+        assert!(holds(&[&crashed, &append_at(1032)]));
+        assert!(!holds(&[&crashed, &append_at(1033)]));
     }
 
     #[test]

@@ -93,7 +93,7 @@ directories (29,693,955). It leaves out deleting a directory that has pegs, whic
 500 seeds: a vote that ignores the fence, an empty peg, one vote taken for a commit, and a peg used again too soon. It did not catch a directory deleted
 with its pegs, in 5,000. Neither did the staged test at first, for the removal's own commit kept the directory alive; now it waits for that.
 
-Nothing but real time makes a peg old enough to prune. Twelve mounts ran `rename` for 175 s and removed their directories: every answer was right, no call
+No seed runs long enough to prune a peg, so another staged test lets two minutes pass. With real time, twelve mounts ran `rename` for 175 s and removed their directories: every answer was right, no call
 took over 0.1 s after the first two minutes, and `fsck` found the volume clean. We did not count how many pegs that pruned.
 
 The simulator lets a dead client's call land late only if the update that decides it was on its way to a combiner. A vote now counts as such an update.

@@ -13,6 +13,7 @@ use sixfold_proto::head::Kind;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{InodeRequest, Request};
 use sixfold_proto::op::Update;
+use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{BootId, ClientId, Error, InodeId, SET_SIZE, STRIPE, ServerId, VolumeId};
 use sixfold_server::Server;
@@ -368,13 +369,42 @@ fn under_kept_locks_a_move_between_directories_is_one_round_trip() {
     assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
 }
 
+/// Moves a file, and lets the mover die before it has resolved either vote.
+fn abandon_a_move(world: &mut Lockstep) -> [InodeId; 2] {
+    let (directories, _) = move_between_directories(world);
+    world.clients[0] = Client::new(Config::new(VOLUME, 1, ClientId(3)), world.time.clone());
+    world.pass(2 * LEASE_MAX);
+    // Whoever comes next has to wait out intents.
+    world.round_takes = 10 * ROUND;
+    directories
+}
+
+#[test]
+fn a_prune_clears_only_old_pegs_and_keeps_their_votes() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let [from, to] = abandon_a_move(&mut world);
+    let prune_and_count_commits = async move |client: Client, _| {
+        assert_eq!(client.entry(from, &NAME).await, Ok(None));
+        client.update(from, Update::Prune).await.unwrap();
+        client.sleep(LEASE_MAX).await;
+        match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
+            Ok(Answer::Inspected(inspected)) => inspected[0].head.commits.len(),
+            answer => panic!("{answer:?}"),
+        }
+    };
+    assert_eq!(world.call(1, prune_and_count_commits).0, 0, "a young peg stays");
+    // Each round now takes 10 ms, so this is two minutes.
+    world.pass(12_000 * ROUND);
+    assert_eq!(world.call(1, prune_and_count_commits).0, 1, "an old one moves to the head");
+    assert_eq!(world.call(1, prune_and_count_commits).0, 1, "and has left its peg");
+    let (found, _) = world.call(1, async move |client, _| client.lookup(to, NAME).await);
+    assert_eq!(found.map(|(inode, _)| inode), Ok(world.file));
+}
+
 #[test]
 fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_intent() {
     let mut world = Lockstep::new(Locking::Eager);
-    let ([from, to], _) = move_between_directories(&mut world);
-    // The mover dies before it has resolved either vote.
-    world.clients[0] = Client::new(Config::new(VOLUME, 1, ClientId(3)), world.time.clone());
-    world.pass(2 * LEASE_MAX);
+    let [from, to] = abandon_a_move(&mut world);
     let delete = async move |client: Client, _| {
         assert_eq!(client.entry(from, &NAME).await, Ok(None));
         client.rmdir(InodeId::ROOT, "from".into()).await.unwrap();
@@ -383,7 +413,5 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
         client.update(from, Update::Reap).await.unwrap();
         client.lookup(to, NAME).await.map(|(inode, _)| inode)
     };
-    // It waits out two intents.
-    world.round_takes = 10 * ROUND;
     assert_eq!(world.call(1, delete).0, Ok(world.file));
 }

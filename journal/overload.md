@@ -53,8 +53,11 @@ late. And chores fixed the time of their second look at the first, before the la
 ## When a call gives up
 
 It counts only *setbacks* against its 20 s: a takeover, record or fetch that failed, a laggard that stays behind, a combiner that
-declines, or too few servers. A place in a queue is none. But servers whose disks hang answer pings just as busy ones do, so there is still a limit of 100 s, with
-an error that says so. That is less than the 120 s for which receipts are kept.
+declines, or too few servers. A place in a queue is none. There is still a limit of 100 s, which is less than the 120 s for which receipts are kept.
+
+Servers whose disks hang answer pings just as busy ones do, and at first their calls ran into that limit. A pong now gives the age of the oldest
+sync under way, and from 5 s on that server counts as lacking. The disk's recent times would not do: they show only work that has ended, and a long
+queue of reads makes them long too. With two disks hung, a simulated append now fails within 27 s.
 
 That limit was not enough. With 2,880 programs for 240 s, relays were late again and again, and 380 chores failed. So a relay that is late at a server
 whose pings show a queue now starts its 100 s afresh. None then failed, but the slowest append took 164 s. If such a call is in doubt

@@ -10,8 +10,8 @@ use sixfold_proto::{InodeId, Instant, OpId, Result, WallTime};
 
 use crate::inode::{Context, START_WITHIN};
 
-/// How long a call may wait with no sign that its queue moves. Servers whose disks hang still answer pings,
-/// as busy ones do. A retry within this time finds its receipt.
+/// How long a call may wait with no sign that its queue moves. It ends a wait
+/// that nothing explains. A retry within this time finds its receipt.
 const WAIT_MAX: Duration = Duration::from_secs(100);
 
 pub(crate) struct Call {

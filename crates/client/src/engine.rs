@@ -191,7 +191,8 @@ impl Engine {
             }
             Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
             Reply::Evicted => cx.sessions.handle_evicted(server, cx.now),
-            Reply::Pong { lease, clock, disk_time } => {
+            Reply::Pong { lease, clock, disk_time, sync_age } => {
+                cx.sessions.note_sync_age(server, sync_age);
                 cx.sessions.handle_pong(server, lease, clock, disk_time, cx.now)
             }
             Reply::Space(space) => cx.sessions.handle_space(server, space),

@@ -230,6 +230,8 @@ pub enum Reply {
         clock: Instant,
         /// The longest that its disk has lately taken over a sync or a read.
         disk_time: Duration,
+        /// How long the oldest sync that writers wait for has been under way.
+        sync_age: Duration,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),

@@ -56,6 +56,8 @@ pub(crate) struct Core {
     pub(crate) reads_waiting: usize,
     /// How long syncs and reads take, with their time in any queue.
     pub(crate) disk_time: Peak,
+    /// When each sync that writers wait for began, oldest first.
+    pub(crate) syncs: Vec<Instant>,
     pub(crate) actions: Vec<Action>,
     pub(crate) stats: Stats,
     /// An error of the store that the healer met.
@@ -87,6 +89,7 @@ impl Core {
             jobs: VecDeque::new(),
             reads_waiting: 0,
             disk_time: Peak::default(),
+            syncs: Vec::new(),
             actions: Vec::new(),
             stats: Stats::default(),
             failure: None,

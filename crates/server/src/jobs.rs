@@ -62,6 +62,7 @@ impl Core {
             self.gathering.note_sync(self.now);
         }
         let began = job.is_urgent().then_some(self.now);
+        self.syncs.extend(began);
         Some(Job(Work::Store(job, began)))
     }
 
@@ -69,6 +70,7 @@ impl Core {
         match finished {
             Finished::Store(done, began) => {
                 if let Some(began) = began {
+                    self.syncs.extract_if(.., |at| *at == began).next();
                     self.stats.flushes.add_time(self.now - began);
                     self.disk_time.note(self.now - began, self.now);
                 }

@@ -174,10 +174,9 @@ impl Core {
             Some(session) => {
                 session.pinged_at = self.now;
                 session.expires_at = session.expires_at.max(self.now + outlasting(lease.lasts));
-                self.reply(
-                    link,
-                    Reply::Pong { lease, clock: self.now, disk_time: self.disk_time.at(self.now) },
-                );
+                let disk_time = self.disk_time.at(self.now);
+                let sync_age = self.syncs.first().map_or(Duration::ZERO, |&began| self.now - began);
+                self.reply(link, Reply::Pong { lease, clock: self.now, disk_time, sync_age });
             }
             None => self.reject(link, "the session is not open".into()),
         }

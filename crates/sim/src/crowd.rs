@@ -232,9 +232,12 @@ fn slow_disks_abort_no_transaction() {
 fn a_call_ends_even_if_its_servers_answer_and_their_disks_hang() {
     let mut crowd = Crowd::new(1, &[]);
     (0..2).for_each(|server| crowd.world.drive(server).slow_down(1000 * SECOND));
-    let (error, took) = crowd.fail_to_append();
-    assert!(matches!(error, Error::Stalled(_) | Error::Unknown { .. }), "{error}");
-    assert!(took < 101 * SECOND, "{took:?}");
+    // The first is cut short, and the second waits for a lock that the two cannot grant.
+    for _ in 0..2 {
+        let (error, took) = crowd.fail_to_append();
+        assert!(matches!(error, Error::Stalled(_) | Error::Unknown { .. }), "{error}");
+        assert!(took < 27 * SECOND, "{took:?}");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! When a call gives up.
 //!
 //! Waiting behind other work is no reason: every queue is fair, and a program that waits makes no more
-//! calls, so an overload only slows programs down. A call fails if its set is short of servers, or if its
+//! calls, so an overload only slows programs down. A call fails if its set is short of servers or disks, or if its
 //! inode keeps meeting **setbacks**, which are tries that got their turn and came to nothing.
 
 use std::ops::Range;
@@ -11,6 +11,7 @@ use sixfold_proto::{Error, Instant};
 
 use super::{Context, Inode, START_WITHIN};
 use crate::call::Call;
+use crate::session::QUORUMS;
 
 /// How long a call puts up with one setback after another.
 const SETBACKS_MAX: Duration = Duration::from_secs(20);
@@ -52,8 +53,10 @@ impl Inode {
     /// Fails our own calls that have waited too long, or that their set has too few servers for.
     pub(super) fn expire(&mut self, cx: &mut Context) {
         let (inode, set) = (self.id, self.id.set());
-        // Servers that keep coming and going never make an outage.
-        if self.queue.iter().any(|call| !cx.sessions.has_quorum(set, call.mode())) {
+        let working = cx.sessions.working(set);
+        let lacks_servers = |call: &Call| working < QUORUMS[call.mode() as usize];
+        // Servers that keep coming and going never make an outage, nor do those whose disks hang.
+        if self.queue.iter().any(lacks_servers) {
             self.trouble.note_setback(cx.now);
         }
         let outage = |cx: &Context, call: &Call| cx.sessions.outage(set, call.mode(), cx.now);
@@ -65,10 +68,11 @@ impl Inode {
             && let Some(call) = self.queue.remove(index)
         {
             let down = cx.sessions.down(set);
+            let disks_hang = cx.sessions.has_quorum(set, call.mode()) && lacks_servers(&call);
             let error = match outage(cx, &call) {
                 _ if call.in_doubt => Error::Unknown { inode, down },
                 Some(error) => error,
-                None if cx.now >= call.deadline => Error::Stalled(inode),
+                None if disks_hang || cx.now >= call.deadline => Error::Stalled(inode),
                 None => Error::Undecided { inode, down },
             };
             call.answer(cx, Err(error));

@@ -26,6 +26,8 @@ const QUEUE_MAX: Duration = Duration::from_millis(250);
 /// Calls are then held back for up to this many times the excess.
 const HOLD_BACK_TIMES: u32 = 32;
 const HOLD_BACK_MAX: Duration = Duration::from_secs(30);
+/// A disk that has been at one sync for this long is not busy. It hangs.
+const HANGS_AFTER: Duration = Duration::from_secs(5);
 
 /// A wait for servers that may be busy.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +60,7 @@ pub(super) struct Lateness {
     run_at: Instant,
     /// The shortest of all, which is the distance and no queue.
     shortest: Option<Duration>,
+    disk_hangs: bool,
 }
 
 impl Lateness {
@@ -89,6 +92,15 @@ impl Session {
 }
 
 impl Sessions {
+    pub(crate) fn note_sync_age(&mut self, server: ServerId, age: Duration) {
+        self.get(server).lateness.disk_hangs = age >= HANGS_AFTER;
+    }
+
+    /// How many of a set's servers answer, and have a disk that gets on with its work.
+    pub(crate) fn working(&self, set: SetId) -> usize {
+        self.answering(set).filter(|lateness| !lateness.disk_hangs).count()
+    }
+
     /// How long a timeout lasts for work that may need a set's disks, by the worst lag `since` it began.
     pub(crate) fn allow(&self, timeout: Timeout, set: SetId, since: Instant) -> Duration {
         timeout.under(self.fifth(set, |lateness| lateness.with_disk.at(since)))

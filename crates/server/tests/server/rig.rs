@@ -74,7 +74,9 @@ impl Rig {
     fn play_peer(&mut self, peer: ServerId, request: Request) {
         let reply = match request {
             Request::Hello(_) if self.starting != Some(peer) => Reply::Welcome,
-            Request::Ping(lease) => Reply::Pong { lease, clock: lease.from, disk_time: Duration::ZERO },
+            Request::Ping(lease) => {
+                Reply::Pong { lease, clock: lease.from, disk_time: Duration::ZERO, sync_age: Duration::ZERO }
+            }
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
             _ => return,
         };

@@ -42,6 +42,8 @@ pub(crate) fn size(entries: &[u8]) -> u64 {
 /// Adds an entry to a frame's.
 pub(crate) fn push(entry: &impl Serialize, entries: &mut Vec<u8>) {
     let start = entries.len();
+    // Growing from nothing would take a small write's entry through nine sizes.
+    entries.reserve(BLOCK as usize);
     entries.extend([0; 4]);
     sixfold_proto::wire::encode_into(entry, entries);
     let length = (entries.len() - start - 4) as u32;

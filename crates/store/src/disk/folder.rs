@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, StatxFlags};
 use rustix::io::Errno;
 use sixfold_proto::message::Space;
 
@@ -31,6 +31,8 @@ pub struct FolderDisk {
     direct: AtomicBool,
     /// The files whose names are known to be synced.
     named: Mutex<BTreeSet<FileName>>,
+    /// The log file that was last written, unless that is going on now.
+    open_log: Mutex<Option<(FileName, File)>>,
 }
 
 impl FolderDisk {
@@ -42,7 +44,8 @@ impl FolderDisk {
             Err(TryLockError::WouldBlock) => return Err(StoreError::InUse(path)),
             locked => locked.map_err(io::Error::from)?,
         }
-        let disk = Self { path, lock, direct: AtomicBool::new(true), named: Mutex::default() };
+        let (named, open_log) = Default::default();
+        let disk = Self { path, lock, direct: AtomicBool::new(true), named, open_log };
         for entry in fs::read_dir(&disk.path)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
@@ -68,8 +71,19 @@ impl FolderDisk {
         self.live().join(file.to_string())
     }
 
-    /// Each use opens its file anew. That costs microseconds, needs no cache of descriptors, and means
-    /// that no job can use up the report of an error that another job's sync should have seen.
+    /// Only the log is worth keeping open. If somebody has deleted it, a write must not seem to succeed.
+    fn open_to_write(&self, file: FileName) -> io::Result<File> {
+        let kept = self.open_log.lock().take_if(|(name, _)| *name == file);
+        if let Some((_, opened)) = kept.filter(|(_, opened)| has_name(opened)) {
+            return Ok(opened);
+        }
+        // What has just been written is soon read, and those reads would hold up syncs at the disk.
+        let cache = if let FileName::Segment(_) = file { Cache::Use } else { Cache::Bypass };
+        self.open_file(file, File::options().write(true).create(true), cache)
+    }
+
+    /// No two jobs share a descriptor, so none can use up the report of an error that another's sync
+    /// should have seen.
     fn open_file(&self, file: FileName, options: &mut OpenOptions, cache: Cache) -> io::Result<File> {
         if cache == Cache::Bypass && self.direct.load(Ordering::Relaxed) {
             match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(self.path_of(file)) {
@@ -125,10 +139,7 @@ impl Disk for FolderDisk {
 
     fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let described = |error| about(&self.path_of(file))(error);
-        // What has just been written is soon read, and those reads would hold up syncs at the disk.
-        let cache = if let FileName::Segment(_) = file { Cache::Use } else { Cache::Bypass };
-        let opened =
-            self.open_file(file, File::options().write(true).create(true), cache).map_err(described)?;
+        let opened = self.open_to_write(file).map_err(described)?;
         opened.write_all_at(bytes, offset).map_err(described)?;
         // After a failed sync nobody knows what the disk has, so it must not pass for a full disk.
         let unsynced = |error| described(io::Error::other(format!("sync failed: {error}")));
@@ -136,6 +147,9 @@ impl Disk for FolderDisk {
         if !self.named.lock().contains(&file) {
             File::open(self.live())?.sync_all().map_err(unsynced)?;
             self.named.lock().insert(file);
+        }
+        if let FileName::Log(_) = file {
+            *self.open_log.lock() = Some((file, opened));
         }
         Ok(())
     }
@@ -183,6 +197,7 @@ impl Disk for FolderDisk {
         self.discard_aside()?;
         fs::rename(self.live(), self.path.join(ASIDE))?;
         self.named.lock().clear();
+        *self.open_log.lock() = None;
         self.make_live()
     }
 
@@ -201,6 +216,12 @@ impl Disk for FolderDisk {
             free_bytes: stats.f_bavail * stats.f_frsize,
         })
     }
+}
+
+/// It asks for no time, since Linux would then give the next write a finer one, and have that to sync too.
+fn has_name(file: &File) -> bool {
+    rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH, StatxFlags::NLINK)
+        .is_ok_and(|stats| stats.stx_nlink > 0)
 }
 
 fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

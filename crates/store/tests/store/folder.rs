@@ -70,6 +70,17 @@ fn a_folder_with_other_files_is_refused_and_left_alone() {
 }
 
 #[test]
+fn a_folder_that_is_deleted_under_a_running_store_saves_nothing_more() {
+    let folder = tempdir().unwrap();
+    let mut store = open(&folder);
+    sync(&mut store, FILE, Entry::Learn(write(1, 0..1)));
+    fs::remove_dir_all(folder.path().join("sixfold-store")).unwrap();
+    store.log(FILE, Entry::Learn(write(2, 0..1))).unwrap();
+    let done = store.poll_job().unwrap().run();
+    assert!(store.handle_done(done).is_err());
+}
+
+#[test]
 fn a_store_with_bits_flipped_all_over_starts_and_keeps_the_damaged_files() {
     let (folder, mut rng) = (filled(), fastrand::Rng::with_seed(1));
     for (path, mut bytes) in contents(&folder) {

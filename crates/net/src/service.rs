@@ -13,7 +13,7 @@ use std::thread;
 use std::time::Duration;
 
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::Request;
+use sixfold_proto::message::{InodeReply, Reply, Request};
 use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, Clock, Instant, ServerId};
 use sixfold_server::{Config, Done, Job, Server, Stats};
@@ -73,8 +73,8 @@ pub fn serve(
 
         let (failed, failure) = mpsc::sync_channel(1);
         let (server, combiner) = Server::new(config, store, Arc::new(SystemClock));
-        let host =
-            Host { server, disk: None, failed, caller: (LinkId(0), Instant(0)), last_sync: QUICK_SYNC };
+        let caller = (LinkId(0), Instant(0));
+        let host = Host { server, disk: None, failed, caller, last_sync: QUICK_SYNC, own_sync: None };
         let station = |listener| Station {
             listener,
             volume_file: Some(folder.join(KEPT_VOLUME)),
@@ -149,6 +149,8 @@ struct Host {
     /// The last client to ask about an inode, and since when no other has.
     caller: (LinkId, Instant),
     last_sync: Duration,
+    /// A sync to be done on the spot, once the replies that are ready have gone.
+    own_sync: Option<Job>,
 }
 
 impl Host {
@@ -168,6 +170,10 @@ fn run_job(job: Job) -> (Done, Option<Duration>) {
     (job.run(), started.map(|started| SystemClock.now() - started))
 }
 
+fn is_acknowledgement(action: &Action) -> bool {
+    matches!(action, Action::Reply(_, Reply::Inode(_, InodeReply::Accepted(_))))
+}
+
 impl Machine for Host {
     fn handle(&mut self, event: Event) {
         if let Event::Request(link, Request::Inode(..)) = event
@@ -179,27 +185,32 @@ impl Machine for Host {
     }
 
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        if let Some(sync) = self.own_sync.take() {
+            self.finish(run_job(sync));
+        }
         let wake_at = self.server.run(actions);
         if let Some(error) = self.server.failure() {
             let kind = if let StoreError::Damaged(_) = error { Failure::Damage } else { Failure::Final };
             let _ = self.failed.try_send(kind(error.to_string())); // Once is enough.
             return wake_at;
         }
-        let mut here = None;
-        let may_stand_still = actions.is_empty() && self.may_stand_still();
+        // A sync that is due as soon as another has ended shows a client with several things going on.
+        let may_stand_still = !actions.iter().any(is_acknowledgement) && self.may_stand_still();
         while let Some(disk) = &mut self.disk
             && let Some(job) = self.server.poll_job()
         {
             match job.is_urgent() {
-                true if may_stand_still && here.is_none() => here = Some(job),
+                true if may_stand_still && self.own_sync.is_none() => self.own_sync = Some(job),
                 true => disk.log.submit(job),
                 false if job.is_large_read() => disk.stream.submit(job),
                 false => disk.other.submit(job),
             }
         }
-        let Some(sync) = here else { return wake_at };
-        self.finish(run_job(sync));
-        self.run(actions)
+        wake_at
+    }
+
+    fn has_paused(&self) -> bool {
+        self.own_sync.is_some()
     }
 }
 

@@ -57,8 +57,8 @@ pub struct Config {
     pub read_only: bool,
     /// The most memory for cached stripes and items, and for kept locks.
     pub cache_bytes: usize,
-    /// Once this many names have just gone in the order of their listing, the next get a head start.
-    pub clearing_pace: usize,
+    /// Once this many unlinks or creates could lately have been foreseen, the next get a head start.
+    pub guess_after: usize,
     /// If this many readers came to a directory just before, its files are first looked at through combiners.
     pub rush_readers: u8,
 }
@@ -76,7 +76,7 @@ impl Config {
             host: None,
             read_only: false,
             cache_bytes: 64 << 20,
-            clearing_pace: 2,
+            guess_after: 2,
             rush_readers: 6,
         }
     }

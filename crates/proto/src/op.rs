@@ -103,6 +103,8 @@ pub enum Update {
     Prune,
     /// Changes nothing, but goes through a takeover, which clears away whatever a dead holder left.
     Settle,
+    /// Changes the time of the birth in a transaction's intent, if that is still there.
+    Redate(OpId, WallTime),
 }
 
 /// The attributes to change. With none, only the ctime moves.

@@ -171,8 +171,9 @@ impl Call {
         fits && self.handles().iter().any(|handle| handle.inode == inode)
     }
 
-    /// Makes the call on a real client.
-    pub(crate) async fn make(self, client: &Client) -> Result<Output> {
+    /// Makes the call on a real client. No two of our files have one owner, so no client could guess a
+    /// create by itself: if it is to `foresee` one, it is told.
+    pub(crate) async fn make(self, client: &Client, foresee: bool) -> Result<Output> {
         let inode = self.subject().inode;
         let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
         match self {
@@ -196,6 +197,10 @@ impl Call {
             Self::Append(_, ink) => return client.append(inode, ink.to_bytes()).await.map(Output::Offset),
             Self::Create(at, uid, kind) => {
                 let new = NewInode { kind, mode: 0o755, uid, gid: 0, device: 0, target: Bytes::new() };
+                if foresee {
+                    client.expect_create(inode, &new).await;
+                    client.sleep(Duration::from_millis(1) * (uid % 4).pow(4)).await;
+                }
                 return client.create(inode, at.name(), new).await.map(found);
             }
             Self::Write(_, offset, ink) => client.write(inode, offset, ink.to_bytes()).await?,

@@ -60,7 +60,10 @@ impl History {
             Running { caller, call: call.clone(), start: world.now(), paused_before: world.paused(node) };
         self.running.insert(task, running);
         let (client, reporter) = (world.client(node).expect("the client is running"), self.reporter.clone());
-        client.clone().spawn(async move { drop(reporter.send((task, call.make(&client).await.into()))) });
+        let foresee = world.guesses_always(node);
+        client
+            .clone()
+            .spawn(async move { drop(reporter.send((task, call.make(&client, foresee).await.into()))) });
     }
 
     /// Excuses the calls of a client that a fault has struck.

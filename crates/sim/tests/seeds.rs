@@ -20,6 +20,7 @@ const RARE_PATHS: &[&str] = &[
     "calls.unknown",
     "client.barriers_adopted",
     "client.bids",
+    "client.births_redated",
     "client.head_starts_used",
     "client.head_starts_withdrawn",
     "client.glances",

@@ -156,6 +156,7 @@ impl View<'_> {
             Update::Commit(commit, edits) => self.commit(commit, edits),
             Update::Decide(tx) => self.decide(*tx),
             Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
+            Update::Redate(tx, time) => Ok(self.redate(*tx, *time)),
             Update::Forget(txs) => Ok(self.forget(txs)),
             Update::Permit => self.permit(),
             Update::Reserve => self.reserve(),

@@ -40,8 +40,11 @@ impl Receipt {
 
 /// Whether doing this update a second time could do harm, or give another answer.
 pub(super) fn is_needed(update: &Update) -> bool {
-    use Update::{Decide, Forget, Hold, Permit, Prune, Reap, Resolve, Settle};
-    !matches!(update, Decide(_) | Resolve(..) | Forget(_) | Reap | Hold | Permit | Prune | Settle)
+    use Update::{Decide, Forget, Hold, Permit, Prune, Reap, Redate, Resolve, Settle};
+    !matches!(
+        update,
+        Decide(_) | Redate(..) | Resolve(..) | Forget(_) | Reap | Hold | Permit | Prune | Settle
+    )
 }
 
 impl View<'_> {

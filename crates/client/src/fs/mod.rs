@@ -2,13 +2,15 @@
 //!
 //! `file` and `file_lock` need one inode each. `names` and `rename` change several in a `transaction`, where
 //! `ancestry` keeps moves from making a loop and `bid` makes rivals take turns. The rest only save round
-//! trips: `vote`, `hints`, `clearing`, `loan` and `permit`.
+//! trips: `vote`, `hints`, `loan`, `permit`, and `head_start` with its two guessers, `clearing` and `filling`.
 
 mod ancestry;
 mod bid;
 mod clearing;
 mod file;
 mod file_lock;
+mod filling;
+mod head_start;
 mod hints;
 mod loan;
 mod names;
@@ -32,6 +34,8 @@ pub(crate) struct Local {
     /// Inode numbers that are ours to use. It stays locked while more are being reserved.
     numbers: futures::lock::Mutex<Range<u64>>,
     file_locks: parking_lot::Mutex<file_lock::Held>,
+    head_starts: parking_lot::Mutex<head_start::HeadStarts>,
+    filling: parking_lot::Mutex<filling::Filling>,
     clearing: parking_lot::Mutex<clearing::Clearing>,
     hints: parking_lot::Mutex<hints::Hints>,
     guesses: parking_lot::Mutex<hints::Guesses>,

@@ -107,28 +107,44 @@ impl Client {
         if new.target.len() > TARGET_BYTES_MAX {
             return Err(Error::NameTooLong);
         }
-        let parent = self.glance(dir).await.map_err(not_found_if_gone)?;
-        let NewInode { kind, mode, uid, gid, device, target } = new;
-        let born = Attrs::new(kind, mode & 0o7777, self.engine().shared.clock.wall());
-        let mut attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };
-        if parent.mode & SET_GID != 0 {
-            attrs.gid = parent.gid;
-            attrs.mode |= if kind == Kind::Directory { SET_GID } else { 0 };
-        }
+        let attrs = self.newborn_attrs(dir, &new).await?;
+        let NewInode { kind, target, .. } = new;
+        let (began, mut ready) = (self.now(), self.begin_birth(attrs).await);
         loop {
-            let inode = self.new_inode(kind).await?;
             let mut transaction = Transaction::default();
+            let inode = match ready.take() {
+                Some((inode, tx)) => {
+                    transaction.head_start = Some(tx);
+                    inode
+                }
+                None => self.new_inode(kind, 1).await?,
+            };
             transaction.edit(inode, Edit::Birth { attrs, target: target.clone() });
             transaction
                 .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(Entry { inode, kind }) });
             match self.transact(&transaction).await {
-                Ok(true) => return Ok((inode, shown(attrs))),
+                Ok(true) => {
+                    self.note_birth(attrs, began);
+                    return Ok((inode, shown(attrs)));
+                }
                 Ok(false) => return Err(Error::Exists),
                 // We were slow, and somebody tidied the newborn away.
                 Err(Error::Gone(gone)) if gone == inode => {}
                 Err(error) => return Err(not_found_if_gone(error)),
             }
         }
+    }
+
+    pub(super) async fn newborn_attrs(&self, dir: InodeId, new: &NewInode) -> Result<Attrs> {
+        let parent = self.glance(dir).await.map_err(not_found_if_gone)?;
+        let NewInode { kind, mode, uid, gid, device, ref target } = *new;
+        let born = Attrs::new(kind, mode & 0o7777, self.engine().shared.clock.wall());
+        let mut attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };
+        if parent.mode & SET_GID != 0 {
+            attrs.gid = parent.gid;
+            attrs.mode |= if kind == Kind::Directory { SET_GID } else { 0 };
+        }
+        Ok(attrs)
     }
 
     /// Gives a file another name, and returns its attributes.
@@ -184,8 +200,8 @@ impl Client {
         self.entry(dir, name).await?.ok_or(Error::NotFound)
     }
 
-    /// Also asks for the lock of the next file to be made, which then need not wait for it.
-    async fn new_inode(&self, kind: Kind) -> Result<InodeId> {
+    /// Also asks for the locks of the next files to be made, `ahead` of them, which then need not wait.
+    pub(super) async fn new_inode(&self, kind: Kind, ahead: usize) -> Result<InodeId> {
         let mut numbers = self.local().numbers.lock().await;
         if numbers.is_empty() {
             let reserved = self.update(InodeId::VOLUME, Update::Reserve).await.map_err(nothing_changed)?;
@@ -194,8 +210,9 @@ impl Client {
         }
         let number = numbers.start;
         numbers.start += 1;
-        if !numbers.is_empty() && self.engine().shared.config.locking != Locking::PerOp {
-            let (client, next) = (self.clone(), self.place_inode(numbers.start, Kind::File));
+        let keeps_locks = self.engine().shared.config.locking != Locking::PerOp;
+        for next in numbers.clone().take(ahead).filter(|_| keeps_locks) {
+            let (client, next) = (self.clone(), self.place_inode(next, Kind::File));
             self.spawn(async move { _ = client.update(next, Update::Hold).await });
         }
         Ok(self.place_inode(number, kind))

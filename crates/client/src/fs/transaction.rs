@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use sixfold_proto::head::{Commit, Edit, Intent};
 use sixfold_proto::message::Mode;
 use sixfold_proto::op::{Look, Op, Outcome, Update};
@@ -241,6 +241,17 @@ impl Client {
             return self.vote(transaction, tx, voters, others).await.map(Attempt::Ended);
         }
         let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits);
-        self.update(decider, commit).await.map(Attempt::Ended)
+        join(self.update(decider, commit), self.redate(transaction)).await.0.map(Attempt::Ended)
+    }
+
+    /// Gives a newborn that had a head start its true time of birth. The commit decides alone, so if
+    /// this fails the file is only a little older than it should be.
+    async fn redate(&self, transaction: &Transaction) {
+        if let Some(tx) = transaction.head_start
+            && let Some((newborn, [Edit::Birth { attrs, .. }])) = transaction.parts().next()
+        {
+            self.engine().shared.stats.births_redated += 1;
+            _ = self.update(newborn, Update::Redate(tx, attrs.ctime)).await;
+        }
     }
 }

@@ -88,12 +88,16 @@ impl World {
         world
     }
 
+    /// The workload's calls come in no order, so its clients must give head starts without any evidence.
+    pub(crate) fn guesses_always(&self, node: NodeId) -> bool {
+        self.plan.clears && node < self.servers() + self.plan.lockings.len()
+    }
+
     pub(crate) fn add_node(&mut self, host: Option<ServerId>, locking: Locking) -> NodeId {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
         let mut config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
-        // The workload's unlinks come in no order, so its clients must take any of them for a clearing.
-        if self.plan.clears && self.nodes() < self.servers() + self.plan.lockings.len() {
-            config.clearing_pace = 0;
+        if self.guesses_always(self.nodes()) {
+            config.guess_after = 0;
         }
         // There are too few clients for a rush, so every other one sees a rush everywhere.
         if self.nodes() % 2 == 1 {

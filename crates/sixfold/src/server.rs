@@ -9,7 +9,7 @@ use sixfold_proto::access::{Badge, Role};
 
 use crate::allocator;
 use crate::metrics::{self, Page};
-use crate::process::{on_termination, say};
+use crate::process::{NICENESS, ask_for_priority, on_termination, say};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -32,13 +32,10 @@ pub(crate) struct Args {
     metrics: metrics::Args,
 }
 
-/// Every client waits on the servers, and each reply wakes one that would otherwise take the processor.
-const NICENESS: i32 = -15;
-
 pub(crate) fn run(args: &Args) -> Result<()> {
     allocator::suit_a_server();
-    // The server's threads inherit it. Without the right to, it merely takes its turn with the rest.
-    _ = rustix::process::setpriority_process(None, NICENESS);
+    // Each reply wakes a client that would otherwise take the processor.
+    ask_for_priority(NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
     let access = Access::new(
         Volume::load(&args.volume)?,

@@ -147,6 +147,9 @@ impl Cluster {
     fn mount(&self, first: usize, clients: &[Node]) -> Result<()> {
         let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
+        // With more mounts than cores, the servers on which they all wait must go first.
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let ordinary_priority = (self.count("client").max(clients.len()) > cores).then_some("--nice=0");
         for client in clients.iter().filter(|client| !client.is_running()) {
             clear_dead_mount(&client.subject)?;
             fs::create_dir_all(&client.subject)
@@ -154,7 +157,7 @@ impl Cluster {
         }
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
-            command.args(self.metrics_flag(first_place + index));
+            command.args(self.metrics_flag(first_place + index)).args(ordinary_priority);
         })?;
         Ok(())
     }

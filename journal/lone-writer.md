@@ -2,7 +2,7 @@
 
 A lone writer's median should be at most 1.5 times the floor's, and open, write, close at most twice. **We did not get
 there.** With one cluster on the machine, three rounds gave 1.58, 1.78 and 1.68 for the write, and 1.95, 2.21 and 2.11
-for open, write, close. This entry says where the rest goes, and what did not help.
+for open, write, close. This entry says where the rest goes, and what did not help. [A second round](#second-round) came closer.
 
 The times are from a quiet 32-core virtual machine, with all six servers on its one disk. The build was e34bb57 with
 each variant behind a switch.
@@ -76,3 +76,70 @@ or 1.58 to 1.78 times the floor against 1.80 to 2.01. We do not know why the two
 
 With 40 writers it should not come into play, and `manifest` ran at 11,302, 9,360 and 9,493 a second with it, and
 11,008, 9,321 and 8,817 without.
+
+## Second round
+
+### The slowdown that was mostly not there
+
+Three pairs of runs had shown 5183b4a 9 to 19% slower than 751a2b2. We suspected errands, the combiner's connections and mimalloc.
+But one build's median moves by a quarter from one minute to the next. So we changed the method: several clusters stay up, and one
+program gives each 60 calls in turn, in random order. Two clusters of one build then agreed within 3%.
+
+| Write, p50 in µs, on a quiet machine | 751a2b2 | 5183b4a |
+|---|---|---|
+| In turns of 60 calls, three rounds | 939, 942, 973 | 965, 950, 992 |
+| `bench lone`, one after the other, in the same rounds | 954, 942, 1,024 | 893, 942, 942 |
+
+That leaves 1 to 3%, which we did not trace. A trace showed the sync still being done on the thread that read the record. With
+glibc's allocator in the servers a write took 743 µs against 741, so it is not mimalloc either.
+
+### Where the time goes
+
+The mount spends 50 to 65 µs before its first send, and a server as long before its write. The profiles are flat, with no
+function of ours above 0.7%, so we take it for cold caches. The scheduler's trace confirmed our old guess about the first send: the server is
+woken on the mount's core and, having the higher priority, takes it for over 100 µs. Sometimes the second server does too.
+
+These were timed in turns, on a shared machine. Each row has its own baseline.
+
+| Write, p50 in µs | Without | With | |
+|---|---|---|---|
+| The mount at the servers' priority | 803; 732; 853 | 729; 675; 779 | kept |
+| the same, beside a busy loop for each core | 1,005 | 792 | |
+| The mount at -5; at -10 | 732 | 736; 720 | |
+| Only its FUSE thread raised | 867 | 835 | both threads gave 809 |
+| Servers that never preempt (`SCHED_BATCH`) | 803; 732; 853 | 700; 633; 720 | the best, until: |
+| the same, beside a busy loop for each core | 1,005 | 15,147 | |
+| Short time slices for the mount; long ones for the servers | 853 | 927; 895 | |
+| The mount pinned to one core | 824 | 741 | not a choice that we can make for others |
+| Optimized across crates | 663, 679 | 639 | kept; the build takes about twice as long |
+| The log kept open | 715 | 690 | kept |
+| the same, with `O_DSYNC`; through the page cache | 715 | 689; 702 | |
+| Huge pages for a server's heap | 741 | 715 | but 40 MB resident, not 19 |
+
+One `io_uring` call for all six sends would also keep the mount on its core, but only on kernels that never preempt inside a system
+call. Not built.
+
+The open log belongs to one job at a time, so errors are still not shared. A server checks that the file still has a name, or it
+would go on acknowledging writes after its folder was deleted.
+
+We also found that any reply that was ready, such as a grant, sent the next sync to a disk thread. That happened in every create.
+Now the reply goes first, and the sync follows on the same thread. We did not time that alone.
+
+### What it gained, and cost
+
+Three rounds on a quiet machine, each build on a cluster of its own. The floor was 481, 428 and 479 µs.
+
+| | Before (cb30123) | After, `--nice 0` | After |
+|---|---|---|---|
+| `lone` write, p50 µs | 1,012, 827, 864 | 877, 795, 897 | 745, 717, 737 |
+| over the floor | 2.10, 1.93, 1.80 | | 1.55, 1.68, 1.54 |
+| open, write, close | 1,237, 1,008, 1,032 | 1,081, 975, 1,098 | 942, 889, 918 |
+| over the floor | 2.57, 2.36, 2.15 | | 1.96, 2.08, 1.92 |
+| write, timed in turns | 976, 760, 818 | 916, 711, 747 | 873, 673, 727 |
+| `manifest`, writes a second | 14,489, 15,729, 15,035 | 15,808, 16,111, 15,047 | 15,223, 15,166, 15,077 |
+| `peak`, 43 clients: hot write p99 ms | 5.7, 6.0, 5.9 | 5.7, 9.7, 30 | 5.7, 5.5, 6.7 |
+| 120 clients | 82, 141, 86 | 31, 35, 61 | 47, 50, 124 |
+
+**The write still misses 1.5 times the floor, and open, write, close is at its limit.** When many mounts share the servers' machine,
+their priority seems to cost: `manifest` lost 4 to 8% in four of six pairs. So `dev` now leaves mounts at the ordinary priority once
+they outnumber its cores, and on this machine the last three rows would come from the middle column.

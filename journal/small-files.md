@@ -1,4 +1,4 @@
-# Small files: head starts for `rm -r`
+# Small files: head starts for `rm -r` and `tar -x`
 
 ## The problem
 
@@ -26,7 +26,7 @@ database whenever its journal was deleted.
 The kernel looks a file up before it unlinks it, and that `stat` would wait for our own intent. So there is one new
 look, `StatBefore`, for the client that knows that it has sent no commit.
 
-A create cannot have a head start as things are, since its intent carries the time of birth. It only takes the next
+A create could not have a head start at first, since its intent carries the time of birth. It only took the next
 newborn's lock early. Two mounts of one cluster took turns at 1,200 creates each, on a busy machine: the median was
 2.30 ms with that and 2.58 ms without. In a whole `tar -x` the gain is lost in the noise.
 
@@ -61,3 +61,41 @@ What is left is mostly one durable write for each call. `rm -r` makes one a file
 spend 1.04 ms on that and on its share of the directories; a lone write takes about 1 ms. Root's `tar` makes 6.6 a file
 (two to create, 1.6 writes, times, owner and mode), and could spend 0.52 ms on each, which is the floor. Neither can be
 had by saving round trips alone, while every call is saved before it returns.
+
+## Head starts for creates
+
+We counted an ordinary user's `tar -x` of 719 files in 123 directories. It made 3,806 records, each with a sync of its own: two for
+each create or `mkdir`, and one for each of 1,239 writes and 842 changes of times. Only 39 were anything else. The kernel's requests
+were ten for each name, but those that write nothing take about 15 µs each. So only the create had a round trip to give.
+
+| | Why not, or why |
+|---|---|
+| Lay the next newborn's intent early, and keep its early time | A new file could look older than one written just before it, which misleads `make`. |
+| Set the time right when the intent is resolved | That is saved after the create returns, so a crash could change what `stat` has shown. |
+| Let the commit carry the time | No third record, but it changes the format on disk and every resolver. Not built. |
+| **Set the time right beside the commit** | One more record, which shares the commit's round trip. Chosen. |
+
+The guess is that the next file has the directory, mode and owner of the last (`crates/client/src/fs/filling.rs`). It is made
+while such guesses would mostly have been right, and creates follow each other within 0.1 s.
+
+**Our first version gained next to nothing.** A wrong guess takes two inode numbers, only one had its lock ready, and the create then waited
+for a lock and for somebody else's sync. Creates took 1.4 to 1.5 ms on average against 1.6 to 1.8. With two locks ready it was 1.6 against 2.1 to 2.3, in a
+slower minute, in three pairs of four.
+
+**We first kept that second lock ready for every create.** The simulated overload then starved one of its 240 publishing programs. That test has
+little to spare, for 19 of them get one file done without any of this. Now only a guess asks for the second lock, and creates that overlap are
+no evidence for guessing, so an overloaded client does what it did before.
+
+The simulator names each file by its owner, so its clients can never guess right. In the seeds that clear directories they are now told
+what is coming. It checks names and links there, but not times; `round_trips.rs` checks those, without faults.
+
+The same tree on a quiet machine, in three rounds. "After" includes [what made every write quicker](lone-writer.md#second-round), and
+still had the second lock for every create.
+
+| ms | Before (cb30123) | After |
+|---|---|---|
+| `tar -x` | 4,382, 3,322, 3,641 | 3,483, 3,063, 2,923 |
+| `rm -r` | 2,076, 1,486, 1,612 | 1,634, 1,393, 1,420 |
+
+That is 8 to 21% less for `tar -x`, and 6 to 21% for `rm -r`, which got nothing of its own. We did not time GlusterFS again, but
+**this cannot have brought either to five times.** A `mkdir`, an `rmdir` and the first file in each directory still take two round trips.

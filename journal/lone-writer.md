@@ -140,6 +140,17 @@ Three rounds on a quiet machine, each build on a cluster of its own. The floor w
 | `peak`, 43 clients: hot write p99 ms | 5.7, 6.0, 5.9 | 5.7, 9.7, 30 | 5.7, 5.5, 6.7 |
 | 120 clients | 82, 141, 86 | 31, 35, 61 | 47, 50, 124 |
 
-**The write still misses 1.5 times the floor, and open, write, close is at its limit.** When many mounts share the servers' machine,
+When many mounts share the servers' machine,
 their priority seems to cost: `manifest` lost 4 to 8% in four of six pairs. So `dev` now leaves mounts at the ordinary priority once
 they outnumber its cores, and on this machine the last three rows would come from the middle column.
+
+The finished code, against 91e4aa4, in three more rounds. The floor was 498, 481 and 461 µs.
+
+| | Before | After |
+|---|---|---|
+| `lone` write, p50 µs | 905, 868, 926 | 836, 844, 803, or 1.68, 1.75 and 1.74 times the floor |
+| open, write, close | 1,130, 1,073, 1,130 | 1,036, 1,057, 999, or 2.08, 2.20 and 2.17 times |
+| `manifest`, writes a second | 15,041, 15,628, 15,752 | 14,590, 16,952, 17,202 |
+| `peak`, 43 clients: hot write p99 ms | 5.8, 5.2, 5.4 | 5.8, 5.7, 5.3 |
+
+**So a write is about a tenth quicker, and both targets are still missed:** the write in all six rounds, and open, write, close in four.

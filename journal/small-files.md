@@ -97,5 +97,8 @@ still had the second lock for every create.
 | `tar -x` | 4,382, 3,322, 3,641 | 3,483, 3,063, 2,923 |
 | `rm -r` | 2,076, 1,486, 1,612 | 1,634, 1,393, 1,420 |
 
-That is 8 to 21% less for `tar -x`, and 6 to 21% for `rm -r`, which got nothing of its own. We did not time GlusterFS again, but
+The finished code, against 91e4aa4, gave 3,282, 3,512 and 3,675 for 3,836, 3,939 and 3,879, and for `rm -r` 1,514, 1,499 and 1,502 for
+1,601, 1,672 and 1,866.
+
+That is 5 to 21% less for `tar -x`, and 5 to 21% for `rm -r`, which got nothing of its own. We did not time GlusterFS again, but
 **this cannot have brought either to five times.** A `mkdir`, an `rmdir` and the first file in each directory still take two round trips.

@@ -105,6 +105,10 @@ grant and forgotten the request before the yield came. The client ignored the re
 With two such servers it could not write, though every fault was over. While every call failed after 20 s, which a storm allows, this could not
 be seen; [longer patience](overload.md) made it a hang. The client now remembers what it yielded, and asks again if that is revoked.
 
+**A healthy client was thrown out as deaf** (seed 42020232, at 8a74937). It was recalled during a takeover that needed a slow disk. Since timeouts
+grow with the lag, the takeover's two steps could together outlast the 7 s for which servers wait, and three of them ended its session. Its calls
+were refused at once. A client now lets go 6 s after a recall, whatever it is doing.
+
 **Disks that hung held a call for 100 s.** We found this by reading, while we blamed those two seeds on the longer patience. See [overload](overload.md).
 
 ### Healing that never finished

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The longest that a client may trust its locks after asking a server whether they still stand.
 pub const LEASE_MAX: Duration = Duration::from_secs(2);
 
+/// A holder that has kept pinging but ignored a recall for this long loses its session.
+pub const DEAF_MAX: Duration = Duration::from_secs(7);
+
 /// How long a silent client keeps its unlinked files and its file locks.
 pub const PIN_LEASE: Duration = Duration::from_secs(6);
 

@@ -11,12 +11,10 @@ use sixfold_proto::head::Life;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{Grant, InodeReply, Lock, Mode, Needed};
 use sixfold_proto::runs::stripes_of;
+use sixfold_proto::time::DEAF_MAX;
 use sixfold_proto::{GrantId, InodeId, Instant, OpId};
 
 use crate::core::{Core, Result};
-
-/// A holder that has kept pinging but ignored a recall for this long loses its session.
-const DEAF_MAX: Duration = Duration::from_secs(7);
 
 /// A lock is hot after this many conflicts, each within [`COOL_AFTER`] of the one before.
 const HOT_CONFLICTS: u8 = 3;

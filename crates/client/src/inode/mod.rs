@@ -161,6 +161,7 @@ impl Inode {
         self.collect_fetches(cx);
         self.serve(cx);
         self.end_turn(cx);
+        self.heed_old_recall(cx);
         // Calls that missed this turn queue for the next at once.
         self.acquire(cx);
     }

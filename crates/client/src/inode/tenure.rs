@@ -17,8 +17,10 @@ pub(super) struct Tenure {
     /// The version that it began from. A takeover makes it begin again.
     pub(super) start: Stamp,
     pub(super) asked_at: Instant,
-    /// When it first heard that somebody waits.
+    /// When it first heard that somebody waits. Its turn begins anew once it serves.
     pub(super) recalled_at: Option<Instant>,
+    /// The same through all phases, which is how the servers count.
+    pub(super) in_the_way_since: Option<Instant>,
     /// Once recalled, it runs only the calls that arrived before this serial.
     pub(super) cutoff: Option<u64>,
     /// The most readers that any server had seen come just before.
@@ -76,6 +78,7 @@ impl Tenure {
             start: Stamp::ZERO,
             asked_at: now,
             recalled_at: None,
+            in_the_way_since: None,
             cutoff: None,
             rush: 0,
         }

@@ -4,7 +4,10 @@
 //! behind their record. It does not wait for the record: the servers grant the lock on in the same
 //! breath as they acknowledge it, so a handoff costs no round trip of its own.
 
+use std::time::Duration;
+
 use sixfold_proto::WRITE_QUORUM;
+use sixfold_proto::time::DEAF_MAX;
 
 use super::serve::BATCH_BYTES;
 use super::{Context, Inode};
@@ -13,6 +16,8 @@ use crate::call::Call;
 
 /// The longest that a recalled holder waits for what its calls need.
 const TURN_MAX: Timeout = Timeout::new(300, 3);
+/// Asking, taking over and serving each have their own time, and with a lag those add up to more than this.
+const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(Duration::from_secs(1));
 
 impl Inode {
     /// Once recalled, decides which calls still belong to this turn.
@@ -32,6 +37,15 @@ impl Inode {
                 fits
             });
             tenure.cutoff = Some(beyond.map(|call| call.serial).next().unwrap_or_else(|| cx.ids.serial()));
+        }
+    }
+
+    /// Lets go, whatever it is in the middle of, before the servers take this client for deaf.
+    pub(super) fn heed_old_recall(&mut self, cx: &mut Context) {
+        let Some(tenure) = &mut self.tenure else { return };
+        tenure.in_the_way_since = tenure.is_recalled().then(|| tenure.in_the_way_since.unwrap_or(cx.now));
+        if tenure.in_the_way_since.is_some_and(|since| cx.now - since >= IN_THE_WAY_MAX) {
+            if tenure.is_asking() || tenure.is_serving() { self.release(cx) } else { self.give_up_try(cx) }
         }
     }
 

@@ -126,6 +126,10 @@ fenced, and tried again with the same id. A second try at a birth now takes a ne
 a server with a later barrier no longer counted as behind, so it took no tombstone, and as it still saw others
 ahead of it, it started no takeover either.
 
+**A barrier on all six kept a tombstone for ever** (seed 42156161, at c22af42). A takeover repeated a deletion just as five servers heard that it was
+saved. They waited for the sixth to have the tombstone. That one repaired to the barrier, which it had already, and nobody saves a barrier on a deleted
+inode. Repair now prefers a saved tombstone to any barrier.
+
 **A tombstone never got its fifth copy** (seed 296, fixed in 39bf5b9). It was a barrier on four. The other two
 servers had no trace of the inode, and so saw no reason to take a tombstone.
 

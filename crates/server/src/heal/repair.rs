@@ -157,11 +157,14 @@ fn four_agree(views: &[View]) -> bool {
 fn decided_version(views: &[View]) -> Option<(Stamp, Head)> {
     let whole = || views.iter().map(|(_, view)| view).filter(|view| !view.standing.partial);
     let saved = whole().map(|view| (view.standing.saved, &view.head));
+    // Deletion is final, and nobody will ever save a barrier that follows it.
+    let tombstone = saved.clone().filter(|(_, head)| head.life == Life::Gone).max_by_key(|(stamp, _)| *stamp);
     let barriers = whole().filter_map(|view| Some((view.standing.last, view.barrier_head.as_ref()?)));
     let decided = barriers
         .clone()
         .filter(|(stamp, _)| barriers.clone().filter(|(other, _)| other == stamp).count() >= READ_QUORUM);
-    saved.chain(decided).max_by_key(|(stamp, _)| *stamp).map(|(stamp, head)| (stamp, head.clone()))
+    let newest = saved.chain(decided).max_by_key(|(stamp, _)| *stamp);
+    tombstone.or(newest).map(|(stamp, head)| (stamp, head.clone()))
 }
 
 impl Core {

@@ -47,8 +47,8 @@ more, the `truncate` looks again before it answers.
 The same harsh test gave **0 old sizes in 159,376**, and none in 1,197,731 in a longer run. A `stat` of a file that has grown costs a hand-over to a thread and two more
 system calls, and the mount keeps about 80 bytes for each file that the kernel remembers. Other stats cost a lookup in a map.
 
-## What is left
+## A raise that came too late
 
-A raise can come after a `truncate` that has made the file smaller, and the kernel then writes a mapped last page back at the old size. With
+A raise could come after a `truncate` that had made the file smaller, and the kernel then wrote a mapped last page back at the old size. With
 raising forced on under Linux 6.18, and eight threads in `stat`, a write, a `truncate`, a store and `msync` left the file too long in 45 rounds of 783.
-Without raising it was none of 809.
+Without raising it was none of 809. A raise now goes no higher than any later `truncate`, and it was none of 4,827.

@@ -14,6 +14,7 @@ use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::loans::Lent;
 use crate::mount::Mount;
+use crate::sizes::Stat;
 use crate::{kernel, purpose};
 
 const SET_ID: u16 = 0o6000;
@@ -31,19 +32,26 @@ pub(crate) struct Spot {
 }
 
 impl Mount {
-    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, thread: u32) -> Result<Lent> {
+    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, thread: u32) -> Result<Stat> {
+        let mut setters = self.sizes.setters(node);
         let seen = self.sights.lock().take(thread, inode);
-        let attrs = match seen {
+        let mut attrs = match seen {
             Some(attrs) => attrs,
             None if self.client.is_hot_directory(inode) && purpose::is_permission_check(thread) => {
                 self.client.glance(inode).await?
             }
             None => self.client.stat(inode).await?,
         };
+        // Either may be the newer, this look or that setter's size. Any further setter is as new as this call.
+        if !inode.is_directory() && self.sizes.setters(node) != setters {
+            setters = self.sizes.setters(node);
+            attrs = self.client.stat(inode).await?;
+        }
         self.sights.lock().note_answer(inode);
         self.sizes.outwait_setter(node, attrs.size, &self.client).await;
         let attr = file_attr(inode, &attrs);
-        Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
+        let lent = if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() };
+        Ok(Stat { lent, setters })
     }
 
     pub(crate) async fn set_attrs(
@@ -61,6 +69,7 @@ impl Mount {
         }
         self.sights.lock().note_answer(inode);
         self.sizes.note_setter(node, attrs.size, thread);
+        self.sizes.outwait_raise(node, &self.client).await;
         let attr = file_attr(inode, &attrs);
         self.note_permissions(node, &attr);
         Ok(attr.into())
@@ -85,6 +94,7 @@ impl Mount {
         if self.truncate_on_open(inode, flags, drop_set_id).await?.is_some() {
             self.sights.lock().note_answer(inode);
             self.sizes.note_setter(node, 0, thread);
+            self.sizes.outwait_raise(node, &self.client).await;
         }
         Ok(self.opened(inode, flags))
     }

@@ -33,7 +33,7 @@ pub(crate) struct Sizes(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     files: FxHashMap<INodeNo, Told>,
-    raiser: Option<mpsc::Sender<(StatReply, Lent)>>,
+    raiser: Option<mpsc::Sender<(StatReply, Stat)>>,
 }
 
 /// The kernel drops an answer that has raced with another, so it may have any size that it was ever told.
@@ -45,6 +45,18 @@ struct Told {
     /// The largest size found by a `stat` since the last setter.
     found: u64,
     setter: Option<Setter>,
+    /// How many setters there have been, and the size that the last was given.
+    setters: u64,
+    last_set: u64,
+    /// A raise has chosen its size, which the kernel may not have yet.
+    is_raising: bool,
+}
+
+/// What a `getattr` found.
+pub(crate) struct Stat {
+    pub(crate) lent: Lent,
+    /// How many setters there had been when it looked.
+    pub(crate) setters: u64,
 }
 
 /// A thread whose `truncate`, `chmod` or the like has been answered. When it wakes, it sets the kernel's size
@@ -65,14 +77,14 @@ pub(crate) struct StatReply {
 }
 
 impl Reply for StatReply {
-    type Value = Lent;
+    type Value = Stat;
 
-    fn succeed(self, lent: Lent) {
-        let raiser = self.sizes.raiser_for(self.node, lent.file_size());
+    fn succeed(self, stat: Stat) {
+        let raiser = self.sizes.raiser_for(self.node, stat.lent.file_size());
         // A raise makes the kernel drop the answer, and a permission check would then go by an older one.
         match raiser.filter(|_| self.thread.is_some_and(|thread| !purpose::is_permission_check(thread))) {
-            Some(raiser) => _ = raiser.send((self, lent)),
-            None => self.reply.succeed(lent),
+            Some(raiser) => _ = raiser.send((self, stat)),
+            None => self.reply.succeed(stat.lent),
         }
     }
 
@@ -88,16 +100,14 @@ impl Sizes {
         if !kernel::is_at_least(LINUX_MIN) {
             return Ok(());
         }
-        let (raiser, answers) = mpsc::channel::<(StatReply, Lent)>();
+        let (raiser, answers) = mpsc::channel::<(StatReply, Stat)>();
         self.0.lock().raiser = Some(raiser);
         let answer_all = move || {
-            for (StatReply { reply, sizes, node, .. }, lent) in answers {
+            for (StatReply { reply, sizes, node, .. }, Stat { lent, setters }) in answers {
                 let size = lent.file_size().unwrap_or_default();
-                sizes.raise(node, size, || {
-                    store_nothing(&device, node, size);
-                    // As the kernel does when it sees a new size. It fails only if the node is forgotten.
-                    _ = notifier.inval_inode(node, 0, 0);
-                });
+                sizes.raise(node, size, setters, |size| store_nothing(&device, node, size));
+                // As the kernel does when it sees a new size. It fails only if the node is forgotten.
+                _ = notifier.inval_inode(node, 0, 0);
                 reply.succeed(lent);
             }
         };
@@ -113,6 +123,20 @@ impl Sizes {
     pub(crate) fn note_setter(&self, node: INodeNo, size: u64, thread: u32) {
         if let Some(told) = self.0.lock().note(node, size) {
             (told.setter, told.found) = (Some(Setter { thread, answered_at: Instant::now() }), 0);
+            (told.setters, told.last_set) = (told.setters + 1, size);
+        }
+    }
+
+    pub(crate) fn setters(&self, node: INodeNo) -> u64 {
+        self.0.lock().files.get(&node).map_or(0, |told| told.setters)
+    }
+
+    /// Keeps a setter's answer behind a raise that knew nothing of it. The raise may be waiting for a page, and so
+    /// for that setter, but only once the kernel has taken its size.
+    pub(crate) async fn outwait_raise(&self, node: INodeNo, client: &Client) {
+        let began = Instant::now();
+        while self.0.lock().files.get(&node).is_some_and(|told| told.is_raising) && began.elapsed() < WAKING {
+            client.sleep(POLL_EVERY).await;
         }
     }
 
@@ -148,16 +172,24 @@ impl Sizes {
     }
 
     /// Returns the raiser, if the kernel may have less than `size`.
-    fn raiser_for(&self, node: INodeNo, size: Option<u64>) -> Option<mpsc::Sender<(StatReply, Lent)>> {
+    fn raiser_for(&self, node: INodeNo, size: Option<u64>) -> Option<mpsc::Sender<(StatReply, Stat)>> {
         let (size, mut state) = (size?, self.0.lock());
         (state.note(node, size)?.least < size).then(|| state.raiser.clone())?
     }
 
-    fn raise(&self, node: INodeNo, size: u64, tell_kernel: impl FnOnce()) {
-        let update = |change: &dyn Fn(&mut Told)| self.0.lock().files.get_mut(&node).map(change);
-        update(&|told| told.goal = if told.setter.is_none() { size } else { 0 });
-        tell_kernel();
-        update(&|told| told.least = told.least.max(told.goal));
+    /// It goes no higher than a setter that has come since the look, or it would undo a `truncate`.
+    fn raise(&self, node: INodeNo, size: u64, setters: u64, tell_kernel: impl FnOnce(u64)) {
+        let size = self.0.lock().files.get_mut(&node).map_or(size, |told| {
+            let size = if told.setters == setters { size } else { size.min(told.last_set) };
+            (told.goal, told.is_raising) = (if told.setter.is_none() { size } else { 0 }, true);
+            size
+        });
+        if size > 0 {
+            tell_kernel(size);
+        }
+        if let Some(told) = self.0.lock().files.get_mut(&node) {
+            (told.least, told.is_raising) = (told.least.max(told.goal), false);
+        }
     }
 }
 
@@ -225,14 +257,14 @@ mod tests {
         assert!(!needs_raise(&sizes, 10));
         sizes.note(FILE, 20);
         assert!(needs_raise(&sizes, 20));
-        sizes.raise(FILE, 20, || ());
+        sizes.raise(FILE, 20, 0, |_| ());
         assert!(!needs_raise(&sizes, 20));
     }
 
     #[test]
     fn a_smaller_size_told_during_a_raise_outlasts_it() {
         let sizes = sizes_told(10);
-        sizes.raise(FILE, 20, || sizes.note(FILE, 5));
+        sizes.raise(FILE, 20, 0, |_| sizes.note(FILE, 5));
         assert!(needs_raise(&sizes, 20));
     }
 
@@ -240,7 +272,15 @@ mod tests {
     fn a_raise_counts_for_nothing_while_a_setter_may_undo_it() {
         let sizes = sizes_told(10);
         sizes.note_setter(FILE, 10, 1);
-        sizes.raise(FILE, 20, || sizes.note_change(FILE));
+        sizes.raise(FILE, 20, 1, |_| sizes.note_change(FILE));
         assert!(needs_raise(&sizes, 20));
+    }
+
+    #[test]
+    fn a_raise_never_undoes_a_later_truncate() {
+        let (sizes, mut raised_to) = (sizes_told(10), 0);
+        sizes.note_setter(FILE, 5, 1);
+        sizes.raise(FILE, 20, 0, |size| raised_to = size);
+        assert_eq!(raised_to, 5);
     }
 }

@@ -6,11 +6,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 
-use crate::system::Priority;
-
 pub(crate) struct Pool<J> {
     name: &'static str,
-    priority: Priority,
     threads: Vec<JoinHandle<()>>,
     threads_max: usize,
     shared: Arc<Shared<J>>,
@@ -31,13 +28,12 @@ struct Queue<J> {
 impl<J: Send + 'static> Pool<J> {
     pub(crate) fn new(
         name: &'static str,
-        priority: Priority,
         threads_max: usize,
         work: impl Fn(J) + Send + Sync + 'static,
     ) -> Self {
         let queue = Mutex::new(Queue { jobs: VecDeque::new(), idle_threads: 0, closed: false });
         let shared = Arc::new(Shared { queue, changed: Condvar::new(), work: Box::new(work) });
-        Self { name, priority, threads: Vec::new(), threads_max, shared }
+        Self { name, threads: Vec::new(), threads_max, shared }
     }
 
     pub(crate) fn submit(&mut self, job: J) {
@@ -48,8 +44,8 @@ impl<J: Send + 'static> Pool<J> {
         if has_taker {
             self.shared.changed.notify_one();
         } else if self.threads.len() < self.threads_max {
-            let (shared, priority) = (Arc::clone(&self.shared), self.priority);
-            match thread::Builder::new().name(self.name.into()).spawn(move || shared.serve(priority)) {
+            let shared = Arc::clone(&self.shared);
+            match thread::Builder::new().name(self.name.into()).spawn(move || shared.serve()) {
                 Ok(thread) => self.threads.push(thread),
                 Err(error) => tracing::error!(%error, "cannot start another disk thread"),
             }
@@ -71,8 +67,7 @@ impl<J> Shared<J> {
         self.queue.lock().expect("nothing panics under this lock")
     }
 
-    fn serve(&self, priority: Priority) {
-        priority.assume();
+    fn serve(&self) {
         while let Some(job) = self.next_job() {
             (self.work)(job);
         }
@@ -96,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_job_does_not_wait_for_a_stuck_one() {
-        let mut pool = Pool::new("test", Priority::Usual, 2, |(gate, done): (Receiver<()>, Sender<()>)| {
+        let mut pool = Pool::new("test", 2, |(gate, done): (Receiver<()>, Sender<()>)| {
             let _ = gate.recv();
             let _ = done.send(());
         });

@@ -30,7 +30,7 @@ pub use self::station::Station;
 use crate::intake::Taps;
 use crate::lanes::Lanes;
 use crate::links::Links;
-use crate::system::{Alarm, Priority};
+use crate::system::Alarm;
 use crate::{Access, SystemClock};
 
 const ALARM: Token = Token(usize::MAX);
@@ -68,7 +68,7 @@ impl<M: Machine + 'static> Runtime<M> {
 
     /// Starts a machine that may reply through `lanes`.
     fn start_beside(machine: M, access: &Access, lanes: Arc<Lanes>) -> io::Result<Self> {
-        let (poll, is_in_a_server) = (Poll::new()?, !lanes.is_empty());
+        let poll = Poll::new()?;
         let links = Links::new(poll.registry().try_clone()?, access.clone(), LinkId(0));
         let (alarm, waker) = (Alarm::new(poll.registry(), ALARM)?, Waker::new(poll.registry(), ERRANDS)?);
         let runtime = Self(Arc::new_cyclic(|this| {
@@ -76,12 +76,7 @@ impl<M: Machine + 'static> Runtime<M> {
             Shared { node, errands: Mutex::default(), waker, is_woken: AtomicBool::new(false) }
         }));
         let node = Arc::downgrade(&runtime.0);
-        thread::Builder::new().name("network".into()).spawn(move || {
-            if is_in_a_server {
-                Priority::High.assume();
-            }
-            Self::poll_until_dropped(poll, &node)
-        })?;
+        thread::Builder::new().name("network".into()).spawn(move || Self::poll_until_dropped(poll, &node))?;
         runtime.with(|_| ());
         Ok(runtime)
     }

@@ -21,7 +21,6 @@ use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
 use crate::pool::Pool;
-use crate::system::Priority;
 use crate::{Access, Runtime, Station, SystemClock, Volume, random};
 
 /// A client counts as the only one once no other has asked for anything for this long.
@@ -223,17 +222,17 @@ struct DiskThreads {
 
 impl DiskThreads {
     fn new(runtime: &Runtime<Host>) -> Self {
-        let pool = |name, priority, threads_max| {
+        let pool = |name, threads_max| {
             let runtime = runtime.clone();
-            Pool::new(name, priority, threads_max, move |job: Job| {
+            Pool::new(name, threads_max, move |job: Job| {
                 let done = run_job(job);
                 runtime.with_or_leave(|host| host.finish(done));
             })
         };
         Self {
-            log: pool("log", Priority::High, DISK_THREADS_MAX),
-            stream: pool("stream", Priority::Usual, STREAM_THREADS_MAX),
-            other: pool("disk", Priority::Usual, DISK_THREADS_MAX),
+            log: pool("log", DISK_THREADS_MAX),
+            stream: pool("stream", STREAM_THREADS_MAX),
+            other: pool("disk", DISK_THREADS_MAX),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use rustix::process::{Resource, getrlimit, setpriority_process, setrlimit};
+use rustix::process::{Resource, getrlimit, setrlimit};
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
@@ -100,21 +100,5 @@ pub(crate) fn raise_file_limit() {
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-}
-
-/// A server thread's claim on a busy machine's processors.
-#[derive(Clone, Copy)]
-pub(crate) enum Priority {
-    /// For the threads that a hot file's record passes through. Dozens of writers wait for each of those.
-    High = -15,
-    /// For the rest, which would otherwise crowd out the first kind.
-    Usual = 0,
-}
-
-impl Priority {
-    /// Gives it to the calling thread. One that has no right to it keeps what it has.
-    pub(crate) fn assume(self) {
-        _ = setpriority_process(None, self as i32);
     }
 }

@@ -15,7 +15,7 @@ use sixfold_proto::access::Role;
 
 use crate::allocator;
 use crate::metrics::{self, Page};
-use crate::process::{on_termination, say};
+use crate::process::{NICENESS, ask_for_priority, on_termination, say};
 
 /// A mount with no open files ends this soon after it is unmounted, and then leaves no process behind.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
@@ -37,7 +37,7 @@ pub(crate) struct Args {
     #[arg(long)]
     allow_other: bool,
     /// Its priority, as for `nice`, if it has the right. Programs wait for it, so it should run ahead of them.
-    #[arg(long, value_name = "N", default_value_t = -15, allow_negative_numbers = true)]
+    #[arg(long, value_name = "N", default_value_t = NICENESS, allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(i32).range(-20..20))]
     nice: i32,
     #[command(flatten)]
@@ -49,8 +49,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     allocator::suit_a_mount();
-    // Its threads inherit it.
-    _ = rustix::process::setpriority_process(None, args.nice);
+    ask_for_priority(args.nice);
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     let metrics = args.metrics.listen()?;
     clear_dead_mount(&args.at)?;

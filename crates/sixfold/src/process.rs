@@ -15,6 +15,14 @@ use tracing_subscriber::prelude::*;
 /// Begins the last words of a process that fails.
 pub(crate) const ERROR_PREFIX: &str = "sixfold: error: ";
 
+/// The priority of a server or a mount, for which programs wait.
+pub(crate) const NICENESS: i32 = -15;
+
+/// Threads that start afterwards inherit it. Without the right to, they merely take their turn with the rest.
+pub(crate) fn ask_for_priority(niceness: i32) {
+    _ = rustix::process::setpriority_process(None, niceness);
+}
+
 /// The volume outlives a dead node with ease, but one that has lost a thread would only hang its callers.
 ///
 /// The main thread unwinds as usual. That ends the process too, unless the panic is caught, as it is when

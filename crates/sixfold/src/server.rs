@@ -9,7 +9,7 @@ use sixfold_proto::access::{Badge, Role};
 
 use crate::allocator;
 use crate::metrics::{self, Page};
-use crate::process::{on_termination, say};
+use crate::process::{NICENESS, ask_for_priority, on_termination, say};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -34,6 +34,8 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     allocator::suit_a_server();
+    // Each reply wakes a client that would otherwise take the processor.
+    ask_for_priority(NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
     let access = Access::new(
         Volume::load(&args.volume)?,

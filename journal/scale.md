@@ -2,6 +2,8 @@
 
 **Sixfold has not been run on 1,000 machines.** Requests for 1,000 and for 240 at once both failed. We got 80, added 120,
 and had no time to add more. So the largest run is 1,064 mounts on 200 machines.
+A later request for 1,000, to try the mended [overload](overload.md) at commit c22af42, failed after 20 minutes with no
+machine started. That left no time to ask for fewer, so nothing here was measured again.
 
 All were virtual, with encryption on, and each figure is one short run. The 48 servers had two cores each, and their packets
 went through a tunnel in user space, so they were full at 15,000 to 28,000 packets a second. Machines differed: with the

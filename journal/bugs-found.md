@@ -315,3 +315,10 @@ A review of the changes that followed found three more.
   lock's queue passed for an [overload](overload.md), so it stayed with the silent combiner and then paused for up to as long again.
   That pause is now at most 1 s in a set without lag, and no run takes 7 s. We first tried to count only the time spent with combiners. That
   gave 4.0 s, but made the heaviest overload test fail with 11 seeds of 12.
+
+### Two mounts held one `flock`
+
+The third audit saw it as a set came back from having two servers down. An unlock that fails is tried again every second, unless its
+owner has locked the file again. But a lock that was still on its way did not count, so the old unlock could land right behind it, and the
+next machine got the lock too. The bug was as old as file locks, and the auditor's directed test hit it on 356 files of 360. A lock and
+such a retry now take turns.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_client::{Client, Config, Locking, NewInode, Rename};
-use sixfold_proto::head::Kind;
+use sixfold_proto::head::{FileLock, FileLockOwner, Kind};
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{InodeRequest, Request};
 use sixfold_proto::op::Update;
@@ -34,6 +34,8 @@ struct Lockstep {
     /// Only this many of them hear anything.
     reachable: usize,
     clients: [Client; 2],
+    /// Each client's present connection to each server. Client 0 has the even numbers.
+    links: [[LinkId; SET_SIZE]; 2],
     /// Three stripes long, and last written by client 0.
     file: InodeId,
 }
@@ -51,8 +53,16 @@ impl Lockstep {
         };
         let servers = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
         let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
-        let mut world =
-            Self { time, round_takes: ROUND, servers, reachable: SET_SIZE, clients, file: InodeId::ROOT };
+        let links = [0, 1].map(|link| [LinkId(link); SET_SIZE]);
+        let mut world = Self {
+            time,
+            round_takes: ROUND,
+            servers,
+            reachable: SET_SIZE,
+            clients,
+            links,
+            file: InodeId::ROOT,
+        };
         world.pass(2 * LEASE_MAX);
         world.file = world.create(NAME);
         world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
@@ -103,12 +113,15 @@ impl Lockstep {
     fn round(&mut self) -> Round {
         self.time.pass(self.round_takes);
         let mut round = Round::new();
-        for (link, client) in (0..).map(LinkId).zip(&mut self.clients) {
+        for (links, client) in self.links.iter_mut().zip(&mut self.clients) {
             for action in run(client) {
+                if let Action::Connect(server) = action {
+                    links[server.slot()].0 += 2;
+                }
                 let Action::Send(server, request) = action else { continue };
                 round.extend(kind(&request));
                 if server.slot() < self.reachable {
-                    self.servers[server.slot()].handle(Event::Request(link, request));
+                    self.servers[server.slot()].handle(Event::Request(links[server.slot()], request));
                 }
             }
         }
@@ -121,7 +134,10 @@ impl Lockstep {
             // Nothing here needs the servers to reach each other.
             for action in actions {
                 let Action::Reply(link, reply) = action else { continue };
-                self.clients[link.0 as usize].handle(Event::Reply(id, reply));
+                let client = link.0 as usize % 2;
+                if self.links[client][id.slot()] == link {
+                    self.clients[client].handle(Event::Reply(id, reply));
+                }
             }
         }
         round
@@ -432,4 +448,27 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
         client.lookup(to, NAME).await.map(|(inode, _)| inode)
     };
     assert_eq!(world.call(1, delete).0, Ok(world.file));
+}
+
+/// An unlock that fails is tried again every second, and the program may be locking anew just then.
+#[test]
+fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
+    let owner = |client| FileLockOwner { client: ClientId(client), token: 1, flock: true };
+    let take = |world: &mut Lockstep, client: usize| {
+        let lock = FileLock { owner: owner(client as u64 + 1), bytes: 0..u64::MAX, exclusive: true, pid: 0 };
+        world.call(client, async move |client, file| client.try_file_lock(file, lock).await).0
+    };
+    for delay in 0..90 {
+        let mut world = Lockstep::new(Locking::Eager);
+        world.round_takes = 40 * ROUND;
+        assert_eq!(take(&mut world, 0), Ok(None));
+        world.reachable = 4;
+        (0..200 + delay).for_each(|_| drop(world.round()));
+        let free = async move |client: Client, file| client.free_file_lock(file, owner(1), 0..u64::MAX).await;
+        assert!(world.call(0, free).0.is_err());
+        world.reachable = SET_SIZE;
+        assert!((0..1000).any(|_| take(&mut world, 0) == Ok(None)));
+        (0..200).for_each(|_| drop(world.round()));
+        assert!(take(&mut world, 1).unwrap().is_some(), "two holders, after a delay of {delay}");
+    }
 }

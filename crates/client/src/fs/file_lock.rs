@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_proto::head::{FileLock, FileLockOwner};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, InodeId, Result};
@@ -15,12 +15,16 @@ use sixfold_proto::{Error, InodeId, Result};
 use super::take;
 use crate::Client;
 
+const TURN_POLL: Duration = Duration::from_millis(1);
+
 /// The file locks that this client believes it holds.
 #[derive(Default)]
 pub(super) struct Held {
     owners: FxHashMap<InodeId, Vec<Belief>>,
     /// Counts unlocks that have ended.
     frees: u64,
+    /// Owners for which a lock, or the retry of an unlock, is on its way.
+    in_turn: FxHashSet<(InodeId, FileLockOwner)>,
 }
 
 struct Belief {
@@ -48,6 +52,15 @@ impl Held {
     }
 }
 
+/// Ends an owner's turn when dropped.
+struct Turn<'a>(&'a Client, InodeId, FileLockOwner);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.local().file_locks.lock().in_turn.remove(&(self.1, self.2));
+    }
+}
+
 impl Client {
     /// The lock that stands in the way of `lock`, if any.
     pub async fn test_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
@@ -56,6 +69,19 @@ impl Client {
 
     /// Takes a lock on a file that is [open](Self::open), or returns the one that is in the way.
     pub async fn try_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
+        self.in_turn(inode, lock.owner, self.take_file_lock(inode, lock)).await
+    }
+
+    /// Keeps a lock and the retry of an earlier unlock apart, or that could land second and free it.
+    async fn in_turn<T>(&self, inode: InodeId, owner: FileLockOwner, work: impl Future<Output = T>) -> T {
+        while !self.local().file_locks.lock().in_turn.insert((inode, owner)) {
+            self.sleep(TURN_POLL).await;
+        }
+        let _turn = Turn(self, inode, owner);
+        work.await
+    }
+
+    async fn take_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         let owner = lock.owner;
         let result = self.update_under_file_locks(inode, Update::TakeFileLock(lock)).await.map(conflict);
         let mut held = self.local().file_locks.lock();
@@ -101,9 +127,11 @@ impl Client {
     async fn free_later(self, inode: InodeId, owner: FileLockOwner) {
         loop {
             self.sleep(Duration::from_secs(1)).await;
-            if self.local().file_locks.lock().sure_owners(inode).contains(&owner)
-                || self.update(inode, Update::FreeFileLock(owner, 0..u64::MAX)).await.is_ok()
-            {
+            let is_settled = async {
+                self.local().file_locks.lock().sure_owners(inode).contains(&owner)
+                    || self.update(inode, Update::FreeFileLock(owner, 0..u64::MAX)).await.is_ok()
+            };
+            if self.in_turn(inode, owner, is_settled).await {
                 return;
             }
         }

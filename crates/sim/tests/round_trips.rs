@@ -458,7 +458,7 @@ fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
         let lock = FileLock { owner: owner(client as u64 + 1), bytes: 0..u64::MAX, exclusive: true, pid: 0 };
         world.call(client, async move |client, file| client.try_file_lock(file, lock).await).0
     };
-    for delay in 0..90 {
+    for delay in 0..20 {
         let mut world = Lockstep::new(Locking::Eager);
         world.round_takes = 40 * ROUND;
         assert_eq!(take(&mut world, 0), Ok(None));
@@ -466,6 +466,8 @@ fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
         (0..200 + delay).for_each(|_| drop(world.round()));
         let free = async move |client: Client, file| client.free_file_lock(file, owner(1), 0..u64::MAX).await;
         assert!(world.call(0, free).0.is_err());
+        // The set comes back at one of our pings, and so at a different moment between two retries each time.
+        (0..32).for_each(|_| drop(world.round()));
         world.reachable = SET_SIZE;
         assert!((0..1000).any(|_| take(&mut world, 0) == Ok(None)));
         (0..200).for_each(|_| drop(world.round()));

@@ -322,3 +322,9 @@ The third audit saw it as a set came back from having two servers down. An unloc
 owner has locked the file again. But a lock that was still on its way did not count, so the old unlock could land right behind it, and the
 next machine got the lock too. The bug was as old as file locks, and the auditor's directed test hit it on 356 files of 360. A lock and
 such a retry now take turns.
+
+### A takeover waited 3 s for a promise that it did not need
+
+Seed 3678. A server came back from a partition, and its combiner began a takeover. Five promised, and the sixth had just begun a repair and
+never would. The short wait for such a straggler had been made to follow the lag, and pongs that the partition had held up made that 3 s. It is
+fixed at 0.3 s again. Two batches of 100,000 seeds had passed on that code, so bugs of this rarity are probably left.

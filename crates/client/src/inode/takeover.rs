@@ -1,5 +1,7 @@
 //! The messages of a takeover: prepare, then the barrier. The decision itself is in `crate::takeover`.
 
+use std::time::Duration;
+
 use sixfold_proto::message::InodeRequest;
 use sixfold_proto::record::Spare;
 use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
@@ -7,11 +9,11 @@ use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
 use super::commit::{STALL_MAX, Shape, send_record};
 use super::tenure::{Held, Phase};
 use super::{Context, Inode};
-use crate::Timeout;
 use crate::takeover::{self, Verdict};
 
 /// How long four promises wait for the others, whose disks may be slow.
-const STRAGGLERS: Timeout = Timeout::new(300, 2);
+/// It does not follow the lag, for a takeover that needs those promises goes on waiting anyway.
+const STRAGGLERS: Duration = Duration::from_millis(300);
 
 impl Inode {
     pub(super) fn begin_takeover(&mut self, cx: &mut Context) {
@@ -40,7 +42,7 @@ impl Inode {
                 let awaited = |(slot, _): (usize, _)| asked[slot].is_some() && promises[slot].is_none();
                 let hopeful = tenure.answering(cx).any(awaited) && !cx.is_overdue(STALL_MAX, self.id, *since);
                 let all_in = promises.iter().flatten().count() == asked.iter().flatten().count();
-                if hopeful && !all_in && !cx.is_overdue(STRAGGLERS, self.id, *since) {
+                if hopeful && !all_in && cx.now - *since < STRAGGLERS {
                     return;
                 }
                 match takeover::decide(self.id, promises) {

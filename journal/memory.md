@@ -66,3 +66,6 @@ Four arenas turned out to [cost a great deal at the peak](peak-again.md), so a s
 We ran the same half hour again at 5183b4a (`results/one-machine/soak-mimalloc.txt`), with no error and a clean `fsck`. The twelve
 servers averaged 735 MiB in the second ten minutes and 774 in the third, which is **0.3 MiB a minute for each**. The hot write p99
 of a typical second was 3.2 to 3.7 ms whenever the machine was otherwise quiet, from the fourth minute to the twenty-seventh.
+
+A run of 38 minutes at 55cdce0 (`results/one-machine/soak-busy.txt`) showed no end to it: 793 MiB in the ten minutes to the 28th, and 822 in the last ten,
+or 0.24 MiB a minute for each server. The p99 was 3.1 to 3.6 ms in the quiet minutes that we compared, the 14th and 15th and the last two.

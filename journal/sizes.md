@@ -52,3 +52,19 @@ system calls, and the mount keeps about 80 bytes for each file that the kernel r
 A raise could come after a `truncate` that had made the file smaller, and the kernel then wrote a mapped last page back at the old size. With
 raising forced on under Linux 6.18, and eight threads in `stat`, a write, a `truncate`, a store and `msync` left the file too long in 45 rounds of 783.
 Without raising it was none of 809. A raise now goes no higher than any later `truncate`, and it was none of 4,827.
+
+## Still open
+
+The audit's 96 runs no longer fail for this. But on many more machines the harsh test does, when both machines truncate as fast as they can.
+We had called it fixed on the strength of one machine, and before the change above; we do not know whether that change brought it back.
+
+| Linux 7.3 | Old sizes |
+|---|---|
+| With the wait, before any raising (all the test's modes) | 1,066 in 91,212 |
+| 1349b27, four machines | 24 in about 2 million |
+| The same, but a thread has 3 s to wake instead of 0.1 | 25 in about 2 million |
+| 78f35d8, six machines, of which one had 34 | 58 in 1,717,171 |
+| The same, but a `truncate` whose answer waits for a raise is not taken to have woken | 52 in 5,505,642 |
+
+So neither guess was the cause, though the second is a real gap in the reasoning, and is not yet mended. Both rested on reading the code.
+The next step is to log what the mount had told the kernel before each old size.

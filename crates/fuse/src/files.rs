@@ -67,12 +67,17 @@ impl Mount {
         if self.sizes.has_found_more(node, attrs.size) {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
-        self.sights.lock().note_answer(inode);
-        self.sizes.note_setter(node, attrs.size, thread);
-        self.sizes.outwait_raise(node, &self.client).await;
+        self.prepare_to_answer_setter(inode, node, attrs.size, thread).await;
         let attr = file_attr(inode, &attrs);
         self.note_permissions(node, &attr);
         Ok(attr.into())
+    }
+
+    /// Must come before any answer on which the kernel sets a file's size outright.
+    async fn prepare_to_answer_setter(&self, inode: InodeId, node: INodeNo, size: u64, thread: u32) {
+        self.sights.lock().note_answer(inode);
+        self.sizes.note_setter(node, size, thread);
+        self.sizes.outwait_raise(node, &self.client).await;
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {
@@ -92,9 +97,7 @@ impl Mount {
         drop_set_id: bool,
     ) -> Result<Opened> {
         if self.truncate_on_open(inode, flags, drop_set_id).await?.is_some() {
-            self.sights.lock().note_answer(inode);
-            self.sizes.note_setter(node, 0, thread);
-            self.sizes.outwait_raise(node, &self.client).await;
+            self.prepare_to_answer_setter(inode, node, 0, thread).await;
         }
         Ok(self.opened(inode, flags))
     }

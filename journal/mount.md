@@ -23,7 +23,7 @@ Counted with `strace` on the reading thread, for a file two directories down, wi
 | `stat` | 7: 3 lookups, 4 attributes |
 | `open`, `write`, `close` | 10: those 7, and one each |
 | the same with `O_RDWR` | 11, with a flush |
-| the same with `O_TRUNC` | 11: the kernel still asks for `security.capability`, which is refused on the spot |
+| the same with `O_TRUNC` | 11: the kernel still asks for `security.capability`, which is refused on the spot. The truncation has [since](sizes.md#turns) become a request of its own |
 
 The walk is most of the cost, which is why directories are now lent to the kernel. That came after these counts.
 

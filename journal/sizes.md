@@ -53,10 +53,10 @@ A raise could come after a `truncate` that had made the file smaller, and the ke
 raising forced on under Linux 6.18, and eight threads in `stat`, a write, a `truncate`, a store and `msync` left the file too long in 45 rounds of 783.
 Without raising it was none of 809. A raise now goes no higher than any later `truncate`, and it was none of 4,827.
 
-## Still open
+## That was not all
 
-The audit's 96 runs no longer fail for this. But on many more machines the harsh test does, when both machines truncate as fast as they can.
-We had called it fixed on the strength of one machine, and before the change above; we do not know whether that change brought it back.
+The audit's 96 runs no longer failed for this. But on many more machines the harsh test did, when both machines truncated as fast as they can.
+We had called it fixed on the strength of one machine.
 
 | Linux 7.3 | Old sizes |
 |---|---|
@@ -66,5 +66,42 @@ We had called it fixed on the strength of one machine, and before the change abo
 | 78f35d8, six machines, of which one had 34 | 58 in 1,717,171 |
 | The same, but a `truncate` whose answer waits for a raise is not taken to have woken | 52 in 5,505,642 |
 
-So neither guess was the cause, though the second is a real gap in the reasoning, and is not yet mended. Both rested on reading the code.
-The next step is to log what the mount had told the kernel before each old size.
+So neither guess was the cause. Each patch had closed the one order of events that we had just seen.
+
+## Turns
+
+We started again from what must hold. The caller of `stat` wakes some time after our answer, and may be shown whatever smaller size the kernel
+has *then*. So it is not enough to raise the size: **nothing may lower it again, but to a size that was looked at after that `stat` began.** Read
+against that rule, the code had three holes.
+
+- A `truncate` that had been overtaken looked again, but a second `stat` could overtake that look.
+- With `O_TRUNC` the kernel sets the size to nothing, whatever we answer and however late.
+- A slow lookup or `stat` could bring a size from before the file had shrunk and grown back.
+
+| | |
+|---|---|
+| Look again until nobody has overtaken | With enough readers it never ends. Not built. |
+| Hold every `stat` back for the whole of a `truncate` | That was the 4.5 s wait with two servers down. |
+| Void the lowering answer | `lseek` would then miss that a file had shrunk. Not built. |
+| **A readers' and writer's lock for each file, held only for looks** | Chosen. A `stat` shares it, and an answer that can lower the size has it alone, and looks again. |
+
+`O_TRUNC` now comes as a `truncate` of its own, which costs one more request from the kernel and no round trip. Raises have a pool of threads, so
+a page that is slow to read holds up only its own file. A setter counts as awake once `/proc` shows it asleep, but not on a lock, or back in its own code.
+
+The harsh test got two new modes, and readers of low priority, which wake late. Three machines of 8 cores, Linux 7.3:
+
+| Old sizes | 78f35d8 | With turns |
+|---|---|---|
+| Both truncate, to rising sizes | 3 of 316,907 | 0 of 2,313,648 |
+| To sizes that go up and down, with `chmod` | 5 of 320,090 | 0 of 1,933,375 |
+| The same, with `O_TRUNC` | **114** of 323,738 | 0 of 1,949,135 |
+| `fallocate` | 0 of 167,275 | 0 of 1,726,498 |
+
+The old code's faults were nearly all on one machine and none on another, so one machine proves little here. We did not log the events, and so cannot
+say which hole caused which row. `a_stat_shows_no_replaced_size_while_two_mounts_truncate` failed with the old code in one run of six, and in none of six with the new.
+
+**What failed.** The first lock was `async-lock`'s. When a writer came back at once, two waiting readers woke each other for ever, on the one thread that
+could have run the writer, and two mounts of three hung. Tokio's lock is a plain queue.
+
+**What is left.** The wait for a setter ends after 0.4 s. And a lookup takes no turn unless its size is below the kernel's, so on paper one that
+is overtaken by a growth *and* a shrink can still get through. We have not seen either.

@@ -7,14 +7,12 @@ use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use sixfold_client::Write;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::message::Space;
-use sixfold_proto::op::{Allocate, SetAttrs, SetTime};
+use sixfold_proto::op::{Allocate, SetAttrs};
 use sixfold_proto::{IO_BYTES_MAX, InodeId};
 
-use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::loans::Lent;
 use crate::mount::Mount;
-use crate::sizes::Stat;
 use crate::{kernel, purpose};
 
 const SET_ID: u16 = 0o6000;
@@ -32,26 +30,42 @@ pub(crate) struct Spot {
 }
 
 impl Mount {
-    pub(crate) async fn stat(self: Arc<Self>, inode: InodeId, node: INodeNo, thread: u32) -> Result<Stat> {
-        let mut setters = self.sizes.setters(node);
+    /// The kernel may be asking for a call on an open file, such as `lseek`. Then no `stat` is waiting.
+    pub(crate) async fn stat(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+        is_for_open_file: bool,
+    ) -> Result<Lent> {
+        let mut turn = self.sizes.share_turn(node, inode).await;
+        let mut attrs = self.look(inode, thread).await?;
+        if self.sizes.would_lower(node, attrs.size) {
+            drop(turn);
+            turn = self.sizes.turn_alone(node).await;
+            attrs = self.client.stat(inode).await?;
+        }
+        let attr = self.note_answer(node, inode, &attrs);
+        // A raise makes the kernel drop the answer, and a permission check would then go by an older one.
+        if self.sizes.may_be_below(node, attrs.size)
+            && !is_for_open_file
+            && !purpose::is_permission_check(thread)
+        {
+            self.sizes.raise(node, attrs.size, &self.client).await;
+        }
+        drop(turn);
+        Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
+    }
+
+    async fn look(&self, inode: InodeId, thread: u32) -> Result<Attrs> {
         let seen = self.sights.lock().take(thread, inode);
-        let mut attrs = match seen {
+        Ok(match seen {
             Some(attrs) => attrs,
             None if self.client.is_hot_directory(inode) && purpose::is_permission_check(thread) => {
                 self.client.glance(inode).await?
             }
             None => self.client.stat(inode).await?,
-        };
-        // Either may be the newer, this look or that setter's size. Any further setter is as new as this call.
-        if !inode.is_directory() && self.sizes.setters(node) != setters {
-            setters = self.sizes.setters(node);
-            attrs = self.client.stat(inode).await?;
-        }
-        self.sights.lock().note_answer(inode);
-        self.sizes.outwait_setter(node, attrs.size, &self.client).await;
-        let attr = file_attr(inode, &attrs);
-        let lent = if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() };
-        Ok(Stat { lent, setters })
+        })
     }
 
     pub(crate) async fn set_attrs(
@@ -62,22 +76,15 @@ impl Mount {
         changes: SetAttrs,
     ) -> Result<Lent> {
         self.sizes.note_change(node);
+        let turns_before = self.sizes.turns_shared(node);
         let mut attrs = self.client.set_attrs(inode, changes).await?;
+        let _turn = self.sizes.turn_alone(node).await;
         // A `stat` that has overtaken this answer may yet be shown its size, which must then be as new.
-        if self.sizes.has_found_more(node, attrs.size) {
+        if self.sizes.turns_shared(node) != turns_before {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
-        self.prepare_to_answer_setter(inode, node, attrs.size, thread).await;
-        let attr = file_attr(inode, &attrs);
-        self.note_permissions(node, &attr);
-        Ok(attr.into())
-    }
-
-    /// Must come before any answer on which the kernel sets a file's size outright.
-    async fn prepare_to_answer_setter(&self, inode: InodeId, node: INodeNo, size: u64, thread: u32) {
-        self.sights.lock().note_answer(inode);
-        self.sizes.note_setter(node, size, thread);
-        self.sizes.outwait_raise(node, &self.client).await;
+        self.sizes.note_setter(node, thread);
+        Ok(self.note_answer(node, inode, &attrs).into())
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {
@@ -88,32 +95,8 @@ impl Mount {
         Ok(self.client.space().await?)
     }
 
-    pub(crate) async fn open(
-        self: Arc<Self>,
-        inode: InodeId,
-        node: INodeNo,
-        thread: u32,
-        flags: OpenFlags,
-        drop_set_id: bool,
-    ) -> Result<Opened> {
-        if self.truncate_on_open(inode, flags, drop_set_id).await?.is_some() {
-            self.prepare_to_answer_setter(inode, node, 0, thread).await;
-        }
+    pub(crate) async fn open(self: Arc<Self>, inode: InodeId, flags: OpenFlags) -> Result<Opened> {
         Ok(self.opened(inode, flags))
-    }
-
-    /// Carries out `O_TRUNC`, if it was given.
-    pub(crate) async fn truncate_on_open(
-        &self,
-        inode: InodeId,
-        flags: OpenFlags,
-        drop_set_id: bool,
-    ) -> Result<Option<Attrs>> {
-        if flags.0 & libc::O_TRUNC == 0 {
-            return Ok(None);
-        }
-        let empty = SetAttrs { size: Some(0), mtime: Some(SetTime::Now), drop_set_id, ..SetAttrs::default() };
-        Ok(Some(self.client.set_attrs(inode, empty).await?))
     }
 
     pub(crate) fn opened(&self, inode: InodeId, flags: OpenFlags) -> Opened {
@@ -130,6 +113,10 @@ impl Mount {
 
     pub(crate) async fn read(self: Arc<Self>, from: Spot, length: u32) -> Result<Bytes> {
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
+        if data.len() < length as usize {
+            // The kernel takes a page's short read for the end of the file.
+            self.sizes.note_end(INodeNo(from.inode.0), from.offset + data.len() as u64);
+        }
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
         Ok(data)
     }

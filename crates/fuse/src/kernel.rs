@@ -21,9 +21,9 @@ const NEEDED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_MAX_PAGES);
 
-/// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`.
-const WANTED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC
-    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+/// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`. `O_TRUNC` is left
+/// to come as a `truncate` of its own, whose answer can tell the kernel what size the file has by then.
+const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_DO_READDIRPLUS)
     .union(InitFlags::FUSE_READDIRPLUS_AUTO)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)

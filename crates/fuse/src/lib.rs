@@ -19,6 +19,7 @@ mod names;
 mod nodes;
 mod paths;
 mod purpose;
+mod raiser;
 mod reply;
 mod requests;
 mod sights;
@@ -39,6 +40,7 @@ use crate::dispatch::Dispatcher;
 use crate::loans::Borrower;
 pub use crate::meter::{Meter, Totals};
 use crate::mourner::Mourner;
+use crate::raiser::Raiser;
 
 const DEVICE: &str = "/dev/fuse";
 
@@ -88,14 +90,16 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         if options.read_only { MountOption::RO } else { MountOption::RW },
     ];
     let (borrower, client) = (Borrower::default(), connection.client().clone());
-    let dispatcher = Dispatcher::new(connection, borrower.clone());
-    let (meter, sizes) = (dispatcher.meter(), dispatcher.mount.sizes.clone());
+    let dispatcher = Dispatcher::new(connection.clone(), borrower.clone());
+    let (meter, mount) = (dispatcher.meter(), dispatcher.mount.clone());
     let mut session = Session::new(dispatcher, at, &config).map_err(|cause| {
         if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
     })?;
     borrower.attach(session.notifier(), &client);
     let device = || session.as_fd().try_clone_to_owned().map_err(refused);
-    sizes.attach(device()?.into(), session.notifier()).map_err(refused)?;
+    if kernel::is_at_least(sizes::LINUX_MIN) {
+        _ = mount.sizes.raiser.set(Raiser::new(device()?.into(), session.notifier(), connection));
+    }
     let mourner = Mourner::hire(device()?).map_err(MountError::NoShell)?;
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
     Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter, mourner })

@@ -68,11 +68,9 @@ impl Mount {
     async fn with_attrs(&self, line: Listed) -> (Listed, Option<FileAttr>) {
         let inode = line.entry.inode;
         let attrs = if line.position > ABOVE { self.client.stat(inode).await.ok() } else { None };
-        (
-            line,
-            attrs
-                .filter(|_| !inode.is_directory())
-                .map(|attrs| self.node_attr(INodeNo(inode.0), inode, &attrs)),
-        )
+        match attrs.filter(|_| !inode.is_directory()) {
+            Some(attrs) => (line, Some(self.node_attr(INodeNo(inode.0), inode, attrs).await)),
+            None => (line, None),
+        }
     }
 }

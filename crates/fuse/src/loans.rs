@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{FileAttr, FileType, INodeNo, Notifier};
+use fuser::{FileAttr, INodeNo, Notifier};
 use sixfold_client::Client;
 use sixfold_proto::{InodeId, Instant};
 
@@ -73,7 +73,7 @@ impl Mount {
         let inode = InodeId(attr.ino.0);
         let may_lend = settled && self.note_permissions(attr.ino, &attr);
         let lent = may_lend.then(|| self.client.lend_attrs(inode)).flatten();
-        let attr = lent.map_or(attr, |(attrs, _)| self.node_attr(attr.ino, inode, &attrs));
+        let attr = lent.map_or(attr, |(attrs, _)| self.note_answer(attr.ino, inode, &attrs));
         Lent {
             attr,
             loans: Some(Loans { mount: self, attrs_until: lent.map(|(_, until)| until), name_until }),
@@ -88,10 +88,6 @@ impl From<FileAttr> for Lent {
 }
 
 impl Lent {
-    pub(crate) fn file_size(&self) -> Option<u64> {
-        (self.attr.kind == FileType::RegularFile).then_some(self.attr.size)
-    }
-
     /// Has `send` answer the kernel, with timeouts for the attributes and for the name.
     pub(crate) fn send(self, send: impl FnOnce(&FileAttr, &Duration, &Duration)) {
         let Some(Loans { mount, attrs_until, name_until }) = self.loans else {

@@ -74,17 +74,28 @@ impl Mount {
     }
 
     /// Notes what a name leads to, and puts it in the kernel's terms.
-    pub(crate) fn entry(&self, place: Place, (inode, attrs): (InodeId, Attrs)) -> FileAttr {
+    pub(crate) async fn entry(&self, place: Place, (inode, attrs): (InodeId, Attrs)) -> FileAttr {
         self.paths.lock().remember(place.dir, &place.name, inode);
         let node = self.nodes.lock().enter((place.node, place.name), inode);
-        self.node_attr(node, inode, &attrs)
+        self.node_attr(node, inode, attrs).await
     }
 
     /// The attributes with which the kernel is to make or refresh a node.
-    pub(crate) fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: &Attrs) -> FileAttr {
+    pub(crate) async fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: Attrs) -> FileAttr {
+        let attr = if self.sizes.would_lower(node, attrs.size) {
+            let _turn = self.sizes.turn_alone(node).await;
+            self.note_answer(node, inode, &self.client.stat(inode).await.unwrap_or(attrs))
+        } else {
+            self.note_answer(node, inode, &attrs)
+        };
+        FileAttr { ino: node, ..attr }
+    }
+
+    /// Every answer with attributes in it passes through here, on its way to the kernel.
+    pub(crate) fn note_answer(&self, node: INodeNo, inode: InodeId, attrs: &Attrs) -> FileAttr {
         self.sights.lock().note_answer(inode);
-        self.sizes.note(node, attrs.size);
-        let attr = FileAttr { ino: node, ..file_attr(inode, attrs) };
+        self.sizes.note(node, inode, attrs.size);
+        let attr = file_attr(inode, attrs);
         self.note_permissions(node, &attr);
         attr
     }

@@ -6,6 +6,7 @@ use fuser::{Errno, FileAttr, INodeNo, OpenAccMode, OpenFlags, Owner, RenameFlags
 use sixfold_client::{NewInode, Rename};
 use sixfold_proto::head::{Attrs, Kind};
 use sixfold_proto::item::Name;
+use sixfold_proto::op::{SetAttrs, SetTime};
 use sixfold_proto::{Error, InodeId};
 
 use crate::failure::Result;
@@ -33,23 +34,23 @@ impl Mount {
             && !self.client.lookup(old.dir, old.name).await.is_ok_and(|(still, _)| still == inode)
         {
             let alias = self.nodes.lock().enter_moved_file((place.node, place.name), inode);
-            return Ok(self.node_attr(alias, inode, &found.1).into());
+            return Ok(self.node_attr(alias, inode, found.1).await.into());
         }
         if !inode.is_directory() {
             if self.client.is_hot(inode) {
                 self.sights.lock().note(thread, found, &answers);
             }
-            return Ok(self.entry(place, found).into());
+            return Ok(self.entry(place, found).await.into());
         }
         let until = self.client.lend_name(place.dir, place.name.clone(), inode).await;
         let settled = self.nodes.lock().is_settled(&(place.node, place.name.clone()), inode);
-        let attr = self.entry(place.clone(), found);
+        let attr = self.entry(place.clone(), found).await;
         Ok(self.lend(attr, settled, until.map(|until| (until, place))))
     }
 
     pub(crate) async fn make(self: Arc<Self>, place: Place, new: NewInode) -> Result<Lent> {
         let made = self.client.create(place.dir, place.name.clone(), new).await?;
-        Ok(self.entry(place, made).into())
+        Ok(self.entry(place, made).await.into())
     }
 
     /// Creates and opens a file that the kernel has just failed to find. Another machine may get there first.
@@ -62,11 +63,11 @@ impl Mount {
     ) -> Result<(FileAttr, Opened)> {
         loop {
             match self.client.create(place.dir, place.name.clone(), new.clone()).await {
-                Ok(made) => return Ok((self.entry(place, made), self.opened(made.0, flags))),
+                Ok(made) => return Ok((self.entry(place, made).await, self.opened(made.0, flags))),
                 Err(Error::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
             }
-            let (inode, attrs) = match self.client.lookup(place.dir, place.name.clone()).await {
+            let (inode, mut attrs) = match self.client.lookup(place.dir, place.name.clone()).await {
                 Err(Error::NotFound) => continue,
                 found => found?,
             };
@@ -75,14 +76,18 @@ impl Mount {
             if !surely_may_open(&attrs, &new, flags) {
                 return Err(Errno::ESTALE.into());
             }
-            let attrs = self.truncate_on_open(inode, flags, drop_set_id).await?.unwrap_or(attrs);
-            return Ok((self.entry(place, (inode, attrs)), self.opened(inode, flags)));
+            if flags.0 & libc::O_TRUNC != 0 {
+                let empty =
+                    SetAttrs { size: Some(0), mtime: Some(SetTime::Now), drop_set_id, ..SetAttrs::default() };
+                attrs = self.client.set_attrs(inode, empty).await?;
+            }
+            return Ok((self.entry(place, (inode, attrs)).await, self.opened(inode, flags)));
         }
     }
 
     pub(crate) async fn link(self: Arc<Self>, inode: InodeId, place: Place) -> Result<Lent> {
         let attrs = self.client.link(inode, place.dir, place.name.clone()).await?;
-        Ok(self.entry(place, (inode, attrs)).into())
+        Ok(self.entry(place, (inode, attrs)).await.into())
     }
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place) -> Result<()> {

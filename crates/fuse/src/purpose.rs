@@ -43,10 +43,29 @@ pub(crate) fn is_permission_check(thread: u32) -> bool {
     system_call(thread).is_some_and(|line| shows_no_attrs(&line))
 }
 
-/// False only if a thread is surely asleep, or gone.
-pub(crate) fn may_be_running(thread: u32) -> bool {
-    let is_running = |line: String| line.rsplit_once(") ").is_none_or(|(_, state)| state.starts_with('R'));
-    !*MAY_LOOK || thread == 0 || fs::read_to_string(format!("/proc/{thread}/stat")).is_ok_and(is_running)
+/// Watches a thread that we have answered, to tell when it has finished with the answer.
+#[derive(Default)]
+pub(crate) struct Waking {
+    first_ticks: Option<u64>,
+}
+
+impl Waking {
+    /// It has if it is gone, or asleep other than on a lock or a disk, or has been back in its own code.
+    pub(crate) fn is_over(&mut self, thread: u32) -> bool {
+        /// The kernel's share-out of a thread's time between its own code and the program's is rough.
+        const TICKS_MIN: u64 = 2;
+        if !*MAY_LOOK || thread == 0 {
+            return false;
+        }
+        let Ok(line) = fs::read_to_string(format!("/proc/{thread}/stat")) else { return true };
+        let Some((state, ticks)) = state_and_user_ticks(&line) else { return false };
+        !matches!(state, "R" | "D") || ticks >= *self.first_ticks.get_or_insert(ticks) + TICKS_MIN
+    }
+}
+
+fn state_and_user_ticks(line: &str) -> Option<(&str, u64)> {
+    let mut fields = line.rsplit_once(") ")?.1.split(' ');
+    Some((fields.next()?, fields.nth(10)?.parse().ok()?))
 }
 
 /// The call that a waiting thread is in: its number, its six arguments, the stack pointer and the program counter.
@@ -91,5 +110,13 @@ mod tests {
         assert!(!judge(libc::SYS_statx, 8));
         assert!(!judge(libc::SYS_renameat2, 0));
         assert!(!is_own_call("-1 0x7 0x8\n"));
+    }
+
+    #[test]
+    fn a_threads_name_cannot_pass_for_its_state() {
+        assert_eq!(
+            state_and_user_ticks("7 (a) S b) R 1 7 7 0 -1 4194304 90 0 0 0 12 34 0 0"),
+            Some(("R", 12))
+        );
     }
 }

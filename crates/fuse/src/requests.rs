@@ -17,7 +17,6 @@ use crate::file_locks::{SetLock, WHOLE_FILE};
 use crate::files::Spot;
 use crate::mount::Mount;
 use crate::names::new_inode;
-use crate::sizes::StatReply;
 use crate::{attrs, kernel};
 
 fn is_root(request: &Request) -> bool {
@@ -112,9 +111,7 @@ impl Filesystem for Dispatcher {
     // Attributes.
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        let thread = handle.is_none().then(|| request.pid());
-        let reply = StatReply { reply, sizes: self.mount.sizes.clone(), node: ino, thread };
-        self.on_inode("stat", ino, reply, |mount, inode| mount.stat(inode, ino, request.pid()));
+        self.on_inode("stat", ino, reply, |mount, inode| mount.stat(inode, ino, request.pid(), handle.is_some()));
     }
 
     fn setattr(
@@ -151,9 +148,8 @@ impl Filesystem for Dispatcher {
 
     // Files.
 
-    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
-        let thread = request.pid();
-        self.on_inode("open", ino, reply, |mount, inode| mount.open(inode, ino, thread, flags, drop_set_id));
+    fn open(&self, _: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.on_inode("open", ino, reply, |mount, inode| mount.open(inode, flags));
     }
 
     fn read(

@@ -1,286 +1,188 @@
 //! Keeps the kernel's own idea of a file's size from hiding the true one.
 //!
 //! While a thread is extending a file with `truncate` or `fallocate`, Linux 7.3 shows `stat` the smaller of our
-//! answer and the size that it has. Such a call can begin even after we have answered. So if the kernel may
-//! have a smaller size than a `stat` is about to show, we first **raise** it.
+//! answer and the size that it has. Such a call can begin after we have answered, and before the caller wakes.
+//! Two rules make the smaller one right too:
+//!
+//! 1. If the kernel may have less than a `stat` has found, we **raise** its size before we answer.
+//! 2. An answer may lower it again only to a size that was looked at after that `stat` began.
+//!
+//! For the second, answers take **turns**. A `stat` shares one, from before its look until it is answered. An answer
+//! that can lower the size has one alone, and looks again if it must.
 
-use std::fs::File;
-use std::io;
-use std::os::fd::AsRawFd;
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use fuser::{Errno, INodeNo, Notifier, ReplyAttr};
+use fuser::INodeNo;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_client::Client;
+use sixfold_proto::InodeId;
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
-use crate::loans::Lent;
-use crate::reply::Reply;
-use crate::{kernel, purpose};
+use crate::purpose::Waking;
+use crate::raiser::Raiser;
 
 /// The first version that is not known to show our answer regardless.
-const LINUX_MIN: [u32; 2] = [6, 19];
-/// How long a thread that we have answered, and that never sleeps again, is given to wake.
-const WAKING: Duration = Duration::from_millis(100);
+pub(crate) const LINUX_MIN: [u32; 2] = [6, 19];
+/// How long we wait for a thread that should need only microseconds: a setter to wake, or a raise to take effect.
+/// The rest of a raise may be waiting for a page, and that for a setter which needs our turn.
+const PATIENCE: Duration = Duration::from_millis(400);
 const POLL_EVERY: Duration = Duration::from_millis(1);
 
-/// What is known of the kernel's sizes. On a kernel that needs no raising, nothing is kept.
-#[derive(Clone, Default)]
-pub(crate) struct Sizes(Arc<Mutex<State>>);
-
+/// What is known of the kernel's sizes. Without a raiser, which older kernels do not need, nothing is kept.
 #[derive(Default)]
-struct State {
-    files: FxHashMap<INodeNo, Told>,
-    raiser: Option<mpsc::Sender<(StatReply, Stat)>>,
+pub(crate) struct Sizes {
+    files: Mutex<FxHashMap<INodeNo, Told>>,
+    pub(crate) raiser: OnceLock<Raiser>,
 }
 
 /// The kernel drops an answer that has raced with another, so it may have any size that it was ever told.
 #[derive(Default)]
 struct Told {
     least: u64,
-    /// What `least` will be when the raise that is under way has ended.
+    /// How many answers have told of less than `least` or `goal`.
+    lowerings: u64,
+    /// The most that any raise is trying for.
     goal: u64,
-    /// The largest size found by a `stat` since the last setter.
-    found: u64,
-    setter: Option<Setter>,
-    /// How many setters there have been, and the size that the last was given.
-    setters: u64,
-    last_set: u64,
-    /// A raise has chosen its size, which the kernel may not have yet.
-    is_raising: bool,
+    /// The thread whose `truncate`, `chmod` or the like was answered last, and when. On waking it sets the kernel's
+    /// size to that of its answer, whatever has happened since.
+    setter: Option<(u32, Instant)>,
+    turns: Arc<RwLock<()>>,
+    turns_shared: u64,
 }
 
-/// What a `getattr` found.
-pub(crate) struct Stat {
-    pub(crate) lent: Lent,
-    /// How many setters there had been when it looked.
-    pub(crate) setters: u64,
-}
-
-/// A thread whose `truncate`, `chmod` or the like has been answered. When it wakes, it sets the kernel's size
-/// to that of the answer, whatever has happened since.
-#[derive(Clone, Copy, PartialEq)]
-struct Setter {
-    thread: u32,
-    answered_at: Instant,
-}
-
-/// The answer to a `getattr`, which goes out once the kernel is sure to show it.
-pub(crate) struct StatReply {
-    pub(crate) reply: ReplyAttr,
-    pub(crate) sizes: Sizes,
-    pub(crate) node: INodeNo,
-    /// The thread that asks, unless the kernel does so for a call on an open file, which shows no size.
-    pub(crate) thread: Option<u32>,
-}
-
-impl Reply for StatReply {
-    type Value = Stat;
-
-    fn succeed(self, stat: Stat) {
-        let raiser = self.sizes.raiser_for(self.node, stat.lent.file_size());
-        // A raise makes the kernel drop the answer, and a permission check would then go by an older one.
-        match raiser.filter(|_| self.thread.is_some_and(|thread| !purpose::is_permission_check(thread))) {
-            Some(raiser) => _ = raiser.send((self, stat)),
-            None => self.reply.succeed(stat.lent),
-        }
-    }
-
-    fn fail(self, errno: Errno) {
-        self.reply.fail(errno);
-    }
+/// A task answers before any other runs, so it need only keep this until it returns.
+#[expect(dead_code, reason = "the guards are there to be dropped")]
+pub(crate) enum Turn {
+    Shared(OwnedRwLockReadGuard<()>),
+    Alone(OwnedRwLockWriteGuard<()>),
 }
 
 impl Sizes {
-    /// Starts to raise sizes, if this kernel needs it. That has a thread of its own, because it waits for any
-    /// page that is being read, and so for us.
-    pub(crate) fn attach(&self, device: File, notifier: Notifier) -> io::Result<()> {
-        if !kernel::is_at_least(LINUX_MIN) {
-            return Ok(());
-        }
-        let (raiser, answers) = mpsc::channel::<(StatReply, Stat)>();
-        self.0.lock().raiser = Some(raiser);
-        let answer_all = move || {
-            for (StatReply { reply, sizes, node, .. }, Stat { lent, setters }) in answers {
-                let size = lent.file_size().unwrap_or_default();
-                sizes.raise(node, size, setters, |size| store_nothing(&device, node, size));
-                // As the kernel does when it sees a new size. It fails only if the node is forgotten.
-                _ = notifier.inval_inode(node, 0, 0);
-                reply.succeed(lent);
-            }
-        };
-        thread::Builder::new().name("sizes".into()).spawn(answer_all).map(drop)
-    }
-
     /// Must come before the kernel is told `size`.
-    pub(crate) fn note(&self, node: INodeNo, size: u64) {
-        self.0.lock().note(node, size);
-    }
-
-    /// Like `note`, for the answer to a setter.
-    pub(crate) fn note_setter(&self, node: INodeNo, size: u64, thread: u32) {
-        if let Some(told) = self.0.lock().note(node, size) {
-            (told.setter, told.found) = (Some(Setter { thread, answered_at: Instant::now() }), 0);
-            (told.setters, told.last_set) = (told.setters + 1, size);
+    pub(crate) fn note(&self, node: INodeNo, inode: InodeId, size: u64) {
+        if self.raiser.get().is_some() && !inode.is_directory() {
+            self.files.lock().entry(node).or_insert_with(|| Told::new(size)).note(size);
         }
     }
 
-    pub(crate) fn setters(&self, node: INodeNo) -> u64 {
-        self.0.lock().files.get(&node).map_or(0, |told| told.setters)
+    /// Like `note`, for a read that has met the end of the file.
+    pub(crate) fn note_end(&self, node: INodeNo, size: u64) {
+        self.with(node, |told| told.note(size));
     }
 
-    /// Keeps a setter's answer behind a raise that knew nothing of it. The raise may be waiting for a page, and so
-    /// for that setter, but only once the kernel has taken its size.
-    pub(crate) async fn outwait_raise(&self, node: INodeNo, client: &Client) {
-        let began = Instant::now();
-        while self.0.lock().files.get(&node).is_some_and(|told| told.is_raising) && began.elapsed() < WAKING {
-            client.sleep(POLL_EVERY).await;
-        }
+    /// Must come just before a setter is answered, in a turn alone.
+    pub(crate) fn note_setter(&self, node: INodeNo, thread: u32) {
+        self.with(node, |told| told.setter = Some((thread, Instant::now())));
     }
 
     /// The kernel sends a file's next change only once its setter has finished.
     pub(crate) fn note_change(&self, node: INodeNo) {
-        self.0.lock().files.entry(node).and_modify(|told| told.setter = None);
+        self.with(node, |told| told.setter = None);
     }
 
-    /// Waits for any setter that would undo a raise to the `size` that a `stat` has found.
-    pub(crate) async fn outwait_setter(&self, node: INodeNo, size: u64, client: &Client) {
-        let Some(setter) = self.0.lock().note(node, size).and_then(|told| {
-            told.found = told.found.max(size);
-            told.setter.filter(|_| told.least < size)
-        }) else {
-            return;
-        };
-        let is_latest = || self.0.lock().files.get(&node).is_some_and(|told| told.setter == Some(setter));
-        while is_latest() {
-            if setter.answered_at.elapsed() >= WAKING || !purpose::may_be_running(setter.thread) {
+    pub(crate) fn forget(&self, node: INodeNo) {
+        self.files.lock().remove(&node);
+    }
+
+    pub(crate) fn would_lower(&self, node: INodeNo, size: u64) -> bool {
+        self.with(node, |told| size < told.least) == Some(true)
+    }
+
+    pub(crate) fn may_be_below(&self, node: INodeNo, size: u64) -> bool {
+        self.with(node, |told| told.least < size) == Some(true)
+    }
+
+    /// A count that changes whenever a `stat` ends its wait for a turn.
+    pub(crate) fn turns_shared(&self, node: INodeNo) -> Option<u64> {
+        self.with(node, |told| told.turns_shared)
+    }
+
+    pub(crate) async fn share_turn(&self, node: INodeNo, inode: InodeId) -> Option<Turn> {
+        self.raiser.get().filter(|_| !inode.is_directory())?;
+        // If a lookup has crossed with `forget`, the kernel has a size that we know nothing of.
+        let turns = self.files.lock().entry(node).or_default().turns.clone();
+        let turn = Turn::Shared(turns.read_owned().await);
+        self.with(node, |told| told.turns_shared += 1);
+        Some(turn)
+    }
+
+    pub(crate) async fn turn_alone(&self, node: INodeNo) -> Option<Turn> {
+        Some(Turn::Alone(self.with(node, |told| told.turns.clone())?.write_owned().await))
+    }
+
+    /// Needs a turn, which keeps further setters away.
+    pub(crate) async fn raise(&self, node: INodeNo, size: u64, client: &Client) {
+        let Some(raiser) = self.raiser.get() else { return };
+        self.outwait_setter(node, client).await;
+        let Some(lowerings) = self.with(node, |told| told.begin_raise(size)) else { return };
+        if let Either::Left(_) = select(pin!(raiser.raise(node, size)), pin!(client.sleep(PATIENCE))).await {
+            self.with(node, |told| told.end_raise(size, lowerings));
+        }
+    }
+
+    async fn outwait_setter(&self, node: INodeNo, client: &Client) {
+        let mut waking = Waking::default();
+        while let Some((thread, answered_at)) = self.with(node, |told| told.setter).flatten() {
+            if answered_at.elapsed() >= PATIENCE || waking.is_over(thread) {
                 return self.note_change(node);
             }
             client.sleep(POLL_EVERY).await;
         }
     }
 
-    pub(crate) fn forget(&self, node: INodeNo) {
-        self.0.lock().files.remove(&node);
-    }
-
-    /// Whether a `stat` has found more than `size` since the last setter.
-    pub(crate) fn has_found_more(&self, node: INodeNo, size: u64) -> bool {
-        self.0.lock().files.get(&node).is_some_and(|told| told.found > size)
-    }
-
-    /// Returns the raiser, if the kernel may have less than `size`.
-    fn raiser_for(&self, node: INodeNo, size: Option<u64>) -> Option<mpsc::Sender<(StatReply, Stat)>> {
-        let (size, mut state) = (size?, self.0.lock());
-        (state.note(node, size)?.least < size).then(|| state.raiser.clone())?
-    }
-
-    /// It goes no higher than a setter that has come since the look, or it would undo a `truncate`.
-    fn raise(&self, node: INodeNo, size: u64, setters: u64, tell_kernel: impl FnOnce(u64)) {
-        let size = self.0.lock().files.get_mut(&node).map_or(size, |told| {
-            let size = if told.setters == setters { size } else { size.min(told.last_set) };
-            (told.goal, told.is_raising) = (if told.setter.is_none() { size } else { 0 }, true);
-            size
-        });
-        if size > 0 {
-            tell_kernel(size);
-        }
-        if let Some(told) = self.0.lock().files.get_mut(&node) {
-            (told.least, told.is_raising) = (told.least.max(told.goal), false);
-        }
+    fn with<R>(&self, node: INodeNo, work: impl FnOnce(&mut Told) -> R) -> Option<R> {
+        self.files.lock().get_mut(&node).map(work)
     }
 }
 
-impl State {
-    fn note(&mut self, node: INodeNo, size: u64) -> Option<&mut Told> {
-        self.raiser.as_ref()?;
-        let told = self.files.entry(node).or_insert(Told { least: size, ..Told::default() });
-        (told.least, told.goal) = (told.least.min(size), told.goal.min(size));
-        Some(told)
+impl Told {
+    fn new(size: u64) -> Self {
+        Self { least: size, ..Self::default() }
     }
-}
 
-/// Offers the page cache a file's last byte, from an address that cannot be read. The kernel takes the size
-/// from that, and then fails to copy the byte. A real one could overwrite a program's store to a mapped page.
-fn store_nothing(device: &File, node: INodeNo, size: u64) {
-    const NOTIFY_STORE: u32 = 4;
-    /// The kernel's `fuse_out_header`, and then its `fuse_notify_store_out`.
-    #[repr(C)]
-    struct Store {
-        message_bytes: u32,
-        notification: u32,
-        request: u64,
-        node: u64,
-        offset: u64,
-        bytes: u32,
-        padding: u32,
+    fn note(&mut self, size: u64) {
+        if size < self.least.max(self.goal) {
+            (self.least, self.goal, self.lowerings) = (self.least.min(size), 0, self.lowerings + 1);
+        }
     }
-    let mut store = Store {
-        message_bytes: size_of::<Store>() as u32 + 1,
-        notification: NOTIFY_STORE,
-        request: 0,
-        node: node.0,
-        offset: size - 1,
-        bytes: 1,
-        padding: 0,
-    };
-    let parts = [
-        libc::iovec { iov_base: (&raw mut store).cast(), iov_len: size_of::<Store>() },
-        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
-    ];
-    // SAFETY: the kernel only reads, and checks each address itself.
-    unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), 2) };
+
+    /// Returns what `end_raise` will need.
+    fn begin_raise(&mut self, size: u64) -> u64 {
+        self.goal = self.goal.max(size);
+        self.lowerings
+    }
+
+    fn end_raise(&mut self, size: u64, lowerings: u64) {
+        if self.lowerings == lowerings {
+            self.least = self.least.max(size);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const FILE: INodeNo = INodeNo(8);
-
-    fn sizes_told(size: u64) -> Sizes {
-        let sizes = Sizes::default();
-        sizes.0.lock().raiser = Some(mpsc::channel().0);
-        sizes.note(FILE, size);
-        sizes
-    }
-
-    fn needs_raise(sizes: &Sizes, size: u64) -> bool {
-        sizes.raiser_for(FILE, Some(size)).is_some()
-    }
-
     #[test]
     fn only_a_raise_makes_sure_that_the_kernel_has_a_larger_size() {
-        let sizes = sizes_told(10);
-        assert!(!needs_raise(&sizes, 10));
-        sizes.note(FILE, 20);
-        assert!(needs_raise(&sizes, 20));
-        sizes.raise(FILE, 20, 0, |_| ());
-        assert!(!needs_raise(&sizes, 20));
+        let mut told = Told::new(10);
+        told.note(20);
+        assert_eq!(told.least, 10);
+        let lowerings = told.begin_raise(20);
+        told.end_raise(20, lowerings);
+        assert_eq!(told.least, 20);
     }
 
     #[test]
     fn a_smaller_size_told_during_a_raise_outlasts_it() {
-        let sizes = sizes_told(10);
-        sizes.raise(FILE, 20, 0, |_| sizes.note(FILE, 5));
-        assert!(needs_raise(&sizes, 20));
-    }
-
-    #[test]
-    fn a_raise_counts_for_nothing_while_a_setter_may_undo_it() {
-        let sizes = sizes_told(10);
-        sizes.note_setter(FILE, 10, 1);
-        sizes.raise(FILE, 20, 1, |_| sizes.note_change(FILE));
-        assert!(needs_raise(&sizes, 20));
-    }
-
-    #[test]
-    fn a_raise_never_undoes_a_later_truncate() {
-        let (sizes, mut raised_to) = (sizes_told(10), 0);
-        sizes.note_setter(FILE, 5, 1);
-        sizes.raise(FILE, 20, 0, |size| raised_to = size);
-        assert_eq!(raised_to, 5);
+        let mut told = Told::new(10);
+        let lowerings = told.begin_raise(20);
+        told.note(15);
+        told.end_raise(20, lowerings);
+        assert_eq!(told.least, 10);
     }
 }

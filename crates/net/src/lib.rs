@@ -27,6 +27,7 @@ pub use access::{Access, AccessError, credential_path};
 pub use connection::{Connection, OpenError, Options};
 pub use credential::{Authority, Credential, CredentialError};
 pub use door::listen;
+pub use pool::Pool;
 pub use runtime::{Runtime, Station};
 pub use service::{Probe, ServeError, serve, with_kept_volume};
 pub use system::{SystemClock, random, replace_file};

@@ -1,4 +1,4 @@
-//! Threads for work that blocks on a disk.
+//! Threads for work that blocks, as on a disk.
 //!
 //! A job goes to an idle thread, or else to a new one. It waits only when the pool is at its limit.
 
@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 
-pub(crate) struct Pool<J> {
+/// Threads that do one kind of job, and are started as they are needed.
+pub struct Pool<J> {
     name: &'static str,
     threads: Vec<JoinHandle<()>>,
     threads_max: usize,
@@ -26,17 +27,15 @@ struct Queue<J> {
 }
 
 impl<J: Send + 'static> Pool<J> {
-    pub(crate) fn new(
-        name: &'static str,
-        threads_max: usize,
-        work: impl Fn(J) + Send + Sync + 'static,
-    ) -> Self {
+    /// A pool with no threads yet, whose threads will be called `name`.
+    pub fn new(name: &'static str, threads_max: usize, work: impl Fn(J) + Send + Sync + 'static) -> Self {
         let queue = Mutex::new(Queue { jobs: VecDeque::new(), idle_threads: 0, closed: false });
         let shared = Arc::new(Shared { queue, changed: Condvar::new(), work: Box::new(work) });
         Self { name, threads: Vec::new(), threads_max, shared }
     }
 
-    pub(crate) fn submit(&mut self, job: J) {
+    /// Hands a job over, without waiting for it.
+    pub fn submit(&mut self, job: J) {
         let mut queue = self.shared.lock();
         queue.jobs.push_back(job);
         let has_taker = queue.jobs.len() <= queue.idle_threads;
@@ -47,7 +46,7 @@ impl<J: Send + 'static> Pool<J> {
             let shared = Arc::clone(&self.shared);
             match thread::Builder::new().name(self.name.into()).spawn(move || shared.serve()) {
                 Ok(thread) => self.threads.push(thread),
-                Err(error) => tracing::error!(%error, "cannot start another disk thread"),
+                Err(error) => tracing::error!(%error, pool = self.name, "cannot start another thread"),
             }
         }
     }

@@ -206,3 +206,43 @@ fn a_stat_sees_another_mounts_growth_while_its_own_is_extending_the_file() {
     });
     assert_eq!(stale.into_inner(), 0);
 }
+
+/// Each size is used once, so a `stat` shows which change it saw. It must be none that had been replaced by then.
+#[test]
+fn a_stat_shows_no_replaced_size_while_two_mounts_truncate() {
+    const CHANGES: u64 = 6000;
+    const UNDER_WAY: u64 = u64::MAX;
+    let cluster = cluster();
+    let here = File::create(cluster.path(0, "file")).unwrap();
+    let there = File::options().write(true).open(cluster.path(1, "file")).unwrap();
+    let [clock, sizes_used, last_began, stale] = [0; 4].map(AtomicU64::new);
+    let ended: Vec<_> = (0..2 * CHANGES).map(|_| AtomicU64::new(UNDER_WAY)).collect();
+    let resize = |size: u64, change: &dyn Fn()| {
+        ended[size as usize].store(UNDER_WAY, Ordering::SeqCst);
+        let began = clock.fetch_add(1, Ordering::SeqCst);
+        change();
+        ended[size as usize].store(clock.fetch_add(1, Ordering::SeqCst), Ordering::SeqCst);
+        last_began.fetch_max(began, Ordering::SeqCst);
+    };
+    let truncate = |file: &File| {
+        // The factor shares no divisor with the modulus, so sizes go up and down but never repeat.
+        let size = (sizes_used.fetch_add(1, Ordering::SeqCst) + 1) * 4999 % (2 * CHANGES);
+        resize(size, &|| file.set_len(size).unwrap());
+    };
+    together(12, |role| {
+        while sizes_used.load(Ordering::SeqCst) < CHANGES {
+            match role {
+                0 => truncate(&there),
+                1 if fastrand::bool() => truncate(&here),
+                1 => resize(0, &|| drop(File::create(cluster.path(0, "file")).unwrap())),
+                _ => {
+                    let replaced_before = last_began.load(Ordering::SeqCst);
+                    let size = here.metadata().unwrap().len();
+                    let is_stale = ended[size as usize].load(Ordering::SeqCst) < replaced_before;
+                    stale.fetch_add(is_stale.into(), Ordering::SeqCst);
+                }
+            }
+        }
+    });
+    assert_eq!(stale.into_inner(), 0);
+}

@@ -1,0 +1,74 @@
+//! Makes the kernel's own size for a file at least some size, even while it ignores our answers.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+
+use fuser::{INodeNo, Notifier};
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use sixfold_net::{Connection, Pool};
+
+const THREADS_MAX: usize = 256;
+
+/// Its threads do the waiting: a raise waits for any page that is being read, and so for the mount.
+pub(crate) struct Raiser(Mutex<Pool<Raise>>);
+
+struct Raise {
+    node: INodeNo,
+    size: u64,
+    done: oneshot::Sender<()>,
+}
+
+impl Raiser {
+    pub(crate) fn new(device: File, notifier: Notifier, connection: Connection) -> Self {
+        Self(Mutex::new(Pool::new("raiser", THREADS_MAX, move |Raise { node, size, done }| {
+            if done.is_canceled() {
+                return;
+            }
+            store_nothing(&device, node, size);
+            // As the kernel does when it sees a new size. It fails only if the node is forgotten.
+            _ = notifier.inval_inode(node, 0, 0);
+            // A task that is woken from outside the client would not be run.
+            connection.spawn(async move { _ = done.send(()) });
+        })))
+    }
+
+    /// It also makes the kernel drop every answer about the file that is on its way.
+    pub(crate) async fn raise(&self, node: INodeNo, size: u64) {
+        let (done, finished) = oneshot::channel();
+        self.0.lock().submit(Raise { node, size, done });
+        _ = finished.await;
+    }
+}
+
+/// Offers the page cache a file's last byte, from an address that cannot be read. The kernel takes the size
+/// from that, and then fails to copy the byte. A real one could overwrite a program's store to a mapped page.
+fn store_nothing(device: &File, node: INodeNo, size: u64) {
+    const NOTIFY_STORE: u32 = 4;
+    /// The kernel's `fuse_out_header`, and then its `fuse_notify_store_out`.
+    #[repr(C)]
+    struct Store {
+        message_bytes: u32,
+        notification: u32,
+        request: u64,
+        node: u64,
+        offset: u64,
+        bytes: u32,
+        padding: u32,
+    }
+    let mut store = Store {
+        message_bytes: size_of::<Store>() as u32 + 1,
+        notification: NOTIFY_STORE,
+        request: 0,
+        node: node.0,
+        offset: size - 1,
+        bytes: 1,
+        padding: 0,
+    };
+    let parts = [
+        libc::iovec { iov_base: (&raw mut store).cast(), iov_len: size_of::<Store>() },
+        libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+    ];
+    // SAFETY: the kernel only reads, and checks each address itself.
+    unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), 2) };
+}

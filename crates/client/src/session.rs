@@ -79,6 +79,10 @@ impl Session {
         self.state == State::Opening && !self.suspect
     }
 
+    pub(crate) fn has_spoken_since(&self, time: Instant) -> bool {
+        self.heard_at > time
+    }
+
     pub(crate) fn is_leased(&self, now: Instant) -> bool {
         self.state == State::Open && now < self.lease_until
     }

@@ -210,6 +210,28 @@ fn a_relay_that_is_late_again_and_again_keeps_waiting() {
     crowd.finish();
 }
 
+/// The first combiner is silent for seconds. A second that was would make an outage.
+#[test]
+fn a_crowd_that_swamps_one_combiner_does_not_swamp_the_next() {
+    let mut crowd = Crowd::new(60, &[Chore::Append, Chore::Append, Chore::Follow].repeat(32));
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(150 * SECOND);
+    crowd.finish();
+}
+
+#[test]
+fn a_client_with_hundreds_of_relays_gets_past_a_paused_combiner_within_a_second() {
+    let mut crowd = Crowd::new(4, &[Chore::Append; 250]);
+    crowd.work(SECOND / 4);
+    crowd.world.pause(crowd.log.slots()[0]);
+    // What it had answered already is still on its way.
+    crowd.work(20 * MILLISECOND);
+    let before: Vec<usize> = crowd.programs.iter().map(|program| program.done).collect();
+    crowd.work(980 * MILLISECOND);
+    assert!(crowd.programs.iter().zip(before).all(|(program, before)| program.done > before));
+    crowd.finish();
+}
+
 #[test]
 fn an_overload_ends_no_healthy_lease() {
     let mut crowd = Crowd::new(60, &CHORES);

@@ -77,7 +77,7 @@ impl Inode {
                 self.release(cx);
             }
         }
-        let needs_lock = !self.queue.is_empty() && !self.relays.forced;
+        let needs_lock = !self.queue.is_empty() && !self.relays.forced && !self.relays.paced;
         if needs_lock && cx.sessions.has_quorum(self.id.set(), Mode::Shared) {
             let mode = if self.needs_takeover { Mode::Exclusive } else { self.mode_for_calls(cx) };
             if self.tenure.as_ref().is_none_or(|tenure| tenure.lock.mode < mode) && cx.now >= self.retry_at {

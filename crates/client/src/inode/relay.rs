@@ -10,6 +10,7 @@ use sixfold_proto::message::{InodeRequest, Mode, Relay, Relayed};
 use sixfold_proto::op::Update;
 use sixfold_proto::{Instant, SET_SIZE, TenureId};
 
+use super::pace::Pace;
 use super::tenure::{Seat, Tenure};
 use super::{Context, Inode};
 use crate::Locking;
@@ -49,6 +50,9 @@ pub(super) struct Relays {
     pub(super) insist: bool,
     /// The waiting calls need a takeover, which a read-only client has to leave to a combiner.
     pub(super) forced: bool,
+    pace: Pace,
+    /// The waiting calls are bound for a combiner, and wait only for their portion.
+    pub(super) paced: bool,
     /// By serial. Only the answer to a call's latest try is heeded.
     sent: BTreeMap<u64, Sent>,
     shunned_until: [Instant; SET_SIZE],
@@ -139,13 +143,27 @@ impl Inode {
         }
         let idle = self.tenure.is_none() && !self.queue.is_empty() && cx.now >= self.retry_at;
         let wanted = idle && (self.relays.forced || self.is_hot() && self.would_relay(cx));
+        self.relays.paced = false;
         let Some(slot) = wanted.then(|| self.combiner(cx)).flatten() else { return };
-        self.relays.forced = false;
+        let server = self.id.set().server(slot);
+        let portion = self.relays.pace.admit(cx, server, self.queue.len());
+        self.send_relays(cx, slot, portion);
+        self.relays.paced = !self.queue.is_empty();
+        self.relays.forced &= self.relays.paced;
+        if self.relays.paced && portion > 0 {
+            cx.sessions.ping(server, cx.now);
+            if !cx.sessions[server].hold_back().is_zero() {
+                self.queue.iter_mut().for_each(|call| call.renew_wait(cx.now));
+            }
+        }
+    }
+
+    fn send_relays(&mut self, cx: &mut Context, slot: usize, count: usize) {
         let combiner = &cx.sessions[self.id.set().server(slot)];
         let (session, start_by) =
             (combiner.serial(), combiner.their_time(cx.now).unwrap_or_default() + START_WITHIN);
         let confirmed = self.own_caller().confirmed;
-        for mut call in self.queue.drain(..) {
+        for mut call in self.queue.drain(..count) {
             cx.stats.relayed += 1;
             self.relays.visits = self.relays.visits.saturating_sub(1);
             if call.is_update() {
@@ -167,6 +185,7 @@ impl Inode {
 
     pub(super) fn handle_relayed(&mut self, cx: &mut Context, serial: u64, relayed: Relayed) {
         let Some(Sent { mut call, slot, at, .. }) = self.relays.sent.remove(&serial) else { return };
+        let pause = cx.sessions[self.id.set().server(slot)].hold_back();
         match relayed {
             Relayed::Done { result, quiet } => {
                 let quiet = quiet && call.way == Way::Any;
@@ -180,7 +199,6 @@ impl Inode {
             Relayed::Late { in_doubt } => {
                 cx.stats.relays_late += 1;
                 call.in_doubt |= in_doubt;
-                let pause = cx.sessions[self.id.set().server(slot)].hold_back();
                 if !pause.is_zero() {
                     call.renew_wait(cx.now);
                 }
@@ -191,7 +209,10 @@ impl Inode {
                 self.submit(call);
             }
             Relayed::BelowFloor(_) | Relayed::Declined => {
-                self.trouble.note_setback(cx.now);
+                // A swamped combiner may only have missed its peers' pongs.
+                if pause.is_zero() {
+                    self.trouble.note_setback(cx.now);
+                }
                 self.relays.shunned_until[slot] = cx.now + SHUN_FOR;
                 self.try_again(cx, call);
             }
@@ -209,6 +230,7 @@ impl Inode {
                 || cx.is_overdue(ANSWER_WITHIN, self.id, sent.at)
         });
         for (_, Sent { call, .. }) in lost.collect::<Vec<_>>() {
+            self.relays.pace = Pace::Wary;
             // A crowd of relays can itself be what silences one combiner after another.
             let waited = cx.now - call.arrived_at;
             if waited >= CROWDED_AFTER && cx.now >= self.retry_at {

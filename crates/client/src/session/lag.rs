@@ -85,6 +85,11 @@ fn hold_back_for(queue: Duration) -> Duration {
 }
 
 impl Session {
+    /// How long its last pong took.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.lateness.last
+    }
+
     /// The longest that work for this very server should be held back.
     pub(crate) fn hold_back(&self) -> Duration {
         hold_back_for(self.lateness.queue())

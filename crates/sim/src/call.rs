@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_client::{Client, NewInode, Rename};
 use sixfold_proto::head::{Attrs, Edit, Kind};
+use sixfold_proto::item::Entry;
 use sixfold_proto::op::{Allocate, SetAttrs, Update};
 use sixfold_proto::{Error, InodeId, Result};
 
@@ -47,17 +48,18 @@ impl Place {
         vec![self.letter].into()
     }
 
-    /// Whether this update of `inode` commits, or votes for, an edit of this name, or an intent on its directory.
+    /// What this name leads to before and after, if one of the `edits` is about it.
+    fn change_by(self, edits: &[Edit]) -> Option<(Option<Entry>, Option<Entry>)> {
+        edits.iter().find_map(|edit| match edit {
+            Edit::Name { name, from, to } if *name == self.name() => Some((*from, *to)),
+            _ => None,
+        })
+    }
+
+    /// Whether this update of `inode` commits an edit of this name, or an intent on its directory.
     fn is_committed_by(self, inode: InodeId, update: &Update) -> bool {
-        let (commit, edits) = match update {
-            Update::Commit(commit, edits) => (commit, edits),
-            Update::Intend(intent) if let Some(Edit::Vote { commit, .. }) = intent.edits.last() => {
-                (commit, &intent.edits)
-            }
-            _ => return false,
-        };
-        let is_edited = |edit: &Edit| matches!(edit, Edit::Name { name, .. } if *name == self.name());
-        commit.others.contains(&self.dir.inode) || inode == self.dir.inode && edits.iter().any(is_edited)
+        let Update::Commit(commit, edits) = update else { return false };
+        commit.others.contains(&self.dir.inode) || inode == self.dir.inode && self.change_by(edits).is_some()
     }
 }
 
@@ -150,7 +152,7 @@ impl Call {
         )
     }
 
-    /// Whether this is the update with which the call takes effect. Intents alone change nothing, unless they are votes.
+    /// Whether this is the update with which the call takes effect. Intents alone change nothing.
     pub(crate) fn is_decided_by(&self, inode: InodeId, update: &Update) -> bool {
         let commits = |places: &[&Place]| places.iter().all(|place| place.is_committed_by(inode, update));
         let fits = match (self, update) {
@@ -169,6 +171,15 @@ impl Call {
             _ => false,
         };
         fits && self.handles().iter().any(|handle| handle.inode == inode)
+    }
+
+    /// Whether it is a rename, and the votes of its two directories make this very change.
+    pub(crate) fn is_voted_for<'a>(&self, vote_of: impl Fn(InodeId) -> &'a [Edit]) -> bool {
+        let Self::Rename(from, to, how) = self else { return false };
+        let changes = [from, to].map(|place| place.change_by(vote_of(place.dir.inode)));
+        let [Some((moved, left_behind)), Some((replaced, arrived))] = changes else { return false };
+        let leaves = replaced.filter(|_| *how == Rename::Exchange);
+        from.dir != to.dir && moved.is_some() && arrived == moved && left_behind == leaves
     }
 
     /// Makes the call on a real client. No two of our files have one owner, so no client could guess a
@@ -310,10 +321,28 @@ mod tests {
         assert!(unlink(b'a').is_decided_by(root, &commit));
         let vote = Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } };
         let vote = Update::Intend(Intent { tx, deciders: vec![root], edits: vec![edits[0].clone(), vote] });
-        assert!(unlink(b'a').is_decided_by(root, &vote) && !unlink(b'b').is_decided_by(root, &vote));
+        assert!(!unlink(b'a').is_decided_by(root, &vote));
         assert!(!unlink(b'b').is_decided_by(root, &commit));
         assert!(
             !unlink(b'a').is_decided_by(root, &Update::Intend(Intent { tx, deciders: vec![root], edits }))
         );
+    }
+
+    #[test]
+    fn a_rename_is_voted_for_only_by_both_of_its_own_votes() {
+        let other = Handle { tag: 1, inode: InodeId(3) };
+        let [a, b, c] =
+            [(Handle::ROOT, b'a'), (other, b'b'), (other, b'c')].map(|(dir, letter)| Place { dir, letter });
+        let file = Some(Entry { inode: InodeId(2), kind: Kind::File });
+        let votes = [(a, file, None), (b, None, file)]
+            .map(|(at, from, to)| (at.dir.inode, [Edit::Name { name: at.name(), from, to }]));
+        let is_voted_for = |call: Call, votes: &[(InodeId, [Edit; 1])]| {
+            call.is_voted_for(|dir| votes.iter().find(|vote| vote.0 == dir).map_or(&[], |vote| &vote.1))
+        };
+        let rename = |from, to| Call::Rename(from, to, Rename::Replace);
+        assert!(is_voted_for(rename(a, b), &votes));
+        assert!(!is_voted_for(rename(a, b), &votes[..1]) && !is_voted_for(rename(a, b), &votes[1..]));
+        assert!(!is_voted_for(rename(a, c), &votes) && !is_voted_for(rename(b, a), &votes));
+        assert!(!is_voted_for(Call::Unlink(a), &votes));
     }
 }

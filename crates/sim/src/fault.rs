@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_proto::SET_SIZE;
+use sixfold_proto::time::LEASE_MAX;
 
 use crate::dice::Dice;
 use crate::world::{Damage, NodeId, Stop, World};
@@ -37,6 +38,8 @@ pub(crate) enum Fault {
     Ambush,
     /// A whole set restarts in a moment, while one node is cut off and cannot tell.
     UnseenRestart,
+    /// A node dies, and the last that it sent arrives only when its leases are over.
+    LastWords,
 }
 
 /// What ends a fault.
@@ -49,6 +52,7 @@ pub(crate) enum Remedy {
 }
 
 impl Fault {
+    /// What storms are drawn from. A longer list would change every seed, so `plan` adds `LastWords` itself.
     pub(crate) const ALL: &[Self] = &[
         Self::Crash,
         Self::Crash,
@@ -114,6 +118,10 @@ impl Fault {
                     .into_iter()
                     .for_each(|start| start.apply(world));
                 return remedies;
+            }
+            Self::LastWords => {
+                world.hold_up_last_words(node, LEASE_MAX + rng.millis(200..2_500));
+                return stop(world, &[node], Stop::PowerCut);
             }
             Self::Pause => {
                 world.pause(node);

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use sixfold_proto::op::Update;
+
 use crate::call::{Call, Ending, Handle, Observed};
 use crate::check::{self, Service};
 use crate::world::{NodeId, World};
@@ -86,8 +88,14 @@ impl History {
         let mut observed = running.end(running.caller.service.judge(&running.call, ending), world)?;
         if observed.ending == Ending::Crashed {
             // A dead client cannot take back what it has relayed, and nobody else knows of it.
-            let is_its_own = |inode, update: &_| observed.call.is_decided_by(inode, update);
-            if let Some(until) = world.relays(running.caller.node).last_start(observed.start, is_its_own) {
+            let (relays, votes) = (world.relays(running.caller.node), world.votes(running.caller.node));
+            let is_its_own = |inode, update: &Update| match update {
+                Update::Intend(intent) if intent.is_vote() => {
+                    observed.call.is_voted_for(|dir| votes.edits(intent.tx, dir))
+                }
+                _ => observed.call.is_decided_by(inode, update),
+            };
+            if let Some(until) = relays.last_start(observed.start, is_its_own) {
                 world.tally.add("calls.crashed_with_a_relay", 1);
                 observed.end = until.clamp(observed.end, observed.end + LATE_MAX);
             }

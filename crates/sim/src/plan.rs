@@ -60,6 +60,7 @@ impl Plan {
         // These have dice of their own, so that most seeds keep the plans that they had before.
         let mut dice = rng.clone().fork();
         let (nests, glances) = (dice.one_in(32), dice.one_in(8));
+        let (last_words, sole_writer) = (dice.fork().one_in(32), !dice.one_in(4));
         let mut plan = Self::draw_plain(rng);
         if nests {
             plan.shared_files = plan.shared_files.max(2);
@@ -79,6 +80,13 @@ impl Plan {
                 .into_iter()
                 .flat_map(|(it, times)| vec![it; times]),
             );
+        }
+        if last_words && let Scenario::Storm(faults) = &mut plan.scenario {
+            // A late record shows only if somebody reads the file without it, and looks again before anybody writes.
+            faults.extend(vec![Fault::LastWords; faults.len()]);
+            plan.baits.extend(vec![Bait::Record; plan.baits.len()]);
+            plan.peeks_per_second = 15;
+            plan.sole_writer |= sole_writer;
         }
         plan
     }

@@ -8,6 +8,7 @@ mod network;
 mod node;
 mod relays;
 mod trap;
+mod votes;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use self::network::{Network, Notice};
 use self::node::{Node, Process, node_of};
 use self::relays::Relays;
 pub(crate) use self::trap::{Bait, Trap};
+use self::votes::Votes;
 use crate::dice::Dice;
 use crate::fault::Fault;
 use crate::plan::Plan;
@@ -153,6 +155,10 @@ impl World {
         &self.nodes[node].relays
     }
 
+    pub(crate) fn votes(&self, node: NodeId) -> &Votes {
+        &self.nodes[node].votes
+    }
+
     /// Does the next thing, if that is due before `limit`. If not, moves time on and returns false.
     pub(crate) fn step(&mut self, limit: Duration) -> bool {
         let times = self.nodes.iter().map(Node::next_time).zip(0..);
@@ -197,6 +203,12 @@ impl World {
             process.end(&mut self.tally);
             self.news.push(News::Stopped(node));
         }
+    }
+
+    /// Lets a node finish its batch, and has the network keep what it has sent for about `wait`.
+    pub(crate) fn hold_up_last_words(&mut self, node: NodeId, wait: Duration) {
+        self.send(node);
+        self.network.hold_up_last_words(node, wait);
     }
 
     pub(crate) fn pause(&mut self, node: NodeId) {
@@ -264,6 +276,7 @@ impl World {
                 }
                 if let Event::Reply(_, Reply::Inode(_, InodeReply::Relayed(serial, answer))) = &event {
                     self.nodes[id].relays.note_answer(*serial, answer);
+                    self.nodes[id].votes.note_answer(*serial, answer);
                 }
                 self.nodes[id].process.as_mut().expect("checked above").handle(event);
             }
@@ -300,6 +313,7 @@ impl World {
     fn watch(&mut self, id: NodeId, action: &Action) {
         let Action::Send(server, Request::Inode(inode, request)) = action else { return };
         self.inodes.insert(*inode);
+        self.nodes[id].votes.note_sent(*inode, request);
         if let InodeRequest::Relay(relay) = request {
             let deadline = self.nodes[node_of(*server)].clock.true_time_of(relay.start_by);
             self.nodes[id].relays.note_sent(*inode, relay, self.time.get(), deadline);

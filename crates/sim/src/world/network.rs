@@ -186,6 +186,21 @@ impl Network {
         }
     }
 
+    /// On most of a node's connections, what is on its way comes about `wait` late, and nothing follows it.
+    pub(super) fn hold_up_last_words(&mut self, node: NodeId, wait: Duration) {
+        for socket in self.open_sockets() {
+            if self.sockets[socket.peer().0].node == node && !self.rng.one_in(8) {
+                let wait = wait + self.rng.micros(10..200_000);
+                let Socket { inbound, severed, .. } = &mut self.sockets[socket.0];
+                *severed = true;
+                for packet in inbound {
+                    packet.due += wait;
+                    self.arrivals.book(packet.due, socket);
+                }
+            }
+        }
+    }
+
     fn open_sockets(&self) -> Vec<SocketId> {
         (0..self.sockets.len()).filter(|index| self.sockets[*index].open).map(SocketId).collect()
     }

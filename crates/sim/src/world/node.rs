@@ -15,6 +15,7 @@ use super::clock::MachineClock;
 use super::drive::Drive;
 use super::network::SocketId;
 use super::relays::Relays;
+use super::votes::Votes;
 use super::{NodeId, Stop};
 use crate::tally::Tally;
 
@@ -107,6 +108,7 @@ pub(super) struct Node {
     /// When another node last got a message from it.
     pub(super) heard: Duration,
     pub(super) relays: Relays,
+    pub(super) votes: Votes,
 }
 
 impl Node {
@@ -126,6 +128,7 @@ impl Node {
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
             relays: Relays::default(),
+            votes: Votes::default(),
         }
     }
 

@@ -64,6 +64,30 @@ whose pings show a queue now starts its 100 s afresh. None then failed, but the 
 and its receipt has been pruned, it fails as unknown, and is never done twice. **Letting older calls retry sooner** should have been fairer. It fed the
 overload again: a quarter of the appends got through, and the slowest took 336 s.
 
+## A crowd that moves
+
+With other seeds than its own, the test of 2,880 programs failed 3 times in 198, always with two servers silent. Seed 11 showed why. All the
+relays reached one combiner in the first half second, before any pong could show a queue, and kept it busy for 3 s. Its clients took it for stopped, and sent
+the same crowd to the next. Both connections were dropped after 3 s, the new greetings queued behind the old work, and at 5 s that was an outage.
+
+A client cannot tell a swamped server from a paused one, and must get round a paused one within a second. So it has to move, but need not move
+everything at once. These are failed runs out of 48, each of 30 s at 1 ms a message:
+
+| After a lost combiner, a client sends | 60 clients of 48 programs | 60 of 96 | 120 of 24 |
+|---|---|---|---|
+| All its calls | 1 | 48 | 0 |
+| Four, and twice as many each time that the next one is heard | 1 | 26 | 2 |
+| Four each time | 0 | 0 | 0 |
+| Four, doubled only after a pong that took under 0.1 s | 0 | 0 | 0 |
+
+Doubling on any answer was no cure, for a swamped server answers too. Never doubling would hold a busy mount to four calls a round trip for as long as its
+programs kept coming. So the last row stayed, with two in place of four: with 180 clients of 24 programs, that cut the failed runs from 16 of 24 to 6. Portions of four
+cost a healthy set little. Four clients of 250 programs were all going again 0.41 to 0.45 s after their combiner paused, against 0.41 to 0.44 s before.
+
+Longer runs of 5,760 programs then showed two more ways to fail. Calls that waited for their portion ran into the limit of 100 s, which now starts afresh whenever
+a portion leaves for a server with a queue. And in one run of 24 a swamped combiner missed its peers' pongs and declined its guests, who counted 20 s of setbacks.
+A refusal from a server with a queue is no longer one. The test of 2,880 programs now passes with seeds 1 to 200, and that of 5,760 with 1 to 48.
+
 ## With real processes
 
 The run that we began with, for 45 s, once each. The machine was shared, with a load average of 50 to 65 on 32 cores.
@@ -88,6 +112,6 @@ queue within 2.4 s. Reads had none. Readers go round one slow disk, so nothing s
 - A sudden overload still costs some leases and records. We think that happens before the first late pongs are in.
 - Pings are not held back. A server that cannot even keep up with those is as good as down.
 - In the heaviest overloads, calls on a hot file can wait until the load ends.
-- They can also still fail. With 40 seeds for the test of 2,880 programs, seed 11 left two servers silent at once, and 15,136 chores failed.
+- They can also still fail, since portions limit each client and not how many there are. 180 clients of 24 programs did in 6 runs of 24.
 - Nothing is held back for slow disks, only timeouts grow. With syncs of 2 s no call failed.
 - It has not been run again on many machines.

@@ -70,6 +70,22 @@ about 26,000 seeds caught it. One seed in 32 now keeps moving two or three direc
 3,000 catch it, the first being 14. A loop in the tree could also have kept a later move walking round it for ever, with
 the simulated clock standing still. That walk now ends. At 383e5c1 all 22 were caught again, the last by seed 4,028.
 
+### A catch that had been luck
+
+Much later "accept records without a grant" survived seeds 0 to 20,000. We guessed that some other rule had made the fence redundant, but the next
+20,000 caught it five times. A living holder hears that its grant is revoked and tries again, so its late record does no visible harm. The record must outlive its
+sender and the lease, somebody must read without it, and nobody may write before the next look. All five had come from a partition and a crash that happened to strike one client at one record.
+
+That is now a fault of its own, `LastWords`. One storm in 32 gets it on top of its other faults, so all other seeds run as they did. Added alone it gave 2 catches in 3,000
+seeds. With a sole writer in most of those storms it gave 8 in 5,000, both measured with one storm in 24.
+
+### Two votes
+
+A dead client's call may land late if the update that decides it was still with a combiner. When renames got [votes](renames.md), any unanswered vote that
+touched the call's names was taken for that update, even for an unlink. But a vote decides nothing alone. It now counts only for a rename, if both votes make
+that very change, both have left the client, and neither was refused. We tried the rule on 6,000 seeds that did little but rename and crash. Of 1,193 crashed renames with
+an unanswered vote on one of their directories it excused 736, and no seed failed. With no excuse at all, 20 of 4,585 did.
+
 ## The long runs
 
 Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine. All have relaying in.

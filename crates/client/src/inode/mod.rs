@@ -3,10 +3,10 @@
 //! Replies only note facts. [`Inode::advance`] then does whatever those facts allow, in the order in
 //! which a write travels: `acquire` gets the lock, `serve` runs calls under it, `commit` sees their
 //! record saved, and `turn` lets the lock go when somebody else asks. On a hot inode, `relay` hands the
-//! calls to a server instead, at the `pace` that it can bear, and there `combine` puts them in the queue of that server's combiner.
+//! calls to a server instead, where `combine` puts them in the queue of that server's combiner.
 //!
 //! Off that path, `fetch` fills the cache, `takeover` settles what a dead holder left, and `fifth` brings
-//! in the server that a write lacks. `patience` says when to give up.
+//! in the server that a write lacks. `pace` moves relays on from a lost combiner, and `patience` says when to give up.
 //! `defer` and `loan` save round trips, and `per_op` is the yardstick.
 
 mod acquire;

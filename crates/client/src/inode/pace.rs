@@ -10,17 +10,17 @@ use sixfold_proto::{Instant, ServerId};
 
 use super::Context;
 
-/// Few clients have more calls on one inode, so most never wait.
-const PORTION_MIN: usize = 4;
+/// One would cost a ping for each call. Four from each of a hundred clients can still silence a slow server.
+const PORTION_MIN: usize = 2;
 /// A server that answers a ping in this time can take more.
 const QUICK: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) enum Pace {
-    /// No combiner has been lost since the queue was last empty.
+    /// No combiner has been lost since all waiting calls last went out together.
     #[default]
     Free,
-    /// One has, and nothing has been sent since.
+    /// One has been lost, and nothing has been sent since.
     Wary,
     /// Calls are waiting behind this portion.
     Behind { portion: usize, combiner: ServerId, sent_at: Instant },

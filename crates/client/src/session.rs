@@ -1,5 +1,6 @@
 //! The client's sessions with servers: connecting, leases, and who is answering.
 
+mod doubt;
 mod lag;
 
 use std::time::Duration;
@@ -8,10 +9,10 @@ use sixfold_proto::machine::Action;
 use sixfold_proto::message::{Hello, InodeRequest, Lease, Mode, Request, Space};
 use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
+use self::doubt::SILENT_AFTER;
 use self::lag::Lateness;
 pub use self::lag::Timeout;
 use crate::Config;
-use crate::inode::LOAN_MAX;
 
 /// A server that leaves a ping unanswered this long is not counted on until it speaks again.
 const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
@@ -61,6 +62,8 @@ pub(crate) struct Session {
     /// When the oldest ping went out that nothing has followed.
     unanswered_since: Option<Instant>,
     suspect: bool,
+    /// Since when its connection has been in doubt.
+    doubted_at: Option<Instant>,
     pub(crate) rejected: Option<String>,
     pub(crate) space: Option<Space>,
 }
@@ -226,14 +229,14 @@ impl Sessions {
             let lease = Lease { from: now, lasts: self.lease(now) };
             self.actions.push(Action::Send(server, Request::Ping(lease)));
             self.get(server).unanswered_since.get_or_insert(now);
-            self.wake_at = self.wake_at.min(now + self.allow_ping(SUSPECT_AFTER, server, now));
+            self.wake_at = self.wake_at.min(now + self.allow_ping(SILENT_AFTER, server, now));
         }
     }
 
     /// Any message at all shows that a server is alive.
     pub(crate) fn handle_heard(&mut self, server: ServerId, now: Instant) {
         let session = self.get(server);
-        (session.heard_at, session.unanswered_since) = (now, None);
+        (session.heard_at, session.unanswered_since, session.doubted_at) = (now, None, None);
         if std::mem::take(&mut session.suspect) {
             self.note_change(server.set(), now);
         }
@@ -284,13 +287,15 @@ impl Sessions {
         if self[server].state == State::Open {
             tracing::warn!(%server, "lost the session with a server");
         }
-        // A new session frees the old one's grants, on which loans may rest.
-        let retry_at = now + if self[server].state == State::Open { LOAN_MAX } else { RECONNECT_AFTER };
         let session = self.get(server);
+        // A new session frees the old one's grants, on which loans may rest.
+        let retry_at =
+            if session.state == State::Open { session.loans_end_at(now) } else { now + RECONNECT_AFTER };
         (session.state, session.unanswered_since) = (State::Closed { retry_at }, None);
         // What was queued for the old connection must not go out on a new one.
         self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == server));
-        self.wake_at = self.wake_at.min(retry_at);
+        // The set may now need a server that is silent.
+        self.wake_at = now;
         self.note_change(server.set(), now);
     }
 
@@ -298,6 +303,7 @@ impl Sessions {
         self.wake_at = Instant(u64::MAX);
         let heard_at = self.sessions.iter().map(|session| session.heard_at).max().unwrap_or_default();
         for server in self.servers() {
+            self.doubt_if_needed(server, now);
             let due = match (self[server].state, self[server].unanswered_since) {
                 (State::Closed { retry_at }, _) => retry_at,
                 (_, Some(since)) => self.silence_ends_at(server, since, heard_at, now),

@@ -31,6 +31,8 @@ pub(crate) enum Fault {
     Backlog,
     #[error("the peer connected and then said nothing")]
     Mute,
+    #[error("the connection has stopped carrying packets, though a new one does")]
+    Dead,
 }
 
 impl Fault {

@@ -6,6 +6,7 @@
 //! A caller's requests reach the machine only if its badge allows them. Links also spread the volume's
 //! description: servers and administrators send theirs when a link opens and when it changes.
 
+mod standby;
 mod streaming;
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use sixfold_proto::access::{Badge, Role, Verdict};
 use sixfold_proto::machine::{Action, Event, LinkId};
 use sixfold_proto::message::Reply;
 
+use self::standby::Standby;
 use crate::channel::{Channel, TURN_BYTES};
 use crate::fault::{Complaints, Fault};
 use crate::frame::Packet;
@@ -28,6 +30,11 @@ use crate::{Access, Volume};
 
 /// A caller that sends no message for this many tidyings is dropped. The machine never knew of it.
 const MUTE_TIDYINGS_MAX: u8 = 10;
+
+/// Starts to call a server, and later has the outcome [attached](Links::attach) under this id.
+pub(crate) trait Dial: FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<()> {}
+
+impl<F: FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<()>> Dial for F {}
 
 #[derive(Clone, Copy)]
 enum Peer {
@@ -53,6 +60,7 @@ pub(crate) struct Links {
     links: FxHashMap<LinkId, Link>,
     next_id: u64,
     servers: FxHashMap<ServerId, LinkId>,
+    standbys: FxHashMap<ServerId, Standby>,
     /// Why each server was last lost, until it answers again.
     faults: FxHashMap<ServerId, String>,
     readable: VecDeque<LinkId>,
@@ -72,6 +80,7 @@ impl Links {
             links: FxHashMap::default(),
             next_id: before_first.0,
             servers: FxHashMap::default(),
+            standbys: FxHashMap::default(),
             faults: FxHashMap::default(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),
@@ -112,6 +121,7 @@ impl Links {
                             if self.faults.remove(&server).is_some() {
                                 tracing::info!(%server, "server answers again");
                             }
+                            self.standbys.remove(&server);
                             handle(Event::Reply(server, reply));
                         }
                     }
@@ -142,18 +152,19 @@ impl Links {
     }
 
     /// Carries out an action. After a `Connect`, messages wait until the link is given its channel.
-    pub(crate) fn act(
-        &mut self,
-        action: Action,
-        dial: impl FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<()>,
-    ) {
+    pub(crate) fn act(&mut self, action: Action, dial: impl Dial) {
         match action {
             Action::Connect(server) => {
                 self.disconnect(server);
                 let id = self.add(Peer::Server(server), None);
                 self.servers.insert(server, id);
-                dial(id, server, self.access.clone()).unwrap_or_else(|error| self.fail(id, &error.into()));
+                match self.standbys.remove(&server).and_then(|standby| standby.channel) {
+                    Some(channel) => self.attach(id, Ok(channel)),
+                    None => dial(id, server, self.access.clone())
+                        .unwrap_or_else(|error| self.fail(id, &error.into())),
+                }
             }
+            Action::Doubt { server, may_end } => self.doubt(server, may_end, dial),
             Action::Send(server, request) => {
                 if let Some(&id) = self.servers.get(&server) {
                     self.push(id, &Packet::Message(request));
@@ -177,7 +188,7 @@ impl Links {
 
     /// Gives a link the outcome of its handshake, unless it has been dropped meanwhile.
     pub(crate) fn attach(&mut self, id: LinkId, channel: Result<Channel, Fault>) {
-        let Some(link) = self.links.get_mut(&id) else { return };
+        let Some(link) = self.links.get_mut(&id) else { return self.attach_standby(id, channel.ok()) };
         let token = Token(id.0 as usize);
         match channel.and_then(|channel| Ok(link.pipe.attach(channel, &self.registry, token)?)) {
             Ok(()) => self.greet(id),
@@ -191,6 +202,7 @@ impl Links {
         let stale: Vec<_> =
             self.servers.iter().filter(|(server, _)| moved(**server)).map(|(_, id)| *id).collect();
         stale.into_iter().for_each(|id| self.fail(id, &Fault::Refused("it has a new address".into())));
+        self.standbys.clear();
         Arc::make_mut(&mut self.access).volume = volume;
         self.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.greet(id));
     }
@@ -252,9 +264,14 @@ impl Links {
     }
 
     fn add(&mut self, peer: Peer, mute_for: Option<u8>) -> LinkId {
-        self.next_id += 1;
+        let id = self.new_id();
         let link = Link { peer, pipe: Pipe::default(), mute_for, in_readable: false, in_unflushed: false };
-        self.links.insert(LinkId(self.next_id), link);
+        self.links.insert(id, link);
+        id
+    }
+
+    fn new_id(&mut self) -> LinkId {
+        self.next_id += 1;
         LinkId(self.next_id)
     }
 

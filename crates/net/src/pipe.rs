@@ -19,6 +19,7 @@ use crate::channel::Channel;
 use crate::fault::Fault;
 use crate::frame::{Outbox, Packet};
 use crate::intake::Intake;
+use crate::system::is_resending;
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
 const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
@@ -62,6 +63,11 @@ impl Pipe {
     /// Who is at the other end, once that is known.
     pub(crate) fn peer(&self) -> Option<Badge> {
         self.intake.as_ref().map(|intake| intake.lock().channel.peer)
+    }
+
+    /// Whether the other machine has failed to acknowledge what was sent.
+    pub(crate) fn is_resending(&self) -> bool {
+        self.intake.as_ref().is_some_and(|intake| is_resending(&intake.lock().channel.socket))
     }
 
     /// Its intake, if that is worth a tap.

@@ -48,6 +48,18 @@ pub(crate) fn resend_sooner(socket: &TcpStream) {
     unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
 }
 
+/// Whether a packet has timed out, and none has been acknowledged since.
+pub(crate) fn is_resending(socket: &TcpStream) -> bool {
+    // The start of `tcp_info`: two states, and the count of timeouts.
+    let mut info = [0_u8; 3];
+    let (value, mut length) = (info.as_mut_ptr().cast(), info.len() as libc::socklen_t);
+    // SAFETY: the socket is open, and the call writes at most `length` bytes at `value`, which outlives it.
+    unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut length)
+    };
+    info[2] > 0
+}
+
 /// Wakes the polling thread at a time that any thread can bring forward without waking it now.
 pub(crate) struct Alarm {
     timer: OwnedFd,

@@ -33,6 +33,13 @@ pub enum Action {
     Send(ServerId, Request),
     /// Drop the connection to a server and whatever is unsent. No more events come from it.
     Disconnect(ServerId),
+    /// A server is silent. If its connection is dead and another would work, get one ready for the next connect.
+    Doubt {
+        /// The silent server.
+        server: ServerId,
+        /// Once the other connection is ready, the dead one is to be lost.
+        may_end: bool,
+    },
     /// Send a message to a client. It is dropped if the connection is closed.
     Reply(LinkId, Reply),
     /// Close a client's connection, after a try at sending what is queued. No more events come from it.

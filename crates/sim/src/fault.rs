@@ -28,6 +28,8 @@ pub(crate) enum Fault {
     PatchyNetwork,
     BreakConnections,
     StallConnections,
+    /// One connection to another server of its set dies unnoticed.
+    DeadConnection,
     ClockJump,
     SlowDisk,
     FailedSyncs,
@@ -138,6 +140,7 @@ impl Fault {
             }
             Self::BreakConnections => world.network.break_some(rng.pick(&[1, 3, 10])),
             Self::StallConnections => world.network.stall_some(rng.pick(&[2, 5])),
+            Self::DeadConnection => world.network.kill_one(&some_of_set(server, SET_SIZE, rng)[1..]),
             Self::ClockJump => {
                 world.jump_clock(node, rng.scale(1 << 20..1 << 55) as i64 * rng.pick(&[1, -1]))
             }

@@ -47,6 +47,8 @@ pub(crate) enum Scenario {
     Calm,
     /// One server is lost, and comes back.
     LostServer,
+    /// The same, and meanwhile a connection to another server dies.
+    LostServerAndConnection,
     /// One client is lost in the middle of a write.
     LostHolder,
     /// Two servers of a set are lost in the middle of a write, and perhaps the writer too.
@@ -62,6 +64,9 @@ impl Plan {
         let (nests, glances) = (dice.one_in(32), dice.one_in(8));
         let (last_words, sole_writer) = (dice.fork().one_in(32), !dice.one_in(4));
         let mut plan = Self::draw_plain(rng);
+        if plan.scenario == Scenario::LostServer && dice.one_in(4) {
+            plan.scenario = Scenario::LostServerAndConnection;
+        }
         if nests {
             plan.shared_files = plan.shared_files.max(2);
             plan.moves.extend(vec![Move::Nest; plan.moves.len()]);
@@ -170,6 +175,7 @@ impl Scenario {
     pub(crate) fn service(&self) -> Service {
         match self {
             Self::Sequential | Self::Calm | Self::LostServer => Service::PROMPT,
+            Self::LostServerAndConnection => Service::REDIALLED,
             Self::LostHolder => Service::DELAYED,
             Self::LostPair => Service::READ_ONLY,
             Self::Storm(_) => Service::BOUNDED,

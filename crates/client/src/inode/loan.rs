@@ -62,7 +62,7 @@ impl Inode {
         let until = cx.now + LOAN_MAX;
         let lasts = |(slot, _): &(usize, _)| {
             let session = &cx.sessions[tenure.set.server(*slot)];
-            session.is_leased(until) && session.serial() == tenure.seats[*slot].session
+            session.backs_loan(until) && session.serial() == tenure.seats[*slot].session
         };
         (tenure.held().filter(lasts).count() >= READ_QUORUM).then_some((until, tenure.lock.tenure))
     }

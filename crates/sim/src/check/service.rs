@@ -19,6 +19,8 @@ impl Service {
     /// With no fault, or with one server lost.
     pub(crate) const PROMPT: Self =
         Self { wait_max: Duration::from_secs(1), looks_succeed: true, updates_succeed: true };
+    /// With a connection lost as well. If that is an idle holder's, it finds out only by its next ping.
+    pub(crate) const REDIALLED: Self = Self { wait_max: Duration::from_millis(1500), ..Self::PROMPT };
     /// With a holder lost, whose lease must first run out.
     pub(crate) const DELAYED: Self = Self { wait_max: Duration::from_secs(10), ..Self::PROMPT };
     /// Whatever happens, a call ends.

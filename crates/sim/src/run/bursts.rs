@@ -118,6 +118,11 @@ impl Run {
                 let server = self.rng.usize(..self.world.servers());
                 self.strike_soon(&[Fault::LOSSES, &forgets].concat(), server);
             }
+            Scenario::LostServerAndConnection if eventful => {
+                let server = self.rng.usize(..self.world.servers());
+                self.strike_soon(Fault::LOSSES, server);
+                self.strike_soon(&[Fault::DeadConnection], server);
+            }
             Scenario::LostHolder | Scenario::LostPair if eventful => {
                 let fault = self.rng.pick(Fault::LOSSES);
                 self.set_trap(Bait::Record, fault);

@@ -301,11 +301,18 @@ impl World {
                 return self.news.push(News::Trapped(id));
             }
             self.watch(id, &action);
-            if let Action::Connect(server) = action {
-                let Node { process, stop, .. } = &self.nodes[node_of(server)];
-                self.network.connect(id, server, process.is_none().then(|| stop.notice()));
-            } else {
-                self.network.perform(id, action);
+            match action {
+                Action::Connect(server) => {
+                    let Node { process, stop, .. } = &self.nodes[node_of(server)];
+                    self.network.connect(id, server, process.is_none().then(|| stop.notice()));
+                }
+                Action::Doubt { server, may_end } => {
+                    let Node { process, paused_since, .. } = &self.nodes[node_of(server)];
+                    if may_end && process.is_some() && paused_since.is_none() {
+                        self.network.end_if_dead(id, server);
+                    }
+                }
+                action => self.network.perform(id, action),
             }
         }
     }

@@ -88,10 +88,12 @@ impl Network {
         }
     }
 
-    /// Carries out any action but a connect.
+    /// Carries out any action but a connect or a doubt.
     pub(super) fn perform(&mut self, from: NodeId, action: Action) {
         match action {
-            Action::Connect(_) => unreachable!("only the world knows who is listening"),
+            Action::Connect(_) | Action::Doubt { .. } => {
+                unreachable!("only the world knows who is listening")
+            }
             Action::Send(server, request) => {
                 if let Some(&socket) = self.calls.get(&(from, server)) {
                     self.send(socket, Event::Request(LinkId(socket.peer().0 as u64), request));
@@ -107,6 +109,18 @@ impl Network {
                 self.send(socket, Event::Reply(self.sockets[socket.0].called, reply));
             }
             Action::Close(link) => self.close(SocketId(link.0 as usize), Notice::Soon),
+        }
+    }
+
+    /// Tells a caller that its connection has broken, if it has and a new one would get through.
+    pub(super) fn end_if_dead(&mut self, from: NodeId, server: ServerId) {
+        let Some(&socket) = self.calls.get(&(from, server)) else { return };
+        let to = node_of(server);
+        let is_blocked = [(from, to), (to, from)].iter().any(|pair| self.blocked.contains_key(pair));
+        if !is_blocked && std::mem::take(&mut self.sockets[socket.0].severed) {
+            self.sockets[socket.0].inbound.clear();
+            self.enqueue(socket, Duration::ZERO, Event::Lost(server));
+            self.sockets[socket.0].severed = true;
         }
     }
 
@@ -171,6 +185,15 @@ impl Network {
                     self.sever(end, notice);
                 }
             }
+        }
+    }
+
+    /// Has one connection to one of these servers carry nothing more, and tells neither end.
+    pub(crate) fn kill_one(&mut self, servers: &[NodeId]) {
+        let mut ends = self.open_sockets();
+        ends.retain(|end| end.0 % 2 == 1 && servers.contains(&self.sockets[end.0].node));
+        if let Some(end) = self.rng.choice(ends) {
+            [end, end.peer()].iter().for_each(|end| self.sockets[end.0].severed = true);
         }
     }
 

@@ -58,8 +58,10 @@ impl Process {
                 let (server_due, from) = (server.run(actions), actions.len());
                 let combiner_due = combiner.run(actions);
                 for action in &mut actions[from..] {
-                    if let Action::Connect(called) | Action::Send(called, _) | Action::Disconnect(called) =
-                        action
+                    if let Action::Connect(called)
+                    | Action::Send(called, _)
+                    | Action::Disconnect(called)
+                    | Action::Doubt { server: called, .. } = action
                     {
                         called.0 |= BY_COMBINER;
                     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, OpenAccMode, OpenFlags, RequestId};
+use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use sixfold_proto::InodeId;
 use sixfold_proto::head::{FileLock, FileLockOwner};
@@ -27,8 +28,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(32);
 pub(crate) struct FileLocks {
     /// Each owner, and the open file through which it last took a lock.
     owners: FxHashMap<InodeId, Vec<(FileLockOwner, FileHandle)>>,
-    /// Open files whose locks are being freed after their last `close` has returned.
-    releases: FxHashMap<FileHandle, InodeId>,
+    /// Open files whose locks are being freed after their last `close` has returned, and who waits for that.
+    releases: FxHashMap<FileHandle, (InodeId, Vec<oneshot::Sender<()>>)>,
     /// Each request that may wait, and whether a signal has interrupted it.
     waits: FxHashMap<RequestId, bool>,
 }
@@ -41,6 +42,14 @@ impl FileLocks {
 
     pub(crate) fn interrupt(&mut self, request: RequestId) {
         self.waits.entry(request).and_modify(|interrupted| *interrupted = true);
+    }
+
+    /// If a release of the inode is under way, what is cancelled when that ends.
+    fn watch_release(&mut self, inode: InodeId) -> Option<oneshot::Receiver<()>> {
+        let (_, waiters) = self.releases.values_mut().find(|(released, _)| *released == inode)?;
+        let (waiter, ended) = oneshot::channel();
+        waiters.push(waiter);
+        Some(ended)
     }
 
     fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) {
@@ -116,7 +125,7 @@ impl Mount {
 
     pub(crate) async fn free_locks_taken_through(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
         let owners = self.file_locks.lock().extract(inode, |_, through| through == handle);
-        self.file_locks.lock().releases.insert(handle, inode);
+        self.file_locks.lock().releases.insert(handle, (inode, Vec::new()));
         let result = self.free_all(inode, owners).await;
         self.file_locks.lock().releases.remove(&handle);
         result
@@ -124,8 +133,9 @@ impl Mount {
 
     /// A program that closes a file and locks it again must neither meet its old lock nor lose its new one.
     async fn wait_for_releases(&self, inode: InodeId) {
-        while self.file_locks.lock().releases.values().any(|released| *released == inode) {
-            self.client.sleep(PAUSE_MIN).await;
+        let watch_release = || self.file_locks.lock().watch_release(inode);
+        while let Some(ended) = watch_release() {
+            _ = ended.await;
         }
     }
 

@@ -7,7 +7,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
 use sixfold_proto::head::{FileLock, FileLockOwner};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, InodeId, Result};
@@ -15,16 +16,14 @@ use sixfold_proto::{Error, InodeId, Result};
 use super::take;
 use crate::Client;
 
-const TURN_POLL: Duration = Duration::from_millis(1);
-
 /// The file locks that this client believes it holds.
 #[derive(Default)]
 pub(super) struct Held {
     owners: FxHashMap<InodeId, Vec<Belief>>,
     /// Counts unlocks that have ended.
     frees: u64,
-    /// Owners for which a lock, or the retry of an unlock, is on its way.
-    in_turn: FxHashSet<(InodeId, FileLockOwner)>,
+    /// Owners for which a lock, or the retry of an unlock, is on its way, and who waits for its end.
+    in_turn: FxHashMap<(InodeId, FileLockOwner), Vec<oneshot::Sender<()>>>,
 }
 
 struct Belief {
@@ -37,6 +36,17 @@ impl Held {
     fn sure_owners(&self, inode: InodeId) -> Vec<FileLockOwner> {
         let beliefs = self.owners.get(&inode).into_iter().flatten();
         beliefs.filter(|belief| belief.sure).map(|belief| belief.owner).collect()
+    }
+
+    /// Begins an owner's turn, or else gives what is cancelled when the present one ends.
+    fn begin_turn(&mut self, inode: InodeId, owner: FileLockOwner) -> Option<oneshot::Receiver<()>> {
+        let Some(waiters) = self.in_turn.get_mut(&(inode, owner)) else {
+            self.in_turn.insert((inode, owner), Vec::new());
+            return None;
+        };
+        let (waiter, ended) = oneshot::channel();
+        waiters.push(waiter);
+        Some(ended)
     }
 
     /// Replaces the belief about one owner, where `None` means no lock, and returns the old one.
@@ -74,8 +84,9 @@ impl Client {
 
     /// Keeps a lock and the retry of an earlier unlock apart, or that could land second and free it.
     async fn in_turn<T>(&self, inode: InodeId, owner: FileLockOwner, work: impl Future<Output = T>) -> T {
-        while !self.local().file_locks.lock().in_turn.insert((inode, owner)) {
-            self.sleep(TURN_POLL).await;
+        let begin_turn = || self.local().file_locks.lock().begin_turn(inode, owner);
+        while let Some(ended) = begin_turn() {
+            _ = ended.await;
         }
         let _turn = Turn(self, inode, owner);
         work.await

@@ -84,12 +84,11 @@ impl Inode {
         let cutoff = self.tenure.as_ref().and_then(|tenure| tenure.cutoff).unwrap_or(u64::MAX);
         let own = self.own_caller();
         let (inode, full) = (self.id, cx.sessions.is_full(self.id.set()));
-        let (draft, mut riders, since) = match self.deferred.take().map(|deferred| *deferred) {
+        let (earlier, mut riders, since) = match self.deferred.take().map(|deferred| *deferred) {
             Some(Deferred { draft, results, since }) => (Some(draft), results, since),
             None => (None, Vec::new(), cx.now),
         };
-        let decided = draft.as_ref().map(|draft| draft.items.clone()).unwrap_or_default();
-        let cache = &mut self.cache;
+        let (cache, draft) = (&mut self.cache, None);
         let mut view =
             View { inode, now: cx.now, wall: cx.wall, full, cache, draft, changed: false, wants: Vec::new() };
         let (mut results, mut count, mut bytes) = (Vec::new(), 0, 0);
@@ -110,7 +109,13 @@ impl Inode {
             }
         }
         let View { draft, wants, .. } = view;
-        match (draft, members.filter(|_| urgent)) {
+        let members = members.filter(|_| urgent);
+        let decided = members.and(earlier.as_ref()).map(|earlier| earlier.items.clone()).unwrap_or_default();
+        let draft = earlier.into_iter().chain(draft).reduce(|mut earlier, later| {
+            earlier.absorb(later);
+            earlier
+        });
+        match (draft, members) {
             (Some(draft), Some(members)) => {
                 self.send_draft(cx, draft, members);
                 self.pipeline.note_decided(&decided);

@@ -7,7 +7,7 @@
 use sixfold_proto::machine::Action;
 use sixfold_proto::{Instant, SET_SIZE, ServerId, WRITE_QUORUM};
 
-use super::{LISTEN_AGAIN_AFTER, Session, Sessions, State, Timeout};
+use super::{LISTEN_AGAIN_AFTER, Session, Sessions, Timeout};
 use crate::inode::LOAN_MAX;
 
 /// A server counts as silent once a ping has been unanswered this long.
@@ -28,7 +28,7 @@ impl Session {
 impl Sessions {
     /// Doubts the connection to a silent server, if its set cannot do without it.
     pub(super) fn doubt_if_needed(&mut self, server: ServerId, now: Instant) {
-        let Some(silent_at) = self.silent_at(server).filter(|_| self[server].state == State::Open) else {
+        let Some(silent_at) = self.silent_at(server) else {
             return;
         };
         let is_missing = |&other: &ServerId| {

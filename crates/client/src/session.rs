@@ -208,7 +208,11 @@ impl Sessions {
         let pause = self.allow_ping(PROBE_AFTER, server, now).max(heard_at - waiting_since);
         match unanswered_since {
             None if now - heard_at >= pause => self.ping(server, now),
-            Some(since) if now - since >= WITNESS_AFTER => self.call_witness(server.set(), since, now),
+            Some(since) if now - since >= WITNESS_AFTER => {
+                self.call_witness(server.set(), since, now);
+                // The lag may have ended since `tick` worked out how long to wait.
+                self.wake_at = now;
+            }
             _ => {}
         }
     }
@@ -259,9 +263,14 @@ impl Sessions {
         self.changed |= !self[server].is_leased(now);
         let session = self.get(server);
         session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
+        let is_sudden = session.lateness.is_sudden(now - lease.from);
         session.lateness.note(now - lease.from, disk_time, now);
         if session.their_time(now) < Some(clock) {
             session.clocks = Some((clock, now));
+        }
+        // One more ping shows whether that was a hiccup, or a queue.
+        if is_sudden {
+            self.ping(server, now);
         }
     }
 

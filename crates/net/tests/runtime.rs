@@ -1,6 +1,6 @@
 //! The runtime on real sockets, with a machine that does only what each test tells it to.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -13,6 +13,7 @@ use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeRequest, Reply, Request};
 use sixfold_proto::query::Query;
 use sixfold_proto::{ClientId, Clock, InodeId, Instant, ServerId, Stamp, VolumeId};
+use socket2::{SockFilter, SockRef};
 
 const SERVER: ServerId = ServerId(0);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -158,6 +159,50 @@ fn last_words_arrive_before_the_close() {
     server.act([Action::Reply(link, text(5)), Action::Close(link)]);
     assert!(matches!(client.next(), Event::Reply(SERVER, Reply::Rejected(_))));
     assert!(client.next_fault().contains("closed"));
+}
+
+/// Passes each call on to `server`, and gives the socket on which it came in.
+fn forward(listener: TcpListener, server: String) -> Receiver<TcpStream> {
+    let (sender, calls) = channel();
+    thread::spawn(move || {
+        for near in listener.incoming().map(Result::unwrap) {
+            let far = TcpStream::connect(&server).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+            sender.send(near).unwrap();
+        }
+    });
+    calls
+}
+
+#[test]
+fn a_dead_connection_is_replaced_and_one_to_a_silent_server_is_kept() {
+    let ((server, address), (listener, detour)) = (Node::server(), port());
+    let calls = forward(listener, address);
+    let client = Node::client(&detour);
+    let (first, socket) = (server.next_caller(), calls.recv().unwrap());
+    // Doubts it for a second, unless it is lost before.
+    let is_lost = |may_end| {
+        client.act([Action::Send(SERVER, Request::Goodbye)]);
+        (0..50).any(|_| {
+            client.act([Action::Doubt { server: SERVER, may_end }]);
+            client.events.recv_timeout(Duration::from_millis(20)).is_ok()
+        })
+    };
+    assert!(!is_lost(true) && calls.try_recv().is_err());
+    assert_eq!(server.next_caller(), first);
+
+    let drop_every_packet = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    SockRef::from(&socket).attach_filter(&[drop_every_packet]).unwrap();
+    assert!(!is_lost(false));
+    assert!((0..PATIENCE.as_secs()).any(|_| is_lost(true)));
+    assert!(client.runtime.fault(SERVER).unwrap().contains("a new one does"));
+
+    client.act([Action::Connect(SERVER), Action::Send(SERVER, Request::Goodbye)]);
+    assert_ne!(server.next_caller(), first);
+    assert_eq!(calls.try_iter().count(), 1, "the standby is used");
 }
 
 #[test]

@@ -292,6 +292,30 @@ fn with_one_server_down_a_hiccup_of_another_is_waited_for() {
     assert_eq!(crowd.count("client.records_failed"), 0);
 }
 
+#[test]
+fn a_client_that_has_just_lost_packets_gets_past_a_paused_combiner_within_a_second() {
+    for calm in (0..30).map(|tenths| tenths * SECOND / 10) {
+        let mut crowd = Crowd::new(3, &[Chore::Append]);
+        let unheard = Vec::from_iter((0..SET_SIZE).map(|server| (SET_SIZE, server)));
+        crowd.work(SECOND / 2);
+        crowd.world.network.block(&unheard);
+        crowd.work(1200 * MILLISECOND);
+        crowd.world.network.unblock(&unheard);
+        // The call that was cut off is owed nothing.
+        let cut_off = crowd.programs[0].done;
+        while crowd.programs[0].done == cut_off {
+            crowd.work(MILLISECOND);
+        }
+        crowd.work(calm);
+        crowd.world.pause(crowd.log.slots()[0]);
+        // What it had answered already is still on its way.
+        crowd.work(20 * MILLISECOND);
+        let before = crowd.programs[0].done;
+        crowd.work(980 * MILLISECOND);
+        assert!(crowd.programs[0].done > before, "after {calm:?} of calm");
+    }
+}
+
 /// The waiter must not take its long wait for an overload, and pause as long again.
 #[test]
 fn a_dead_holder_and_then_a_paused_combiner_delay_a_waiter_for_under_7_seconds() {

@@ -21,6 +21,9 @@ const HOSTED_LEASE: Timeout = Timeout::new(450, 3);
 /// In a busy set, the server that combines the hottest inode may have a queue this many times the others'.
 /// One that is further behind them is not busy, but faulty.
 const SKEW_MAX: u32 = 4;
+/// A lag is over, as far as pings go, once they are this many times quicker.
+const OVER_TIMES: u32 = 8;
+const SUDDEN_MIN: Duration = Duration::from_millis(100);
 /// A server is overloaded while its queue stays longer than this.
 const QUEUE_MAX: Duration = Duration::from_millis(250);
 /// Calls are then held back for up to this many times the excess.
@@ -74,6 +77,11 @@ impl Lateness {
         self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
     }
 
+    /// Whether a round trip is much longer than the last, and long enough to stretch a timeout.
+    pub(super) fn is_sudden(&self, round_trip: Duration) -> bool {
+        round_trip > SUDDEN_MIN.max(self.last * OVER_TIMES)
+    }
+
     /// How long a queue stands there. A single hiccup cannot have held up both round trips.
     fn queue(&self) -> Duration {
         self.last.min(self.earlier).saturating_sub(self.shortest.unwrap_or_default())
@@ -117,9 +125,22 @@ impl Sessions {
         now - since >= timeout.least && now - since >= self.allow(timeout, set, since)
     }
 
-    /// How long a timeout lasts for a ping, which waits for no disk.
+    /// How long a timeout lasts for a ping, which waits for no disk. If the others answer quickly again, a
+    /// second of lost packets a moment ago is no reason to wait for one that does not.
     pub(super) fn allow_ping(&self, timeout: Timeout, server: ServerId, since: Instant) -> Duration {
-        let lag = self.fifth(server.set(), |lateness| lateness.round_trip.at(since));
+        self.allow_at(timeout, server, |lateness| {
+            lateness.round_trip.at(since).min(lateness.last * OVER_TIMES)
+        })
+    }
+
+    /// A timeout for one server, which may have a longer queue than the rest of its set.
+    fn allow_at(
+        &self,
+        timeout: Timeout,
+        server: ServerId,
+        measure: impl Fn(&Lateness) -> Duration,
+    ) -> Duration {
+        let lag = self.fifth(server.set(), measure);
         timeout.under(self[server].lateness.queue().clamp(lag, lag * SKEW_MAX))
     }
 
@@ -132,7 +153,8 @@ impl Sessions {
     /// The lease to ask for. It counts from the ping, so one that is shorter than the lag never begins.
     /// Clients outside the servers are many, and always have the longest, so that they ping seldom.
     pub(crate) fn lease(&self, now: Instant) -> Duration {
-        self.config.host.map_or(LEASE_MAX, |host| self.allow_ping(HOSTED_LEASE, host, now).min(LEASE_MAX))
+        let hosted = |host| self.allow_at(HOSTED_LEASE, host, |lateness| lateness.round_trip.at(now));
+        self.config.host.map_or(LEASE_MAX, hosted).min(LEASE_MAX)
     }
 
     /// The longest that new work for a set should be held back.

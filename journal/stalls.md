@@ -87,7 +87,7 @@ they go to different places, so now and then a mount's connection to a healthy s
 sockets during the second run. In both of its stalls two connections shared a port, and data piled up unsent on each.
 
 That mount had therefore lost two servers of a set, and could not write until it gave the connection up after 3 s and made
-another. Promise 4 does not cover that, and nothing was changed. The other mounts' calls of 1.5 to 2 s came while it was stuck,
+another. Promise 4 does not cover that, and nothing was changed [until later](#one-server-out-and-one-connection-dead). The other mounts' calls of 1.5 to 2 s came while it was stuck,
 which is what its unresolved intents would cause.
 
 ### A lookup of 6 s, with two servers down
@@ -138,3 +138,52 @@ machine's load average was 150 to 200. There the pause itself once cost 0.83 s a
 All four were by the two mounts on which two threads renamed in the contended directory. The kernel runs those one at a time, so each
 waited for two rounds of the other machines' renames: 24 to 28 of them, where one round is 14. In the run with slow disks a
 rename took about 45 ms. In the other, two of the renames ahead took 0.4 and 0.2 s, and we do not know why. Nothing was changed, but the promise now names this edge.
+
+## One server out, and one connection dead
+
+The third audit again saw stalls of 1.2 to 3.9 s with a server cut off. We ran that scenario while watching the sockets, on a shared machine with load
+averages of 25 to 70. Four runs of 18 had a call of over a second, all during the cut. In each, a connection to a healthy server shared its source port with
+one of the victim's, and data piled up on it. If it was a mount's, calls took 3.8 s: 3 s to give it up, 0.4 s for loans to end, and the new call. If it was a
+server's, they took 1.0 s, which is when a combiner suspects a second server. With a copy of the checker that cuts by both ports, **no call in 12 runs took over 0.47 s.**
+
+So it was two faults, and the second was an accident. But a firewall that forgets a connection, or one bad path among several, does the same.
+
+**Give each connection a source port of its own.** The checker would never see it again, and no user would be better off. Not built.
+
+**Give up on a second silent server sooner.** A server that is only busy would lose all its sessions, just when the set cannot do without it. Not built.
+
+**Have the kernel end a connection that is not acknowledged.** That also ends every connection in a short outage of the whole network, and a lost first packet
+of the next then costs a second. Not built.
+
+**Make a second connection first.** Chosen. The client only says that it has doubts. The network calls again if the kernel is resending, and the old connection ends only
+if the new one has got through and it still has not. No loan rests on a doubted session, so the 0.4 s for loans runs meanwhile.
+
+| Slowest call of each run | Before | After |
+|---|---|---|
+| The checker as it is | 0.35 to 3.83 s in 18 runs | 0.23 to 0.88 s in 12 |
+| The exact cut, and a live connection killed on purpose every 4.5 s | 2.36 and 3.85 s | 0.62 to 0.97 s in 6 |
+
+**It can still pass a second in that checker,** which drops a new connection's packets until it has looked whose they are. One such look took up to 0.58 s here.
+We tried shorter and evenly spaced resends from a connection's first packet. Four of six runs with those had calls of 1.1 to 2.0 s. In the one that we timed,
+the new connection was waiting for the checker. They did nothing clear for lost packets either, and went.
+
+The simulator has this as a scenario. Two of its first 1,000 seeds fail without the doubts. Seed 5211 showed that a session which is still opening needs them too.
+
+## The third audit's calls of 2.05 s
+
+We had put these down to lost packets during a pause. The record said otherwise. The machine had had its bad second **three seconds before** the pause. Then
+its four mounts waited 1.7 to 2.0 s on just one of the four hot files, as they would for a paused combiner. Their late pongs had counted as lag, which takes 4 s to fade, and
+a server is suspected only after three times the lag. So a cure for [overload](overload.md) had made this stall.
+
+A lag now counts for pings only up to eight times the latest round trip, and a pong that is suddenly late is followed by another ping at once. Under a real
+overload the latest round trips are long too. Leases and the other timeouts keep the longer memory.
+
+| A client's packets are dropped, and soon afterwards a server is paused | Before | After |
+|---|---|---|
+| Real processes, 0.8 s of loss and the pause 2.3 s later, four times: slowest call | 0.44, 0.93, 1.78 and 2.49 s | 0.40 to 0.45 s |
+| Simulated, 2 s of loss and the pause up to 3 s later: longest wait | 6.4 s | 0.48 s |
+
+Without the extra ping the simulated wait could still be 0.83 s. A call that has itself been cut off for a second, and then meets a paused combiner, still waits 3 s more for it.
+
+Loss **during** a pause is another matter, and is no better than it was. One mount lost a fifth of its packets for 0.8 s, 16 times. The slowest call of each had a median of
+0.45 s before and 0.44 s after, and the worst took 0.88 s before and 1.09 s after. Neither change has been tried on separate machines, or at the peak.

@@ -273,6 +273,13 @@ mount is in `ftruncate` or `fallocate`, that kernel shows its own old size in pl
 wait for such a call, and look again. That shrank the gap from the length of the call to the kernel's own delays at its two
 ends, and 2 of 96 runs still failed. [Raising the kernel's size](sizes.md) has since replaced the wait.
 
+### A clean restart could end in a repair
+
+A test that demands no repairs after `dev down` and `dev up` failed once in a whole run, and twice in about 90 more on a busy machine. The news that a record is saved gets no sync of its
+own, and a server left at once on `SIGTERM`, so all six came back with the top directory's last record pending. When four of them were ready before the other two, it was taken over
+on those four, and a late one repaired to the barrier. Nothing was lost. A server that is told to stop now syncs that news first, for 0.2 s at most, and 300 runs passed.
+A server can still stop before it has read the news, so this is rarer and not impossible.
+
 ## By reading
 
 A reviewer who had written none of the code read all of it, and tried what looked doubtful. Nothing lost data.

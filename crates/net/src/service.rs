@@ -120,7 +120,7 @@ fn gossip(access: Access, folder: PathBuf) -> mpsc::Sender<()> {
     running
 }
 
-/// Reads a running server's counts, from any thread.
+/// Reaches a running server from any thread.
 #[derive(Clone, Default)]
 pub struct Probe(Arc<Mutex<Option<Runtime<Host>>>>);
 
@@ -128,6 +128,14 @@ impl Probe {
     /// What it has done and how it is, unless it is starting afresh.
     pub fn read(&self) -> Option<(Stats, Health)> {
         Some(self.0.lock().ok()?.as_ref()?.with(|host| (host.server.stats(), host.server.health())))
+    }
+
+    /// Waits for the server to sync which of its records are saved. If its disk hangs, so does this.
+    pub fn drain(&self) {
+        let drain = || Some(self.0.lock().ok()?.as_ref()?.with(|host| host.server.drain()));
+        while drain() == Some(false) {
+            thread::sleep(QUICK_SYNC);
+        }
     }
 
     fn point_at(&self, runtime: Option<Runtime<Host>>) {

@@ -127,6 +127,11 @@ impl Server {
         self.try_core(|core| core.handle_done(done));
     }
 
+    /// Gets ready to stop, and says whether it is. Stopping sooner is safe, but may cost takeovers at the next start.
+    pub fn drain(&mut self) -> bool {
+        self.core.lock().store.drain()
+    }
+
     /// What went wrong with the disk. From then on the server says nothing.
     pub fn failure(&self) -> Option<&StoreError> {
         self.failure.as_ref()

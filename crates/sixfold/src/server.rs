@@ -1,6 +1,9 @@
 //! `sixfold server`: one server.
 
 use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sixfold_net::{Access, Credential, Probe, Volume, credential_path, with_kept_volume};
@@ -10,6 +13,9 @@ use sixfold_proto::access::{Badge, Role};
 use crate::allocator;
 use crate::metrics::{self, Page};
 use crate::process::{NICENESS, ask_for_priority, on_termination, say};
+
+/// How long a server that is told to stop may wait for its disk.
+const DRAIN_MAX: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -53,12 +59,26 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         .with_context(|| format!("server {server} cannot listen on {address}"))?;
     let metrics = args.metrics.listen()?;
 
-    // All that has been acknowledged is synced already, so there is nothing to finish.
-    on_termination(|| std::process::exit(0))?;
+    let (started, running) = mpsc::channel();
+    on_termination(move || stop(&running))?;
     let ready = |probe: Probe| {
+        _ = started.send(probe.clone());
         metrics.serve(move || probe.read().map(|(stats, health)| Page::of_server(server, &stats, &health)));
         say(format_args!("Server {server} is listening on {address}."));
     };
     let Err(error) = sixfold_net::serve(&access, server, &listener, &args.data, ready);
     Err(error).with_context(|| format!("server {server} cannot run on {}", args.data.display()))
+}
+
+/// All that has been acknowledged is synced already. Only the news that it is saved may not be.
+fn stop(running: &Receiver<Probe>) {
+    if let Ok(probe) = running.try_recv() {
+        let (done, drained) = mpsc::channel();
+        thread::spawn(move || {
+            probe.drain();
+            done.send(())
+        });
+        _ = drained.recv_timeout(DRAIN_MAX);
+    }
+    std::process::exit(0);
 }

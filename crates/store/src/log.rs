@@ -32,6 +32,8 @@ pub(crate) struct Log {
     pub serial: u64,
     /// Entries go on gathering, even though no frame is being written.
     pub holds_frames: bool,
+    /// Entries that nobody waits for get a frame too.
+    draining: bool,
     gathering: Group,
     /// Who waits for the frame that is being written, if one is.
     writing: Option<Vec<Waiter>>,
@@ -67,6 +69,7 @@ impl Log {
             lengths,
             serial: 0,
             holds_frames: false,
+            draining: false,
             gathering: Group::default(),
             writing: None,
             held: BTreeMap::new(),
@@ -135,8 +138,15 @@ impl Log {
         }
     }
 
+    pub(crate) fn drain(&mut self) -> bool {
+        self.draining = true;
+        self.writing.is_none() && self.gathering.entries.is_empty()
+    }
+
     pub(crate) fn poll_frame(&mut self, options: &Options) -> Option<Frame> {
-        if self.holds_frames || self.writing.is_some() || self.gathering.waiters.is_empty() {
+        let is_due =
+            !self.gathering.waiters.is_empty() || self.draining && !self.gathering.entries.is_empty();
+        if self.holds_frames || self.writing.is_some() || !is_due {
             return None;
         }
         let Group { entries, waiters } = std::mem::take(&mut self.gathering);

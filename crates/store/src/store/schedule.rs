@@ -59,6 +59,11 @@ impl Store {
         self.log.holds_frames = hold;
     }
 
+    /// From now on news of saved records is synced without waiting for other entries. Says whether all of it is.
+    pub fn drain(&mut self) -> bool {
+        self.log.drain()
+    }
+
     /// Takes note of a finished job. A write that found the disk full is kept, and tried again later.
     pub fn handle_done(&mut self, Done { work, result }: Done) -> Result<()> {
         match result {

@@ -39,6 +39,18 @@ fn a_batch_shares_one_sync_and_writes_no_row() {
 }
 
 #[test]
+fn a_drained_store_remembers_what_is_saved() {
+    let (disk, mut store, _) = new();
+    sync(&mut store, FILE, Entry::Accept(write(1, 0..1)));
+    sync(&mut store, FILE, Entry::Saved(stamp(1)));
+    assert!(!store.drain());
+    run_jobs(&mut store);
+    assert!(store.drain());
+    drop(store);
+    assert_eq!(saved(&mut open(&disk), FILE), stamp(1));
+}
+
+#[test]
 fn bulk_cells_are_written_once_and_hold_up_only_their_own_inode() {
     let (_, mut store, mut now) = new();
     store.log(FILE, Entry::Learn(write(1, 0..1024))).unwrap();

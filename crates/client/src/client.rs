@@ -124,7 +124,12 @@ impl Client {
     }
 
     pub(crate) async fn look(&self, inode: InodeId, look: Look) -> Result<Outcome> {
-        self.call(inode, Op::Look(look)).await
+        let at_once = self.engine().look_at_once(inode, &look);
+        match at_once {
+            Some(outcome) => Ok(outcome),
+            // Boxed, so that a task is no larger than its usual path needs. It is copied whole when it starts.
+            None => Box::pin(self.call(inode, Op::Look(look))).await,
+        }
     }
 
     pub(crate) async fn call(&self, inode: InodeId, op: Op) -> Result<Outcome> {
@@ -136,7 +141,7 @@ impl Client {
         loop {
             match self.call_once_by(way, inode, op.clone()).await? {
                 Outcome::Blocked(intent) => {
-                    if let Some(outcome) = self.get_past(inode, *intent, &op).await? {
+                    if let Some(outcome) = Box::pin(self.get_past(inode, *intent, &op)).await? {
                         return Ok(outcome);
                     }
                 }

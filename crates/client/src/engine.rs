@@ -11,7 +11,7 @@ use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Relay, Reply, Request};
-use sixfold_proto::op::{Op, Outcome, Update};
+use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
 
 use self::forget::IDLE_AFTER;
@@ -104,6 +104,13 @@ impl Engine {
         };
         let pause = self.shared.sessions.hold_back(id.set());
         if pause.is_zero() || is_exempt() { Duration::ZERO } else { pause }
+    }
+
+    pub(crate) fn look_at_once(&mut self, id: InodeId, look: &Look) -> Option<Outcome> {
+        let (outcome, now) = self.with_held(id, |inode, cx| Some((inode.look_at_once(cx, look)?, cx.now)))?;
+        (self.idle_at, self.emptying) = (Some(now + IDLE_AFTER), false);
+        self.shared.stats.calls += 1;
+        Some(outcome)
     }
 
     pub(crate) fn submit(&mut self, id: InodeId, op: Op, way: Way) -> oneshot::Receiver<Result<Outcome>> {

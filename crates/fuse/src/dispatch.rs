@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use fuser::INodeNo;
+use futures::FutureExt;
 use sixfold_net::Connection;
 use sixfold_proto::InodeId;
 
@@ -82,9 +83,9 @@ impl Dispatcher {
         task: impl Future<Output = failure::Result<R::Value>> + Send + 'static,
     ) {
         let (mount, began) = (self.mount.clone(), Instant::now());
-        self.connection.spawn(async move {
+        self.connection.spawn(task.map(move |result| {
             let (Subject::Inode(inode) | Subject::Name(Place { dir: inode, .. })) = subject;
-            match task.await {
+            match result {
                 Ok(value) => reply.succeed(value),
                 Err(failure) => {
                     if let Some(cause) = failure.trouble() {
@@ -99,7 +100,7 @@ impl Dispatcher {
                 }
             }
             mount.meter.note_request(call, inode, began.elapsed());
-        });
+        }));
     }
 }
 

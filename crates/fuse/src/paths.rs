@@ -19,6 +19,12 @@ impl Paths {
     /// Notes that `name` in `dir` leads to `inode`.
     pub(crate) fn remember(&mut self, dir: InodeId, name: &[u8], inode: InodeId) {
         let above = Some(self.of(dir)).filter(|path| path.len() < PATH_BYTES_MAX);
+        let is_known = |(known, path): &(InodeId, Arc<str>)| {
+            *known == inode && above.as_ref().is_some_and(|above| is_joined(path, above, name))
+        };
+        if self.0[slot(inode)].as_ref().is_some_and(is_known) {
+            return;
+        }
         let path = join(&above.unwrap_or_else(|| unknown(dir)), name);
         self.0[slot(inode)] = Some((inode, path.into()));
     }
@@ -35,6 +41,12 @@ impl Paths {
 
 pub(crate) fn join(dir: &str, name: &[u8]) -> String {
     [dir.trim_end_matches('/'), &String::from_utf8_lossy(name)].join("/")
+}
+
+/// Whether `join` would give this path. Finding out allocates nothing.
+fn is_joined(path: &str, dir: &str, name: &[u8]) -> bool {
+    path.rsplit_once('/')
+        .is_some_and(|(above, last)| above == dir.trim_end_matches('/') && last.as_bytes() == name)
 }
 
 fn slot(inode: InodeId) -> usize {

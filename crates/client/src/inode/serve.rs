@@ -9,7 +9,6 @@ use sixfold_proto::op::{Look, Op, Outcome};
 use sixfold_proto::{Error, READ_QUORUM, Result, WRITE_QUORUM, WallTime};
 
 use super::defer::{Deferred, can_wait};
-use super::tenure::Tenure;
 use super::{Context, Inode, Members};
 use crate::Locking;
 use crate::apply::{self, Caller, Tried, View};
@@ -20,8 +19,7 @@ pub(super) const BATCH_BYTES: usize = 2 << 20;
 
 impl Inode {
     pub(super) fn serve(&mut self, cx: &mut Context) {
-        let readable = |tenure: &Tenure| tenure.is_serving() && tenure.leased(cx).count() >= READ_QUORUM;
-        if self.tenure.as_deref().is_some_and(readable) {
+        if self.is_readable(cx) {
             self.fix_cutoff(cx);
             match cx.config.locking {
                 Locking::PerOp => self.serve_one(cx),
@@ -44,30 +42,48 @@ impl Inode {
         self.per_op.answer_if_unlocked(cx);
     }
 
+    /// Answers a look on the spot, if the cache can. Most looks are such, and need never become calls.
+    pub(crate) fn look_at_once(&mut self, cx: &Context, look: &Look) -> Option<Outcome> {
+        let tenure = self.tenure.as_mut()?;
+        tenure.drop_dead_seats(cx);
+        // A recalled holder's turn is only for the calls that it has already.
+        let is_calm = cx.config.locking != Locking::PerOp && !tenure.is_recalled();
+        (is_calm && self.is_readable(cx)).then(|| self.look_ahead_of_records(cx, look))?
+    }
+
+    fn is_readable(&self, cx: &Context) -> bool {
+        self.tenure
+            .as_ref()
+            .is_some_and(|tenure| tenure.is_serving() && tenure.leased(cx).count() >= READ_QUORUM)
+    }
+
     /// Answers the stats and lookups that need not wait for any record. A path through a hot inode
     /// makes several of them, one after another.
     fn overtake(&mut self, cx: &mut Context) {
-        let before = if self.pipeline.is_empty() {
-            apply::stat(&self.cache.head)
-        } else {
-            self.pipeline.stat_before_flights(cx.now)
-        };
         for _ in 0..self.queue.len() {
             let Some(call) = self.queue.pop_front() else { break };
             let outcome = match &call.op {
-                Op::Look(Look::Stat) => before.map(Outcome::Attrs),
-                Op::Look(Look::Lookup(name)) => {
-                    let key = Key::entry(name);
-                    apply::lookup(&self.cache, name, &key)
-                        .filter(|_| !self.pipeline.changes(&key))
-                        .map(Outcome::Entry)
-                }
+                Op::Look(look) => self.look_ahead_of_records(cx, look),
                 _ => None,
             };
             match outcome {
                 Some(outcome) => call.answer(cx, Ok(outcome)),
                 None => self.queue.push_back(call),
             }
+        }
+    }
+
+    fn look_ahead_of_records(&self, cx: &Context, look: &Look) -> Option<Outcome> {
+        match look {
+            Look::Stat if self.pipeline.is_empty() => apply::stat(&self.cache.head).map(Outcome::Attrs),
+            Look::Stat => self.pipeline.stat_before_flights(cx.now).map(Outcome::Attrs),
+            Look::Lookup(name) => {
+                let key = Key::entry(name);
+                apply::lookup(&self.cache, name, &key)
+                    .filter(|_| !self.pipeline.changes(&key))
+                    .map(Outcome::Entry)
+            }
+            _ => None,
         }
     }
 

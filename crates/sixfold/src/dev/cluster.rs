@@ -25,6 +25,7 @@ use sixfold_proto::head::Attrs;
 use sixfold_proto::op::SetAttrs;
 use sixfold_proto::{InodeId, SET_SIZE, ServerId, VolumeId};
 
+use super::crowding::Crowding;
 use super::node::{self, Node};
 use crate::mount::clear_dead_mount;
 use crate::setup::Office;
@@ -105,7 +106,7 @@ impl Cluster {
         let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
         let clients: Vec<_> = (0..count).map(|index| self.client(index)).collect();
         let start = || {
-            self.start_servers()?;
+            self.start_servers_for(count)?;
             await_answers(&access)?;
             claim_top_directory(&access)?;
             self.mount(0, &clients)
@@ -119,6 +120,11 @@ impl Cluster {
 
     /// Starts the servers that are not running, and says how many they were.
     pub(crate) fn start_servers(&self) -> Result<usize> {
+        self.start_servers_for(self.count("client"))
+    }
+
+    fn start_servers_for(&self, mounts: usize) -> Result<usize> {
+        let crowding = Crowding::of(mounts);
         let servers: Vec<_> = self.volume()?.servers().map(|server| self.server(server.0.into())).collect();
         node::start_all(&servers, |index, command| {
             command
@@ -126,6 +132,7 @@ impl Cluster {
                 .arg(self.volume_file())
                 .args(self.metrics_flag(index))
                 .arg("--data");
+            crowding.iter().for_each(|crowding| crowding.place_server(index, servers.len(), command));
         })
     }
 
@@ -147,9 +154,7 @@ impl Cluster {
     fn mount(&self, first: usize, clients: &[Node]) -> Result<()> {
         let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
-        // With more mounts than cores, the servers on which they all wait must go first.
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let ordinary_priority = (self.count("client").max(clients.len()) > cores).then_some("--nice=0");
+        let crowding = Crowding::of(self.count("client").max(clients.len()));
         for client in clients.iter().filter(|client| !client.is_running()) {
             clear_dead_mount(&client.subject)?;
             fs::create_dir_all(&client.subject)
@@ -157,7 +162,8 @@ impl Cluster {
         }
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
-            command.args(self.metrics_flag(first_place + index)).args(ordinary_priority);
+            command.args(self.metrics_flag(first_place + index));
+            crowding.iter().for_each(|crowding| crowding.place_mount(first + index, command));
         })?;
         Ok(())
     }

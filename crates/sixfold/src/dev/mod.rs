@@ -1,6 +1,7 @@
 //! `sixfold dev`: a whole cluster on one machine, in which every server and mount is its own process.
 
 mod cluster;
+mod crowding;
 mod node;
 
 use std::path::PathBuf;

@@ -109,6 +109,10 @@ be seen; [longer patience](overload.md) made it a hang. The client now remembers
 grow with the lag, the takeover's two steps could together outlast the 7 s for which servers wait, and three of them ended its session. Its calls
 were refused at once. A client now lets go 6 s after a recall, whatever it is doing.
 
+**A `per-op` update waited a second for a paused server** (seed 51067694, at d0dbde1). A call that is held up makes its client ping early. But between its
+update and its unlock a `per-op` call is in neither the queue nor a record, so nothing counted it. Its last record had only five members, one of them paused, and that
+was noticed only after two ordinary pings.
+
 **Disks that hung held a call for 100 s.** We found this by reading, while we blamed those two seeds on the longer patience. See [overload](overload.md).
 
 ### Healing that never finished

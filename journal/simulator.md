@@ -102,6 +102,8 @@ Each is 100,000 seeds, the first three from 0, on 16 threads of a shared machine
 | 3303dae | 0 | only 20,000 seeds, from 600,000 |
 | 7ad0938 | 1 | from 1,000,000: [a takeover that waited too long](bugs-found.md#a-takeover-waited-for-members-that-it-did-not-have) |
 | 613b91c | 0 | the same seeds, with that fixed |
+| 7d4f44a | 0 | from 50,000,000, with `LastWords` and the rule for two votes |
+| d0dbde1 | 1 | only 80,000 seeds, from 51,000,000: a `per-op` call over 1 s |
 
 What the run at 5cfefa9 reached:
 

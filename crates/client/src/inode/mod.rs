@@ -169,7 +169,8 @@ impl Inode {
 
     /// Like `advance`, for an inode that has been busy for a while.
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let own = self.queue.iter().chain(self.pipeline.calls()).map(|call| call.arrived_at).min();
+        let own = self.queue.iter().chain(self.pipeline.calls()).chain(self.per_op.calls());
+        let own = own.map(|call| call.arrived_at).min();
         for slot in 0..SET_SIZE {
             // A relayed call waits only for its combiner, which watches the other five itself.
             let oldest = self.relays.calls_at(slot).map(|call| call.arrived_at).chain(own).min();

@@ -42,6 +42,11 @@ impl PerOp {
         !self.results.is_empty()
     }
 
+    /// Those that have run, and wait for the steps after that.
+    pub(super) fn calls(&self) -> impl Iterator<Item = &Call> {
+        self.results.iter().map(|(call, _)| call)
+    }
+
     pub(super) fn is_under_way(&self) -> bool {
         matches!(self.step, Step::Update | Step::Unlock)
     }

@@ -52,7 +52,6 @@ pub(crate) struct Engine {
     /// Makes the kernel forget attributes that it was lent.
     pub(crate) call_in: Box<dyn Fn(InodeId) + Send>,
     left: bool,
-    written: BTreeSet<InodeId>,
 }
 
 pub(crate) struct Shared {
@@ -91,7 +90,6 @@ impl Engine {
             sleepers: BTreeMap::new(),
             call_in: Box::new(|_| ()),
             left: false,
-            written: BTreeSet::new(),
         }
     }
 
@@ -122,21 +120,6 @@ impl Engine {
             call.answer(&mut cx, Err(Error::NotPermitted));
         } else {
             cx.stats.calls += 1;
-            static IS_ON: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var_os("TRY_RELAY").is_some());
-            let mut way = way;
-            if *IS_ON && cx.config.host.is_none() && !id.is_directory() {
-                match &call.op {
-                    Op::Update(Update::Write { data, .. }, _) if data.len() < 16 << 10 => {
-                        _ = self.written.insert(id)
-                    }
-                    Op::Update(Update::Write { .. }, _) => _ = self.written.remove(&id),
-                    _ => {}
-                }
-                if self.written.contains(&id) {
-                    way = Way::Combiner;
-                }
-            }
             call.way = way;
             let (inode, mut cx) = self.touch(id);
             if way == Way::Combiner {

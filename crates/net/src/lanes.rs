@@ -35,7 +35,6 @@ impl Lanes {
     pub(crate) fn new(access: &Access) -> io::Result<(Self, Vec<Poll>)> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let [homes, streams] = [HOMES_MAX, STREAMS_MAX].map(|most| (cores / 2).clamp(1, most));
-        let homes = if std::env::var_os("TRY_ONE_LANE").is_some() { 1 } else { homes };
         let polls: Vec<Poll> = (0..homes + streams).map(|_| Poll::new()).collect::<io::Result<_>>()?;
         let lane = |(index, poll)| Lane::new(index, poll, access.clone(), index >= homes);
         let all = polls.iter().enumerate().map(lane).collect::<io::Result<_>>()?;

@@ -118,11 +118,6 @@ impl Pipe {
     pub(crate) fn flush(&mut self) -> Result<(), Fault> {
         if let Some(intake) = self.intake.as_ref().filter(|_| !self.full && self.write_error.is_none()) {
             let channel = &mut intake.lock().channel;
-            static IS_ON: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var_os("TRY_ACKS").is_some());
-            if *IS_ON {
-                _ = SockRef::from(&channel.socket).set_tcp_quickack(false);
-            }
             match self.outbox.drain(&mut *channel) {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.full = true,

@@ -25,6 +25,7 @@ the commits that they name, and are not rewritten when the code moves on.
 | [peak](peak.md) | 600 mounts at 90,000 operations a second: six bottlenecks, and faults under that load |
 | [peak-again](peak-again.md) | Seven more bottlenecks, a guess that lost, and what is left |
 | [busy-machines](busy-machines.md) | Spacing syncs, visiting files at a job's start, and three ideas that lost |
+| [crowding](crowding.md) | Idle cores beside growing queues, and why fewer packets did not help |
 | [lone-writer](lone-writer.md) | One write, microsecond by microsecond, and what made it quicker |
 | [bulk-data](bulk-data.md) | Why frames are bound by syncs and wake-ups, and how streams keep out of the way |
 | [small-files](small-files.md) | Head starts for `rm -r` and `tar -x`, and how far that is from five times GlusterFS |

@@ -47,6 +47,12 @@ Two-thirds of `peak` is answered from the cache, but each such look became a cal
 lock is now answered on the spot, by the code that already let those overtake records. A request's task also shrank, by boxing its rare paths. We did not time these
 alone: the cost of an operation was 3 to 5% lower in the second block above, which is another machine.
 
+## What lost: spreading the side locks out
+
+In a cold start each client took about 130 side locks within four seconds, as many as it took on the directories themselves. Those for loans only save time, so we let a client ask for five
+a second (b7b2950). With 200 mounts the hot p99 was 317, 338 and 914 ms, against 354, 419 and 466. With 600 at 27,000 a second it was 566, 570 and 1,409, against 463, 721 and 893.
+The worst run of each side had the busiest host. We could show no gain, and took it out.
+
 ## On separate machines
 
 None of this helped there. 12 servers of 8 cores and 600 mounts on 30 machines of 6 ran `peak` at 90,000 a second, while we changed the scheduling every ten seconds.

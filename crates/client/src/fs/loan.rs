@@ -24,9 +24,6 @@ const FAMILIAR_AFTER: Duration = Duration::from_secs(1);
 /// A directory that has moved is likely to move again, and each move would wait out a loan.
 const FAMILIAR_AFTER_MOVE: Duration = Duration::from_secs(30);
 const FAMILIAR_MAX: usize = 4096;
-/// Loans only save time, so a farm that starts a job must not ask for all their locks at once. The directories
-/// that are looked up most are the likeliest to get each chance.
-const ASK_EVERY: Duration = Duration::from_millis(200);
 
 /// What is known of each directory that has been looked up lately.
 pub(super) type Familiar = FxHashMap<InodeId, Sighting>;
@@ -67,20 +64,12 @@ impl Client {
         let kept = self.engine().with_held(found.side_lock(), |lock, cx| lock.keep(cx));
         self.note_loan(found, kept.is_some());
         let Some(until) = kept else {
-            self.ask_for_side_lock(found);
+            let client = self.clone();
+            self.spawn(async move { client.share_side_lock(found).await });
             return None;
         };
         self.outwait_move(found).await?;
         (self.entry(dir, &name).await.ok()??.inode == found).then_some(until)
-    }
-
-    fn ask_for_side_lock(&self, found: InodeId) {
-        let (client, now) = (self.clone(), self.now());
-        let ask_at = &mut *self.local().ask_to_lend_at.lock();
-        if now >= *ask_at {
-            *ask_at = now + ASK_EVERY;
-            self.spawn(async move { client.share_side_lock(found).await });
-        }
     }
 
     /// Waits for a move that had the side lock before us. No other can happen within one shared tenure.

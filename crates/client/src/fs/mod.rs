@@ -40,7 +40,6 @@ pub(crate) struct Local {
     hints: parking_lot::Mutex<hints::Hints>,
     guesses: parking_lot::Mutex<hints::Guesses>,
     familiar: parking_lot::Mutex<loan::Familiar>,
-    ask_to_lend_at: parking_lot::Mutex<sixfold_proto::Instant>,
     permits: parking_lot::Mutex<permit::Permits>,
     pegs: parking_lot::Mutex<vote::Pegs>,
 }

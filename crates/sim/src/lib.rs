@@ -56,7 +56,7 @@ pub struct Summary {
 
 /// Runs one seed. A panic in the code under test is a failure like any other.
 pub fn simulate(seed: u64, detail: Detail) -> Report {
-    catch_unwind(|| run::Run::new(seed, detail).finish()).unwrap_or_else(|panic| {
+    catch_unwind(|| run::run_seed(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         let verdict = Err(format!("panicked: {}", message.unwrap_or_default()));
         Report { verdict, fingerprint: 0, tally: Tally::default() }

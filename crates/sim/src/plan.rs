@@ -15,6 +15,8 @@ use crate::world::{Bait, Damage};
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
     pub(crate) scenario: Scenario,
+    /// The scenario of a second run with the same plan. So it takes no seed away from the first, which is owed more.
+    pub(crate) sequel: Option<Scenario>,
     /// The kinds of message at which a storm aims some of its faults.
     pub(crate) baits: Vec<Bait>,
     pub(crate) sets: usize,
@@ -65,7 +67,7 @@ impl Plan {
         let (last_words, sole_writer) = (dice.fork().one_in(32), !dice.one_in(4));
         let mut plan = Self::draw_plain(rng);
         if plan.scenario == Scenario::LostServer && dice.one_in(4) {
-            plan.scenario = Scenario::LostServerAndConnection;
+            plan.sequel = Some(Scenario::LostServerAndConnection);
         }
         if nests {
             plan.shared_files = plan.shared_files.max(2);
@@ -135,6 +137,7 @@ impl Plan {
         let peeks_per_second = if scenario == Scenario::Sequential { 0 } else { rng.pick(&[0, 5, 15]) };
         Self {
             scenario,
+            sequel: None,
             baits,
             peeks_per_second,
             sole_writer: rng.one_in(4),

@@ -29,7 +29,7 @@ const STEPS_MAX: u64 = 20_000_000;
 /// The task of the calls that set up and look back.
 const ERRAND: TaskId = TaskId::MAX;
 
-pub(crate) struct Run {
+struct Run {
     plan: Plan,
     rng: Rng,
     world: World,
@@ -45,10 +45,20 @@ pub(crate) struct Run {
     steps: u64,
 }
 
+/// Runs a seed's plan, and then its sequel if it has one and nothing has failed.
+pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
+    let mut rng = Rng::with_seed(seed).fork();
+    let mut plan = Plan::draw(&mut rng);
+    let first = Run::new(plan.clone(), rng.clone(), detail).finish();
+    let Some(scenario) = plan.sequel.take().filter(|_| first.verdict.is_ok()) else { return first };
+    let mut both = Run::new(Plan { scenario, ..plan }, rng, detail).finish();
+    first.tally.counts().for_each(|(name, count)| both.tally.add(name, count));
+    both.fingerprint ^= first.fingerprint.rotate_left(1);
+    both
+}
+
 impl Run {
-    pub(crate) fn new(seed: u64, detail: Detail) -> Self {
-        let mut rng = Rng::with_seed(seed).fork();
-        let plan = Plan::draw(&mut rng);
+    fn new(plan: Plan, mut rng: Rng, detail: Detail) -> Self {
         let mut trace = Trace::new(detail);
         trace.note(Duration::ZERO, format_args!("{plan:?}"));
         Self {
@@ -66,7 +76,7 @@ impl Run {
         }
     }
 
-    pub(crate) fn finish(mut self) -> Report {
+    fn finish(mut self) -> Report {
         let served = self.play();
         // A wrong answer comes first, since it may well be the cause of any other failure.
         let verdict = self.history.check_order(&self.workload.shared);

@@ -183,7 +183,18 @@ overload the latest round trips are long too. Leases and the other timeouts keep
 | Real processes, 0.8 s of loss and the pause 2.3 s later, four times: slowest call | 0.44, 0.93, 1.78 and 2.49 s | 0.40 to 0.45 s |
 | Simulated, 2 s of loss and the pause up to 3 s later: longest wait | 6.4 s | 0.48 s |
 
-Without the extra ping the simulated wait could still be 0.83 s. A call that has itself been cut off for a second, and then meets a paused combiner, still waits 3 s more for it.
+Without the extra ping the simulated wait could still be 0.83 s.
+
+A call that had itself been cut off for a second, and then met a paused combiner, still waited 3 s more for it. The test had shown that, and was at first changed to
+let that call end before the pause. But the fault was the client's: it took any long wait for a sign of a crowd, and so was patient. Time in which it
+heard from no server at all no longer counts. `a_call_that_was_itself_cut_off_gets_past_a_paused_combiner_within_a_second` fails without that.
 
 Loss **during** a pause is another matter, and is no better than it was. One mount lost a fifth of its packets for 0.8 s, 16 times. The slowest call of each had a median of
 0.45 s before and 0.44 s after, and the worst took 0.88 s before and 1.09 s after. Neither change has been tried on separate machines, or at the peak.
+
+## A hiccup that was not to blame
+
+`with_one_server_down_a_hiccup_of_another_is_waited_for` expects no record to fail, and on 5 other seeds of 120 one did. It was always the first record of the same
+new inode, 0.4 ms after it was sent, with only the crashed server down. We traced one of them. The test crashes that server while the client is still at work. Its grant
+had been among the first five, so it was a member of the record, and the sixth server was not. When the connection broke, the record had four members left, and its
+call had to run again. No server had been paused yet, and no call failed. So no promise was broken, and neither the code nor the test was changed.

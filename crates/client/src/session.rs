@@ -3,6 +3,7 @@
 mod doubt;
 mod lag;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use sixfold_proto::machine::Action;
@@ -22,6 +23,8 @@ const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
 const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
 /// Another server counts as heard meanwhile if it spoke at least this long after the ping.
 const WITNESS_AFTER: Duration = Duration::from_millis(200);
+/// A client that hears no server at all for this long is cut off, or has nothing to wait for.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// After this long the connection is dropped, and with it all that was queued for the server.
 const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
@@ -105,6 +108,8 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     /// By set, and for reading then writing: since when too few servers have been answering.
     short_since: Vec<[Option<Instant>; 2]>,
+    /// From the first message since this client was last cut off, to the latest.
+    in_touch: Range<Instant>,
     /// Something has happened that waiting operations should look at.
     pub(crate) changed: bool,
     /// When `tick` next has something to do.
@@ -126,6 +131,7 @@ impl Sessions {
             sessions: (0..config.sets * SET_SIZE).map(|_| Session::default()).collect(),
             short_since: vec![[None; 2]; config.sets],
             config,
+            in_touch: Range::default(),
             changed: false,
             wake_at: Instant(u64::MAX),
             actions: Vec::new(),
@@ -237,8 +243,14 @@ impl Sessions {
         }
     }
 
+    /// Since when this client has been hearing from some server or other.
+    pub(crate) fn in_touch_since(&self, now: Instant) -> Instant {
+        if now - self.in_touch.end >= CUT_OFF_AFTER { now } else { self.in_touch.start }
+    }
+
     /// Any message at all shows that a server is alive.
     pub(crate) fn handle_heard(&mut self, server: ServerId, now: Instant) {
+        self.in_touch = self.in_touch_since(now)..now;
         let session = self.get(server);
         (session.heard_at, session.unanswered_since, session.doubted_at) = (now, None, None);
         if std::mem::take(&mut session.suspect) {

@@ -89,6 +89,17 @@ impl Crowd {
         crowd
     }
 
+    /// Three clients that append, the first of which could not reach any server until now.
+    fn after_lost_packets() -> Self {
+        let mut crowd = Self::new(3, &[Chore::Append]);
+        let unheard = Vec::from_iter((0..SET_SIZE).map(|server| (SET_SIZE, server)));
+        crowd.work(SECOND / 2);
+        crowd.world.network.block(&unheard);
+        crowd.work(1200 * MILLISECOND);
+        crowd.world.network.unblock(&unheard);
+        crowd
+    }
+
     fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &mut self,
         node: NodeId,
@@ -185,6 +196,16 @@ impl Crowd {
         (0..SET_SIZE).for_each(|server| self.world.slow_down(server, message_time));
     }
 
+    /// Pauses the log's combiner, and says for each program whether it ends a chore in the next second.
+    fn gets_past_a_paused_combiner(&mut self) -> Vec<bool> {
+        self.world.pause(self.log.slots()[0]);
+        // What it had answered already is still on its way.
+        self.work(20 * MILLISECOND);
+        let before: Vec<usize> = self.programs.iter().map(|program| program.done).collect();
+        self.work(980 * MILLISECOND);
+        self.programs.iter().zip(before).map(|(program, before)| program.done > before).collect()
+    }
+
     /// Appends a line, and returns the error and how long that took.
     fn fail_to_append(&mut self) -> (Error, Duration) {
         let (log, began) = (self.log, self.world.now());
@@ -223,12 +244,7 @@ fn a_crowd_that_swamps_one_combiner_does_not_swamp_the_next() {
 fn a_client_with_hundreds_of_relays_gets_past_a_paused_combiner_within_a_second() {
     let mut crowd = Crowd::new(4, &[Chore::Append; 250]);
     crowd.work(SECOND / 4);
-    crowd.world.pause(crowd.log.slots()[0]);
-    // What it had answered already is still on its way.
-    crowd.work(20 * MILLISECOND);
-    let before: Vec<usize> = crowd.programs.iter().map(|program| program.done).collect();
-    crowd.work(980 * MILLISECOND);
-    assert!(crowd.programs.iter().zip(before).all(|(program, before)| program.done > before));
+    assert!(!crowd.gets_past_a_paused_combiner().contains(&false));
     crowd.finish();
 }
 
@@ -295,24 +311,23 @@ fn with_one_server_down_a_hiccup_of_another_is_waited_for() {
 #[test]
 fn a_client_that_has_just_lost_packets_gets_past_a_paused_combiner_within_a_second() {
     for calm in (0..30).map(|tenths| tenths * SECOND / 10) {
-        let mut crowd = Crowd::new(3, &[Chore::Append]);
-        let unheard = Vec::from_iter((0..SET_SIZE).map(|server| (SET_SIZE, server)));
-        crowd.work(SECOND / 2);
-        crowd.world.network.block(&unheard);
-        crowd.work(1200 * MILLISECOND);
-        crowd.world.network.unblock(&unheard);
-        // The call that was cut off is owed nothing.
+        let mut crowd = Crowd::after_lost_packets();
         let cut_off = crowd.programs[0].done;
         while crowd.programs[0].done == cut_off {
             crowd.work(MILLISECOND);
         }
         crowd.work(calm);
-        crowd.world.pause(crowd.log.slots()[0]);
-        // What it had answered already is still on its way.
-        crowd.work(20 * MILLISECOND);
-        let before = crowd.programs[0].done;
-        crowd.work(980 * MILLISECOND);
-        assert!(crowd.programs[0].done > before, "after {calm:?} of calm");
+        assert!(crowd.gets_past_a_paused_combiner()[0], "after {calm:?} of calm");
+    }
+}
+
+/// Its long wait was not for a crowd, so it has no reason to be patient.
+#[test]
+fn a_call_that_was_itself_cut_off_gets_past_a_paused_combiner_within_a_second() {
+    for calm in (0..60).map(|step| step * 20 * MILLISECOND) {
+        let mut crowd = Crowd::after_lost_packets();
+        crowd.work(calm);
+        assert!(crowd.gets_past_a_paused_combiner()[0], "after {calm:?} of calm");
     }
 }
 

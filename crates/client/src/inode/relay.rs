@@ -221,10 +221,13 @@ impl Inode {
 
     /// Takes back the calls whose combiner has stopped.
     pub(super) fn take_back_relays(&mut self, cx: &mut Context) {
+        // The time for which this client was cut off is no sign of a crowd.
+        let waiting_since =
+            |cx: &Context, call: &Call| call.arrived_at.max(cx.sessions.in_touch_since(cx.now));
         let lost = self.relays.sent.extract_if(.., |_, sent| {
             let combiner = &cx.sessions[self.id.set().server(sent.slot)];
             // Where a call has had to wait already, a silent combiner is more likely swamped than stopped.
-            let is_patient = sent.at - sent.call.arrived_at >= CROWDED_AFTER;
+            let is_patient = sent.at - waiting_since(cx, &sent.call) >= CROWDED_AFTER;
             combiner.serial() != sent.session
                 || !(combiner.is_answering() || is_patient)
                 || cx.is_overdue(ANSWER_WITHIN, self.id, sent.at)
@@ -232,7 +235,7 @@ impl Inode {
         for (_, Sent { call, .. }) in lost.collect::<Vec<_>>() {
             self.relays.pace = Pace::Wary;
             // A crowd of relays can itself be what silences one combiner after another.
-            let waited = cx.now - call.arrived_at;
+            let waited = cx.now - waiting_since(cx, &call);
             if waited >= CROWDED_AFTER && cx.now >= self.retry_at {
                 let longest =
                     cx.sessions.allow(DISPERSE_FOR, self.id.set(), call.arrived_at).min(DISPERSE_MAX);

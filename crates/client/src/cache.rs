@@ -58,6 +58,14 @@ impl Cache {
         old.stripes.within(kept).for_each(|(first, bytes)| self.write_stripes(first, bytes));
     }
 
+    /// Forgets these stripes, and nothing else.
+    pub(crate) fn forget_stripes(&mut self, stripes: Range<u64>) {
+        if !stripes.is_empty() {
+            self.punch(stripes.clone());
+            self.known_stripes.remove(stripes);
+        }
+    }
+
     /// The parts of `stripes` that are not known.
     pub(crate) fn gaps(&self, stripes: Range<u64>) -> Vec<Range<u64>> {
         if stripes.is_empty() { Vec::new() } else { self.known_stripes.gaps(&stripes).collect() }

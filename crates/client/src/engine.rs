@@ -293,6 +293,7 @@ impl Engine {
             if inode.must_call_in(cx.now) {
                 (self.call_in)(id);
             }
+            inode.shed_old_appends(&cx);
             inode.shed(cx.config.cache_bytes / 4);
             self.cached_bytes += inode.bytes();
             if inode.is_busy() {

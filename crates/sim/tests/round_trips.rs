@@ -11,11 +11,11 @@ use bytes::Bytes;
 use sixfold_client::{Client, Config, Locking, NewInode, Rename};
 use sixfold_proto::head::{FileLock, FileLockOwner, Kind};
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{InodeRequest, Request};
-use sixfold_proto::op::Update;
+use sixfold_proto::message::{InodeRequest, Relay, Request};
+use sixfold_proto::op::{Op, Update};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
-use sixfold_proto::{BootId, ClientId, Clock, Error, InodeId, SET_SIZE, STRIPE, ServerId, VolumeId};
+use sixfold_proto::{BootId, ClientId, Clock, Error, InodeId, OpId, SET_SIZE, STRIPE, ServerId, VolumeId};
 use sixfold_server::Server;
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
@@ -188,6 +188,27 @@ fn under_a_kept_lock_a_write_is_one_round_trip_and_leaves_the_table_alone() {
             table_writes + SET_SIZE as u64,
             "one checkpoint stands for them all"
         );
+    }
+}
+
+#[test]
+fn a_combiner_keeps_only_the_end_of_a_log() {
+    const LINE: u64 = 100_000;
+    let mut world = Lockstep::new(Locking::Eager);
+    for serial in 0..30 {
+        let data = vec![serial as u8; LINE as usize].into();
+        let op = Op::Update(Update::Write { offset: None, data, drop_set_id: false }, Vec::new());
+        let id = OpId { time: world.time.wall(), client: ClientId(9) };
+        let start_by = world.time.now() + LEASE_MAX;
+        let relay = Relay { serial, id, op, in_doubt: false, confirmed: id.time, start_by };
+        world.clients[0].combine(LinkId(0), world.file, relay);
+        world.pass(10 * ROUND);
+    }
+    for (line, is_kept) in [(29, true), (22, true), (15, false), (1, false)] {
+        let start = 3 * STRIPE as u64 + line * LINE;
+        let (read, rounds) = world.call(0, async move |client, file| client.read(file, start, 10).await);
+        assert_eq!(read.unwrap()[..], [line as u8; 10]);
+        assert_eq!(rounds.concat().contains(&"fetch"), !is_kept, "line {line}");
     }
 }
 

@@ -69,3 +69,53 @@ of a typical second was 3.2 to 3.7 ms whenever the machine was otherwise quiet, 
 
 A run of 38 minutes at 55cdce0 (`results/one-machine/soak-busy.txt`) showed no end to it: 793 MiB in the ten minutes to the 28th, and 822 in the last ten,
 or 0.24 MiB a minute for each server. The p99 was 3.1 to 3.6 ms in the quiet minutes that we compared, the 14th and 15th and the last two.
+
+## What is left is probably the allocator's
+
+Resident memory cannot tell a leak from a filling cache, so we counted live bytes by where they were allocated. Six servers ran under
+`heaptrack`, with mimalloc switched off, for 11 minutes of `peak` at 2,000 a second on 12 mounts. Five of them looked alike:
+
+| Live MiB in one of those, at minute | 1 | 3 | 5 | 7 | 9 | 11 |
+|---|---|---|---|---|---|---|
+| all | 11.3 | 15.6 | 15.4 | 14.7 | 15.5 | 15.4 |
+| locks | 2.7 | 3.3 | 3.6 | 3.7 | 3.7 | 3.7 |
+| blocks of the table | 1.0 | 2.6 | 2.9 | 3.0 | 2.9 | 2.8 |
+
+So locks and blocks are full after five minutes, and nothing else that we had suspected, such as receipts or tombstones, was large enough to see.
+
+**The sixth combined the hot log, and cached all that was appended to it:** 3.2 MiB more each minute, up to 31, and then it shed the lot.
+That is twice an inode's share of the cache, probably because a stripe keeps alive the two-stripe buffer that it was written in. It was bounded,
+but a slower log would have looked like a leak for hours. A combiner now keeps only a log's last MiB. Followers read there, and one
+that is further behind costs a fetch.
+
+With mimalloc the same load takes 70 MiB resident, of which about 12 are the program's file. We gave the servers of one set different settings:
+
+| Resident MiB, the mean of minutes | 0 to 2 | 5 to 7 | 9 to 11 |
+|---|---|---|---|
+| as it comes, two servers | 55, 54 | 69, 65 | 70, 68 |
+| collecting 50 times as often | 48 | 62 | 65 |
+| `MIMALLOC_PURGE_DELAY=0` | 37 | 46 | 50 |
+| both, and retaining no full pages | 34 | 43 | 45 |
+
+Purging at once saves 20 MiB, but did not stop the rise in that time. It also cost `frames` 9% more processor time for each operation, in one
+pair of five-second runs on a busy machine. We left the settings alone.
+
+Then we ran that load for 38 minutes at 172d8c4 (`results/one-machine/soak-one-set.txt`): 4,556,125 operations, no error, and a clean `fsck`.
+The machine was shared, and the latency follows its load average.
+
+| Minutes | A server (MiB) | A mount (MiB) | Six disks, less 1.5 x the frames and the log (MiB) | Hot write p99 of the median second (ms) | Load average |
+|---|---|---|---|---|---|
+| 0 to 5 | 54.0 | 36.2 | 232 | 3.8 | 9 |
+| 5 to 10 | 62.5 | 42.2 | 237 | 2.9 | 7 |
+| 10 to 15 | 67.1 | 43.5 | 247 | 3.4 | 5 |
+| 15 to 20 | 68.6 | 44.1 | 241 | 9.9 | 37 |
+| 20 to 25 | 71.9 | 44.5 | 258 | 8.4 | 38 |
+| 25 to 30 | 71.3 | 44.7 | 270 | 3.0 | 6 |
+| 30 to 38 | 74.9 | 44.9 | 276 | 2.9 | 5 |
+
+No server climbs with the log any more; the one that combined it used to reach 103 MiB within nine minutes. **But the drift is still there:** a line fitted
+from minute 10 on rises by 0.33 MiB a minute for each server, and from minute 20 on by 0.24. Since live bytes were level while resident ones rose, we put it down to
+pages that mimalloc holds for some twenty threads. That is an inference. The profile lasted only 11 minutes, and a leak of 0.1 MiB a minute could hide in its noise.
+
+The disks also gained about 0.2 MiB a minute each beyond what the files explain, while the load read and wrote 8.6 GB. The tables are a tenth of that.
+The rest may be heap blocks that are only partly dead, which nothing compacts. We did not check.

@@ -113,7 +113,8 @@ The machine was shared, and the latency follows its load average.
 | 25 to 30 | 71.3 | 44.7 | 270 | 3.0 | 6 |
 | 30 to 38 | 74.9 | 44.9 | 276 | 2.9 | 5 |
 
-No server climbs with the log any more; the one that combined it used to reach 103 MiB within nine minutes. **But the drift is still there:** a line fitted
+No server climbs with the log any more. In the trial of settings, the one left out of the table had reached 103 MiB and fallen back in the tenth minute, as a combiner would.
+**But the drift is still there:** a line fitted
 from minute 10 on rises by 0.33 MiB a minute for each server, and from minute 20 on by 0.24. Since live bytes were level while resident ones rose, we put it down to
 pages that mimalloc holds for some twenty threads. That is an inference. The profile lasted only 11 minutes, and a leak of 0.1 MiB a minute could hide in its noise.
 

@@ -339,3 +339,9 @@ such a retry now take turns.
 Seed 3678. A server came back from a partition, and its combiner began a takeover. Five promised, and the sixth had just begun a repair and
 never would. The short wait for such a straggler had been made to follow the lag, and pongs that the partition had held up made that 3 s. It is
 fixed at 0.3 s again. Two batches of 100,000 seeds had passed on that code, so bugs of this rarity are probably left.
+
+### A late reap deleted an open file
+
+Seed 60020085, in the fourth audit. On full disks a create took 3.7 s, and a server that saw the inode unborn twice took it for abandoned. Its question to the others then waited
+2 s for a stuck disk. Meanwhile the file was born, opened and unlinked, and the reap, which asked only whether it had a name, deleted it under its holder. We had once made the two
+*looks* agree on which kind of lack they saw, and forgotten that the reap itself comes later still. It now says whether the inode had been born. No file with a name was at risk.

@@ -94,7 +94,10 @@ pub enum Update {
     /// Gives the [`Outcome::Number`] of a block of inode numbers that nobody else will use.
     Reserve,
     /// Deletes an inode that has no names.
-    Reap,
+    Reap {
+        /// Whether it had been born when it was found abandoned. If not, and it has been since, somebody may have it open.
+        was_born: bool,
+    },
     /// Counts one more permit, and gives the [`Outcome::Attrs`] that it is for.
     Permit,
     /// Changes nothing, but needs the lock to itself for a moment.

@@ -282,8 +282,22 @@ fn the_lock_of_a_deleted_file_is_given_up_at_once() {
     let mut world = Lockstep::new(Locking::Combine);
     world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
     world.pass(LEASE_MAX);
-    let rounds = world.call(0, async |client, file| client.update(file, Update::Reap).await.unwrap()).1;
+    let rounds = world
+        .call(0, async |client, file| client.update(file, Update::Reap { was_born: true }).await.unwrap())
+        .1;
     assert!(rounds.concat().contains(&"release"), "{rounds:?}");
+}
+
+#[test]
+fn a_reap_that_was_meant_for_an_unborn_file_spares_an_unlinked_one() {
+    let mut world = Lockstep::new(Locking::Combine);
+    let reap_late = async |client: Client, file| {
+        client.unlink(InodeId::ROOT, NAME).await?;
+        assert_eq!(client.stat(file).await?.links, 0);
+        client.update(file, Update::Reap { was_born: false }).await?;
+        client.stat(file).await
+    };
+    world.call(0, reap_late).0.unwrap();
 }
 
 #[test]
@@ -465,7 +479,7 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
         client.rmdir(InodeId::ROOT, "from".into()).await.unwrap();
         // Until it is forgotten, the removal's own commit would keep the directory.
         client.sleep(LEASE_MAX).await;
-        client.update(from, Update::Reap).await.unwrap();
+        client.update(from, Update::Reap { was_born: true }).await.unwrap();
         client.lookup(to, NAME).await.map(|(inode, _)| inode)
     };
     assert_eq!(world.call(1, delete).0, Ok(world.file));

@@ -160,8 +160,8 @@ impl View<'_> {
             Update::Forget(txs) => Ok(self.forget(txs)),
             Update::Permit => self.permit(),
             Update::Reserve => self.reserve(),
-            Update::Reap if self.cache.is_blank() => Ok(Outcome::Done),
-            Update::Reap => self.reap(),
+            Update::Reap { .. } if self.cache.is_blank() => Ok(Outcome::Done),
+            Update::Reap { was_born } => self.reap(*was_born),
             Update::Prune => self.prune(),
             Update::Hold | Update::Settle => Ok(Outcome::Done),
         }

@@ -158,8 +158,13 @@ impl View<'_> {
         Ok(Outcome::Number(self.store_attrs(Attrs { size: attrs.size + 1, ..attrs }).size))
     }
 
-    pub(super) fn reap(&mut self) -> Step<Outcome> {
-        if matches!(self.cache.head.life, Life::Unborn | Life::Alive(Attrs { links: 0, .. })) {
+    pub(super) fn reap(&mut self, was_born: bool) -> Step<Outcome> {
+        let is_abandoned = match self.cache.head.life {
+            Life::Unborn => true,
+            Life::Alive(attrs) => was_born && attrs.links == 0,
+            Life::Gone => false,
+        };
+        if is_abandoned {
             self.clear_pegs(WallTime(i128::MAX))?;
             self.end_life();
         }

@@ -43,7 +43,7 @@ pub(super) fn is_needed(update: &Update) -> bool {
     use Update::{Decide, Forget, Hold, Permit, Prune, Reap, Redate, Resolve, Settle};
     !matches!(
         update,
-        Decide(_) | Redate(..) | Resolve(..) | Forget(_) | Reap | Hold | Permit | Prune | Settle
+        Decide(_) | Redate(..) | Resolve(..) | Forget(_) | Reap { .. } | Hold | Permit | Prune | Settle
     )
 }
 

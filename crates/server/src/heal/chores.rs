@@ -110,7 +110,7 @@ impl Healer {
             updates.push(Update::Settle);
         }
         if stays_nameless(then, now) && !now.pinned && others().all(|view| !view.pinned) {
-            updates.push(Update::Reap);
+            updates.push(Update::Reap { was_born: now.head.life != Life::Unborn });
         }
         let absent =
             |client: &&_| others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM;

@@ -1,9 +1,11 @@
 # More sets, and more machines
 
-**Sixfold has not been run on 1,000 machines.** Requests for 1,000 and for 240 at once both failed. We got 80, added 120,
-and had no time to add more. So the largest run is 1,064 mounts on 200 machines.
+**Sixfold has not been run on 1,000 machines.** The largest run, and the latest, had [243](#243-machines).
+
+In the first round, requests for 1,000 and for 240 at once both failed. We got 80, added 120,
+and had no time to add more. That made 1,064 mounts on 200 machines.
 A later request for 1,000, to try the mended [overload](overload.md) at commit c22af42, failed after 20 minutes with no
-machine started. That left no time to ask for fewer, so nothing here was measured again.
+machine started. That left no time to ask for fewer.
 
 All were virtual, with encryption on, and each figure is one short run. The 48 servers had two cores each, and their packets
 went through a tunnel in user space, so they were full at 15,000 to 28,000 packets a second. Machines differed: with the
@@ -68,7 +70,7 @@ That has not been measured at this size either.
 
 ### Overload ended in errors
 
-This has since been [mended](overload.md), but not run again at this size.
+This has since been [mended](overload.md), and [run again](#243-machines).
 
 | `peak`, with fewer probes | Served | Hot write p50, p99, longest | Round trip p50, p99 | Servers' CPU, median and busiest |
 |---|---|---|---|---|
@@ -84,6 +86,27 @@ down. We suspect that retries feed the overload, for a server that is 250 ms lat
 elsewhere, but we have not shown it. No wrong answer was seen, and afterwards `fsck` found all 128,316 files clean.
 
 Idle mounts cost something too: each server handled 2,000 packets a second for them.
+
+## 243 machines
+
+At 07d71ca a request for 80 machines failed, one for 30 succeeded, and 220 more took ten minutes to add. Seven of those could hardly reach any server and were left out. Some 35 others could
+not reach one server of a set when we began, and we kept them. That left 24 servers of 4 cores, and 1,095 mounts on 219 machines of one core. The servers are half as many as before and twice as large, so the
+figures do not compare code alone. The lines are in `results/cluster/243-machines.txt`.
+
+| | |
+|---|---|
+| All mount, starting within 0.6 s: the longest until mounted; until it has written a file | 0.34 s; 2.1 s |
+| A change to a file that all have cached, four times | 67 to 143 ms |
+| All append to one file whose holder is alive; killed; stopped: longest | 0.10 s; 1.85 s; 1.60 s |
+| `manifest`, all writing: a second; longest; fairness | 8,181; 0.32 s; 0.91 |
+| `log`, the same | 9,804; 0.24 s; 0.92 |
+| `peak` at 13,000 a second, after 20 s: served; hot write p50, p99, longest | 99.96%; 8.6, 36, 292 ms |
+| `peak` at 90,000 from cold, for 25 s | 99.8%; 50 ms, **7.4 s**, 13 s |
+
+No read was stale, every append was there once, and no call failed.
+
+**What broke first** was the hot writes' tail at 90,000. The median stayed at 50 ms, but the p99 of each second climbed to 10 s, so a few programs fell ever further behind. The round trip's median had tripled
+to 6 ms, the servers were 69 to 80% busy with 31,000 packets a second each, and the busiest client machine 87%. We did not find out whether those programs shared a server or a machine.
 
 ## The generator's own meetings
 

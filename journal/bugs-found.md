@@ -345,3 +345,6 @@ fixed at 0.3 s again. Two batches of 100,000 seeds had passed on that code, so b
 Seed 60020085, in the fourth audit. On full disks a create took 3.7 s, and a server that saw the inode unborn twice took it for abandoned. Its question to the others then waited
 2 s for a stuck disk. Meanwhile the file was born, opened and unlinked, and the reap, which asked only whether it had a name, deleted it under its holder. We had once made the two
 *looks* agree on which kind of lack they saw, and forgotten that the reap itself comes later still. It now says whether the inode had been born. No file with a name was at risk.
+
+We then read the other chores for the same fault, and found it once more. A server that had seen a client silent for 6 s could free *all* its file locks a moment later, including one that the client
+had come back and taken meanwhile. Each lock now has a serial, and the chore frees nothing if it meets a later one. We never saw this happen, and its test stages the late chore by hand.

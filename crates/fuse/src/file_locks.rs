@@ -141,7 +141,7 @@ impl Mount {
 
     async fn take(&self, request: SetLock) -> Result<()> {
         let SetLock { inode, handle, owner, bytes, kind, pid, wait } = request;
-        let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid };
+        let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
         loop {
             self.wait_for_releases(inode).await;

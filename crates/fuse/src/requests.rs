@@ -243,7 +243,7 @@ impl Filesystem for Dispatcher {
         kind: LockType, reply: ReplyLock,
     ) {
         let (owner, bytes) = (self.mount.lock_owner(owner, false), first..last.saturating_add(1));
-        let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0 };
+        let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0, serial: 0 };
         self.on_inode("fcntl", ino, reply, |mount, inode| mount.test_lock(inode, lock));
     }
 

@@ -28,6 +28,11 @@ pub struct Head {
 }
 
 impl Head {
+    /// The highest serial among a client's file locks.
+    pub fn latest_file_lock(&self, client: ClientId) -> Option<u64> {
+        self.file_locks.iter().filter(|lock| lock.owner.client == client).map(|lock| lock.serial).max()
+    }
+
     /// The head of an inode that has no records. Two inodes exist from the start.
     pub fn initial(inode: InodeId) -> Self {
         let life = match inode {
@@ -200,6 +205,8 @@ pub struct FileLock {
     pub exclusive: bool,
     /// The holder's process id on its own machine.
     pub pid: u32,
+    /// Rises with each lock that its client takes. The client fills it in.
+    pub serial: u64,
 }
 
 /// Locks with the same owner replace each other. Others may conflict.

@@ -79,8 +79,13 @@ pub enum Update {
     TakeFileLock(FileLock),
     /// Frees some of an owner's file locks, and gives the [`Outcome::Number`] that it keeps.
     FreeFileLock(FileLockOwner, Range<u64>),
-    /// Frees every file lock of a client that has gone.
-    FreeAllFileLocks(ClientId),
+    /// Frees every file lock of a client that has gone, unless it has come back and taken another.
+    FreeAllFileLocks {
+        /// Whose.
+        client: ClientId,
+        /// The highest serial among its locks when it was found missing.
+        latest: u64,
+    },
     /// Checks a transaction's edits here, and keeps them possible.
     Intend(Intent),
     /// Checks and makes a transaction's last edits. This alone decides it.

@@ -485,14 +485,36 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
     assert_eq!(world.call(1, delete).0, Ok(world.file));
 }
 
+fn owner(client: u64) -> FileLockOwner {
+    FileLockOwner { client: ClientId(client), token: 1, flock: true }
+}
+
+/// Tries for an exclusive `flock`, and gives the lock that is in the way.
+fn take(world: &mut Lockstep, client: usize) -> Result<Option<FileLock>, Error> {
+    let lock =
+        FileLock { owner: owner(client as u64 + 1), bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 };
+    world.call(client, async move |client, file| client.try_file_lock(file, lock).await).0
+}
+
+#[test]
+fn a_client_that_was_given_up_for_gone_keeps_a_lock_that_it_has_taken_since() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let free_all = |world: &mut Lockstep, seen: FileLock| {
+        let free = Update::FreeAllFileLocks { client: seen.owner.client, latest: seen.serial };
+        world.call(1, async move |client, file| client.update(file, free).await).0.unwrap();
+    };
+    assert_eq!(take(&mut world, 0), Ok(None));
+    let old = take(&mut world, 1).unwrap().unwrap();
+    assert_eq!(take(&mut world, 0), Ok(None));
+    free_all(&mut world, old);
+    let new = take(&mut world, 1).unwrap().expect("the new lock stands");
+    free_all(&mut world, new);
+    assert_eq!(take(&mut world, 1), Ok(None));
+}
+
 /// An unlock that fails is tried again every second, and the program may be locking anew just then.
 #[test]
 fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
-    let owner = |client| FileLockOwner { client: ClientId(client), token: 1, flock: true };
-    let take = |world: &mut Lockstep, client: usize| {
-        let lock = FileLock { owner: owner(client as u64 + 1), bytes: 0..u64::MAX, exclusive: true, pid: 0 };
-        world.call(client, async move |client, file| client.try_file_lock(file, lock).await).0
-    };
     for delay in 0..20 {
         let mut world = Lockstep::new(Locking::Eager);
         world.round_takes = 40 * ROUND;

@@ -148,7 +148,7 @@ fn merge(callers: &Callers, mut claims: Vec<Claim>) -> Vec<Of<Claimed>> {
 }
 
 fn locked(callers: &Callers, lock: &FileLock) -> Of<Locked> {
-    let FileLock { owner, bytes, exclusive, pid } = lock.clone();
+    let FileLock { owner, bytes, exclusive, pid, .. } = lock.clone();
     Of::new(
         callers,
         owner.client,

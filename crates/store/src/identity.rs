@@ -12,7 +12,7 @@ use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
 
 /// The version of all that a store writes, including the types of `sixfold_proto` that it keeps.
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"sixfold\0");
 const SECTOR: usize = 512;

@@ -64,8 +64,8 @@ impl View<'_> {
         Outcome::Number(self.count_file_locks(owner) as u64)
     }
 
-    pub(super) fn free_all_file_locks(&mut self, client: ClientId) -> Outcome {
-        if self.cache.head.file_locks.iter().any(|held| held.owner.client == client) {
+    pub(super) fn free_all_file_locks(&mut self, client: ClientId, latest: u64) -> Outcome {
+        if self.cache.head.latest_file_lock(client).is_some_and(|serial| serial <= latest) {
             self.head_mut().file_locks.retain(|held| held.owner.client != client);
         }
         Outcome::Done

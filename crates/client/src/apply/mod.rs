@@ -151,7 +151,7 @@ impl View<'_> {
             Update::SetXattr { name, value, exists } => self.set_xattr(name, value.clone(), *exists),
             Update::TakeFileLock(lock) => self.take_file_lock(lock),
             Update::FreeFileLock(owner, bytes) => Ok(self.free_file_lock(*owner, bytes)),
-            Update::FreeAllFileLocks(client) => Ok(self.free_all_file_locks(*client)),
+            Update::FreeAllFileLocks { client, latest } => Ok(self.free_all_file_locks(*client, *latest)),
             Update::Intend(intent) => self.intend(intent),
             Update::Commit(commit, edits) => self.commit(commit, edits),
             Update::Decide(tx) => self.decide(*tx),

@@ -93,7 +93,8 @@ impl Client {
     }
 
     async fn take_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
-        let owner = lock.owner;
+        let (owner, serial) = (lock.owner, self.engine().shared.ids.serial());
+        let lock = FileLock { serial, ..lock };
         let result = self.update_under_file_locks(inode, Update::TakeFileLock(lock)).await.map(conflict);
         let mut held = self.local().file_locks.lock();
         match result {

@@ -114,7 +114,9 @@ impl Healer {
         }
         let absent =
             |client: &&_| others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM;
-        updates.extend(now.absent.iter().filter(absent).map(|client| Update::FreeAllFileLocks(*client)));
+        let free =
+            |&client| Some(Update::FreeAllFileLocks { client, latest: now.head.latest_file_lock(client)? });
+        updates.extend(now.absent.iter().filter(absent).filter_map(free));
         let mut done = 0;
         for update in updates {
             done += u64::from(self.client.update(inode, update).await.is_ok());

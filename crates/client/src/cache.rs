@@ -21,6 +21,8 @@ pub(crate) struct Cache {
     /// The version that all of this belongs to.
     pub(crate) stamp: Stamp,
     pub(crate) head: Head,
+    /// The version after which this client last changed the mode, owner or group.
+    pub(crate) permissions_changed_after: Option<Stamp>,
     stripes: Stripes,
     /// Stripes that are known. Those without bytes in `stripes` are holes.
     known_stripes: RangeSet<u64>,
@@ -55,6 +57,7 @@ impl Cache {
     pub(crate) fn shed(&mut self, kept: Range<u64>) {
         let old = std::mem::take(self);
         *self = Self::new(old.stamp, old.head);
+        self.permissions_changed_after = old.permissions_changed_after;
         old.stripes.within(kept).for_each(|(first, bytes)| self.write_stripes(first, bytes));
     }
 

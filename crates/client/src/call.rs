@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use sixfold_proto::identity::Identity;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{InodeReply, Mode, Relay, Relayed, Reply};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
@@ -17,6 +18,7 @@ const WAIT_MAX: Duration = Duration::from_secs(100);
 pub(crate) struct Call {
     pub(crate) id: OpId,
     pub(crate) op: Op,
+    pub(crate) identity: Identity,
     /// Its place in the order of arrival.
     pub(crate) serial: u64,
     pub(crate) arrived_at: Instant,
@@ -82,18 +84,19 @@ impl Call {
         relay: Relay,
         quiet: bool,
     ) -> Self {
-        let Relay { serial, id, op, in_doubt, confirmed, start_by } = relay;
+        let Relay { serial, id, op, identity, in_doubt, confirmed, start_by } = relay;
         let origin = Origin::Guest(Guest { link, inode, serial, confirmed, quiet });
         // A look that runs late does no harm, and its client would only send it again.
         let is_update = matches!(op, Op::Update(..));
         let deadline = if is_update { start_by.min(cx.now + START_WITHIN) } else { cx.now + START_WITHIN };
-        Self { in_doubt, deadline, ..Self::new(id, op, cx, origin) }
+        Self { identity, in_doubt, deadline, ..Self::new(id, op, cx, origin) }
     }
 
     fn new(id: OpId, op: Op, cx: &mut Context, origin: Origin) -> Self {
         Self {
             id,
             op,
+            identity: Identity::default(),
             serial: cx.ids.serial(),
             arrived_at: cx.now,
             deadline: cx.now + WAIT_MAX,

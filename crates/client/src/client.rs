@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
+use sixfold_proto::identity::Identity;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::Relay;
 use sixfold_proto::op::{Look, Op, Outcome, Update};
@@ -25,10 +26,11 @@ const HOLD_BACK_EASING: f32 = 0.99;
 
 /// A client of one volume. Clones share its locks and its cache.
 ///
-/// Its async methods must be awaited inside tasks given to [`spawn`](Self::spawn). It checks no
-/// permissions. A change is durable by the time that it returns, so there is nothing to flush.
+/// Its async methods must be awaited inside tasks given to [`spawn`](Self::spawn). A change is durable by
+/// the time that it returns, so there is nothing to flush. It acts as the superuser, unless it came from
+/// [`acting_as`](Self::acting_as).
 #[derive(Clone)]
-pub struct Client(Arc<Inner>);
+pub struct Client(Arc<Inner>, Identity);
 
 struct Inner {
     id: ClientId,
@@ -41,7 +43,19 @@ impl Client {
     /// A client that has not yet spoken to any server.
     pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
         let (id, engine) = (config.id, Mutex::new(Engine::new(config, clock)));
-        Self(Arc::new(Inner { id, engine, tasks: Tasks::default(), local: Local::default() }))
+        Self(
+            Arc::new(Inner { id, engine, tasks: Tasks::default(), local: Local::default() }),
+            Identity::default(),
+        )
+    }
+
+    /// A clone whose operations are checked against the permissions of a user.
+    pub fn acting_as(&self, identity: Identity) -> Self {
+        Self(self.0.clone(), identity)
+    }
+
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.1
     }
 
     /// The name under which the servers know this client.
@@ -124,7 +138,7 @@ impl Client {
     }
 
     pub(crate) async fn look(&self, inode: InodeId, look: Look) -> Result<Outcome> {
-        let at_once = self.engine().look_at_once(inode, &look);
+        let at_once = self.engine().look_at_once(inode, &look, self.identity());
         match at_once {
             Some(outcome) => Ok(outcome),
             // Boxed, so that a task is no larger than its usual path needs. It is copied whole when it starts.
@@ -158,7 +172,7 @@ impl Client {
         if !self.engine().hold_back(inode, &op).is_zero() {
             self.hold_back(inode, &op).await;
         }
-        let answer = self.engine().submit(inode, op, way);
+        let answer = self.engine().submit(inode, op, self.identity().clone(), way);
         answered(answer).await
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
+use sixfold_proto::identity::Identity;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Relay, Reply, Request};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
@@ -106,21 +107,28 @@ impl Engine {
         if pause.is_zero() || is_exempt() { Duration::ZERO } else { pause }
     }
 
-    pub(crate) fn look_at_once(&mut self, id: InodeId, look: &Look) -> Option<Outcome> {
-        let (outcome, now) = self.with_held(id, |inode, cx| Some((inode.look_at_once(cx, look)?, cx.now)))?;
+    pub(crate) fn look_at_once(&mut self, id: InodeId, look: &Look, identity: &Identity) -> Option<Outcome> {
+        let (outcome, now) =
+            self.with_held(id, |inode, cx| Some((inode.look_at_once(cx, look, identity)?, cx.now)))?;
         (self.idle_at, self.emptying) = (Some(now + IDLE_AFTER), false);
         self.shared.stats.calls += 1;
         Some(outcome)
     }
 
-    pub(crate) fn submit(&mut self, id: InodeId, op: Op, way: Way) -> oneshot::Receiver<Result<Outcome>> {
+    pub(crate) fn submit(
+        &mut self,
+        id: InodeId,
+        op: Op,
+        identity: Identity,
+        way: Way,
+    ) -> oneshot::Receiver<Result<Outcome>> {
         let mut cx = self.shared.context();
         let (mut call, answer) = Call::own(&mut cx, op);
         if cx.config.read_only && call.is_update() {
             call.answer(&mut cx, Err(Error::NotPermitted));
         } else {
             cx.stats.calls += 1;
-            call.way = way;
+            (call.identity, call.way) = (identity, way);
             let (inode, mut cx) = self.touch(id);
             if way == Way::Combiner {
                 inode.leave_to_combiner(&mut cx);

@@ -50,13 +50,14 @@ fn errno(error: &Error) -> Errno {
         Error::NotEmpty => Errno::ENOTEMPTY,
         Error::NameTooLong => Errno::ENAMETOOLONG,
         Error::Invalid => Errno::EINVAL,
-        Error::NotPermitted => Errno::EPERM,
+        Error::NotPermitted | Error::Sticky(_) => Errno::EPERM,
+        Error::Denied | Error::Undetermined(_) => Errno::EACCES,
         Error::TooManyLinks => Errno::EMLINK,
         Error::FileTooLarge => Errno::EFBIG,
         Error::ValueTooLarge => Errno::E2BIG,
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
-        Error::Gone(_) => Errno::ESTALE,
+        Error::Gone(_) | Error::GroupChanged => Errno::ESTALE,
         Error::Full(_) => Errno::ENOSPC,
         Error::ReadOnly { .. } => Errno::EROFS,
         Error::FileLockLost(_)

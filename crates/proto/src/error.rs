@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::identity::Permissions;
 use crate::{InodeId, ServerId, SetId};
 
 /// The result of an operation on a volume.
@@ -25,8 +26,16 @@ pub enum Error {
     NameTooLong,
     #[error("the argument is not valid")]
     Invalid,
-    #[error("not permitted for this kind of file")]
+    #[error("not permitted for this caller, or for this kind of file")]
     NotPermitted,
+    #[error("the mode does not give the caller that right")]
+    Denied,
+    #[error("whether inode {} allows that depends on groups or capabilities that were not given", .0.inode)]
+    Undetermined(Permissions),
+    #[error("directory {0} is sticky, so the caller must be shown to own what the name leads to")]
+    Sticky(InodeId),
+    #[error("the directory no longer hands down the group that the new inode was given")]
+    GroupChanged,
     #[error("the file has too many links")]
     TooManyLinks,
     #[error("the file would be too large")]

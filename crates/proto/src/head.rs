@@ -154,6 +154,15 @@ pub enum Edit {
     Unlink,
     /// Gives a directory a new parent.
     Parent(InodeId),
+    /// Changes nothing, but requires that the caller owns this inode, as a sticky directory demands.
+    RequireOwner,
+    /// Tells a sticky directory that whatever loses a name in it has an [`Edit::RequireOwner`].
+    OwnerRequired,
+    /// Changes nothing, but requires that this directory hands this group down to a new inode, or none.
+    RequireInheritedGroup(Option<u32>),
+    /// Marks an intent that was checked against permissions which have been changed since. That change must
+    /// seem to come after the transaction, so nothing is shown or decided by the new permissions until then.
+    HidePermissions,
     /// Changes nothing, but holds a place in the queue for this name.
     Bid(Name),
     /// Changes nothing, but counts as outdated while there is a bid for this name.

@@ -10,6 +10,7 @@ pub mod error;
 pub mod head;
 pub mod histogram;
 pub mod id;
+pub mod identity;
 pub mod item;
 pub mod machine;
 pub mod message;

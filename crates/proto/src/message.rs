@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::head::Head;
+use crate::identity::Identity;
 use crate::item::{Key, Page};
 use crate::op::{Op, Outcome};
 use crate::query::{Answer, Query};
@@ -147,6 +148,8 @@ pub struct Relay {
     pub id: OpId,
     /// The operation.
     pub op: Op,
+    /// The user on whose behalf it runs.
+    pub identity: Identity,
     /// Another try may have taken effect, or may yet.
     pub in_doubt: bool,
     /// The client has had the answers to all its updates of this inode from before this time.

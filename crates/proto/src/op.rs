@@ -127,8 +127,17 @@ pub struct SetAttrs {
     pub mtime: Option<SetTime>,
     /// Stop a program from running as its owner or group, as when an ordinary user changes it.
     pub drop_set_id: bool,
+    /// The size is set through a file that was opened for writing, which settled the right to do so.
+    pub is_through_open_file: bool,
     /// This many of the inode's permits are known to have ended. The client fills it in.
     pub permits_ended: u64,
+}
+
+impl SetAttrs {
+    /// Whether this is a `chmod` or a `chown`.
+    pub fn changes_permissions(&self) -> bool {
+        self.mode.is_some() || self.uid.is_some() || self.gid.is_some()
+    }
 }
 
 /// A new time for a file.

@@ -200,7 +200,15 @@ fn a_combiner_keeps_only_the_end_of_a_log() {
         let op = Op::Update(Update::Write { offset: None, data, drop_set_id: false }, Vec::new());
         let id = OpId { time: world.time.wall(), client: ClientId(9) };
         let start_by = world.time.now() + LEASE_MAX;
-        let relay = Relay { serial, id, op, in_doubt: false, confirmed: id.time, start_by };
+        let relay = Relay {
+            serial,
+            id,
+            op,
+            identity: Default::default(),
+            in_doubt: false,
+            confirmed: id.time,
+            start_by,
+        };
         world.clients[0].combine(LinkId(0), world.file, relay);
         world.pass(10 * ROUND);
     }

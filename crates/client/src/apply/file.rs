@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use sixfold_proto::head::{Attrs, Kind};
+use sixfold_proto::head::{Attrs, Edit, Kind};
+use sixfold_proto::identity::Permissions;
 use sixfold_proto::message::Want;
 use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, SetTime};
 use sixfold_proto::runs::stripes_of;
@@ -33,9 +34,10 @@ impl View<'_> {
         }
         if !data.is_empty() {
             self.check_room()?;
+            let mode = if drop_set_id { self.permission()?.mode_after_write()? } else { attrs.mode };
             self.need(ragged_ends(start..end))?;
             let written = self.overwrite(start, data.clone());
-            let (stripes, mode) = (attrs.stripes + written, kept_mode(attrs.mode, drop_set_id));
+            let stripes = attrs.stripes + written;
             self.store_contents(Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
         }
         Ok(Outcome::Number(start))
@@ -45,8 +47,8 @@ impl View<'_> {
         // The answer shows the link count, which an intent may be about to change.
         self.wait_for_intents(None, |edit| names::hides(edit, &Look::Stat))?;
         let mut attrs = self.attrs()?;
-        let changes_access = set.mode.is_some() || set.uid.is_some() || set.gid.is_some();
-        if changes_access && self.cache.head.permits != set.permits_ended {
+        let (before, mode) = (Permissions::of(self.inode, &attrs), self.permission()?.set_attrs(set)?);
+        if set.changes_permissions() && self.cache.head.permits != set.permits_ended {
             return Ok(Outcome::Permits(self.cache.head.permits));
         }
         if let Some(size) = set.size {
@@ -56,17 +58,33 @@ impl View<'_> {
         }
         let time = |time: SetTime| if let SetTime::To(time) = time { time } else { self.wall };
         let attrs = self.store_attrs(Attrs {
-            mode: set.mode.map_or(kept_mode(attrs.mode, set.drop_set_id), |mode| mode & 0o7777),
+            mode,
             uid: set.uid.unwrap_or(attrs.uid),
             gid: set.gid.unwrap_or(attrs.gid),
             atime: set.atime.map_or(attrs.atime, time),
             mtime: set.mtime.map_or(attrs.mtime, time),
             ..attrs
         });
+        if Permissions::of(self.inode, &attrs) != before {
+            self.hide_new_permissions();
+        }
         Ok(Outcome::Attrs(shown(attrs)))
     }
 
+    /// A rename that this directory has let through may not have committed yet, and a `chmod` must not seem to
+    /// come before it. If the `chmod` waited for a moment without intents, a busy directory would starve it. So
+    /// it is made at once, and hidden until the intents that it has overtaken are resolved.
+    fn hide_new_permissions(&mut self) {
+        self.cache.permissions_changed_after = Some(self.cache.stamp);
+        for intent in &mut self.head_mut().intents {
+            if intent.edits.iter().any(|edit| matches!(edit, Edit::Name { .. })) {
+                intent.edits.push(Edit::HidePermissions);
+            }
+        }
+    }
+
     pub(super) fn permit(&mut self) -> Step<Outcome> {
+        self.wait_for_shown_permissions()?;
         let attrs = self.attrs()?;
         self.head_mut().permits += 1;
         Ok(Outcome::Attrs(shown(attrs)))
@@ -75,6 +93,7 @@ impl View<'_> {
     /// Space cannot be set aside, because an overwrite goes to fresh space anyway. The size does move.
     pub(super) fn allocate(&mut self, allocate: &Allocate) -> Step<Outcome> {
         let attrs = self.file()?;
+        let attrs = Attrs { mode: self.permission()?.mode_after_write()?, ..attrs };
         let end = checked_size(allocate.bytes.end)?;
         if allocate.zero {
             self.zero(allocate.bytes.clone(), attrs.size)?;
@@ -149,12 +168,6 @@ fn ragged_ends(bytes: Range<u64>) -> [Range<u64>; 2] {
         bytes.start - bytes.start % STRIPE_BYTES..bytes.start,
         bytes.end..bytes.end.next_multiple_of(STRIPE_BYTES),
     ]
-}
-
-/// The set-group-id bit means nothing unless the group may run the file, and is then left alone.
-fn kept_mode(mode: u16, drop_set_id: bool) -> u16 {
-    let set_id = if mode & 0o010 == 0 { 0o4000 } else { 0o6000 };
-    if drop_set_id { mode & !set_id } else { mode }
 }
 
 fn checked_size(size: u64) -> Step<u64> {

@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use sixfold_proto::head::{Attrs, Edit, FileLockOwner, Head, Intent, Kind, Life};
+use sixfold_proto::identity::{Identity, Permissions};
 use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
 use sixfold_proto::message::{Mode, Want};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
@@ -24,6 +25,7 @@ pub(crate) use self::receipt::Caller;
 use crate::Timeout;
 use crate::cache::Cache;
 use crate::call::Call;
+use crate::permission::{Check, Rights};
 use crate::session::Sessions;
 
 /// How long an intent may hold a call up before its transaction is taken for dead.
@@ -64,6 +66,8 @@ pub(crate) struct View<'a> {
     pub(crate) inode: InodeId,
     pub(crate) now: Instant,
     pub(crate) wall: WallTime,
+    /// The user on whose behalf the present operation runs.
+    pub(crate) identity: Identity,
     /// There is no room for new data.
     pub(crate) full: bool,
     pub(crate) cache: &'a mut Cache,
@@ -84,6 +88,7 @@ impl View<'_> {
         if self.inode.is_directory() && !call.is_update() && call.earlier.is_none() {
             call.earlier = Some(self.cache.head.intents.iter().map(|intent| intent.tx).collect());
         }
+        self.identity = call.identity.clone();
         let step = match &call.op {
             Op::Look(look) => self.look(look, call.earlier.as_deref()),
             Op::Supposing(verdicts, look) => self.suppose(verdicts, look),
@@ -130,11 +135,11 @@ impl View<'_> {
         Ok(match look {
             Look::Stat | Look::StatBefore(_) => Outcome::Attrs(shown(self.attrs()?)),
             Look::Read(bytes) => Outcome::Bytes(self.read(bytes.clone())?),
-            Look::Lookup(name) => Outcome::Entry(self.entry(name)?),
+            Look::Lookup(name) => Outcome::Entry(self.search(name)?),
             Look::List(after) => Outcome::Entries(self.list(*after)?),
             Look::Parent => Outcome::Parent(self.parent()?),
             Look::Target => Outcome::Bytes(self.item(&Family::Target.key(&[]))?.ok_or(Error::Invalid)?),
-            Look::Xattr(name) => Outcome::Bytes(self.item(&Family::Xattr.key(name))?.ok_or(Error::NoXattr)?),
+            Look::Xattr(name) => Outcome::Bytes(self.xattr(name)?),
             Look::Xattrs => Outcome::Names(self.xattr_names()?),
             Look::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
             Look::Turn(bid) => self.wait_for_turn(*bid)?,
@@ -182,6 +187,16 @@ impl View<'_> {
         }
         self.wait_for_intents(None, |_| true)?;
         Err(Error::Gone(self.inode).into())
+    }
+
+    /// The caller and this inode's permissions, ready to be checked.
+    fn permission(&self) -> Step<Check<'_>> {
+        self.wait_for_shown_permissions()?;
+        Ok(Check { caller: &self.identity, file: Permissions::of(self.inode, &self.attrs()?) })
+    }
+
+    fn wait_for_shown_permissions(&self) -> Step<()> {
+        self.wait_for_intents(None, |edit| *edit == Edit::HidePermissions)
     }
 
     fn check_room(&self) -> Step<()> {
@@ -253,10 +268,19 @@ pub(crate) fn stat(head: &Head) -> Option<Attrs> {
 }
 
 /// What a lookup finds under `key`, unless it has to wait or fails.
-pub(crate) fn lookup(cache: &Cache, name: &Name, key: &Key) -> Option<Option<Entry>> {
+pub(crate) fn lookup(
+    dir: InodeId,
+    cache: &Cache,
+    caller: &Identity,
+    name: &Name,
+    key: &Key,
+) -> Option<Option<Entry>> {
     let mut edits = cache.head.intents.iter().flat_map(|intent| &intent.edits);
-    let hidden = edits.any(|edit| matches!(edit, Edit::Name { name: edited, .. } if edited == name));
-    let plain = matches!(cache.head.life, Life::Alive(Attrs { kind: Kind::Directory, .. }))
+    let hidden = edits.any(|edit| {
+        *edit == Edit::HidePermissions || matches!(edit, Edit::Name { name: edited, .. } if edited == name)
+    });
+    let Life::Alive(attrs @ Attrs { kind: Kind::Directory, .. }) = &cache.head.life else { return None };
+    let plain = Check { caller, file: Permissions::of(dir, attrs) }.access(Rights::EXECUTE).is_ok()
         && name.len() <= NAME_BYTES_MAX;
     cache.item(key).filter(|_| plain && !hidden).map(|value| wire::decode(value?).ok())
 }

@@ -9,6 +9,7 @@ use sixfold_proto::op::{Listed, Look, Outcome};
 use sixfold_proto::{Error, InodeId, OpId, WallTime, wire};
 
 use super::{Step, Stop, View};
+use crate::permission::{Rights, inherited_group};
 
 /// A directory up to this size is fetched whole, so that every failed lookup in it is free.
 const SMALL_DIRECTORY: u64 = 500;
@@ -38,7 +39,14 @@ fn conflict(a: &Edit, b: &Edit) -> bool {
 
 /// Whether an edit leaves alone all that programs can see.
 fn changes_nothing(edit: &Edit) -> bool {
-    matches!(edit, Edit::Bid(_) | Edit::HeedBids(_) | Edit::Vote { .. })
+    matches!(
+        edit,
+        Edit::Bid(_)
+            | Edit::HeedBids(_)
+            | Edit::Vote { .. }
+            | Edit::OwnerRequired
+            | Edit::RequireInheritedGroup(_)
+    )
 }
 
 fn subdirectories(entry: &Option<Entry>) -> u32 {
@@ -46,7 +54,13 @@ fn subdirectories(entry: &Option<Entry>) -> u32 {
 }
 
 impl View<'_> {
-    pub(super) fn entry(&mut self, name: &Name) -> Step<Option<Entry>> {
+    pub(super) fn search(&mut self, name: &Name) -> Step<Option<Entry>> {
+        self.directory()?;
+        self.permission()?.access(Rights::EXECUTE)?;
+        self.entry(name)
+    }
+
+    fn entry(&mut self, name: &Name) -> Step<Option<Entry>> {
         if name.len() > NAME_BYTES_MAX {
             return Err(Error::NameTooLong.into());
         }
@@ -133,7 +147,8 @@ impl View<'_> {
         }
         let ctime = if let Life::Alive(attrs) = self.cache.head.life { attrs.ctime } else { WallTime(0) };
         let wall = verdicts.iter().map(|(tx, _)| tx.time).fold(ctime, WallTime::max);
-        let mut view = View { wall, cache: &mut self.cache.clone(), draft: None, wants: Vec::new(), ..*self };
+        let (identity, cache) = (self.identity.clone(), &mut self.cache.clone());
+        let mut view = View { wall, identity, cache, draft: None, wants: Vec::new(), ..*self };
         verdicts.iter().for_each(|&(tx, committed)| _ = view.resolve(tx, committed));
         let step = view.look(look, None);
         self.wants.append(&mut view.wants);
@@ -198,7 +213,7 @@ impl View<'_> {
             let is_directory = attrs.kind == Kind::Directory;
             match edit {
                 _ if attrs.links == 0 => return Err(Error::NotFound.into()),
-                Edit::Name { name, from, .. } if self.entry(name)? != *from => return Ok(false),
+                Edit::Name { name, from, .. } if self.search(name)? != *from => return Ok(false),
                 Edit::HeedBids(name) if self.has_bid(name) => return Ok(false),
                 Edit::Link if is_directory => return Err(Error::NotPermitted.into()),
                 Edit::Link if attrs.links >= LINKS_MAX => return Err(Error::TooManyLinks.into()),
@@ -206,7 +221,34 @@ impl View<'_> {
                 _ => {}
             }
         }
+        // A transaction that has the wrong idea of a name must hear that first, for it may need no change.
+        edits.iter().try_for_each(|edit| self.check_permission(edit, edits))?;
         Ok(true)
+    }
+
+    fn check_permission(&self, edit: &Edit, edits: &[Edit]) -> Step<()> {
+        match edit {
+            Edit::Name { from, to, .. } if from != to => {
+                let check = self.permission()?;
+                check.access(Rights::WRITE | Rights::EXECUTE)?;
+                if from.is_some()
+                    && check.is_restricted_by_sticky_bit()
+                    && !edits.contains(&Edit::OwnerRequired)
+                {
+                    return Err(Error::Sticky(self.inode).into());
+                }
+            }
+            // A move to another parent rewrites the directory's `..`.
+            Edit::Parent(parent) if *parent != self.attrs()?.parent => {
+                self.permission()?.access(Rights::WRITE)?
+            }
+            Edit::RequireOwner => self.permission()?.ownership()?,
+            Edit::RequireInheritedGroup(gid) if *gid != inherited_group(self.permission()?.file) => {
+                return Err(Error::GroupChanged.into());
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn has_bid(&self, name: &Name) -> bool {
@@ -247,7 +289,9 @@ impl View<'_> {
                 _ = self.store_attrs(Attrs { parent: *parent, ..attrs })
             }
             (Edit::Vote { peg, commit }, _) => self.hang(*peg, commit),
-            (Edit::Bid(_) | Edit::HeedBids(_), _) | (_, Life::Unborn | Life::Gone) => {}
+            (Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_), _) => {}
+            (Edit::Bid(_) | Edit::HeedBids(_) | Edit::HidePermissions, _)
+            | (_, Life::Unborn | Life::Gone) => {}
         }
     }
 }
@@ -267,7 +311,17 @@ mod tests {
         let mut cache = Cache::new(Stamp::ZERO, Head { life, intents, ..Head::default() });
         let [first, second] = [WallTime(3), WallTime(4)].map(|wall| {
             let (inode, now, cache, wants) = (InodeId::ROOT, Instant(0), &mut cache, Vec::new());
-            let mut view = View { inode, now, wall, full: false, cache, draft: None, changed: false, wants };
+            let mut view = View {
+                inode,
+                now,
+                wall,
+                identity: Default::default(),
+                full: false,
+                cache,
+                draft: None,
+                changed: false,
+                wants,
+            };
             view.suppose(&[(tx, true)], &Look::Stat).ok()
         });
         assert!(matches!(first, Some(Outcome::Attrs(Attrs { links: 2, .. }))), "{first:?}");

@@ -6,11 +6,17 @@ use sixfold_proto::item::{Family, NAME_BYTES_MAX, Name, XATTR_BYTES_MAX};
 use sixfold_proto::op::Outcome;
 
 use super::{Step, View};
+use crate::Rights;
 
 /// Keeps the list of an inode's names within the 64 KiB that Linux will return.
 const XATTRS_MAX: usize = 255;
 
 impl View<'_> {
+    pub(super) fn xattr(&mut self, name: &Name) -> Step<Bytes> {
+        self.permission()?.xattr(name, Rights::READ)?;
+        Ok(self.item(&Family::Xattr.key(name))?.ok_or(Error::NoXattr)?)
+    }
+
     pub(super) fn xattr_names(&mut self) -> Step<Vec<Name>> {
         Ok(self.items(Family::Xattr.keys(), usize::MAX)?.iter().map(|(key, _)| key.name()).collect())
     }
@@ -22,6 +28,7 @@ impl View<'_> {
         exists: Option<bool>,
     ) -> Step<Outcome> {
         let attrs = self.attrs()?;
+        self.permission()?.xattr(name, Rights::WRITE)?;
         if name.len() > NAME_BYTES_MAX {
             return Err(Error::NameTooLong.into());
         }

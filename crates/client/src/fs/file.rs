@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use sixfold_proto::head::Attrs;
+use sixfold_proto::identity::Permissions;
 use sixfold_proto::item::Name;
 use sixfold_proto::message::Space;
 use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, Update};
@@ -12,6 +13,7 @@ use sixfold_proto::{DATA_CELLS, Error, IO_BYTES_MAX, InodeId, Result, SetId};
 use super::names::nothing_changed;
 use super::take;
 use crate::Client;
+use crate::permission::{Check, Rights};
 
 /// While this lives, its inode outlives its last name, and this client's file locks on it stand.
 pub struct Open {
@@ -52,6 +54,13 @@ impl Client {
         take!(result?, Attrs)
     }
 
+    /// Whether the caller has these rights to an inode now, as `open` must know. It changes nothing, so the
+    /// rule can be applied here to the permissions that the holder of the lock has just given.
+    pub async fn check_access(&self, inode: InodeId, rights: Rights) -> Result<()> {
+        let file = Permissions::of(inode, &self.glance(inode).await?);
+        Check { caller: self.identity(), file }.access(rights)
+    }
+
     /// Up to [`IO_BYTES_MAX`] bytes of one version of a file. Fewer than `length` means that it ends there.
     pub async fn read(&self, inode: InodeId, offset: u64, length: usize) -> Result<Bytes> {
         if length > IO_BYTES_MAX {
@@ -83,7 +92,14 @@ impl Client {
             let update = Update::SetAttrs(SetAttrs { permits_ended, ..set });
             match self.update_under_file_locks(inode, update).await? {
                 Outcome::Permits(given) => permits_ended = given,
-                outcome => return take!(outcome, Attrs),
+                outcome => {
+                    if inode.is_directory() && set.changes_permissions() {
+                        // This waits for the transactions that the old permissions let through. If it fails, the
+                        // change has still been made, and stays hidden until they are resolved.
+                        _ = self.stat(inode).await;
+                    }
+                    return take!(outcome, Attrs);
+                }
             }
             self.clear_side_lock(inode).await.map_err(nothing_changed)?;
         }

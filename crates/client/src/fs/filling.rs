@@ -47,7 +47,7 @@ fn are_alike(one: Attrs, other: Attrs) -> bool {
 impl Client {
     /// Readies a create that is likely to follow at once, whatever its name. If none does, nothing changes.
     pub async fn expect_create(&self, dir: InodeId, new: &NewInode) {
-        if let Ok(attrs) = self.newborn_attrs(dir, new).await {
+        if let Ok((attrs, _)) = self.newborn_attrs(dir, new).await {
             self.expect_birth(attrs).await;
         }
     }

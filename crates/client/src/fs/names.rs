@@ -5,6 +5,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::future::{maybe_done, poll_immediate};
 use sixfold_proto::head::{Attrs, Edit, Kind};
+use sixfold_proto::identity::Permissions;
 use sixfold_proto::item::{Entry, Name};
 use sixfold_proto::message::Mode;
 use sixfold_proto::op::{Listed, Look, Update};
@@ -13,11 +14,11 @@ use sixfold_proto::{Error, InodeId, Result, SetId};
 use super::take;
 use super::transaction::Transaction;
 use crate::apply::shown;
+use crate::permission::{Check, inherited_group};
 use crate::{Client, Locking};
 
 /// Inode numbers that a client reserves at a time.
 const BLOCK: u64 = 1 << 20;
-const SET_GID: u16 = 0o2000;
 const TARGET_BYTES_MAX: usize = 4095;
 
 /// What to create.
@@ -107,8 +108,8 @@ impl Client {
         if new.target.len() > TARGET_BYTES_MAX {
             return Err(Error::NameTooLong);
         }
-        let attrs = self.newborn_attrs(dir, &new).await?;
-        let NewInode { kind, target, .. } = new;
+        let (mut attrs, mut group) = self.newborn_attrs(dir, &new).await?;
+        let NewInode { kind, ref target, .. } = new;
         let (began, mut ready) = (self.now(), self.begin_birth(attrs).await);
         loop {
             let mut transaction = Transaction::default();
@@ -122,6 +123,7 @@ impl Client {
             transaction.edit(inode, Edit::Birth { attrs, target: target.clone() });
             transaction
                 .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(Entry { inode, kind }) });
+            transaction.edit(dir, Edit::RequireInheritedGroup(group));
             match self.transact(&transaction).await {
                 Ok(true) => {
                     self.note_birth(attrs, began);
@@ -130,21 +132,19 @@ impl Client {
                 Ok(false) => return Err(Error::Exists),
                 // We were slow, and somebody tidied the newborn away.
                 Err(Error::Gone(gone)) if gone == inode => {}
+                Err(Error::GroupChanged) => (attrs, group) = self.newborn_attrs(dir, &new).await?,
                 Err(error) => return Err(not_found_if_gone(error)),
             }
         }
     }
 
-    pub(super) async fn newborn_attrs(&self, dir: InodeId, new: &NewInode) -> Result<Attrs> {
-        let parent = self.glance(dir).await.map_err(not_found_if_gone)?;
+    /// The attributes of a new inode, and the group that its directory handed down for them, if any.
+    pub(super) async fn newborn_attrs(&self, dir: InodeId, new: &NewInode) -> Result<(Attrs, Option<u32>)> {
+        let parent = Permissions::of(dir, &self.glance(dir).await.map_err(not_found_if_gone)?);
         let NewInode { kind, mode, uid, gid, device, ref target } = *new;
         let born = Attrs::new(kind, mode & 0o7777, self.engine().shared.clock.wall());
-        let mut attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };
-        if parent.mode & SET_GID != 0 {
-            attrs.gid = parent.gid;
-            attrs.mode |= if kind == Kind::Directory { SET_GID } else { 0 };
-        }
-        Ok(attrs)
+        let attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };
+        Ok((Check { caller: self.identity(), file: parent }.inherit(attrs)?, inherited_group(parent)))
     }
 
     /// Gives a file another name, and returns its attributes.
@@ -249,8 +249,11 @@ pub(super) fn check_kind(entry: Entry, directory: bool) -> Result<()> {
 
 /// Whether a transaction can have met this error only because a name has changed since it looked.
 pub(super) fn may_be_outdated(error: &Error) -> bool {
-    use Error::{Exists, Gone, Invalid, IsDirectory, NotDirectory, NotEmpty, NotFound};
-    matches!(error, NotFound | Exists | NotDirectory | IsDirectory | NotEmpty | Invalid | Gone(_))
+    use Error::{Denied, Exists, Gone, Invalid, IsDirectory, NotDirectory, NotEmpty, NotFound, NotPermitted};
+    matches!(
+        error,
+        NotFound | Exists | NotDirectory | IsDirectory | NotEmpty | Invalid | Gone(_) | Denied | NotPermitted
+    )
 }
 
 /// To a program, a deleted directory simply has no names in it.

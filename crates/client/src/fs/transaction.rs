@@ -9,6 +9,7 @@
 //!
 //! Where there are two directories, the first try puts their [`vote`](super::vote) in the place of the commit.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use futures::future::{join, join_all, try_join_all};
@@ -31,7 +32,7 @@ enum Rank {
     Directory,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Transaction {
     edits: BTreeMap<(Rank, InodeId), Vec<Edit>>,
     /// Directories that get a new parent, and that parent.
@@ -55,6 +56,18 @@ impl Transaction {
             _ => Rank::File,
         };
         self.edits.entry((rank, inode)).or_default().push(edit);
+    }
+
+    /// Has each inode that loses a name in the sticky directory `dir` check that the caller owns it.
+    fn require_owners(&mut self, dir: InodeId) {
+        for edit in self.edits_of(dir) {
+            if let Edit::Name { from: Some(entry), .. } = edit {
+                self.edit(entry.inode, Edit::RequireOwner);
+            }
+        }
+        self.edit(dir, Edit::OwnerRequired);
+        // The intent of a head start lacks the new edit.
+        self.head_start = None;
     }
 
     /// Notes that a directory gets another name. Only a new parent can make a loop.
@@ -81,7 +94,20 @@ impl Transaction {
 
 impl Client {
     /// Makes all the edits or none. Returns false if a name no longer leads where they expect.
+    ///
+    /// A sticky directory cannot see who owns its files, so it refuses until they are asked too. Only then do
+    /// they get that edit, for a file that is merely renamed otherwise takes no part.
     pub(super) async fn transact(&self, transaction: &Transaction) -> Result<bool> {
+        let mut transaction = Cow::Borrowed(transaction);
+        loop {
+            match self.transact_as_given(&transaction).await {
+                Err(Error::Sticky(dir)) => transaction.to_mut().require_owners(dir),
+                result => return result,
+            }
+        }
+    }
+
+    async fn transact_as_given(&self, transaction: &Transaction) -> Result<bool> {
         let mut tries = 0;
         loop {
             tries += 1;

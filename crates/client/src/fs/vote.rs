@@ -36,8 +36,9 @@ impl Voters {
 impl Client {
     /// Takes a peg in each directory, if two can vote on this transaction.
     pub(super) fn find_voters(&self, transaction: &Transaction) -> Option<Voters> {
-        let only_names =
-            |edits: &[Edit]| edits.iter().all(|it| matches!(it, Edit::Name { .. } | Edit::HeedBids(_)));
+        let only_names = |edits: &[Edit]| {
+            edits.iter().all(|it| matches!(it, Edit::Name { .. } | Edit::HeedBids(_) | Edit::OwnerRequired))
+        };
         let directories = transaction.parts().filter(|(_, edits)| only_names(edits)).map(|(dir, _)| dir);
         let directories: [InodeId; 2] = Vec::from_iter(directories).try_into().ok()?;
         let may_vote = {

@@ -174,6 +174,7 @@ impl Inode {
                 serial,
                 id: call.id,
                 op: call.op.clone(),
+                identity: call.identity.clone(),
                 in_doubt: call.in_doubt,
                 confirmed,
                 start_by,

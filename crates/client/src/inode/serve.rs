@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use sixfold_proto::head::Life;
+use sixfold_proto::identity::Identity;
 use sixfold_proto::item::Key;
 use sixfold_proto::message::{Mode, Relayed};
 use sixfold_proto::op::{Look, Op, Outcome};
@@ -43,12 +44,12 @@ impl Inode {
     }
 
     /// Answers a look on the spot, if the cache can. Most looks are such, and need never become calls.
-    pub(crate) fn look_at_once(&mut self, cx: &Context, look: &Look) -> Option<Outcome> {
+    pub(crate) fn look_at_once(&mut self, cx: &Context, look: &Look, identity: &Identity) -> Option<Outcome> {
         let tenure = self.tenure.as_mut()?;
         tenure.drop_dead_seats(cx);
         // A recalled holder's turn is only for the calls that it has already.
         let is_calm = cx.config.locking != Locking::PerOp && !tenure.is_recalled();
-        (is_calm && self.is_readable(cx)).then(|| self.look_ahead_of_records(cx, look))?
+        (is_calm && self.is_readable(cx)).then(|| self.look_ahead_of_records(cx, look, identity))?
     }
 
     fn is_readable(&self, cx: &Context) -> bool {
@@ -63,7 +64,7 @@ impl Inode {
         for _ in 0..self.queue.len() {
             let Some(call) = self.queue.pop_front() else { break };
             let outcome = match &call.op {
-                Op::Look(look) => self.look_ahead_of_records(cx, look),
+                Op::Look(look) => self.look_ahead_of_records(cx, look, &call.identity),
                 _ => None,
             };
             match outcome {
@@ -73,13 +74,17 @@ impl Inode {
         }
     }
 
-    fn look_ahead_of_records(&self, cx: &Context, look: &Look) -> Option<Outcome> {
+    fn look_ahead_of_records(&self, cx: &Context, look: &Look, identity: &Identity) -> Option<Outcome> {
         match look {
             Look::Stat if self.pipeline.is_empty() => apply::stat(&self.cache.head).map(Outcome::Attrs),
             Look::Stat => self.pipeline.stat_before_flights(cx.now).map(Outcome::Attrs),
             Look::Lookup(name) => {
+                // A `chmod` that is not saved yet may still be dropped, so it must not let anybody in.
+                if self.cache.permissions_changed_after.is_some_and(|stamp| stamp >= self.pipeline.saved()) {
+                    return None;
+                }
                 let key = Key::entry(name);
-                apply::lookup(&self.cache, name, &key)
+                apply::lookup(self.id, &self.cache, identity, name, &key)
                     .filter(|_| !self.pipeline.changes(&key))
                     .map(Outcome::Entry)
             }
@@ -105,8 +110,17 @@ impl Inode {
             None => (None, Vec::new(), cx.now),
         };
         let (cache, draft) = (&mut self.cache, None);
-        let mut view =
-            View { inode, now: cx.now, wall: cx.wall, full, cache, draft, changed: false, wants: Vec::new() };
+        let mut view = View {
+            inode,
+            now: cx.now,
+            wall: cx.wall,
+            full,
+            cache,
+            draft,
+            changed: false,
+            wants: Vec::new(),
+            identity: Identity::default(),
+        };
         let (mut results, mut count, mut bytes) = (Vec::new(), 0, 0);
         // Whether any change but those of the riders, which can wait, needs a record now.
         let mut urgent = false;

@@ -66,7 +66,8 @@ mod tests {
         let (mut relays, id) = (Relays::default(), OpId { time: WallTime(1), client: ClientId(1) });
         for serial in [1, 2] {
             let (op, confirmed, start_by) = (Op::Update(Update::Hold, Vec::new()), WallTime(0), Instant(0));
-            let relay = Relay { serial, id, op, in_doubt: false, confirmed, start_by };
+            let relay =
+                Relay { serial, id, op, identity: Default::default(), in_doubt: false, confirmed, start_by };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             relays.note_sent(InodeId::ROOT, &relay, sent, deadline);
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use sixfold_client::Write;
 use sixfold_proto::head::Attrs;
-use sixfold_proto::message::Space;
+use sixfold_proto::message::Capacity;
 use sixfold_proto::op::{Allocate, SetAttrs};
 use sixfold_proto::{IO_BYTES_MAX, InodeId};
 
@@ -91,7 +91,7 @@ impl Mount {
         Ok(self.client.read_link(inode).await?)
     }
 
-    pub(crate) async fn space(self: Arc<Self>) -> Result<Space> {
+    pub(crate) async fn space(self: Arc<Self>) -> Result<Capacity> {
         Ok(self.client.space().await?)
     }
 

@@ -11,7 +11,7 @@ use fuser::{
 };
 use sixfold_proto::head::FileLock;
 use sixfold_proto::item::NAME_BYTES_MAX;
-use sixfold_proto::message::Space;
+use sixfold_proto::message::Capacity;
 use sixfold_proto::op::Listed;
 use sixfold_proto::{FILE_BYTES_MAX, STRIPE};
 
@@ -77,10 +77,20 @@ reply!(ReplyLock, |reply, conflict: Option<FileLock>| match conflict {
     None => reply.locked(0, 0, LockType::Unlock, 0),
 });
 
-reply!(ReplyStatfs, |reply, space: Space| {
-    // Nothing limits the number of files but the room for them.
+reply!(ReplyStatfs, |reply, space: Capacity| {
     let (total, free) = (space.total_bytes / STRIPE as u64, space.free_bytes / STRIPE as u64);
-    reply.statfs(total, free, free, total, free, STRIPE as u32, NAME_BYTES_MAX as u32, STRIPE as u32)
+    // Only room limits the number of files, so each free stripe counts as a free inode. `df -i` shows the
+    // difference of the two as the inodes in use.
+    reply.statfs(
+        total,
+        free,
+        free,
+        space.files + free,
+        free,
+        STRIPE as u32,
+        NAME_BYTES_MAX as u32,
+        STRIPE as u32,
+    )
 });
 
 reply!(ReplyDirectory, |mut reply, lines: Vec<Listed>| {

@@ -253,6 +253,17 @@ pub struct Space {
     pub free_bytes: u64,
 }
 
+/// What a whole volume holds, and has room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Capacity {
+    /// The bytes of files that it can hold in all.
+    pub total_bytes: u64,
+    /// What is left of those.
+    pub free_bytes: u64,
+    /// The files and directories that exist, including those that are open and have no name.
+    pub files: u64,
+}
+
 /// From a server to a client, about one inode. A server reports only what it has synced.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum InodeReply {

@@ -104,6 +104,8 @@ pub struct Health {
     pub repaired_bytes: u64,
     /// Inodes that it stores.
     pub inodes: u64,
+    /// The files and directories among those, without the top directory. Tombstones are not counted.
+    pub files: u64,
     /// Clients connected to it.
     pub sessions: u64,
     /// The room on its disk.

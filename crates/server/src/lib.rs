@@ -72,6 +72,8 @@ pub struct Stats {
     pub ghosts_erased: u64,
     /// Things done on behalf of clients that had gone.
     pub chores: u64,
+    /// Times that an inode was looked at for a chore, or a tombstone to be erased.
+    pub chore_looks: u64,
     /// How long requests for a lock waited for their grants.
     #[serde(skip)]
     pub lock_waits: Histogram,

@@ -110,7 +110,8 @@ impl Core {
             behind: self.backlog.size(),
             repaired_inodes: self.stats.repaired_inodes,
             repaired_bytes: self.stats.repaired_bytes,
-            inodes: self.store.stats().inodes,
+            inodes: self.store.stats().held.inodes,
+            files: self.store.stats().held.files,
             sessions: self.sessions.count_open() as u64,
             space: self.store.space(),
         }

@@ -3,7 +3,7 @@
 //! A broken connection frees nothing, because the client may not know of it and still trust its cache.
 //! Its grants go when its lease has run out, or when it shows by a new session that it does know.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -28,6 +28,8 @@ fn outlasting(lease: Duration) -> Duration {
 pub(crate) struct Sessions {
     by_link: BTreeMap<LinkId, Session>,
     pins: BTreeSet<(InodeId, LinkId)>,
+    /// Inodes on which a pin that [`Sessions::await_close`] relied on has ended.
+    pub(crate) unpinned: VecDeque<InodeId>,
     pub(crate) evicted: BTreeSet<ClientId>,
     /// Shared with the combiner, which takes relays only from these.
     pub(crate) guests: Guests,
@@ -44,6 +46,8 @@ pub(crate) struct Session {
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
     pinned: FxHashSet<InodeId>,
+    /// Those of its pins whose end the chores wait for.
+    awaited: BTreeSet<InodeId>,
     /// Its last report, and when that came.
     pub(crate) usage: Option<(Instant, Box<Usage>)>,
 }
@@ -86,6 +90,7 @@ impl Sessions {
         }
         for inode in remove {
             session.pinned.remove(&inode);
+            self.unpinned.extend(session.awaited.take(&inode));
             self.pins.remove(&(inode, link));
         }
     }
@@ -93,6 +98,26 @@ impl Sessions {
     pub(crate) fn is_pinned(&self, inode: InodeId, now: Instant) -> bool {
         let mut links = self.pins.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX)));
         links.any(|(_, link)| now - self.by_link[link].pinged_at < PIN_LEASE)
+    }
+
+    /// If the inode is open, and by each of `lockers` at least, has it put in `unpinned` when a client closes it or
+    /// falls silent. Otherwise nothing would tell when its chores fall due, and this returns false.
+    pub(crate) fn await_close(&mut self, inode: InodeId, lockers: &BTreeSet<ClientId>, now: Instant) -> bool {
+        let links = self.pins.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX))).map(|(_, link)| *link);
+        let links: Vec<LinkId> =
+            links.filter(|link| now - self.by_link[link].pinged_at < PIN_LEASE).collect();
+        let openers: BTreeSet<ClientId> = links.iter().map(|link| self.by_link[link].hello.client).collect();
+        let is_open = !openers.is_empty() && lockers.is_subset(&openers);
+        for link in links.into_iter().filter(|_| is_open) {
+            self.by_link.entry(link).and_modify(|session| _ = session.awaited.insert(inode));
+        }
+        is_open
+    }
+
+    /// None of the session's pins counts any more.
+    fn report_awaited(&mut self, link: LinkId) {
+        let awaited = self.by_link.get_mut(&link).map(|session| std::mem::take(&mut session.awaited));
+        self.unpinned.extend(awaited.unwrap_or_default());
     }
 
     pub(crate) fn is_present(&self, client: ClientId, now: Instant) -> bool {
@@ -118,7 +143,7 @@ impl Core {
             self.close(earlier);
             self.release_all(earlier);
         }
-        let (inodes, pinned, usage) = Default::default();
+        let (inodes, pinned, awaited, usage) = Default::default();
         self.sessions.by_link.insert(
             link,
             Session {
@@ -128,6 +153,7 @@ impl Core {
                 expires_at: self.now,
                 inodes,
                 pinned,
+                awaited,
                 usage,
             },
         );
@@ -212,6 +238,9 @@ impl Core {
         for link in self.sessions.links(|session| session.state == State::Waiting) {
             self.welcome_if_ready(link);
         }
+        for link in self.sessions.links(|session| now - session.pinged_at >= PIN_LEASE) {
+            self.sessions.report_awaited(link);
+        }
         let silence_max =
             |session: &Session| if session.state == State::Closed { PIN_LEASE } else { SILENCE_MAX };
         for link in self.sessions.links(|session| now - session.pinged_at >= silence_max(session)) {
@@ -243,6 +272,7 @@ impl Core {
 
     fn forget(&mut self, link: LinkId) {
         self.release_all(link);
+        self.sessions.report_awaited(link);
         for inode in self.sessions.by_link.remove(&link).map(|session| session.pinned).unwrap_or_default() {
             self.sessions.pins.remove(&(inode, link));
         }

@@ -13,6 +13,8 @@ mod dice;
 mod fault;
 mod history;
 mod ink;
+#[cfg(test)]
+mod outage;
 mod plan;
 mod run;
 mod tally;

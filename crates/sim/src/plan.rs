@@ -51,6 +51,8 @@ pub(crate) enum Scenario {
     LostServer,
     /// The same, and meanwhile a connection to another server dies.
     LostServerAndConnection,
+    /// One server is lost, and stays away until the others have tidied up after every client.
+    LongOutage,
     /// One client is lost in the middle of a write.
     LostHolder,
     /// Two servers of a set are lost in the middle of a write, and perhaps the writer too.
@@ -68,6 +70,9 @@ impl Plan {
         let mut plan = Self::draw_plain(rng);
         if plan.scenario == Scenario::LostServer && dice.one_in(4) {
             plan.sequel = Some(Scenario::LostServerAndConnection);
+        }
+        if plan.scenario == Scenario::LostServer && plan.sequel.is_none() && dice.fork().bool() {
+            plan.sequel = Some(Scenario::LongOutage);
         }
         if nests {
             plan.shared_files = plan.shared_files.max(2);
@@ -177,7 +182,7 @@ impl Scenario {
     /// What a client is owed, unless it is itself the one that is lost.
     pub(crate) fn service(&self) -> Service {
         match self {
-            Self::Sequential | Self::Calm | Self::LostServer => Service::PROMPT,
+            Self::Sequential | Self::Calm | Self::LostServer | Self::LongOutage => Service::PROMPT,
             Self::LostServerAndConnection => Service::REDIALLED,
             Self::LostHolder => Service::DELAYED,
             Self::LostPair => Service::READ_ONLY,

@@ -39,6 +39,7 @@ const RARE_PATHS: &[&str] = &[
     "server.repairs_bridged",
     "server.revocations",
     "store.checkpoints",
+    "world.long_outages",
 ];
 
 #[test]

@@ -107,7 +107,7 @@ fn read_bulk(driver: &mut Driver) {
 fn fill(folder: &Path, files: u64) {
     let (mut driver, mut times) = (Driver::open(folder), Vec::new());
     driver.data = (0..CELL).map(|at| u8::from(at < 100)).collect();
-    for first in (driver.store.stats().inodes..files).step_by(100) {
+    for first in (driver.store.stats().held.inodes..files).step_by(100) {
         let start = Instant::now();
         (first..first + 100).for_each(|file| driver.write(inode(file), 0, 1));
         times.push(start.elapsed());
@@ -124,7 +124,7 @@ fn fill(folder: &Path, files: u64) {
 /// Opens a filled store, and reads files at random.
 fn open(folder: &Path) {
     let (mut driver, mut times) = (Driver::open(folder), Vec::new());
-    let files = driver.store.stats().inodes;
+    let files = driver.store.stats().held.inodes;
     println!("opened {files} files in {:?}", driver.born.elapsed());
     for file in (0..50_000).map(|_| inode(fastrand::u64(..files))) {
         let start = Instant::now();

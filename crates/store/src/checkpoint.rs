@@ -17,10 +17,11 @@ use crate::error::Result;
 use crate::frame::Start;
 use crate::heap::Pack;
 use crate::layer::{Below, Dead, Delta, Layer};
-use crate::replicas::Changed;
+use crate::replicas::{Changed, Counts};
 use crate::row;
 use crate::span::{Place, Spans, merged};
 use crate::storage::Storage;
+use crate::tombstones::QueueChange;
 
 /// What a restart needs to know of the last checkpoint.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -33,7 +34,9 @@ pub(crate) struct Mark {
     pub heap_end: u64,
     /// Dead blocks that may not have been punched out yet.
     pub freed: Vec<Range<u64>>,
-    pub inodes: u64,
+    pub counts: Counts,
+    /// The numbers of the rows in the queue of tombstones.
+    pub queued_tombstones: Range<u64>,
     /// The key at which the scrub goes on.
     pub scrub_cursor: Vec<u8>,
 }
@@ -42,6 +45,7 @@ pub(crate) struct Checkpoint {
     pub layer: Arc<Layer>,
     /// One for each of the layer's deltas.
     pub changed: Vec<Changed>,
+    pub tombstones: QueueChange,
     /// Where the layer's cells go.
     pub room: Range<u64>,
     pub mark: Mark,
@@ -62,10 +66,11 @@ impl Checkpoint {
             dead: self.layer.dead.clone(),
         };
         for ((&inode, delta), changed) in self.layer.deltas.iter().zip(&self.changed) {
-            writes.add_inode(inode, changed, delta.below);
+            writes.add_inode(inode, changed);
             writes.add_items(inode, delta)?;
             writes.add_spans(inode, delta)?;
         }
+        writes.change_queue(&self.tombstones);
         writes.dead.push(writes.pack.addresses.end..self.room.end);
         self.freed = writes.count_dead()?;
         self.written_bytes = writes.pack.bytes();
@@ -94,10 +99,28 @@ impl Writes<'_> {
         self.batch.insert(key, value.map(|value| wire::encode(&value).into()));
     }
 
-    fn add_inode(&mut self, inode: InodeId, Changed { state, bucket_digest }: &Changed, below: Below) {
-        self.set(row::inode(inode), state.exists.then(|| (inode, state.without_bulk_cells())));
-        if state.is_unsettled() || below != Below::Nothing {
-            self.set(row::unsettled(inode), state.is_unsettled().then_some((inode, state.has_bulk())));
+    fn change_queue(&mut self, QueueChange { removed, added, .. }: &QueueChange) {
+        self.batch.extend(removed.clone().map(|number| (row::queued_tombstones(number), None)));
+        added.iter().for_each(|(number, inodes)| self.set(row::queued_tombstones(*number), Some(inodes)));
+    }
+
+    fn add_inode(&mut self, inode: InodeId, Changed { state, filed, bucket_digest }: &Changed) {
+        let filing = state.filing();
+        for (key, had, has) in [
+            (row::inode(inode), filed.inode, filing.inode),
+            (row::tombstone(inode), filed.tombstone, filing.tombstone),
+        ] {
+            if had || has {
+                self.set(key, has.then(|| (inode, state.without_bulk_cells())));
+            }
+        }
+        for (key, had, has) in [
+            (row::unsettled(inode), filed.unsettled, filing.unsettled),
+            (row::bulk(inode), filed.bulk, filing.bulk),
+        ] {
+            if had != has {
+                self.set(key, has.then_some(inode));
+            }
         }
         self.set(row::digest(bucket_of(inode)), Some((bucket_of(inode), bucket_digest)));
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sixfold_proto::head::Head;
+use sixfold_proto::head::{Head, Life};
 use sixfold_proto::item::Key;
 use sixfold_proto::record::{Fragment, Record, Standing};
 use sixfold_proto::runs::Cells;
@@ -68,6 +68,11 @@ impl Replica {
     /// Whether this is the saved version, or that of a pending or shelved record.
     pub fn holds(&self, stamp: Stamp) -> bool {
         self.records_through(stamp).is_some()
+    }
+
+    /// Whether this is a whole copy of an inode that has been deleted.
+    pub fn is_tombstone(&self) -> bool {
+        self.head.life == Life::Gone && !self.standing.partial
     }
 
     /// The pending record, if that is a barrier and nothing follows it.

@@ -28,6 +28,7 @@ mod span;
 mod state;
 mod storage;
 mod store;
+mod tombstones;
 mod view;
 
 pub use disk::{Batch, Cache, Disk, FileName, FolderDisk, MemoryDisk, Scan, Snapshot, Table};
@@ -38,4 +39,6 @@ pub use job::{Done, Job};
 pub use log::Position;
 pub use options::Options;
 pub use read::Read;
+pub use replicas::Counts;
 pub use store::{Stats, Store};
+pub use tombstones::TombstoneBatch;

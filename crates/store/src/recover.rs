@@ -3,6 +3,7 @@
 //! Damage never keeps a store from opening. The protocol allows for a server with an old or empty disk,
 //! so a damaged log ends where the damage is, and a damaged table means starting empty.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -84,7 +85,7 @@ impl Recovered {
             _ => None,
         });
         let mut recovered = Self {
-            replicas: Replicas::open(storage.clone(), mark.inodes, options.cached_replicas)?,
+            replicas: Replicas::open(storage.clone(), &mark, options.cached_replicas)?,
             layer: Layer::default(),
             heap_end: segments_end.fold(mark.heap_end, u64::max),
             log_start: replay.next,
@@ -92,8 +93,8 @@ impl Recovered {
             storage,
             mark,
         };
-        // A large deletion may have left millions of tombstones, so not every unsettled inode is loaded.
-        let mut with_bulk = recovered.replicas.load_unsettled()?;
+        let with_bulk = recovered.storage.values::<InodeId>(row::all(row::Kind::Bulk));
+        let mut with_bulk = with_bulk.collect::<Result<BTreeSet<_>>>()?;
         recovered.replay(&replay.entries)?;
         // The log may name cells that the last process wrote and did not live to sync.
         let recent = FileName::Segment(recovered.mark.heap_end / SEGMENT);

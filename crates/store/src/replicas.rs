@@ -2,18 +2,22 @@
 //!
 //! An inode that is not in memory is exactly as the table has it, and has no records with bulk cells.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use sixfold_proto::InodeId;
+use sixfold_proto::head::Life;
 use sixfold_proto::query::{BUCKETS, bucket_of};
 use sixfold_proto::record::Standing;
 
+use crate::checkpoint::Mark;
 use crate::error::Result;
 use crate::row;
-use crate::state::State;
+use crate::state::{Filing, State};
 use crate::storage::Storage;
+use crate::tombstones::TombstoneQueue;
 
 /// For each inode that comes into the cache, this many are looked at.
 const THIN_STEP: usize = 8;
@@ -28,8 +32,39 @@ pub(crate) struct Replicas {
     begun: u64,
     finished: u64,
     pub digests: Vec<u64>,
-    pub unsettled: BTreeSet<InodeId>,
-    pub count: u64,
+    /// The inodes that were unsettled before a change or after it, each with whether it is now.
+    pub news: BTreeMap<InodeId, bool>,
+    pub tombstones: TombstoneQueue,
+    pub counts: Counts,
+}
+
+/// How many inodes a store holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// All of which it has any trace.
+    pub inodes: u64,
+    /// Those that have been created and not deleted. The two that exist from the start are left out.
+    pub files: u64,
+    /// Those that are deleted, and not yet erased.
+    pub tombstones: u64,
+}
+
+impl Counts {
+    fn of(inode: InodeId, state: &State) -> Self {
+        let is_file = matches!(state.replica.head.life, Life::Alive(_))
+            && ![InodeId::ROOT, InodeId::VOLUME].contains(&inode);
+        Self {
+            inodes: state.exists.into(),
+            files: is_file.into(),
+            tombstones: state.replica.is_tombstone().into(),
+        }
+    }
+
+    fn replace(&mut self, old: Self, new: Self) {
+        self.inodes = self.inodes + new.inodes - old.inodes;
+        self.files = self.files + new.files - old.files;
+        self.tombstones = self.tombstones + new.tombstones - old.tombstones;
+    }
 }
 
 struct Cached {
@@ -37,18 +72,22 @@ struct Cached {
     state: Arc<State>,
     /// The table has the state once this many checkpoints have finished.
     due: u64,
+    /// The rows that the table has, once the last checkpoint that began has finished.
+    filed: Filing,
     used: bool,
 }
 
 /// An inode as a checkpoint is to write it.
 pub(crate) struct Changed {
     pub state: Arc<State>,
+    /// The rows that the inode had before.
+    pub filed: Filing,
     pub bucket_digest: u64,
 }
 
 impl Replicas {
-    /// Reads the digests of a table that has `count` inodes.
-    pub(crate) fn open(storage: Arc<Storage>, count: u64, capacity: usize) -> Result<Self> {
+    /// Reads the digests of a table whose last checkpoint left `mark`.
+    pub(crate) fn open(storage: Arc<Storage>, mark: &Mark, capacity: usize) -> Result<Self> {
         let mut digests = vec![0; BUCKETS];
         for row in storage.values::<(u16, u64)>(row::all(row::Kind::Digest)) {
             let (bucket, digest) = row?;
@@ -63,20 +102,10 @@ impl Replicas {
             begun: 0,
             finished: 0,
             digests,
-            unsettled: BTreeSet::new(),
-            count,
+            news: BTreeMap::new(),
+            tombstones: TombstoneQueue::new(mark.queued_tombstones.clone()),
+            counts: mark.counts,
         })
-    }
-
-    /// Reads which inodes are unsettled, and returns those whose records have bulk cells.
-    pub(crate) fn load_unsettled(&mut self) -> Result<BTreeSet<InodeId>> {
-        let mut with_bulk = BTreeSet::new();
-        for row in self.storage.values::<(InodeId, bool)>(row::all(row::Kind::Unsettled)) {
-            let (inode, has_bulk) = row?;
-            self.unsettled.insert(inode);
-            with_bulk.extend(has_bulk.then_some(inode));
-        }
-        Ok(with_bulk)
     }
 
     pub(crate) fn get(&mut self, inode: InodeId) -> Result<&State> {
@@ -89,15 +118,17 @@ impl Replicas {
         let cached = self.load(inode)?;
         cached.due = due;
         let state = Arc::make_mut(&mut cached.state);
-        let (old_digest, existed) = (state.digest(inode), state.exists);
+        let facts = |state: &State| (state.digest(inode), Counts::of(inode, state), state.is_unsettled());
+        let (old_digest, old_counts, was_unsettled) = facts(state);
         change(state);
-        let (digest, exists, unsettled) = (state.digest(inode), state.exists, state.is_unsettled());
+        let (digest, counts, is_unsettled) = facts(state);
         self.digests[usize::from(bucket_of(inode))] ^= old_digest ^ digest;
-        self.count = self.count + u64::from(exists) - u64::from(existed);
-        if unsettled {
-            self.unsettled.insert(inode);
-        } else {
-            self.unsettled.remove(&inode);
+        self.counts.replace(old_counts, counts);
+        if was_unsettled || is_unsettled {
+            self.news.insert(inode, is_unsettled);
+        }
+        if counts.tombstones > old_counts.tombstones {
+            self.tombstones.fresh.insert(inode);
         }
         Ok(())
     }
@@ -127,14 +158,16 @@ impl Replicas {
         self.begun += 1;
         let changed = inodes.map(|inode| {
             let bucket = bucket_of(inode);
-            let state = self.cache[&(bucket, inode)].state.clone();
-            Changed { state, bucket_digest: self.digests[usize::from(bucket)] }
+            let cached = self.cache.get_mut(&(bucket, inode)).expect("a changed inode stays in memory");
+            let filed = std::mem::replace(&mut cached.filed, cached.state.filing());
+            Changed { state: cached.state.clone(), filed, bucket_digest: self.digests[usize::from(bucket)] }
         });
         changed.collect()
     }
 
     pub(crate) fn finish_checkpoint(&mut self) {
         self.finished += 1;
+        self.tombstones.finish_checkpoint();
     }
 
     fn load(&mut self, inode: InodeId) -> Result<&mut Cached> {
@@ -145,9 +178,9 @@ impl Replicas {
         let cached = match self.cache.entry(key) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
             btree_map::Entry::Vacant(entry) => {
-                let row = self.storage.get::<(InodeId, State)>(&row::inode(inode))?;
-                let state = row.map_or_else(|| State::absent(inode), |(_, state)| state);
-                entry.insert(Cached { state: Arc::new(state), due: 0, used: false })
+                let row = read_state(&self.storage, inode, self.counts.tombstones > 0)?;
+                let state = row.unwrap_or_else(|| State::absent(inode));
+                entry.insert(Cached { filed: state.filing(), state: Arc::new(state), due: 0, used: false })
             }
         };
         cached.used = true;
@@ -170,4 +203,13 @@ impl Replicas {
         }
         idle.iter().for_each(|key| drop(self.cache.remove(key)));
     }
+}
+
+/// The state of an inode that is not in memory, whose rows no checkpoint can be changing.
+fn read_state(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Option<State>> {
+    let mut row = storage.get::<(InodeId, State)>(&row::inode(inode))?;
+    if row.is_none() && has_tombstones {
+        row = storage.get(&row::tombstone(inode))?;
+    }
+    Ok(row.map(|(_, state)| state))
 }

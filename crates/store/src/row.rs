@@ -14,7 +14,7 @@ pub(crate) enum Kind {
     Mark = 1,
     /// A bucket: the bucket and its digest.
     Digest,
-    /// An inode that is unsettled: the inode, and whether its records have bulk cells.
+    /// An inode that is unsettled: the inode.
     Unsettled,
     /// A block of the heap that is partly dead: how many of its bytes are.
     Dead,
@@ -24,6 +24,12 @@ pub(crate) enum Kind {
     Item,
     /// An inode and the stripe at which a span ends: the [`Span`](crate::span::Span).
     Span,
+    /// An inode whose pending records have bulk cells, which a restart must check: the inode.
+    Bulk,
+    /// A deleted inode: as for `Inode`. These are apart so that listing a bucket does not read them.
+    Tombstone,
+    /// A place in the [queue of tombstones](crate::tombstones): some inodes.
+    QueuedTombstones,
 }
 
 /// The bytes before an item's key or a span's end.
@@ -47,6 +53,18 @@ pub(crate) fn digest(bucket: u16) -> Vec<u8> {
 
 pub(crate) fn unsettled(inode: InodeId) -> Vec<u8> {
     key(Kind::Unsettled, &inode.0.to_be_bytes(), &[])
+}
+
+pub(crate) fn bulk(inode: InodeId) -> Vec<u8> {
+    key(Kind::Bulk, &inode.0.to_be_bytes(), &[])
+}
+
+pub(crate) fn tombstone(inode: InodeId) -> Vec<u8> {
+    key(Kind::Tombstone, &inode.0.to_be_bytes(), &[])
+}
+
+pub(crate) fn queued_tombstones(number: u64) -> Vec<u8> {
+    key(Kind::QueuedTombstones, &number.to_be_bytes(), &[])
 }
 
 pub(crate) fn dead(block: u64) -> Vec<u8> {

@@ -23,6 +23,15 @@ pub(crate) struct State {
     pub exists: bool,
 }
 
+/// For each [kind of row](crate::row::Kind) that an inode can have, whether it has one.
+#[derive(Clone, Copy)]
+pub(crate) struct Filing {
+    pub inode: bool,
+    pub tombstone: bool,
+    pub unsettled: bool,
+    pub bulk: bool,
+}
+
 impl State {
     pub(crate) fn absent(inode: InodeId) -> Self {
         let (standing, head) = (Standing::default(), Head::initial(inode));
@@ -134,11 +143,22 @@ impl State {
         if self.is_listed() { xxh3_64(words.map(u64::to_le_bytes).as_flattened()) } else { 0 }
     }
 
-    /// Whether a server may have to do something about this inode unasked.
+    /// Whether a server may have to finish something here unasked. Tombstones have a queue of their own.
     pub(crate) fn is_unsettled(&self) -> bool {
         let Replica { standing, head, pending, .. } = &self.replica;
         let undecided = !pending.is_empty() || standing.promised > standing.last.epoch;
-        self.exists && (undecided || standing.partial || head.has_chores())
+        self.exists && !self.replica.is_tombstone() && (undecided || standing.partial || head.has_chores())
+    }
+
+    /// Which rows of the table the state takes.
+    pub(crate) fn filing(&self) -> Filing {
+        let tombstone = self.replica.is_tombstone();
+        Filing {
+            inode: self.exists && !tombstone,
+            tombstone,
+            unsettled: self.is_unsettled(),
+            bulk: self.has_bulk(),
+        }
     }
 
     fn save(&mut self, record: &Record, bulk: Vec<Span>, delta: &mut Delta, dead: &mut Dead) {

@@ -24,7 +24,7 @@ use crate::replicas::Replicas;
 use crate::scrub::Scrubber;
 use crate::storage::Storage;
 use crate::view::View;
-use crate::{Entry, Options, Position, Read, Replica, read};
+use crate::{Counts, Entry, Options, Position, Read, Replica, TombstoneBatch, read, row};
 
 /// A page of extents takes at most this many spans from each layer.
 const PAGE_SPANS: usize = 2048;
@@ -59,9 +59,9 @@ pub struct Store {
 /// What a store holds, and what it has done since it was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Stats {
-    /// Inodes stored, tombstones included.
+    /// The inodes that it holds.
     #[serde(skip)]
-    pub inodes: u64,
+    pub held: Counts,
     /// Entries logged.
     pub entries: u64,
     /// Group commits.
@@ -174,9 +174,31 @@ impl Store {
         self.replicas.inventory(bucket)
     }
 
-    /// In order, the inodes that have pending records, an unused promise or chores, or are partial.
-    pub fn unsettled(&self) -> impl Iterator<Item = InodeId> {
-        self.replicas.unsettled.iter().copied()
+    /// An inode that has changed since it was last returned, and was **unsettled** before the change or after it:
+    /// it had pending records, an unused promise or chores, or was partial. Also says whether it is unsettled now.
+    pub fn poll_unsettled(&mut self) -> Option<(InodeId, bool)> {
+        self.replicas.news.pop_first()
+    }
+
+    /// Whether an inode is unsettled. A tombstone is not.
+    pub fn is_unsettled(&mut self, inode: InodeId) -> Result<bool> {
+        Ok(self.replicas.get(inode)?.is_unsettled())
+    }
+
+    /// In order, the first inodes from `from` on that were unsettled at the last checkpoint. With
+    /// [`poll_unsettled`](Self::poll_unsettled), one pass through these after opening finds every unsettled inode.
+    pub fn unsettled_in_table(&self, from: InodeId, limit: usize) -> Result<Vec<InodeId>> {
+        self.storage.values(row::unsettled(from)..row::all(row::Kind::Unsettled).end).take(limit).collect()
+    }
+
+    /// About `count` of the tombstones that have waited longest. A tombstone joins the queue at a checkpoint.
+    pub fn oldest_tombstones(&self, count: usize) -> Result<TombstoneBatch> {
+        self.replicas.tombstones.oldest(&self.storage, count)
+    }
+
+    /// Takes a batch off the front of the queue, and puts the inodes that are still in the batch at the back.
+    pub fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
+        self.replicas.tombstones.requeue(batch);
     }
 
     /// The room for new data, which leaves out the reserve.
@@ -191,11 +213,7 @@ impl Store {
 
     /// Counts, for operators and tests.
     pub fn stats(&self) -> Stats {
-        Stats {
-            inodes: self.replicas.count,
-            damaged_cells: self.storage.bad_cells.lock().count,
-            ..self.stats
-        }
+        Stats { held: self.replicas.counts, damaged_cells: self.storage.bad_cells.lock().count, ..self.stats }
     }
 
     fn view(&mut self, inode: InodeId, at: Stamp) -> Result<Option<View<'_>>> {

@@ -5,7 +5,7 @@ use futures::future::join_all;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::identity::Permissions;
 use sixfold_proto::item::Name;
-use sixfold_proto::message::Space;
+use sixfold_proto::message::{Capacity, Space};
 use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, Update};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::{DATA_CELLS, Error, IO_BYTES_MAX, InodeId, Result, SetId};
@@ -141,20 +141,26 @@ impl Client {
         self.update(inode, Update::SetXattr { name, value: None, exists: Some(true) }).await.map(drop)
     }
 
-    /// The bytes of files that the volume can hold. A set is as small as its smallest disk.
-    pub async fn space(&self) -> Result<Space> {
+    /// What the volume holds, and has room for. A set is as small as its smallest disk.
+    pub async fn space(&self) -> Result<Capacity> {
         let sets = self.engine().shared.config.sets as u16;
-        let mut volume = Space::default();
+        // No server counts the top directory, which exists without any record.
+        let mut volume = Capacity { files: 1, ..Capacity::default() };
         for set in (0..sets).map(SetId) {
             let answers = join_all(set.servers().map(|server| self.ask(server, Query::Health))).await;
-            let disks = answers.iter().filter_map(|answer| match answer {
-                Ok(Answer::Health(health)) => Some(health.space),
+            let healths = answers.iter().filter_map(|answer| match answer {
+                Ok(Answer::Health(health)) => Some(health),
                 _ => None,
             });
+            let disks = healths.clone().map(|health| health.space);
             let least =
                 |bytes: fn(Space) -> u64| disks.clone().map(bytes).min().unwrap_or(0) * DATA_CELLS as u64;
             volume.total_bytes += least(|disk| disk.total_bytes);
             volume.free_bytes += least(|disk| disk.free_bytes);
+            // A server that is catching up may count too few files or too many, so the median is taken.
+            let mut counts: Vec<u64> = healths.map(|health| health.files).collect();
+            counts.sort_unstable();
+            volume.files += counts.get(counts.len() / 2).unwrap_or(&0);
         }
         Ok(volume)
     }

@@ -3,76 +3,156 @@
 //! An inode is looked at twice, a few seconds apart. A live client is done with its part long before
 //! that, so whatever both looks show has been abandoned. Doing a chore twice, or for a client that is
 //! merely slow, costs time and nothing else.
+//!
+//! The work follows what changes, and not what waits. An inode joins a queue, in the order of its second look, when
+//! the store says that it has become unsettled. If it only waits for a program to close it, as an open file with a
+//! lock or without a name does, it leaves the queue until a pin on it ends. Tombstones never join: they are for
+//! [`tombstones`](super::tombstones).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use sixfold_client::Timeout;
 use sixfold_proto::head::Life;
 use sixfold_proto::op::Update;
 use sixfold_proto::query::{INSPECT_MAX, Inspected};
-use sixfold_proto::{InodeId, Instant, READ_QUORUM, SET_SIZE, Stamp, WRITE_QUORUM};
-use sixfold_store::Entry;
+use sixfold_proto::{InodeId, Instant, READ_QUORUM, Stamp, WRITE_QUORUM};
 
-use super::repair::{has_no_trace, is_forgotten};
-use super::{Healer, Result, View};
+use super::repair::is_forgotten;
+use super::{Healer, View};
+use crate::core::{self, Core};
 
 const ROUND: Duration = Duration::from_millis(250);
 /// Longer than a lease, and than a client takes to report an open file or to finish a transaction.
-const SECOND_LOOK: Timeout = Timeout::new(2500, 16);
+pub(super) const SECOND_LOOK: Timeout = Timeout::new(2500, 16);
 /// Each of the six servers waits this much longer than the one before it, so that one does the work.
 const STAGGER: Duration = Duration::from_millis(400);
-/// Chores at once, and inodes taken up in one round.
+/// Chores at once, and inodes that one round takes from each of its sources.
 const CHORES_MAX: usize = 32;
 const DUE_MAX: usize = 8 * INSPECT_MAX;
+/// How often to look whether the last batch of chores has been taken up.
+const BATCH_POLL: Duration = Duration::from_millis(5);
 
-/// By inode, when it was last looked at and what that showed.
-type Watched = BTreeMap<InodeId, (Instant, Inspected)>;
+/// The inodes that have had one look, and wait for the next.
+#[derive(Default)]
+struct Queue {
+    /// By inode, when its wait began and what the look showed.
+    looks: BTreeMap<InodeId, (Instant, Inspected)>,
+    /// The wait's length is left out of the order, because it grows with an overload that may begin meanwhile.
+    order: BTreeSet<(Instant, InodeId)>,
+    /// Where the one pass through the inodes that were unsettled before this server started goes on.
+    unread_from: Option<InodeId>,
+}
+
+/// An inode that has something abandoned, with both looks at it.
+type Due = (InodeId, Inspected, Inspected);
+
+/// Chores that are ready, and the tasks that do them. A chore that waits for another set holds up only its own task.
+#[derive(Default)]
+struct Crew {
+    ready: VecDeque<(Due, Vec<View>)>,
+    tasks: usize,
+}
+
+impl Queue {
+    /// Returns the inodes that are due and have something abandoned.
+    fn run_round(&mut self, core: &mut Core, second_look: Duration) -> core::Result<Vec<Due>> {
+        let now = core.now;
+        while let Some((inode, is_unsettled)) = core.store.poll_unsettled() {
+            if is_unsettled { self.watch(core, inode, now)? } else { drop(self.remove(inode)) }
+        }
+        if let Some(from) = self.unread_from {
+            let inodes = core.store.unsettled_in_table(from, DUE_MAX)?;
+            self.unread_from = inodes.last().and_then(|last| last.0.checked_add(1)).map(InodeId);
+            inodes.into_iter().try_for_each(|inode| self.watch(core, inode, now))?;
+        }
+        // An inode leaves the queue only after two equal looks, and any change since has put it back above. So one
+        // that is not in the queue has had its wait, and a dead client's file locks need not stand through another.
+        let waited_since = Instant(now.0.saturating_sub(second_look.as_nanos() as u64));
+        for _ in 0..DUE_MAX {
+            let Some(inode) = core.sessions.unpinned.pop_front() else { break };
+            self.watch(core, inode, waited_since)?;
+        }
+        let is_due = |(since, _): &&(Instant, InodeId)| *since + second_look <= now;
+        let inodes: Vec<InodeId> =
+            self.order.iter().take_while(is_due).take(DUE_MAX).map(|it| it.1).collect();
+        inodes.into_iter().filter_map(|inode| self.look_again(core, inode).transpose()).collect()
+    }
+
+    /// Takes a first look at an unsettled inode, unless it has had one.
+    fn watch(&mut self, core: &mut Core, inode: InodeId, since: Instant) -> core::Result<()> {
+        if !self.looks.contains_key(&inode) && core.store.is_unsettled(inode)? {
+            core.stats.chore_looks += 1;
+            let look = core.inspect(inode)?;
+            self.insert(core, inode, since, look);
+        }
+        Ok(())
+    }
+
+    fn look_again(&mut self, core: &mut Core, inode: InodeId) -> core::Result<Option<Due>> {
+        let then = self.remove(inode).expect("an inode in the order has had a look");
+        core.stats.chore_looks += 1;
+        let now = core.inspect(inode)?;
+        let due = is_abandoned(&then, &now).then(|| (inode, then.clone(), now.clone()));
+        let lockers = now.head.file_locks.iter().map(|lock| lock.owner.client).collect();
+        let is_at_rest = due.is_none() && then.standing == now.standing;
+        if !(is_at_rest && core.sessions.await_close(inode, &lockers, core.now)) {
+            self.insert(core, inode, core.now, now);
+        }
+        Ok(due)
+    }
+
+    fn insert(&mut self, core: &Core, inode: InodeId, since: Instant, look: Inspected) {
+        let since = since + STAGGER * inode.cell_index(core.id.slot()) as u32;
+        self.order.insert((since, inode));
+        self.looks.insert(inode, (since, look));
+    }
+
+    fn remove(&mut self, inode: InodeId) -> Option<Inspected> {
+        let (since, look) = self.looks.remove(&inode)?;
+        self.order.remove(&(since, inode));
+        Some(look)
+    }
+}
 
 impl Healer {
     pub(super) async fn do_chores_for_ever(self) {
-        let mut watched = Watched::new();
+        let mut queue = Queue { unread_from: Some(InodeId(0)), ..Queue::default() };
+        let crew = Arc::new(Mutex::new(Crew::default()));
         loop {
             self.client.sleep(ROUND).await;
-            let Ok(due) = self.look(&mut watched) else { return };
-            for batch in due.chunks(INSPECT_MAX) {
+            let second_look = self.client.allow(SECOND_LOOK, self.id.set());
+            let Ok(mut due) = self.with_core(|core| queue.run_round(core, second_look)) else { return };
+            while !due.is_empty() {
+                let batch: Vec<Due> = due.drain(..due.len().min(INSPECT_MAX)).collect();
                 let inodes: Vec<InodeId> = batch.iter().map(|(inode, ..)| *inode).collect();
                 let views = self.inspect(&inodes, |_| false).await;
-                let chores: Vec<_> = batch
-                    .iter()
-                    .zip(views)
-                    .map(|((inode, then, now), views)| self.tidy(*inode, then, now, views))
-                    .collect();
-                stream::iter(chores).buffer_unordered(CHORES_MAX).count().await;
+                self.hand_out(&crew, batch.into_iter().zip(views));
+                while !crew.lock().ready.is_empty() {
+                    self.client.sleep(BATCH_POLL).await;
+                }
             }
         }
     }
 
-    /// Returns the inodes that are due and have something abandoned, with both looks at each.
-    fn look(&self, watched: &mut Watched) -> Result<Vec<(InodeId, Inspected, Inspected)>> {
-        let second_look = self.client.allow(SECOND_LOOK, self.id.set());
-        self.with_core(|core| {
-            let (mut before, mut due) = (std::mem::take(watched), Vec::new());
-            for inode in core.store.unsettled().collect::<Vec<_>>() {
-                let turn = STAGGER * inode.cell_index(core.id.slot()) as u32;
-                let then = match before.remove(&inode) {
-                    Some((at, then)) if core.now - at < second_look + turn || due.len() >= DUE_MAX => {
-                        watched.insert(inode, (at, then));
-                        continue;
-                    }
-                    then => then,
-                };
-                let now = core.inspect(inode)?;
-                due.extend(
-                    then.filter(|(_, then)| is_abandoned(then, &now))
-                        .map(|(_, then)| (inode, then, now.clone())),
-                );
-                watched.insert(inode, (core.now, now));
-            }
-            Ok(due)
-        })
+    fn hand_out(&self, shared: &Arc<Mutex<Crew>>, chores: impl Iterator<Item = (Due, Vec<View>)>) {
+        let mut crew = shared.lock();
+        crew.ready.extend(chores);
+        for _ in 0..crew.ready.len().min(CHORES_MAX - crew.tasks) {
+            crew.tasks += 1;
+            self.client.spawn(self.clone().do_ready_chores(shared.clone()));
+        }
+    }
+
+    async fn do_ready_chores(self, crew: Arc<Mutex<Crew>>) {
+        let next = || crew.lock().ready.pop_front();
+        while let Some(((inode, then, now), views)) = next() {
+            self.tidy(inode, &then, &now, views).await;
+        }
+        crew.lock().tasks -= 1;
     }
 
     /// A chore that fails is simply found again.
@@ -85,14 +165,6 @@ impl Healer {
         };
         if now.standing.partial || others().any(ahead) {
             return self.catch_up(inode, &views);
-        }
-        if now.head.life == Life::Gone {
-            let forgettable =
-                |view: &&Inspected| view.head.life == Life::Gone || has_no_trace(&view.standing);
-            if others().filter(forgettable).count() == SET_SIZE - 1 {
-                _ = self.with_core(|core| core.store.log(inode, Entry::Erase));
-            }
-            return;
         }
         if now.standing.saved != Stamp::ZERO && is_forgotten(&views) {
             return self.core.lock().backlog.want(inode, false);
@@ -150,7 +222,6 @@ impl Healer {
 
 fn is_abandoned(then: &Inspected, now: &Inspected) -> bool {
     now.standing.partial
-        || now.head.life == Life::Gone
         || has_stuck_tail(then, now)
         || stays_nameless(then, now) && !now.pinned
         || !now.absent.is_empty()

@@ -1,13 +1,15 @@
 //! Healing: everything that a server does of its own accord.
 //!
-//! `sweep` finds the inodes on which this server is behind, `repair` copies what it missed, and
-//! `chores` finishes what dead clients began. All three are async tasks of a client in the server.
+//! `sweep` finds the inodes on which this server is behind, `repair` copies what it missed,
+//! `chores` finishes what dead clients began, and `tombstones` erases what is left of deleted inodes. All are async
+//! tasks of a client in the server.
 
 mod backlog;
 mod chores;
 mod copy;
 mod repair;
 mod sweep;
+mod tombstones;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +60,7 @@ impl Healer {
         let healer = Self { core, client, id };
         healer.client.spawn(healer.clone().sweep_for_ever());
         healer.client.spawn(healer.clone().do_chores_for_ever());
+        healer.client.spawn(healer.clone().erase_tombstones_for_ever());
         healer
     }
 

@@ -6,7 +6,7 @@ use sixfold_client::Client;
 use sixfold_proto::head::{Attrs, Head, Life};
 use sixfold_proto::query::{Answer, Inspected, Query};
 use sixfold_proto::record::Standing;
-use sixfold_proto::{InodeId, SetId};
+use sixfold_proto::{InodeId, ServerId, SetId, Stamp};
 
 /// Every inode of which anything is left.
 #[derive(Debug, Default)]
@@ -19,10 +19,18 @@ pub(crate) struct Census {
 
 impl Census {
     /// Asks about `inodes`, which are all that any server was ever sent. It takes no lock until the
-    /// servers are level, so that it cannot do their healing for them.
-    pub(crate) async fn take(client: &Client, sets: usize, inodes: &[InodeId]) -> Result<Self, String> {
+    /// servers are level, so that it cannot do their healing for them. The set of a server that is `away` must
+    /// keep its tombstones, so they are left out.
+    pub(crate) async fn take(
+        client: &Client,
+        sets: usize,
+        inodes: &[InodeId],
+        away: Option<ServerId>,
+    ) -> Result<Self, String> {
         let mut census = Self::default();
-        for server in (0..sets as u16).flat_map(|set| SetId(set).servers()) {
+        for server in
+            (0..sets as u16).flat_map(|set| SetId(set).servers()).filter(|&server| Some(server) != away)
+        {
             match client.ask(server, Query::Health).await {
                 Ok(Answer::Health(health)) if health.is_level() => {}
                 other => return Err(format!("server {server} has not healed: {other:?}")),
@@ -36,6 +44,14 @@ impl Census {
                 census.copies.entry(inode).or_default().push(copy);
             }
         }
+        census.copies.retain(|inode, copies| {
+            let is_deleted =
+                |copy: &Inspected| copy.head.life == Life::Gone || copy.standing.last == Stamp::ZERO;
+            let has_tombstone = copies.iter().any(|copy| copy.head.life == Life::Gone);
+            !(away.is_some_and(|away| away.set() == inode.set())
+                && has_tombstone
+                && copies.iter().all(is_deleted))
+        });
         let alive = census.alive()?;
         for dir in alive.into_keys().filter(|inode| inode.is_directory()) {
             let listed = client.list(dir, 0).await.map_err(|error| format!("listing {dir}: {error}"))?;

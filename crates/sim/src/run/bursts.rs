@@ -123,6 +123,10 @@ impl Run {
                 self.strike_soon(Fault::LOSSES, server);
                 self.strike_soon(&[Fault::DeadConnection], server);
             }
+            Scenario::LongOutage if eventful => {
+                let server = self.rng.usize(..self.world.servers());
+                self.strike_soon(Fault::LOSSES, server);
+            }
             Scenario::LostHolder | Scenario::LostPair if eventful => {
                 let fault = self.rng.pick(Fault::LOSSES);
                 self.set_trap(Bait::Record, fault);
@@ -187,6 +191,9 @@ impl Run {
 
     fn strike(&mut self, fault: Fault, node: NodeId) {
         self.world.note(format_args!("fault: {fault:?} at node {node}"));
+        if self.plan.scenario == Scenario::LongOutage {
+            return self.outage = Some((node, fault.strike(node, &mut self.world, &mut self.rng)));
+        }
         let mut time = self.world.now() + Remedy::delay(&mut self.rng);
         if self.plan.scenario == Scenario::LostHolder {
             // Long enough that the others cannot just wait for it to come back.

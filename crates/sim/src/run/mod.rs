@@ -16,7 +16,7 @@ use self::bursts::{Cue, Task};
 use crate::agenda::Agenda;
 use crate::call::{Call, Ending, Handle, Output, Place};
 use crate::check::Service;
-use crate::fault::Fault;
+use crate::fault::{Fault, Remedy};
 use crate::history::{Caller, History, TaskId};
 use crate::plan::Plan;
 use crate::trace::{Detail, Trace};
@@ -41,6 +41,8 @@ struct Run {
     trap_fault: Fault,
     /// The client that a scenario has lost on purpose.
     lost: Option<NodeId>,
+    /// The server of a long outage, and what will bring it back.
+    outage: Option<(NodeId, Vec<Remedy>)>,
     errand_ending: Option<Ending>,
     steps: u64,
 }
@@ -71,6 +73,7 @@ impl Run {
             cues: Agenda::new(),
             trap_fault: Fault::Crash,
             lost: None,
+            outage: None,
             errand_ending: None,
             steps: 0,
         }
@@ -94,6 +97,7 @@ impl Run {
         self.set_up()?;
         self.run_bursts()?;
         self.check_progress()?;
+        self.check_long_outage()?;
         self.check_healing()?;
         self.check_durability()
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sixfold_client::Locking;
 use sixfold_proto::head::Kind;
-use sixfold_proto::{InodeId, SET_SIZE};
+use sixfold_proto::{InodeId, SET_SIZE, ServerId};
 
 use super::Run;
 use crate::Verdict;
@@ -23,6 +23,10 @@ use crate::world::{Damage, NodeId, Stop};
 const RECONNECTION: Duration = Duration::from_secs(5);
 /// Time for servers to catch up and to tidy away all that dead clients left.
 const HEALING_MAX: Duration = Duration::from_secs(90);
+/// Time for chores that had begun when all was found tidy.
+const LAST_CHORES: Duration = Duration::from_secs(10);
+/// Several times the longest period of anything that a server does, so that days would show nothing more.
+const LONG_OUTAGE: Duration = Duration::from_secs(120);
 /// Time for a scrub to rest and then to read everything.
 const SCRUB: Duration = Duration::from_secs(15);
 
@@ -58,11 +62,30 @@ impl Run {
         if self.plan.scenario.has(Fault::Forget(Damage::FlippedBits)) {
             self.pass(SCRUB)?;
         }
+        self.await_tidiness(None)
+    }
+
+    /// With a server still away, the others tidy away all but tombstones, and those cost nothing while they wait.
+    pub(super) fn check_long_outage(&mut self) -> Verdict {
+        let Some((server, remedies)) = self.outage.take() else { return Ok(()) };
+        self.await_tidiness(Some(ServerId(server as u16)))?;
+        self.pass(LAST_CHORES)?;
+        let before = self.world.inspected;
+        self.pass(LONG_OUTAGE)?;
+        if self.world.inspected > before {
+            return Err(format!("idle servers asked about {} inodes", self.world.inspected - before));
+        }
+        self.world.tally.add("world.long_outages", 1);
+        remedies.into_iter().for_each(|remedy| remedy.apply(&mut self.world));
+        Ok(())
+    }
+
+    fn await_tidiness(&mut self, away: Option<ServerId>) -> Verdict {
         let node = self.world.add_node(None, Locking::PerOp);
         let deadline = self.world.now() + HEALING_MAX;
         loop {
             self.pass(Duration::from_secs(1))?;
-            match self.take_census(node)?.and_then(|census| census.check()) {
+            match self.take_census(node, away)?.and_then(|census| census.check()) {
                 Err(complaint) if self.world.now() < deadline => self.world.note(format_args!("{complaint}")),
                 verdict => return verdict,
             }
@@ -83,11 +106,17 @@ impl Run {
         self.read_everything(reader)
     }
 
-    fn take_census(&mut self, node: NodeId) -> Result<Result<Census, String>, String> {
+    fn take_census(
+        &mut self,
+        node: NodeId,
+        away: Option<ServerId>,
+    ) -> Result<Result<Census, String>, String> {
         let client = self.world.client(node).expect("the faults have stopped");
         let (sets, inodes) = (self.plan.sets, self.world.inodes.iter().copied().collect::<Vec<InodeId>>());
         let (sender, taken) = channel();
-        client.clone().spawn(async move { drop(sender.send(Census::take(&client, sets, &inodes).await)) });
+        client
+            .clone()
+            .spawn(async move { drop(sender.send(Census::take(&client, sets, &inodes, away).await)) });
         self.run_until(|_| taken.try_recv().ok())
     }
 

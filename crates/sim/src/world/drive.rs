@@ -28,7 +28,7 @@ enum Stage {
 }
 
 pub(crate) struct Drive {
-    pub(super) disk: MemoryDisk,
+    pub(crate) disk: MemoryDisk,
     rng: Rng,
     /// A job usually takes less than this.
     micros: u64,

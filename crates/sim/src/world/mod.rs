@@ -17,6 +17,7 @@ use fastrand::Rng;
 use sixfold_client::{Client, Config, Locking};
 use sixfold_proto::machine::{Action, Event};
 use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_proto::query::Query;
 use sixfold_proto::{ClientId, InodeId, SET_SIZE, ServerId, SetId, VolumeId};
 
 use self::clock::{MachineClock, TrueTime};
@@ -63,6 +64,8 @@ pub(crate) struct World {
     pub(crate) news: Vec<News>,
     /// Every inode that any request was about.
     pub(crate) inodes: BTreeSet<InodeId>,
+    /// How many inodes servers have asked each other about.
+    pub(crate) inspected: usize,
     pub(crate) trace: Trace,
     pub(crate) tally: Tally,
 }
@@ -81,6 +84,7 @@ impl World {
             trap: None,
             news: Vec::new(),
             inodes: BTreeSet::from([InodeId::VOLUME, InodeId::ROOT]),
+            inspected: 0,
             trace,
             tally: Tally::default(),
         };
@@ -231,6 +235,13 @@ impl World {
         self.nodes[node].message_time = time;
     }
 
+    /// The server on `node`, which must be running.
+    #[cfg(test)]
+    pub(crate) fn server(&self, node: NodeId) -> &sixfold_server::Server {
+        let Some(Process::Server(server, _)) = &self.nodes[node].process else { panic!("{node} is down") };
+        server
+    }
+
     pub(crate) fn jump_clock(&mut self, node: NodeId, nanos: i64) {
         self.nodes[node].clock.jump(nanos);
     }
@@ -318,6 +329,11 @@ impl World {
     }
 
     fn watch(&mut self, id: NodeId, action: &Action) {
+        if let (Action::Send(_, Request::Query(_, Query::Inspect(inodes))), true) =
+            (action, id < self.servers())
+        {
+            self.inspected += inodes.len();
+        }
         let Action::Send(server, Request::Inode(inode, request)) = action else { return };
         self.inodes.insert(*inode);
         self.nodes[id].votes.note_sent(*inode, request);

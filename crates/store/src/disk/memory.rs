@@ -43,6 +43,7 @@ struct Drive {
     /// How many more syncs succeed, if not all.
     syncs_left: Option<u32>,
     capacity: Option<u64>,
+    rows_read: u64,
 }
 
 impl MemoryDisk {
@@ -127,6 +128,11 @@ impl MemoryDisk {
     pub fn restore(&self, snapshot: &Snapshot) {
         let drive = &mut *self.0.lock();
         *drive = Drive { contents: snapshot.clone(), capacity: drive.capacity, ..Drive::default() };
+    }
+
+    /// How many rows of the table have been looked up or scanned.
+    pub fn rows_read(&self) -> u64 {
+        self.0.lock().rows_read
     }
 
     /// The bytes that the chosen files take.
@@ -257,14 +263,16 @@ impl Disk for MemoryDisk {
 
 impl Table for MemoryDisk {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let contents = &self.0.lock().contents;
+        let Drive { contents, rows_read, .. } = &mut *self.0.lock();
+        *rows_read += 1;
         contents.rows.get(key).map(|value| contents.checked(key, value)).transpose()
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
         let mut from = Bound::Included(keys.start);
         Box::new(std::iter::from_fn(move || {
-            let contents = &self.0.lock().contents;
+            let Drive { contents, rows_read, .. } = &mut *self.0.lock();
+            *rows_read += 1;
             let (key, value) =
                 contents.rows.range::<Vec<u8>, _>((from.as_ref(), Bound::Excluded(&keys.end))).next()?;
             from = Bound::Excluded(key.clone());

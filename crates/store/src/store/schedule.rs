@@ -183,7 +183,7 @@ impl Store {
         if schedule.serial != self.log.serial {
             (schedule.serial, schedule.quiet_since) = (self.log.serial, now);
         }
-        if self.active.deltas.is_empty() {
+        if self.active.deltas.is_empty() && self.replicas.tombstones.fresh.is_empty() {
             return false;
         }
         let age = now - *schedule.changed_since.get_or_insert(now);
@@ -199,19 +199,29 @@ impl Store {
         let layer = Arc::new(std::mem::take(&mut self.active));
         let log_kept_bytes =
             (self.options.log_bytes + 2 * self.options.log_growth_bytes).next_multiple_of(BLOCK);
+        let tombstones = self.replicas.tombstones.begin_checkpoint();
         let mark = Mark {
             start: self.log.switch_files(log_kept_bytes),
             serial: self.log.serial,
             heap_end: room.end,
             freed: self.reclaimer.backlog(),
-            inodes: self.replicas.count,
+            counts: self.replicas.counts,
+            queued_tombstones: tombstones.rows.clone(),
             scrub_cursor: self.scrubber.cursor.clone(),
         };
         let changed = self.replicas.begin_checkpoint(layer.deltas.keys().copied());
         self.frozen = Some(layer.clone());
         self.schedule.changed_since = None;
         let (freed, written_bytes) = Default::default();
-        self.schedule.checkpoint =
-            Some(Box::new(Checkpoint { layer, changed, room, mark, log_kept_bytes, freed, written_bytes }));
+        self.schedule.checkpoint = Some(Box::new(Checkpoint {
+            layer,
+            changed,
+            tombstones,
+            room,
+            mark,
+            log_kept_bytes,
+            freed,
+            written_bytes,
+        }));
     }
 }

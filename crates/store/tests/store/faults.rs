@@ -202,7 +202,7 @@ fn a_table_that_is_older_than_the_log_is_not_used() {
         rest(&mut store, &mut now);
     }
     table.commit(old).unwrap();
-    assert_eq!(open(&disk).stats().inodes, 0);
+    assert_eq!(open(&disk).stats().held.inodes, 0);
 }
 
 #[test]
@@ -358,4 +358,33 @@ fn pages_of_items_and_extents_leave_nothing_out() {
         from = end;
     }
     assert_eq!(seen, expected);
+}
+
+#[test]
+fn listing_every_bucket_reads_no_tombstone() {
+    let (disk, mut store, mut now) = new();
+    (2..2000).for_each(|number| store.log(InodeId(number << 12), delete(1)).unwrap());
+    rest(&mut store, &mut now);
+    let buckets = 0..sixfold_proto::query::BUCKETS as u16;
+    let (mut store, before) = (open(&disk), disk.rows_read());
+    assert!(buckets.clone().all(|bucket| store.inventory(bucket).unwrap().is_empty()));
+    assert_eq!(disk.rows_read() - before, buckets.len() as u64);
+}
+
+#[test]
+fn a_tombstone_that_goes_to_the_back_of_the_queue_is_not_lost_in_a_crash() {
+    for checkpoints in [false, true] {
+        let (disk, mut store, mut now) = new();
+        [FILE, OTHER].into_iter().for_each(|inode| sync(&mut store, inode, delete(1)));
+        rest(&mut store, &mut now);
+        let mut batch = store.oldest_tombstones(10).unwrap();
+        assert_eq!(batch.inodes, [FILE, OTHER]);
+        sync(&mut store, batch.inodes.remove(0), Entry::Erase);
+        store.requeue_tombstones(batch);
+        if checkpoints {
+            rest(&mut store, &mut now);
+        }
+        let expected: &[InodeId] = if checkpoints { &[OTHER] } else { &[FILE, OTHER] };
+        assert_eq!(open(&disk).oldest_tombstones(10).unwrap().inodes, expected);
+    }
 }

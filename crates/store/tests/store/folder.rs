@@ -91,7 +91,7 @@ fn a_store_with_bits_flipped_all_over_starts_and_keeps_the_damaged_files() {
     assert!(matches!(open_as(&folder, stranger), Err(StoreError::Foreign { .. })));
     let damaged = heap_bytes(&folder);
     let mut store = open(&folder);
-    assert_eq!((store.stats().inodes, heap_bytes(&folder)), (0, damaged));
+    assert_eq!((store.stats().held.inodes, heap_bytes(&folder)), (0, damaged));
     sync(&mut store, FILE, Entry::Learn(write(1, 0..1)));
     drop(store);
     assert_eq!(saved(&mut open(&folder), FILE), stamp(1));

@@ -57,7 +57,8 @@ impl Model {
 
     pub(crate) fn is_unsettled(&self) -> bool {
         let undecided = !self.records.is_empty() || self.promised > self.last().epoch;
-        self.exists && (undecided || self.partial || self.head.has_chores())
+        let is_tombstone = self.head.life == Life::Gone && !self.partial;
+        self.exists && !is_tombstone && (undecided || self.partial || self.head.has_chores())
     }
 
     pub(crate) fn after(mut self, inode: InodeId, entry: &Entry) -> Self {

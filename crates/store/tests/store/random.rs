@@ -116,7 +116,7 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
     let replica = store.replica(inode)?.clone();
     let (standing, at) = (replica.standing, replica.standing.saved);
     let seen = Model {
-        exists: standing.last.seq > 0 || store.unsettled().any(|other| other == inode),
+        exists: standing.last.seq > 0 || store.is_unsettled(inode)?,
         saved: at,
         promised: standing.promised,
         partial: standing.partial,
@@ -126,7 +126,7 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
         stripes: stripes_of(&store.cells(inode, at, 0..u64::MAX)?.unwrap().load()),
     };
     assert_eq!(seen.replica(), replica);
-    assert_eq!(store.unsettled().any(|other| other == inode), seen.is_unsettled());
+    assert_eq!(store.is_unsettled(inode)?, seen.is_unsettled());
     assert_eq!(store.inventory(bucket_of(inode))?.contains(&(inode, standing)), seen.is_listed());
     Ok(seen)
 }
@@ -242,7 +242,19 @@ impl Run {
             run.histories.insert(inode, History::of(seen));
         }
         let existing = run.histories.values().filter(|history| history.last().exists).count();
-        assert_eq!(run.store.stats().inodes, existing as u64);
+        assert_eq!(run.store.stats().held.inodes, existing as u64);
+        let those = |chosen: fn(&Model) -> bool| -> Vec<InodeId> {
+            run.histories
+                .iter()
+                .filter(|(_, history)| chosen(history.last()))
+                .map(|(inode, _)| *inode)
+                .collect()
+        };
+        assert_eq!(run.store.unsettled_in_table(InodeId(0), usize::MAX).unwrap(), those(Model::is_unsettled));
+        let tombstones = those(|model| model.replica().is_tombstone());
+        let queued = run.store.oldest_tombstones(usize::MAX).unwrap().inodes;
+        assert!(tombstones.iter().all(|inode| queued.contains(inode)));
+        assert_eq!(run.store.stats().held.tombstones, tombstones.len() as u64);
         run
     }
 

@@ -62,3 +62,23 @@ fn a_removed_file_is_deleted_when_the_machine_that_has_it_open_dies() {
     fs::remove_file(cluster.path(0, "file")).unwrap();
     is_deleted_after(&cluster, file, |_still_open| cluster.kill([Node::Client(1)]));
 }
+
+#[test]
+fn df_counts_the_inodes_in_use_and_no_tombstones() {
+    let cluster = Cluster::up("--sets 2 --mounts 1");
+    let await_count = |count: u64| {
+        eventually(&format!("{count} inodes are in use"), || {
+            let volume = rustix::fs::statvfs(cluster.path(0, "")).unwrap();
+            volume.f_files - volume.f_ffree == count
+        })
+    };
+    await_count(1);
+    // With a server of each set down, no tombstone can be erased.
+    cluster.kill([0, 6].map(Node::Server));
+    fs::create_dir(cluster.path(0, "dir")).unwrap();
+    (0..30).for_each(|name| fs::write(cluster.path(0, &format!("dir/{name}")), "text").unwrap());
+    fs::hard_link(cluster.path(0, "dir/29"), cluster.path(0, "link")).unwrap();
+    await_count(32);
+    (0..20).for_each(|name| fs::remove_file(cluster.path(0, &format!("dir/{name}"))).unwrap());
+    await_count(12);
+}

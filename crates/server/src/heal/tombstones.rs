@@ -1,0 +1,83 @@
+//! Erasing the tombstones of deleted inodes.
+//!
+//! A tombstone is erased only when all five peers have answered that they have the tombstone too, or no trace of
+//! the inode. Until then a peer may hold a live copy, and needs the tombstone to learn of the deletion. So while a
+//! peer is down this task does nothing at all, and the tombstones wait in the store's queue, on disk.
+
+use std::time::Duration;
+
+use sixfold_proto::head::Life;
+use sixfold_proto::query::INSPECT_MAX;
+use sixfold_proto::{InodeId, SET_SIZE};
+use sixfold_store::Entry;
+
+use super::chores::SECOND_LOOK;
+use super::repair::has_no_trace;
+use super::{Healer, Result, View};
+
+/// The tombstones that are in memory at once.
+const BATCH: usize = 32 * INSPECT_MAX;
+/// The pause after each [`INSPECT_MAX`] tombstones, which leaves the servers time for their clients.
+const PACE: Duration = Duration::from_millis(100);
+/// The same if none of them could go, as when a peer is still catching up.
+const SLOW_PACE: Duration = Duration::from_secs(2);
+/// How often to look whether there are tombstones, and whether all peers are back.
+const POLL: Duration = Duration::from_millis(500);
+
+impl Healer {
+    pub(super) async fn erase_tombstones_for_ever(self) {
+        while self.erase_oldest_tombstones().await.is_ok() {
+            self.client.sleep(POLL).await;
+        }
+    }
+
+    async fn await_every_peer(&self) {
+        while self.client.down(self.id.set()).iter().any(|&down| down != self.id) {
+            self.client.sleep(POLL).await;
+        }
+    }
+
+    async fn erase_oldest_tombstones(&self) -> Result<()> {
+        self.await_every_peer().await;
+        let mut batch = self.with_core(|core| core.store.oldest_tombstones(BATCH))?;
+        if batch.inodes.is_empty() {
+            return Ok(());
+        }
+        // A slow peer has no trace of an inode whose first record is still on its way. If the tombstones went
+        // now, that peer would be left with a stale copy, which repair could tell only by the others' lack.
+        self.client.sleep(self.client.allow(SECOND_LOOK, self.id.set())).await;
+        for piece in std::mem::take(&mut batch.inodes).chunks(INSPECT_MAX) {
+            self.await_every_peer().await;
+            let kept = self.erase_where_peers_agree(piece).await?;
+            self.client.sleep(if kept.len() < piece.len() { PACE } else { SLOW_PACE }).await;
+            batch.inodes.extend(kept);
+        }
+        self.core.lock().store.requeue_tombstones(batch);
+        Ok(())
+    }
+
+    /// Returns the tombstones that have to stay.
+    async fn erase_where_peers_agree(&self, inodes: &[InodeId]) -> Result<Vec<InodeId>> {
+        let views = self.inspect(inodes, |_| false).await;
+        self.with_core(|core| {
+            let mut kept = Vec::new();
+            core.stats.chore_looks += inodes.len() as u64;
+            for (&inode, views) in inodes.iter().zip(views) {
+                if !core.store.replica(inode)?.is_tombstone() {
+                    continue;
+                }
+                if no_peer_needs_it(&views) && core.store.has_room() {
+                    core.store.log(inode, Entry::Erase)?;
+                } else {
+                    kept.push(inode);
+                }
+            }
+            Ok(kept)
+        })
+    }
+}
+
+fn no_peer_needs_it(views: &[View]) -> bool {
+    let knows = |(_, view): &&View| view.head.life == Life::Gone || has_no_trace(&view.standing);
+    views.iter().filter(knows).count() == SET_SIZE - 1
+}

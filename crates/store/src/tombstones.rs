@@ -1,0 +1,81 @@
+//! The queue of tombstones that wait to be erased. It is kept in the table.
+//!
+//! While a server of the set is down no tombstone can be erased, and days of deletions add up to millions. So
+//! memory holds only those that are newer than the last checkpoint. Each checkpoint appends them to the queue in
+//! numbered rows, and the oldest rows are read by number, so that no step depends on the length of the queue.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use sixfold_proto::InodeId;
+
+use crate::error::Result;
+use crate::row;
+use crate::storage::Storage;
+
+/// The most ids in one row.
+const ROW_IDS_MAX: usize = 512;
+/// A quiet volume leaves one id in a row, so the rows of a batch are limited too.
+const BATCH_ROWS_MAX: usize = 256;
+
+/// The oldest tombstones of a store. They stay in its queue until it is [told](crate::Store::requeue_tombstones).
+pub struct TombstoneBatch {
+    /// Some may have been erased already, or be listed twice.
+    pub inodes: Vec<InodeId>,
+    /// The number of the first row that is not in the batch.
+    end: u64,
+}
+
+pub(crate) struct TombstoneQueue {
+    /// The rows that are in the table and have not been dealt with.
+    waiting: Range<u64>,
+    /// The rows that the table will have once the last checkpoint that began has finished.
+    written: Range<u64>,
+    /// What the next checkpoint appends.
+    pub fresh: BTreeSet<InodeId>,
+}
+
+/// What one checkpoint does to the queue.
+pub(crate) struct QueueChange {
+    pub removed: Range<u64>,
+    pub added: Vec<(u64, Vec<InodeId>)>,
+    /// The rows that the table then has.
+    pub rows: Range<u64>,
+}
+
+impl TombstoneQueue {
+    pub(crate) fn new(rows: Range<u64>) -> Self {
+        Self { waiting: rows.clone(), written: rows, fresh: BTreeSet::new() }
+    }
+
+    pub(crate) fn oldest(&self, storage: &Storage, about: usize) -> Result<TombstoneBatch> {
+        let mut batch = TombstoneBatch { inodes: Vec::new(), end: self.waiting.start };
+        for number in self.waiting.clone().take(BATCH_ROWS_MAX) {
+            let ids = storage.get::<Vec<InodeId>>(&row::queued_tombstones(number))?;
+            batch.inodes.extend(ids.ok_or_else(|| storage.damaged("a row of tombstones is missing".into()))?);
+            batch.end = number + 1;
+            if batch.inodes.len() >= about {
+                break;
+            }
+        }
+        Ok(batch)
+    }
+
+    /// One checkpoint both removes the batch's rows and appends what is left of them, so a crash loses none.
+    pub(crate) fn requeue(&mut self, batch: TombstoneBatch) {
+        self.waiting.start = batch.end;
+        self.fresh.extend(batch.inodes);
+    }
+
+    pub(crate) fn begin_checkpoint(&mut self) -> QueueChange {
+        let fresh = Vec::from_iter(std::mem::take(&mut self.fresh));
+        let added: Vec<_> = (self.written.end..).zip(fresh.chunks(ROW_IDS_MAX).map(<[_]>::to_vec)).collect();
+        let removed = self.written.start..self.waiting.start;
+        self.written = removed.end..self.written.end + added.len() as u64;
+        QueueChange { removed, added, rows: self.written.clone() }
+    }
+
+    pub(crate) fn finish_checkpoint(&mut self) {
+        self.waiting.end = self.written.end;
+    }
+}

@@ -7,12 +7,12 @@ use sixfold_proto::identity::Identity;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{InodeReply, Mode, Relay, Relayed, Reply};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{InodeId, Instant, OpId, Result, WallTime};
+use sixfold_proto::{InodeId, Instant, OpId, Result};
 
 use crate::inode::{Context, START_WITHIN};
 
 /// How long a call may wait with no sign that its queue moves. It ends a wait
-/// that nothing explains. A retry within this time finds its receipt.
+/// that nothing explains.
 const WAIT_MAX: Duration = Duration::from_secs(100);
 
 pub(crate) struct Call {
@@ -25,6 +25,8 @@ pub(crate) struct Call {
     pub(crate) deadline: Instant,
     /// An earlier try may have taken effect, so only its receipt can tell.
     pub(crate) in_doubt: bool,
+    /// See [`Relay::seen`]. It must not move while the call is in doubt.
+    pub(crate) seen: Option<u64>,
     /// The transaction that it waits for, and since when.
     pub(crate) blocker: Option<(OpId, Instant)>,
     /// It has met that transaction in this tenure, so it is not worth keeping the lock for.
@@ -58,7 +60,7 @@ pub(crate) struct Guest {
     link: LinkId,
     inode: InodeId,
     serial: u64,
-    pub(crate) confirmed: WallTime,
+    pub(crate) confirmed: u64,
     /// Whether to tell it that it may as well take the lock.
     quiet: bool,
 }
@@ -73,7 +75,7 @@ impl Guest {
 impl Call {
     /// A call of this client's own, and where its answer will arrive.
     pub(crate) fn own(cx: &mut Context, op: Op) -> (Self, oneshot::Receiver<Result<Outcome>>) {
-        let ((reply, answer), id) = (oneshot::channel(), cx.ids.op(cx.wall));
+        let ((reply, answer), id) = (oneshot::channel(), cx.ids.op());
         (Self::new(id, op, cx, Origin::Own(reply)), answer)
     }
 
@@ -84,12 +86,12 @@ impl Call {
         relay: Relay,
         quiet: bool,
     ) -> Self {
-        let Relay { serial, id, op, identity, in_doubt, confirmed, start_by } = relay;
+        let Relay { serial, id, op, identity, in_doubt, confirmed, seen, start_by } = relay;
         let origin = Origin::Guest(Guest { link, inode, serial, confirmed, quiet });
         // A look that runs late does no harm, and its client would only send it again.
         let is_update = matches!(op, Op::Update(..));
         let deadline = if is_update { start_by.min(cx.now + START_WITHIN) } else { cx.now + START_WITHIN };
-        Self { identity, in_doubt, deadline, ..Self::new(id, op, cx, origin) }
+        Self { identity, in_doubt, seen, deadline, ..Self::new(id, op, cx, origin) }
     }
 
     fn new(id: OpId, op: Op, cx: &mut Context, origin: Origin) -> Self {
@@ -101,6 +103,7 @@ impl Call {
             arrived_at: cx.now,
             deadline: cx.now + WAIT_MAX,
             in_doubt: false,
+            seen: None,
             blocker: None,
             blocked: false,
             earlier: None,
@@ -115,10 +118,16 @@ impl Call {
         self.deadline = now + WAIT_MAX;
     }
 
-    /// Gives a later id to an update that has never run. Its client's clock is slow.
-    pub(crate) fn renumber_after(&mut self, cx: &mut Context, floor: WallTime) {
-        cx.ids.witness(floor);
-        self.id = cx.ids.op(cx.wall);
+    /// Readies a call of this client's own for another try, by what is known of its inode now.
+    pub(crate) fn note_seen(&mut self, seen: Option<u64>) {
+        if !self.in_doubt {
+            self.seen = seen;
+        }
+    }
+
+    /// Whether trying it can change its inode.
+    pub(crate) fn may_take_effect(&self) -> bool {
+        self.is_update() && self.seen.is_some()
     }
 
     pub(crate) fn guest(&self) -> Option<Guest> {
@@ -155,7 +164,9 @@ impl Call {
         match self.origin {
             // A caller that has gone away needs no answer.
             Origin::Own(reply) => _ = reply.send(result),
-            Origin::Guest(guest) => guest.tell(cx, Relayed::Done { result, quiet: guest.quiet }),
+            Origin::Guest(guest) => {
+                guest.tell(cx, Relayed::Done { result, quiet: guest.quiet, seen: self.seen })
+            }
         }
     }
 }

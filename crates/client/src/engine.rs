@@ -100,7 +100,7 @@ impl Engine {
         use Update::{Commit, Decide, Forget, Intend, Resolve};
         let is_exempt = || match op {
             Op::Update(Intend(intent), _) => intent.is_vote(),
-            Op::Update(update, _) => matches!(update, Commit(..) | Decide(_) | Resolve(..) | Forget(_)),
+            Op::Update(update, _) => matches!(update, Commit(..) | Decide(..) | Resolve(..) | Forget(_)),
             Op::Look(_) | Op::Supposing(..) => self.inodes.get(&id).is_some_and(|inode| inode.is_ours()),
         };
         let pause = self.shared.sessions.hold_back(id.set());
@@ -141,6 +141,11 @@ impl Engine {
     pub(crate) fn combine(&mut self, link: LinkId, id: InodeId, relay: Relay) {
         let (inode, mut cx) = self.touch(id);
         inode.submit_for_guest(&mut cx, link, relay);
+    }
+
+    /// The `seq` of the newest record of an inode that this client knows to be saved.
+    pub(crate) fn seen(&self, id: InodeId) -> Option<u64> {
+        self.inodes.get(&id)?.seen()
     }
 
     pub(crate) fn is_in_a_rush(&mut self, dir: InodeId) -> bool {
@@ -206,7 +211,8 @@ impl Engine {
             }
             Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
             Reply::Evicted => cx.sessions.handle_evicted(server, cx.now),
-            Reply::Pong { lease, clock, disk_time, sync_age } => {
+            Reply::Pong { lease, clock, ticket, disk_time, sync_age } => {
+                cx.sessions.note_ticket_clock(server, ticket, cx.now);
                 cx.sessions.note_sync_age(server, sync_age);
                 cx.sessions.handle_pong(server, lease, clock, disk_time, cx.now)
             }

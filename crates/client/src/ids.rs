@@ -1,27 +1,20 @@
 //! The source of a client's ids.
 
-use sixfold_proto::{ClientId, OpId, TenureId, WallTime};
+use sixfold_proto::{ClientId, OpId, TenureId};
 
 pub(crate) struct Ids {
     client: ClientId,
-    latest: WallTime,
     serial: u64,
 }
 
 impl Ids {
     pub(crate) fn new(client: ClientId) -> Self {
-        Self { client, latest: WallTime(0), serial: 0 }
+        Self { client, serial: 0 }
     }
 
-    /// An id later than every one before it, whatever the clock does.
-    pub(crate) fn op(&mut self, wall: WallTime) -> OpId {
-        self.latest = wall.max(WallTime(self.latest.0.saturating_add(1)));
-        OpId { time: self.latest, client: self.client }
-    }
-
-    /// Makes all further ids later than another client's, so that a slow clock wins no advantage.
-    pub(crate) fn witness(&mut self, time: WallTime) {
-        self.latest = self.latest.max(time);
+    /// An id above every one before it. Neither a clock nor a peer has any say in it.
+    pub(crate) fn op(&mut self) -> OpId {
+        OpId { client: self.client, counter: self.serial() }
     }
 
     /// A number above every one before it.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sixfold_proto::machine::Action;
 use sixfold_proto::message::{Hello, InodeRequest, Lease, Mode, Request, Space};
-use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM};
 
 use self::doubt::SILENT_AFTER;
 use self::lag::Lateness;
@@ -60,6 +60,8 @@ pub(crate) struct Session {
     lease_until: Instant,
     /// The server's steady clock in the pong that says most about it, and ours when that arrived.
     clocks: Option<(Instant, Instant)>,
+    /// The server's ticket clock when it last told us, and our steady clock when that arrived.
+    ticket_clock: Option<(Ticket, Instant)>,
     lateness: Lateness,
     heard_at: Instant,
     /// When the oldest ping went out that nothing has followed.
@@ -284,6 +286,17 @@ impl Sessions {
         if is_sudden {
             self.ping(server, now);
         }
+    }
+
+    pub(crate) fn note_ticket_clock(&mut self, server: ServerId, ticket: Ticket, now: Instant) {
+        self.get(server).ticket_clock = Some((ticket, now));
+    }
+
+    /// What a set's ticket clock shows, by the server whose reading took the least time to reach us.
+    pub(crate) fn ticket(&self, set: SetId, now: Instant) -> Ticket {
+        let answering = set.servers().filter(|&server| self[server].is_answering());
+        let readings = answering.filter_map(|server| self[server].ticket_clock);
+        readings.map(|(ticket, at)| ticket + (now - at)).max().unwrap_or_default()
     }
 
     pub(crate) fn handle_space(&mut self, server: ServerId, space: Space) {

@@ -65,6 +65,8 @@ fn errno(error: &Error) -> Errno {
         | Error::Undecided { .. }
         | Error::Stalled(_)
         | Error::Unknown { .. }
+        | Error::Interrupted { .. }
+        | Error::Damaged(_)
         | Error::Silent(_)
         | Error::Rejected { .. } => Errno::EIO,
     }

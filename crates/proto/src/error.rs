@@ -54,16 +54,24 @@ pub enum Error {
     ReadOnly { set: SetId, down: Vec<ServerId> },
     #[error("set {set} is out of reach: a read needs 4 of its 6 servers, and {down:?} do not answer")]
     Unreachable { set: SetId, down: Vec<ServerId> },
-    #[error("too few servers agree on inode {inode} ({down:?} do not answer); see `sixfold status`")]
+    #[error("too few servers agree on inode {inode} ({}); see `sixfold status`", silent(.down))]
     Undecided { inode: InodeId, down: Vec<ServerId> },
     #[error(
         "the servers of inode {0} answer, but do not get to it; they are overloaded, or their disks hang"
     )]
     Stalled(InodeId),
-    #[error("a change to inode {inode} was cut short, and is whole or absent ({down:?} do not answer)")]
+    #[error("a change to inode {inode} was cut short, and is whole or absent ({})", silent(.down))]
     Unknown { inode: InodeId, down: Vec<ServerId> },
+    #[error("a step on inode {inode} was cut short, and nothing has changed ({})", silent(.down))]
+    Interrupted { inode: InodeId, down: Vec<ServerId> },
+    #[error("inode {0} holds an item that cannot be decoded; see the log, and run `sixfold fsck`")]
+    Damaged(InodeId),
     #[error("server {0} does not answer")]
     Silent(ServerId),
     #[error("server {server} turned this client away: {reason}")]
     Rejected { server: ServerId, reason: String },
+}
+
+fn silent(down: &[ServerId]) -> String {
+    if down.is_empty() { "all its servers answer".into() } else { format!("{down:?} do not answer") }
 }

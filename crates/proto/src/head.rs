@@ -13,10 +13,10 @@ use crate::{ClientId, InodeId, OpId, WallTime};
 pub struct Head {
     /// Whether the inode exists, and its attributes if so.
     pub life: Life,
-    /// Receipts of operations up to this time may have been thrown away.
-    pub floor: WallTime,
-    /// Transactions begun up to this time can no longer commit here.
-    pub fence: WallTime,
+    /// Receipts that were last written by the record with this `seq`, or earlier, may have been thrown away.
+    pub floor: u64,
+    /// A transaction can no longer commit here if its [`Decider::seen`] is below this.
+    pub fence: u64,
     /// Edits that wait on a commit at another inode.
     pub intents: Vec<Intent>,
     /// Transactions that committed here, and may still have intents elsewhere.
@@ -182,9 +182,21 @@ pub struct Intent {
     /// The transaction.
     pub tx: OpId,
     /// The inode on which it commits, or the two that vote on it.
-    pub deciders: Vec<InodeId>,
+    pub deciders: Vec<Decider>,
     /// What is to happen here.
     pub edits: Vec<Edit>,
+    /// When it was asked for. A look that finds it committed, but cannot resolve it, shows this as the ctime.
+    pub time: WallTime,
+}
+
+/// An inode on which a transaction commits or votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decider {
+    /// The inode.
+    pub inode: InodeId,
+    /// The `seq` of one of its records that was saved before the transaction began, or 0. This is the
+    /// transaction's age there: raising the inode's [fence](Head::fence) above it aborts the transaction.
+    pub seen: u64,
 }
 
 impl Intent {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SET_SIZE, WallTime};
+use crate::SET_SIZE;
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
@@ -183,13 +183,11 @@ impl fmt::Debug for Stamp {
     }
 }
 
-/// Names an operation, a transaction or a place in a lock's queue, and says roughly how old it is.
-///
-/// A client's times only rise. Wrong clocks cost fairness or a retry, never a right answer.
+/// Names an operation or a transaction. Only its own client moves the counter, so it is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OpId {
-    /// When it began.
-    pub time: WallTime,
     /// Who began it.
     pub client: ClientId,
+    /// Rises with each operation or transaction that the client begins.
+    pub counter: u64,
 }

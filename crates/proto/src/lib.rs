@@ -25,7 +25,7 @@ pub use error::{Error, Result};
 pub use id::{
     BootId, ClientId, CredentialId, GrantId, InodeId, OpId, ServerId, SetId, Stamp, TenureId, VolumeId,
 };
-pub use time::{Clock, Instant, WallTime};
+pub use time::{Clock, Instant, Ticket, WallTime};
 
 /// Servers in a set, and cells in a stripe.
 pub const SET_SIZE: usize = 6;

@@ -16,7 +16,7 @@ use crate::op::{Op, Outcome};
 use crate::query::{Answer, Query};
 use crate::record::{Extent, Fragment, Record, Standing};
 use crate::{
-    BootId, ClientId, GrantId, InodeId, Instant, OpId, Result, ServerId, Stamp, TenureId, VolumeId, WallTime,
+    BootId, ClientId, GrantId, InodeId, Instant, OpId, Result, ServerId, Stamp, TenureId, Ticket, VolumeId,
 };
 
 /// From a client to a server.
@@ -115,8 +115,8 @@ pub enum InodeRequest {
 pub struct Lock {
     /// The tenure that would begin.
     pub tenure: TenureId,
-    /// Every server serves the oldest ticket first.
-    pub ticket: OpId,
+    /// Every server serves the oldest ticket first, and of equal tickets that of the lowest client id.
+    pub ticket: Ticket,
     /// Whether others may hold it too.
     pub mode: Mode,
     /// The client would rather relay its operations than join a fight.
@@ -152,8 +152,11 @@ pub struct Relay {
     pub identity: Identity,
     /// Another try may have taken effect, or may yet.
     pub in_doubt: bool,
-    /// The client has had the answers to all its updates of this inode from before this time.
-    pub confirmed: WallTime,
+    /// The client has had the answers to all its updates of this inode whose counters are below this.
+    pub confirmed: u64,
+    /// The `seq` of a record of this inode that was saved before any try that may have run. An update that has
+    /// none is not run: it is answered with [`Relayed::BelowFloor`].
+    pub seen: Option<u64>,
     /// An update must not be run from this time on, by the combiner's steady clock.
     pub start_by: Instant,
 }
@@ -167,9 +170,11 @@ pub enum Relayed {
         result: Result<Outcome>,
         /// The inode has calmed down, and the client would do better with the lock itself.
         quiet: bool,
+        /// The `seq` of a saved record, for the client's next [`Relay::seen`].
+        seen: Option<u64>,
     },
-    /// It has not run, and needs an id later than this.
-    BelowFloor(WallTime),
+    /// It has not run, because its [`Relay::seen`] is missing or too old. The `seq` given here will do.
+    BelowFloor(u64),
     /// Its time ran out while it waited behind other work.
     Late {
         /// It may have run.
@@ -231,6 +236,8 @@ pub enum Reply {
         lease: Lease,
         /// The server's own steady clock.
         clock: Instant,
+        /// Its ticket clock.
+        ticket: Ticket,
         /// The longest that its disk has lately taken over a sync or a read.
         disk_time: Duration,
         /// How long the oldest sync that writers wait for has been under way.
@@ -271,12 +278,15 @@ pub enum InodeReply {
     Granted(TenureId, Box<Grant>),
     /// A polite request is turned away, because the lock is being fought over.
     Hot(TenureId),
+    /// A request is turned away, because it would go ahead of one that has waited too long to be overtaken.
+    /// The server's ticket clock shows this.
+    TicketTooOld(TenureId, Ticket),
     /// Answers the relay with this number.
     Relayed(u64, Relayed),
     /// The server has caught up since it gave this grant.
     CaughtUp(Box<Grant>),
-    /// This ticket waits for a grant that the client holds.
-    Recall(GrantId, OpId),
+    /// Somebody waits for a grant that the client holds.
+    Recall(GrantId, Waiter),
     /// The grant is void, and nothing more will be accepted under it. The lease ran out while another
     /// client waited, or the grant was released while a record still waited for the one before it.
     Revoked(GrantId),
@@ -290,6 +300,15 @@ pub enum InodeReply {
     Fetched(u64, Option<Data>),
 }
 
+/// How the oldest ticket that waits for a grant compares with the holder's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Waiter {
+    /// A holder that is still gathering grants yields this one.
+    Older,
+    /// The holder may have its turn first.
+    Younger,
+}
+
 /// One server's grant of a lock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
@@ -299,8 +318,8 @@ pub struct Grant {
     pub standing: Standing,
     /// The head at `standing.last`.
     pub head: Head,
-    /// The oldest ticket that waits for this grant already.
-    pub waiter: Option<OpId>,
+    /// Whether somebody waits for this grant already.
+    pub waiter: Option<Waiter>,
     /// How many readers have just had this lock, each soon after the one before.
     pub rush: u8,
     /// The cells that the request asked for, at `standing.last`.

@@ -88,10 +88,12 @@ pub enum Update {
     },
     /// Checks a transaction's edits here, and keeps them possible.
     Intend(Intent),
-    /// Checks and makes a transaction's last edits. This alone decides it.
-    Commit(Commit, Vec<Edit>),
+    /// Checks and makes a transaction's last edits. This alone decides it. The number is its intents'
+    /// [`seen`](crate::head::Decider::seen).
+    Commit(Commit, Vec<Edit>, u64),
     /// Gives [`Outcome::Committed`], and if the transaction has no commit or vote here, sees that it never will.
-    Decide(OpId),
+    /// The number is its intents' [`seen`](crate::head::Decider::seen) for this inode.
+    Decide(OpId, u64),
     /// Carries out a transaction's intent if it committed, or else drops it.
     Resolve(OpId, bool),
     /// Drops the commits of transactions that have no intents left.
@@ -107,8 +109,13 @@ pub enum Update {
     Permit,
     /// Changes nothing, but needs the lock to itself for a moment.
     Hold,
-    /// Throws away old receipts, and clears old pegs.
-    Prune,
+    /// Throws away old receipts, and clears the pegs of clients that have none left.
+    Prune {
+        /// Only receipts that were last written before the record with this `seq` go.
+        before: u64,
+        /// So many of the newest stay in any case.
+        keep: usize,
+    },
     /// Changes nothing, but goes through a takeover, which clears away whatever a dead holder left.
     Settle,
     /// Changes the time of the birth in a transaction's intent, if that is still there.
@@ -185,8 +192,8 @@ pub enum Outcome {
     Committed(bool),
     /// Nothing was done, because a name no longer leads where the transaction thought.
     Outdated,
-    /// Nothing was done, because transactions up to this time have been fenced off.
-    Fenced(WallTime),
+    /// Nothing was done, because the inode's [fence](crate::head::Head::fence) has risen to this.
+    Fenced(u64),
     /// Nothing was done, because this many permits have been given, and some may still stand.
     Permits(u64),
     /// Nothing was done, because this intent has been in the way for too long, or in the way of a vote.

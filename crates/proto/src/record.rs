@@ -99,7 +99,9 @@ impl Record {
         let follows = self.prev.seq < self.stamp.seq && self.prev.epoch <= self.stamp.epoch;
         let keys = self.change.items.keys().all(|key| key.0.len() <= 512 && Key::all().contains(key));
         let holes = self.change.holes.iter().all(|hole| hole.start <= hole.end);
-        spare && follows && keys && holes && self.change.runs.is_well_formed()
+        // A floor or fence ahead of the log would refuse every later update or transaction.
+        let marks = self.change.head.floor.max(self.change.head.fence) <= self.stamp.seq;
+        spare && follows && marks && keys && holes && self.change.runs.is_well_formed()
     }
 }
 

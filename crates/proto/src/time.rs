@@ -1,4 +1,5 @@
-//! Two kinds of time. Leases use only the kind that cannot jump.
+//! Three kinds of time. Leases use a steady clock, lock queues a clock that a set's servers share, and only
+//! file times the wall clock.
 
 use std::ops::{Add, Sub};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,6 +36,21 @@ impl Sub for Instant {
     }
 }
 
+/// A place in a lock's queue: the time of asking, in nanoseconds on the **ticket clock** of the inode's set.
+///
+/// That clock runs with the servers' steady clocks, and each server moves its own up to its peers'. Clients read it
+/// from pongs. No client can move it, and no client is shown another's ticket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+impl Add<Duration> for Ticket {
+    type Output = Self;
+
+    fn add(self, later: Duration) -> Self {
+        Self(self.0.saturating_add(later.as_nanos() as u64))
+    }
+}
+
 /// The longest that something has taken lately. It fades, and is forgotten a few seconds later.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Peak {
@@ -59,7 +75,7 @@ impl Peak {
     }
 }
 
-/// Nanoseconds since 1970. It may jump, and machines may disagree on it.
+/// Nanoseconds since 1970. It may jump, and machines may disagree on it, so it is used only for file times.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WallTime(pub i128);
 

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::time::Peak;
-use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, VolumeId};
+use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, Ticket, VolumeId};
 use sixfold_store::{Store, StoreError};
 
 use crate::gathering::Gathering;
@@ -37,6 +37,8 @@ pub(crate) struct Core {
     pub(crate) now: Instant,
     pub(crate) started_at: Instant,
     ticked_at: Instant,
+    /// What the ticket clock showed, and when.
+    pub(crate) ticket_clock: (Ticket, Instant),
     pub(crate) store: Store,
     pub(crate) sessions: Sessions,
     pub(crate) locks: FxHashMap<InodeId, Queue>,
@@ -75,6 +77,7 @@ impl Core {
             now,
             started_at: now,
             ticked_at: now,
+            ticket_clock: (Ticket(0), now),
             store,
             sessions: Sessions::default(),
             locks: FxHashMap::default(),

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use sixfold_client::{Client, Locking};
 use sixfold_proto::histogram::Histogram;
 use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::message::Reply;
 use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, ClientId, Clock, Instant};
 use sixfold_store::{Store, StoreError};
@@ -50,6 +51,8 @@ pub struct Stats {
     pub grants: u64,
     /// Polite requests for a hot lock that were turned away.
     pub turned_away: u64,
+    /// Requests that were turned away because their tickets would have jumped the queue.
+    pub tickets_refused: u64,
     /// Holders asked to let go.
     pub recalls: u64,
     /// Grants taken from holders whose leases had run out.
@@ -166,6 +169,13 @@ impl Server {
 
 impl Machine for Server {
     fn handle(&mut self, event: Event) {
+        if let Event::Reply(peer, Reply::Pong { ticket, .. }) = event {
+            let core = &mut *self.core.lock();
+            core.now = core.clock.now();
+            if peer.set() == core.id.set() {
+                core.follow_ticket_clock(ticket);
+            }
+        }
         match event {
             Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
             Event::Closed(link) => self.core.lock().handle_closed(link),

@@ -2,6 +2,9 @@
 //!
 //! Every server serves the oldest ticket first, so six tables that hear requests in different orders
 //! still come to agree. Requests only edit the table; [`Core::review_lock`] then makes it right again.
+//!
+//! A client chooses its own ticket, so a server trusts a ticket only so far: it refuses one that would overtake a
+//! waiter of [`OVERTAKE_FOR`] or longer. The server never changes a ticket, for then the six tables would differ.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,23 +12,29 @@ use std::time::Duration;
 use sixfold_proto::activity::Claim;
 use sixfold_proto::head::Life;
 use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Grant, InodeReply, Lock, Mode, Needed};
+use sixfold_proto::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_proto::runs::stripes_of;
 use sixfold_proto::time::DEAF_MAX;
-use sixfold_proto::{GrantId, InodeId, Instant, OpId};
+use sixfold_proto::{ClientId, GrantId, InodeId, Instant, Ticket};
 
 use crate::core::{Core, Result};
 
 /// A lock is hot after this many conflicts, each within [`COOL_AFTER`] of the one before.
 const HOT_CONFLICTS: u8 = 3;
 const COOL_AFTER: Duration = Duration::from_secs(1);
+/// A request may go ahead of a waiter whose ticket is younger than this, as one that was slower on its way has to.
+/// It is also the most that a false ticket can delay anybody.
+const OVERTAKE_FOR: Duration = Duration::from_millis(100);
+
+/// A request's place in the queue. It is the same on all six servers.
+type Place = (Ticket, ClientId);
 
 /// Who holds one inode's lock, and who waits for it.
 #[derive(Default)]
 pub(crate) struct Queue {
     /// Boxed, because a map makes room for eleven and most locks have one.
     holders: BTreeMap<LinkId, Box<Holder>>,
-    waiters: BTreeMap<(OpId, LinkId), Asked>,
+    waiters: BTreeMap<(Place, LinkId), Asked>,
     conflicts: u8,
     conflict_at: Instant,
     /// How many readers have been granted it, each within [`COOL_AFTER`] of the one before.
@@ -37,17 +46,21 @@ pub(crate) struct Queue {
 
 struct Asked {
     request: Lock,
+    client: ClientId,
     /// It comes from a client inside a server, which may be running others' operations.
     by_server: bool,
     /// Since when it has waited, or has held.
     since: Instant,
+    /// When it was first recalled, if it has since yielded to nobody. Otherwise a holder could answer each recall
+    /// with a yield, get the grant straight back, and never count as deaf.
+    recalled_at: Option<Instant>,
 }
 
 struct Holder {
     asked: Asked,
     grant: GrantId,
-    /// The oldest ticket that it has been told of, and when it was first told of any.
-    recalled: Option<(OpId, Instant)>,
+    /// The oldest waiter that it has been told of, and when it was first told of any.
+    recalled: Option<(Waiter, Instant)>,
     /// How many of the records sent under this grant have not been accepted.
     unaccepted: usize,
 }
@@ -55,6 +68,15 @@ struct Holder {
 impl Asked {
     fn is_shared(&self) -> bool {
         self.request.mode == Mode::Shared
+    }
+
+    fn place(&self) -> Place {
+        (self.request.ticket, self.client)
+    }
+
+    /// What this request's holder is told of a waiter.
+    fn compare(&self, waiter: Place) -> Waiter {
+        if waiter < self.place() { Waiter::Older } else { Waiter::Younger }
     }
 }
 
@@ -92,14 +114,21 @@ impl Queue {
         holder.into_iter().chain(self.waiters.values()).any(|asked| asked.by_server)
     }
 
-    fn oldest_waiter(&self) -> Option<OpId> {
-        self.waiters.keys().next().map(|(ticket, _)| *ticket)
+    fn oldest_waiter(&self) -> Option<Place> {
+        self.waiters.keys().next().map(|(place, _)| *place)
+    }
+
+    /// Whether a request at `place` would go ahead of one that may no longer be overtaken.
+    fn would_jump(&self, place: Place, now: Ticket) -> bool {
+        let behind = self.waiters.range((place, LinkId(0))..).next();
+        behind.is_some_and(|(_, asked)| asked.request.ticket + OVERTAKE_FOR <= now)
     }
 }
 
 impl Core {
     pub(crate) fn handle_lock(&mut self, link: LinkId, inode: InodeId, request: Lock) {
         self.release(link, inode);
+        let ticket_now = self.ticket_now();
         let Some(session) = self.sessions.get_mut(link) else { return };
         let lock = self.locks.entry(inode).or_default();
         let conflicts = lock.would_keep_waiting(request.mode);
@@ -114,19 +143,35 @@ impl Core {
             self.stats.turned_away += 1;
             return self.reply_about(link, inode, InodeReply::Hot(request.tenure));
         }
+        let (client, by_server) = (session.hello.client, session.hello.host.is_some());
+        let asked = Asked { request, client, by_server, since: self.now, recalled_at: None };
+        if lock.would_jump(asked.place(), ticket_now) {
+            self.stats.tickets_refused += 1;
+            return self.reply_about(link, inode, InodeReply::TicketTooOld(asked.request.tenure, ticket_now));
+        }
         session.inodes.insert(inode);
-        lock.waiters.insert(
-            (request.ticket, link),
-            Asked { request, by_server: session.hello.host.is_some(), since: self.now },
-        );
+        lock.waiters.insert((asked.place(), link), asked);
+    }
+
+    /// What this server's ticket clock shows.
+    pub(crate) fn ticket_now(&self) -> Ticket {
+        let (ticket, at) = self.ticket_clock;
+        ticket + (self.now - at)
+    }
+
+    /// Moves the ticket clock up to a peer's, so that all six agree and a restart loses nothing.
+    pub(crate) fn follow_ticket_clock(&mut self, peers: Ticket) {
+        self.ticket_clock = (self.ticket_now().max(peers), self.now);
     }
 
     pub(crate) fn handle_yield(&mut self, link: LinkId, inode: InodeId, grant: GrantId) {
         if let Some(lock) = self.locks.get_mut(&inode)
             && lock.holders.get(&link).is_some_and(|holder| holder.grant == grant)
-            && let Some(Holder { asked, .. }) = lock.holders.remove(&link).map(|holder| *holder)
+            && let Some(Holder { asked, recalled, .. }) = lock.holders.remove(&link).map(|holder| *holder)
         {
-            lock.waiters.insert((asked.request.ticket, link), Asked { since: self.now, ..asked });
+            let is_first = lock.oldest_waiter().is_some_and(|waiter| asked.place() < waiter);
+            let recalled_at = recalled.filter(|_| is_first).map(|(_, since)| since);
+            lock.waiters.insert((asked.place(), link), Asked { since: self.now, recalled_at, ..asked });
             self.touched.insert(inode);
         }
     }
@@ -156,8 +201,8 @@ impl Core {
     pub(crate) fn claims(&self, inode: InodeId) -> Vec<Claim> {
         let Some(lock) = self.locks.get(&inode) else { return Vec::new() };
         let holders = lock.holders.values().map(|holder| (&holder.asked, true));
-        let claim = |(Asked { request, since, .. }, held): (&Asked, bool)| Claim {
-            client: request.ticket.client,
+        let claim = |(Asked { request, client, since, .. }, held): (&Asked, bool)| Claim {
+            client: *client,
             mode: request.mode,
             held,
             time: self.now - *since,
@@ -172,7 +217,7 @@ impl Core {
         let synced = !self.unsynced.contains_key(&inode);
         if synced && std::mem::take(&mut lock.caught_up) {
             for (&link, holder) in &lock.holders {
-                let grant = self.describe(inode, holder.grant, holder.recalled.map(|(ticket, _)| ticket))?;
+                let grant = self.describe(inode, holder.grant, holder.recalled.map(|(waiter, _)| waiter))?;
                 self.reply_about(link, inode, InodeReply::CaughtUp(grant));
             }
         }
@@ -215,10 +260,12 @@ impl Core {
 
     /// Sent last of all, so that each grant can say who waits behind it.
     fn send_grants(&mut self, inode: InodeId, lock: &mut Queue, granted: &mut Vec<LinkId>) -> Result<()> {
-        let waiter = lock.oldest_waiter();
+        let oldest = lock.oldest_waiter();
         for link in granted.drain(..) {
             let Some(holder) = lock.holders.get_mut(&link) else { continue };
-            holder.recalled = waiter.map(|ticket| (ticket, self.now));
+            let waiter = oldest.map(|place| holder.asked.compare(place));
+            let since = holder.asked.recalled_at.take().unwrap_or(self.now);
+            holder.recalled = waiter.map(|waiter| (waiter, since));
             let mut grant = self.describe(inode, holder.grant, waiter)?;
             grant.rush = lock.rush;
             if let Some(needed) = holder.asked.request.cells.clone() {
@@ -243,13 +290,14 @@ impl Core {
     /// Tells each holder of the oldest waiter, and returns those that have ignored it for too long.
     fn recall(&mut self, inode: InodeId, lock: &mut Queue) -> Vec<LinkId> {
         let mut deaf = Vec::new();
-        let Some(ticket) = lock.oldest_waiter() else { return deaf };
+        let Some(oldest) = lock.oldest_waiter() else { return deaf };
         for (&link, holder) in &mut lock.holders {
             let since = holder.recalled.map_or(self.now, |(_, since)| since);
-            if holder.recalled.is_none_or(|(told, _)| ticket < told) {
-                holder.recalled = Some((ticket, since));
+            let waiter = holder.asked.compare(oldest);
+            if holder.recalled.is_none_or(|(told, _)| waiter < told) {
+                holder.recalled = Some((waiter, since));
                 self.stats.recalls += 1;
-                self.reply_about(link, inode, InodeReply::Recall(holder.grant, ticket));
+                self.reply_about(link, inode, InodeReply::Recall(holder.grant, waiter));
             } else if self.now - since >= DEAF_MAX && self.sessions.is_open(link) {
                 deaf.push(link);
             }
@@ -271,7 +319,7 @@ impl Core {
         Ok(())
     }
 
-    fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<OpId>) -> Result<Box<Grant>> {
+    fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<Waiter>) -> Result<Box<Grant>> {
         let replica = self.store.replica(inode)?;
         let head = replica.pending.last().map_or(&replica.head, |record| &record.change.head).clone();
         Ok(Box::new(Grant { id, standing: replica.standing, head, waiter, rush: 0, cells: None }))

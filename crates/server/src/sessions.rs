@@ -202,7 +202,8 @@ impl Core {
                 session.expires_at = session.expires_at.max(self.now + outlasting(lease.lasts));
                 let disk_time = self.disk_time.at(self.now);
                 let sync_age = self.syncs.first().map_or(Duration::ZERO, |&began| self.now - began);
-                self.reply(link, Reply::Pong { lease, clock: self.now, disk_time, sync_age });
+                let ticket = self.ticket_now();
+                self.reply(link, Reply::Pong { lease, clock: self.now, ticket, disk_time, sync_age });
             }
             None => self.reject(link, "the session is not open".into()),
         }

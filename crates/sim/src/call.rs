@@ -58,7 +58,7 @@ impl Place {
 
     /// Whether this update of `inode` commits an edit of this name, or an intent on its directory.
     fn is_committed_by(self, inode: InodeId, update: &Update) -> bool {
-        let Update::Commit(commit, edits) = update else { return false };
+        let Update::Commit(commit, edits, _) = update else { return false };
         commit.others.contains(&self.dir.inode) || inode == self.dir.inode && self.change_by(edits).is_some()
     }
 }
@@ -82,7 +82,7 @@ pub(crate) enum Call {
     SetGroup(Handle, u32),
     Xattr(Handle),
     SetXattr(Handle, Ink),
-    /// What a holder does by itself once in thousands of records. Nothing may show for it.
+    /// What a holder does by itself once in thousands of records, but to every receipt. Nothing may show for it.
     Prune(Handle),
     Lookup(Place),
     List(Handle),
@@ -225,7 +225,7 @@ impl Call {
                 client.allocate(inode, Allocate { bytes, zero: true, keep_size: true }).await?;
             }
             Self::SetXattr(_, ink) => client.set_xattr(inode, XATTR, ink.to_bytes(), None).await?,
-            Self::Prune(_) => drop(client.update(inode, Update::Prune).await?),
+            Self::Prune(_) => drop(client.update(inode, Update::Prune { before: u64::MAX, keep: 0 }).await?),
             Self::Link(_, to) => drop(client.link(inode, to.dir.inode, to.name()).await?),
             Self::Unlink(at) => client.unlink(inode, at.name()).await?,
             Self::Rmdir(at) => client.rmdir(inode, at.name()).await?,
@@ -276,6 +276,7 @@ impl From<Result<Output>> for Ending {
                 Error::Unknown { .. } => Self::Unknown(error),
                 Error::Full(_) | Error::ReadOnly { .. } | Error::Unreachable { .. } => Self::Failed(error),
                 Error::Undecided { .. } | Error::Stalled(_) | Error::Silent(_) => Self::Failed(error),
+                Error::Interrupted { .. } => Self::Failed(error),
                 _ => Self::Refused(error),
             },
         }
@@ -314,18 +315,17 @@ mod tests {
         assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(root, &append(ink.next(16))));
         assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(InodeId(2), &append(ink)));
 
-        let tx = OpId { time: WallTime(0), client: ClientId(0) };
+        let tx = OpId { client: ClientId(0), counter: 0 };
+        let intend = |edits| Update::Intend(Intent { tx, deciders: Vec::new(), edits, time: WallTime(0) });
         let edits = vec![Edit::Name { name: "a".into(), from: None, to: None }];
-        let commit = Update::Commit(Commit { tx, others: Vec::new() }, edits.clone());
+        let commit = Update::Commit(Commit { tx, others: Vec::new() }, edits.clone(), 0);
         let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
         assert!(unlink(b'a').is_decided_by(root, &commit));
         let vote = Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } };
-        let vote = Update::Intend(Intent { tx, deciders: vec![root], edits: vec![edits[0].clone(), vote] });
+        let vote = intend(vec![edits[0].clone(), vote]);
         assert!(!unlink(b'a').is_decided_by(root, &vote));
         assert!(!unlink(b'b').is_decided_by(root, &commit));
-        assert!(
-            !unlink(b'a').is_decided_by(root, &Update::Intend(Intent { tx, deciders: vec![root], edits }))
-        );
+        assert!(!unlink(b'a').is_decided_by(root, &intend(edits)));
     }
 
     #[test]

@@ -37,7 +37,7 @@ pub(crate) enum Move {
     Stat,
     Glance,
     SetGroup,
-    /// It finds receipts that are old enough only if a clock has jumped.
+    /// A retry may then find no receipt and fail, so only storms have it.
     Prune,
     Create,
     Lookup,

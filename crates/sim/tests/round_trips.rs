@@ -198,7 +198,7 @@ fn a_combiner_keeps_only_the_end_of_a_log() {
     for serial in 0..30 {
         let data = vec![serial as u8; LINE as usize].into();
         let op = Op::Update(Update::Write { offset: None, data, drop_set_id: false }, Vec::new());
-        let id = OpId { time: world.time.wall(), client: ClientId(9) };
+        let id = OpId { client: ClientId(9), counter: serial };
         let start_by = world.time.now() + LEASE_MAX;
         let relay = Relay {
             serial,
@@ -206,7 +206,8 @@ fn a_combiner_keeps_only_the_end_of_a_log() {
             op,
             identity: Default::default(),
             in_doubt: false,
-            confirmed: id.time,
+            confirmed: serial,
+            seen: Some(0),
             start_by,
         };
         world.clients[0].combine(LinkId(0), world.file, relay);
@@ -460,20 +461,20 @@ fn abandon_a_move(world: &mut Lockstep) -> [InodeId; 2] {
 fn a_prune_clears_only_old_pegs_and_keeps_their_votes() {
     let mut world = Lockstep::new(Locking::Eager);
     let [from, to] = abandon_a_move(&mut world);
-    let prune_and_count_commits = async move |client: Client, _| {
-        assert_eq!(client.entry(from, &NAME).await, Ok(None));
-        client.update(from, Update::Prune).await.unwrap();
-        client.sleep(LEASE_MAX).await;
-        match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
-            Ok(Answer::Inspected(inspected)) => inspected[0].head.commits.len(),
-            answer => panic!("{answer:?}"),
+    let prune_and_count_commits = |keep| {
+        async move |client: Client, _| {
+            assert_eq!(client.entry(from, &NAME).await, Ok(None));
+            client.update(from, Update::Prune { before: u64::MAX, keep }).await.unwrap();
+            client.sleep(LEASE_MAX).await;
+            match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
+                Ok(Answer::Inspected(inspected)) => inspected[0].head.commits.len(),
+                answer => panic!("{answer:?}"),
+            }
         }
     };
-    assert_eq!(world.call(1, prune_and_count_commits).0, 0, "a young peg stays");
-    // Each round now takes 10 ms, so this is two minutes.
-    world.pass(12_000 * ROUND);
-    assert_eq!(world.call(1, prune_and_count_commits).0, 1, "an old one moves to the head");
-    assert_eq!(world.call(1, prune_and_count_commits).0, 1, "and has left its peg");
+    assert_eq!(world.call(1, prune_and_count_commits(1)).0, 0, "a peg stays while its client has a receipt");
+    assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and then moves to the head");
+    assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and has left its peg");
     let (found, _) = world.call(1, async move |client, _| client.lookup(to, NAME).await);
     assert_eq!(found.map(|(inode, _)| inode), Ok(world.file));
 }

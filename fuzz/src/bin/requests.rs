@@ -12,7 +12,7 @@ use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
-    BootId, ClientId, Clock, GrantId, InodeId, OpId, SET_SIZE, ServerId, SetId, TenureId, VolumeId, WallTime,
+    BootId, ClientId, Clock, GrantId, InodeId, SET_SIZE, ServerId, SetId, TenureId, Ticket, VolumeId,
 };
 use sixfold_server::{Combiner, Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
@@ -68,8 +68,7 @@ impl Set {
         let mut set = Self { servers, combiners, clock, events: VecDeque::new(), grants: [None; SET_SIZE] };
         set.wait(2 * LEASE_MAX);
         let client = ClientId(0);
-        let hello =
-            |server| Hello { volume, server, client, serial: 0, host: None, name: String::new() };
+        let hello = |server| Hello { volume, server, client, serial: 0, host: None, name: String::new() };
         set.ask(|server| Some(Request::Hello(hello(server))));
         set.ask(|_| Some(Request::Ping(Lease { lasts: LEASE_MAX, ..Lease::default() })));
         set
@@ -80,7 +79,7 @@ impl Set {
         match request {
             InodeRequest::Relay(relay) => relay.start_by = self.clock.now() + LEASE_MAX,
             InodeRequest::Append { record, .. } => {
-                let (tenure, ticket) = (TenureId(0), OpId { time: WallTime(0), client: ClientId(0) });
+                let (tenure, ticket) = (TenureId(0), Ticket(0));
                 let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
                 self.ask(|_| Some(Request::Inode(inode, InodeRequest::Lock(lock.clone()))));
                 let record = Arc::make_mut(record);

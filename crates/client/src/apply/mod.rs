@@ -13,6 +13,7 @@ mod xattr;
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use sixfold_proto::head::{Attrs, Edit, FileLockOwner, Head, Intent, Kind, Life};
 use sixfold_proto::identity::{Identity, Permissions};
 use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
@@ -57,8 +58,8 @@ pub(crate) enum Tried {
     Repeated(Result<Outcome>),
     /// It must be tried again later.
     Waiting,
-    /// It has no receipt, but is so old that one may have been pruned.
-    BelowFloor(WallTime),
+    /// It has no receipt, and does not show that it is too young to have had one pruned.
+    BelowFloor,
 }
 
 /// An inode as one batch of operations sees it.
@@ -70,6 +71,8 @@ pub(crate) struct View<'a> {
     pub(crate) identity: Identity,
     /// There is no room for new data.
     pub(crate) full: bool,
+    /// The `seq` of the newest record that is known to be saved.
+    pub(crate) saved: u64,
     pub(crate) cache: &'a mut Cache,
     /// What the batch has changed, if anything. Its head is filled in when it is sent.
     pub(crate) draft: Option<Draft>,
@@ -81,10 +84,14 @@ pub(crate) struct View<'a> {
 
 impl View<'_> {
     pub(crate) fn run(&mut self, call: &mut Call, caller: Caller, sessions: &Sessions) -> Tried {
-        let keeps_receipt = call.update().is_some_and(receipt::is_needed);
-        if keeps_receipt && let Some(tried) = self.consult_receipt(call, caller) {
-            return tried;
+        if call.is_update() && call.seen.is_none() {
+            return Tried::BelowFloor;
         }
+        let keeps_receipt = call.update().is_some_and(receipt::is_needed);
+        let receipt = match keeps_receipt.then(|| self.consult_receipt(call, caller)).transpose() {
+            Ok(receipt) => receipt,
+            Err(tried) => return tried,
+        };
         if self.inode.is_directory() && !call.is_update() && call.earlier.is_none() {
             call.earlier = Some(self.cache.head.intents.iter().map(|intent| intent.tx).collect());
         }
@@ -102,7 +109,7 @@ impl View<'_> {
             Err(Stop::Missing) => return Tried::Waiting,
             Err(Stop::Blocked(intent)) => {
                 let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
-                let sets = || intent.deciders.iter().chain([&self.inode]).map(|inode| inode.set());
+                let sets = || intent.deciders.iter().map(|it| it.inode.set()).chain([self.inode.set()]);
                 let worth_waiting = match call.update() {
                     Some(Update::Intend(own)) => !own.is_vote(),
                     Some(_) => true,
@@ -117,8 +124,8 @@ impl View<'_> {
                 Ok(Outcome::Blocked(intent))
             }
         };
-        if keeps_receipt {
-            self.leave_receipt(call, caller, &result);
+        if let Some(receipt) = receipt {
+            self.leave_receipt(receipt, call, caller, &result);
         }
         Tried::Done(result)
     }
@@ -158,8 +165,8 @@ impl View<'_> {
             Update::FreeFileLock(owner, bytes) => Ok(self.free_file_lock(*owner, bytes)),
             Update::FreeAllFileLocks { client, latest } => Ok(self.free_all_file_locks(*client, *latest)),
             Update::Intend(intent) => self.intend(intent),
-            Update::Commit(commit, edits) => self.commit(commit, edits),
-            Update::Decide(tx) => self.decide(*tx),
+            Update::Commit(commit, edits, seen) => self.commit(commit, edits, *seen),
+            Update::Decide(tx, seen) => self.decide(*tx, *seen),
             Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
             Update::Redate(tx, time) => Ok(self.redate(*tx, *time)),
             Update::Forget(txs) => Ok(self.forget(txs)),
@@ -167,7 +174,7 @@ impl View<'_> {
             Update::Reserve => self.reserve(),
             Update::Reap { .. } if self.cache.is_blank() => Ok(Outcome::Done),
             Update::Reap { was_born } => self.reap(*was_born),
-            Update::Prune => self.prune(),
+            Update::Prune { before, keep } => self.prune(*before, *keep),
             Update::Hold | Update::Settle => Ok(Outcome::Done),
         }
     }
@@ -230,6 +237,17 @@ impl View<'_> {
         }
     }
 
+    /// An item's value. One that does not decode is an error: to take it for absent would let a name be made
+    /// twice, an update run twice, or a committed transaction be aborted.
+    fn decode<T: DeserializeOwned>(&self, key: &Key, value: &[u8]) -> Result<T> {
+        wire::decode(value).map_err(|_| self.damaged(key))
+    }
+
+    fn damaged(&self, key: &Key) -> Error {
+        tracing::error!(inode = %self.inode, key = %key.0.escape_ascii(), "a stored item cannot be decoded");
+        Error::Damaged(self.inode)
+    }
+
     /// The draft, which from now on must be sent.
     fn draft(&mut self) -> &mut Draft {
         self.changed = true;
@@ -282,5 +300,5 @@ pub(crate) fn lookup(
     let Life::Alive(attrs @ Attrs { kind: Kind::Directory, .. }) = &cache.head.life else { return None };
     let plain = Check { caller, file: Permissions::of(dir, attrs) }.access(Rights::EXECUTE).is_ok()
         && name.len() <= NAME_BYTES_MAX;
-    cache.item(key).filter(|_| plain && !hidden).map(|value| wire::decode(value?).ok())
+    cache.item(key).filter(|_| plain && !hidden)?.map(|value| wire::decode(value)).transpose().ok()
 }

@@ -3,7 +3,7 @@
 //! An edit is checked when its intent is laid, and from then on the intent holds off everything that
 //! could make the check untrue. So carrying it out needs no data and cannot fail.
 
-use sixfold_proto::head::{Attrs, Commit, Edit, Head, Intent, Kind, Life};
+use sixfold_proto::head::{Attrs, Commit, Decider, Edit, Head, Intent, Kind, Life};
 use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
 use sixfold_proto::op::{Listed, Look, Outcome};
 use sixfold_proto::{Error, InodeId, OpId, WallTime, wire};
@@ -69,16 +69,17 @@ impl View<'_> {
             ..=SMALL_DIRECTORY => self.item_among(&key, Family::Entry.keys())?,
             _ => self.item(&key)?,
         };
-        Ok(value.and_then(|value| wire::decode(&value).ok()))
+        Ok(value.map(|value| self.decode(&key, &value)).transpose()?)
     }
 
     pub(super) fn list(&mut self, after: u64) -> Step<Vec<Listed>> {
         self.directory()?;
+        let items = self.items(Key::entries_after(after), LISTED_MAX)?;
         let listed = |(key, value): (Key, bytes::Bytes)| {
-            let (position, name) = key.as_entry()?;
-            Some(Listed { position, name, entry: wire::decode(&value).ok()? })
+            let (position, name) = key.as_entry().ok_or_else(|| self.damaged(&key))?;
+            Ok(Listed { position, name, entry: self.decode(&key, &value)? })
         };
-        Ok(self.items(Key::entries_after(after), LISTED_MAX)?.into_iter().filter_map(listed).collect())
+        items.into_iter().map(listed).collect()
     }
 
     pub(super) fn parent(&self) -> Step<Option<InodeId>> {
@@ -93,7 +94,9 @@ impl View<'_> {
     }
 
     pub(super) fn intend(&mut self, intent: &Intent) -> Step<Outcome> {
-        if intent.is_vote() && intent.tx.time <= self.cache.head.fence {
+        let is_fenced =
+            |decider: &Decider| decider.inode == self.inode && decider.seen < self.cache.head.fence;
+        if intent.is_vote() && intent.deciders.iter().any(is_fenced) {
             return Ok(Outcome::Fenced(self.cache.head.fence));
         }
         if !self.check(&intent.edits)? {
@@ -114,8 +117,8 @@ impl View<'_> {
         Outcome::Done
     }
 
-    pub(super) fn commit(&mut self, commit: &Commit, edits: &[Edit]) -> Step<Outcome> {
-        if commit.tx.time <= self.cache.head.fence {
+    pub(super) fn commit(&mut self, commit: &Commit, edits: &[Edit], seen: u64) -> Step<Outcome> {
+        if seen < self.cache.head.fence {
             return Ok(Outcome::Fenced(self.cache.head.fence));
         }
         if !self.check(edits)? {
@@ -141,12 +144,12 @@ impl View<'_> {
     ///
     /// The caller asks until it gets one answer twice, so a ctime must not come from the present.
     pub(super) fn suppose(&mut self, verdicts: &[(OpId, bool)], look: &Look) -> Step<Outcome> {
-        let is_laid = |tx: OpId| self.cache.head.intents.iter().any(|intent| intent.tx == tx);
-        if !verdicts.iter().all(|(tx, _)| is_laid(*tx)) {
+        let laid = |(tx, _): &(OpId, bool)| self.cache.head.intents.iter().find(|intent| intent.tx == *tx);
+        let Some(intents) = verdicts.iter().map(laid).collect::<Option<Vec<_>>>() else {
             return Ok(Outcome::Outdated);
-        }
+        };
         let ctime = if let Life::Alive(attrs) = self.cache.head.life { attrs.ctime } else { WallTime(0) };
-        let wall = verdicts.iter().map(|(tx, _)| tx.time).fold(ctime, WallTime::max);
+        let wall = intents.iter().map(|intent| intent.time).fold(ctime, WallTime::max);
         let (identity, cache) = (self.identity.clone(), &mut self.cache.clone());
         let mut view = View { wall, identity, cache, draft: None, wants: Vec::new(), ..*self };
         verdicts.iter().for_each(|&(tx, committed)| _ = view.resolve(tx, committed));
@@ -180,7 +183,7 @@ impl View<'_> {
             Life::Gone => false,
         };
         if is_abandoned {
-            self.clear_pegs(WallTime(i128::MAX))?;
+            self.clear_pegs(|_| true)?;
             self.end_life();
         }
         Ok(Outcome::Done)
@@ -305,8 +308,8 @@ mod tests {
 
     #[test]
     fn a_stat_past_a_committed_intent_gives_one_answer_at_any_time() {
-        let tx = OpId { time: WallTime(2), client: ClientId::default() };
-        let intents = vec![Intent { tx, deciders: vec![InodeId::VOLUME], edits: vec![Edit::Link] }];
+        let tx = OpId { client: ClientId::default(), counter: 1 };
+        let intents = vec![Intent { tx, deciders: Vec::new(), edits: vec![Edit::Link], time: WallTime(2) }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
         let mut cache = Cache::new(Stamp::ZERO, Head { life, intents, ..Head::default() });
         let [first, second] = [WallTime(3), WallTime(4)].map(|wall| {
@@ -317,6 +320,7 @@ mod tests {
                 wall,
                 identity: Default::default(),
                 full: false,
+                saved: 0,
                 cache,
                 draft: None,
                 changed: false,

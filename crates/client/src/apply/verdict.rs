@@ -8,7 +8,7 @@ use std::ops::Range;
 use sixfold_proto::head::{Attrs, Commit, Kind, Life};
 use sixfold_proto::item::{Family, Key};
 use sixfold_proto::op::Outcome;
-use sixfold_proto::{OpId, WallTime, wire};
+use sixfold_proto::{ClientId, OpId, wire};
 
 use super::{Step, View};
 
@@ -24,13 +24,15 @@ impl View<'_> {
             || self.pegs(Key::pegs(tx.client))?.iter().any(|(_, commit)| commit.tx == tx))
     }
 
-    pub(super) fn decide(&mut self, tx: OpId) -> Step<Outcome> {
+    pub(super) fn decide(&mut self, tx: OpId, seen: u64) -> Step<Outcome> {
         let committed = self.has_committed(tx)?;
         let head = &self.cache.head;
         // A commit may be waiting here for the inode's own birth to be resolved.
         let may_commit = matches!(head.life, Life::Alive(_)) || !head.intents.is_empty();
-        if !committed && head.fence < tx.time && may_commit {
-            self.head_mut().fence = tx.time;
+        // No transaction can have seen a record that is not written yet, so the fence never gets ahead of the log.
+        let fence = seen.min(self.cache.stamp.seq).saturating_add(1);
+        if !committed && head.fence < fence && may_commit {
+            self.head_mut().fence = fence;
         }
         Ok(Outcome::Committed(committed))
     }
@@ -46,9 +48,9 @@ impl View<'_> {
         self.store_item(Key::peg(commit.tx.client, peg), Some(wire::encode(commit).into()));
     }
 
-    /// Moves commits from their pegs to the head, if they are from before some time.
-    pub(super) fn clear_pegs(&mut self, before: WallTime) -> Step<()> {
-        let old = self.pegs(Family::Peg.keys())?.into_iter().filter(|(_, commit)| commit.tx.time < before);
+    /// Moves commits from their pegs to the head, for the `chosen` clients.
+    pub(super) fn clear_pegs(&mut self, chosen: impl Fn(ClientId) -> bool) -> Step<()> {
+        let old = self.pegs(Family::Peg.keys())?.into_iter().filter(|(_, commit)| chosen(commit.tx.client));
         for (key, commit) in old.take(COMMITS_MAX.saturating_sub(self.cache.head.commits.len())) {
             self.store_item(key, None);
             self.head_mut().commits.push(commit);
@@ -61,6 +63,6 @@ impl View<'_> {
             return Ok(Vec::new());
         }
         let items = self.items(keys, usize::MAX)?.into_iter();
-        Ok(items.filter_map(|(key, value)| Some((key, wire::decode(&value).ok()?))).collect())
+        items.map(|(key, value)| Ok((key.clone(), self.decode(&key, &value)?))).collect()
     }
 }

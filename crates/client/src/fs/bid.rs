@@ -9,19 +9,22 @@
 //! A bid is the intent of a transaction that never commits, and is cleared away like any other if its client
 //! dies. Only later bidders wait for it, and they have no other intents yet, so it cannot make a deadlock.
 
-use sixfold_proto::head::{Edit, Intent};
+use sixfold_proto::head::{Decider, Edit};
 use sixfold_proto::item::Name;
 use sixfold_proto::op::{Look, Update};
 use sixfold_proto::{InodeId, OpId, Result};
 
 use super::names::{not_found_if_gone, nothing_changed};
+use super::transaction::Begun;
 use crate::Client;
 
 impl Client {
     /// Joins the queue for a name, and waits for its turn.
     pub(super) async fn bid(&self, dir: InodeId, name: Name, bid: OpId) -> Result<()> {
         self.engine().shared.stats.bids += 1;
-        let intent = Intent { tx: bid, deciders: vec![dir], edits: vec![Edit::Bid(name)] };
+        // A bid never commits, so whoever aborts it need not fence off anything newer than the start of the log.
+        let begun = Begun { tx: bid, deciders: vec![Decider { inode: dir, seen: 0 }] };
+        let intent = self.intent(&begun, vec![Edit::Bid(name)]);
         self.update(dir, Update::Intend(intent)).await.map_err(nothing_changed).map_err(not_found_if_gone)?;
         self.look(dir, Look::Turn(bid)).await.map(drop).map_err(not_found_if_gone)
     }

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use sixfold_proto::head::Edit;
 use sixfold_proto::item::Key;
-use sixfold_proto::{InodeId, Instant, OpId};
+use sixfold_proto::{InodeId, Instant};
 
+use super::transaction::Begun;
 use crate::Client;
 
 /// Twice as many files get a head start as have gone in this time, so that they are used in time.
@@ -51,7 +52,7 @@ impl Client {
     }
 
     /// Notes that a name of `inode` is about to go. Returns a transaction that has its intent there, if any.
-    pub(super) async fn begin_removal(&self, dir: InodeId, name: &[u8], inode: InodeId) -> Option<OpId> {
+    pub(super) async fn begin_removal(&self, dir: InodeId, name: &[u8], inode: InodeId) -> Option<Begun> {
         let now = self.now();
         let pace = {
             let clearing = &mut *self.local().clearing.lock();

@@ -7,10 +7,11 @@
 
 use bytes::Bytes;
 use sixfold_proto::head::{Attrs, Edit, Kind};
-use sixfold_proto::{InodeId, Instant, OpId};
+use sixfold_proto::{InodeId, Instant};
 
 use super::NewInode;
 use super::head_start::UNUSED_MAX;
+use super::transaction::Begun;
 use crate::Client;
 
 /// However long a program has been predictable, a few surprises in a row end the guessing.
@@ -54,7 +55,7 @@ impl Client {
 
     /// Notes that an inode is about to be made. Returns a newborn for it and the transaction that has
     /// its intent there, if any.
-    pub(super) async fn begin_birth(&self, attrs: Attrs) -> Option<(InodeId, OpId)> {
+    pub(super) async fn begin_birth(&self, attrs: Attrs) -> Option<(InodeId, Begun)> {
         if !is_empty_file(attrs) {
             return None;
         }

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
-use sixfold_proto::head::{Commit, Edit, Intent};
+use sixfold_proto::head::{Commit, Edit};
 use sixfold_proto::op::{Look, Outcome, Update};
 use sixfold_proto::{InodeId, OpId, Result};
 
+use super::transaction::Begun;
 use crate::{Client, Locking};
 
 /// How long an intent waits for its call, and so how long it can hold up another machine's `stat`.
@@ -24,7 +25,7 @@ pub(super) struct HeadStarts(FxHashMap<InodeId, HeadStart>);
 
 pub(super) struct HeadStart {
     dir: InodeId,
-    tx: OpId,
+    begun: Begun,
     /// Cancelled if the intent could not be laid.
     laid: oneshot::Receiver<()>,
 }
@@ -41,14 +42,14 @@ impl HeadStarts {
     }
 
     fn is_untaken(&self, file: InodeId, tx: OpId) -> bool {
-        self.0.get(&file).is_some_and(|start| start.tx == tx)
+        self.0.get(&file).is_some_and(|start| start.begun.tx == tx)
     }
 }
 
 impl HeadStart {
     /// Its transaction, once that has its intent.
-    pub(super) async fn laid(self) -> Option<OpId> {
-        self.laid.await.ok().map(|()| self.tx)
+    pub(super) async fn laid(self) -> Option<Begun> {
+        self.laid.await.ok().map(|()| self.begun)
     }
 }
 
@@ -61,21 +62,21 @@ impl Client {
 
     /// Stats a file if it has a head start, whose intent would hold up a plain look.
     pub(super) async fn stat_past_head_start(&self, file: InodeId) -> Option<Result<Outcome>> {
-        let tx = self.local().head_starts.lock().0.get(&file)?.tx;
+        let tx = self.local().head_starts.lock().0.get(&file)?.begun.tx;
         let result = self.look(file, Look::StatBefore(tx)).await;
         // If an unlink has taken it meanwhile, it may have committed before the look.
         (result.is_err() || self.local().head_starts.lock().is_untaken(file, tx)).then_some(result)
     }
 
     pub(super) fn give_head_start(&self, dir: InodeId, file: InodeId, edit: Edit) {
-        let (client, tx, (say_laid, laid)) = (self.clone(), self.new_transaction_id(), oneshot::channel());
+        let (client, begun, (say_laid, laid)) = (self.clone(), self.begin(&[dir]), oneshot::channel());
+        let (tx, intend) = (begun.tx, Update::Intend(self.intent(&begun, vec![edit])));
         match self.local().head_starts.lock().0.entry(file) {
-            Entry::Vacant(entry) => entry.insert(HeadStart { dir, tx, laid }),
+            Entry::Vacant(entry) => entry.insert(HeadStart { dir, begun, laid }),
             // It has several names here.
             Entry::Occupied(_) => return,
         };
         self.spawn(async move {
-            let intend = Update::Intend(Intent { tx, deciders: vec![dir], edits: vec![edit] });
             let is_laid = client.update(file, intend).await == Ok(Outcome::Done);
             if let Some(say_laid) = is_laid.then_some(say_laid) {
                 _ = say_laid.send(());

@@ -41,6 +41,7 @@ pub(crate) struct Local {
     guesses: parking_lot::Mutex<hints::Guesses>,
     familiar: parking_lot::Mutex<loan::Familiar>,
     permits: parking_lot::Mutex<permit::Permits>,
+    fences: parking_lot::Mutex<transaction::Fences>,
     pegs: parking_lot::Mutex<vote::Pegs>,
 }
 

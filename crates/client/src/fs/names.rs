@@ -114,8 +114,8 @@ impl Client {
         loop {
             let mut transaction = Transaction::default();
             let inode = match ready.take() {
-                Some((inode, tx)) => {
-                    transaction.head_start = Some(tx);
+                Some((inode, begun)) => {
+                    transaction.head_start = Some(begun);
                     inode
                 }
                 None => self.new_inode(kind, 1).await?,
@@ -263,5 +263,5 @@ pub(super) fn not_found_if_gone(error: Error) -> Error {
 
 /// For a step that the caller cannot see: whatever became of it, the caller's change has not been made.
 pub(super) fn nothing_changed(error: Error) -> Error {
-    if let Error::Unknown { inode, down } = error { Error::Undecided { inode, down } } else { error }
+    if let Error::Unknown { inode, down } = error { Error::Interrupted { inode, down } } else { error }
 }

@@ -13,7 +13,8 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use futures::future::{join, join_all, try_join_all};
-use sixfold_proto::head::{Commit, Edit, Intent};
+use rustc_hash::FxHashMap;
+use sixfold_proto::head::{Commit, Decider, Edit, Intent};
 use sixfold_proto::message::Mode;
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, InodeId, OpId, Result};
@@ -22,6 +23,20 @@ use super::names::nothing_changed;
 use super::take;
 use super::vote::Voters;
 use crate::Client;
+
+/// A fence matters only to the next try, so forgetting them all costs a few transactions one more.
+const FENCES_MAX: usize = 1024;
+
+/// The fences that this client's transactions have met, by inode.
+pub(super) type Fences = FxHashMap<InodeId, u64>;
+
+/// One try at a transaction. Its intents and its commit must all show the same deciders, or whoever aborts it
+/// through an intent could raise a fence that its commit then passes.
+#[derive(Clone)]
+pub(super) struct Begun {
+    pub(super) tx: OpId,
+    pub(super) deciders: Vec<Decider>,
+}
 
 /// The one order of inodes: by rank, then by id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +52,8 @@ pub(super) struct Transaction {
     edits: BTreeMap<(Rank, InodeId), Vec<Edit>>,
     /// Directories that get a new parent, and that parent.
     moves: BTreeMap<InodeId, InodeId>,
-    /// An id for the first try, under which its intents have been laid already.
-    pub(super) head_start: Option<OpId>,
+    /// The first try, if its intents have been laid already.
+    pub(super) head_start: Option<Begun>,
 }
 
 /// How one try at a transaction ended.
@@ -111,11 +126,11 @@ impl Client {
         let mut tries = 0;
         loop {
             tries += 1;
-            let tx =
-                transaction.head_start.filter(|_| tries == 1).unwrap_or_else(|| self.new_transaction_id());
             let voters = (tries == 1).then(|| self.find_voters(transaction)).flatten();
-            let mut others = Vec::new();
-            let outcome = self.attempt(transaction, tx, voters, &mut others).await;
+            let begin = || self.begin(&voters.map_or(vec![transaction.decider()], Voters::directories));
+            let begun = transaction.head_start.clone().filter(|_| tries == 1).unwrap_or_else(begin);
+            let (tx, mut others) = (begun.tx, Vec::new());
+            let outcome = self.attempt(transaction, &begun, voters, &mut others).await;
             let committed = matches!(outcome, Ok(Attempt::Ended(Outcome::Done)));
             // If the commit itself is in doubt, the intents stay for those who can reach its inode.
             if !matches!(outcome, Err(Error::Unknown { .. })) {
@@ -123,8 +138,7 @@ impl Client {
             }
             match outcome {
                 Ok(Attempt::Withdrawn(ancestor)) => self.give_way(ancestor, tries).await?,
-                Ok(Attempt::Ended(Outcome::Fenced(time))) => self.engine().shared.ids.witness(time),
-                Ok(Attempt::Ended(Outcome::Blocked(_))) => {}
+                Ok(Attempt::Ended(Outcome::Fenced(_) | Outcome::Blocked(_))) => {}
                 Ok(Attempt::Ended(_)) => return Ok(committed),
                 Err(error) => return Err(error),
             }
@@ -136,8 +150,35 @@ impl Client {
     }
 
     pub(super) fn new_transaction_id(&self) -> OpId {
-        let shared = &mut self.engine().shared;
-        shared.ids.op(shared.clock.wall())
+        self.engine().shared.ids.op()
+    }
+
+    /// Begins a try that these inodes are to decide, as young as all that this client knows of them.
+    pub(super) fn begin(&self, deciders: &[InodeId]) -> Begun {
+        let decider = |&inode| {
+            let fence = self.local().fences.lock().get(&inode).copied();
+            Decider { inode, seen: self.engine().seen(inode).max(fence).unwrap_or(0) }
+        };
+        Begun { tx: self.new_transaction_id(), deciders: deciders.iter().map(decider).collect() }
+    }
+
+    pub(super) fn intent(&self, begun: &Begun, edits: Vec<Edit>) -> Intent {
+        Intent {
+            tx: begun.tx,
+            deciders: begun.deciders.clone(),
+            edits,
+            time: self.engine().shared.clock.wall(),
+        }
+    }
+
+    /// Remembers a fence for the next try, by when the engine may have dropped the inode from its cache.
+    pub(super) fn note_fence(&self, decider: InodeId, result: &Result<Outcome>) {
+        let Ok(Outcome::Fenced(fence)) = result else { return };
+        let fences = &mut *self.local().fences.lock();
+        if fences.len() >= FENCES_MAX {
+            fences.clear();
+        }
+        fences.insert(decider, *fence);
     }
 
     fn conclude_later(&self, decider: InodeId, voters: Option<Voters>, commit: Commit, committed: bool) {
@@ -170,17 +211,18 @@ impl Client {
     /// Carries out or aborts an intent whose client seems to have died.
     pub async fn resolve_abandoned(&self, inode: InodeId, intent: &Intent) -> Result<()> {
         let step = |update| Op::Update(update, Vec::new());
-        let committed =
-            self.verdict(intent, step(Update::Decide(intent.tx))).await.map_err(nothing_changed)?;
+        let decide = |decider: &Decider| step(Update::Decide(intent.tx, decider.seen));
+        let committed = self.verdict(intent, decide).await.map_err(nothing_changed)?;
         self.engine().shared.stats.transactions_aborted += u64::from(!committed);
         let resolve = step(Update::Resolve(intent.tx, committed));
         self.call_once(inode, resolve).await.map(drop).map_err(nothing_changed)
     }
 
     /// Whether every decider of an intent says yes to a question.
-    async fn verdict(&self, intent: &Intent, question: Op) -> Result<bool> {
-        let ask =
-            async |decider: &InodeId| take!(self.call_once(*decider, question.clone()).await?, Committed);
+    async fn verdict(&self, intent: &Intent, question: impl Fn(&Decider) -> Op) -> Result<bool> {
+        let ask = async |decider: &Decider| {
+            take!(self.call_once(decider.inode, question(decider)).await?, Committed)
+        };
         Ok(!try_join_all(intent.deciders.iter().map(ask)).await?.contains(&false))
     }
 
@@ -189,7 +231,7 @@ impl Client {
         let Op::Look(look) = op else { return self.resolve_abandoned(inode, &intent).await.map(|()| None) };
         let writable =
             |inode: InodeId| self.engine().shared.sessions.has_quorum(inode.set(), Mode::Exclusive);
-        if intent.deciders.iter().copied().chain([inode]).all(writable)
+        if intent.deciders.iter().map(|decider| decider.inode).chain([inode]).all(writable)
             && self.resolve_abandoned(inode, &intent).await.is_ok()
         {
             return Ok(None);
@@ -206,7 +248,10 @@ impl Client {
         let (mut intents, mut last_round) = (vec![intent], None);
         loop {
             let ask = async |intent: &Intent| {
-                Ok::<_, Error>((intent.tx, self.verdict(intent, Op::Look(Look::Committed(intent.tx))).await?))
+                Ok::<_, Error>((
+                    intent.tx,
+                    self.verdict(intent, |_| Op::Look(Look::Committed(intent.tx))).await?,
+                ))
             };
             let verdicts = try_join_all(intents.iter().map(ask)).await?;
             let supposing = Op::Supposing(verdicts.clone(), look.clone());
@@ -224,25 +269,24 @@ impl Client {
     async fn attempt(
         &self,
         transaction: &Transaction,
-        tx: OpId,
+        begun: &Begun,
         voters: Option<Voters>,
         others: &mut Vec<InodeId>,
     ) -> Result<Attempt> {
-        let (decider, mut last_edits) = (transaction.decider(), Vec::new());
-        let deciders = voters.map_or(vec![decider], Voters::directories);
+        let (tx, mut last_edits) = (begun.tx, Vec::new());
         for (inode, edits) in transaction.parts() {
             let loses_name = inode.is_directory()
                 && edits.iter().any(|edit| matches!(edit, Edit::Parent(_) | Edit::Unlink));
-            if deciders.contains(&inode) && !loses_name {
+            if begun.deciders.iter().any(|decider| decider.inode == inode) && !loses_name {
                 last_edits = edits.to_vec();
                 continue;
             }
             others.push(inode);
-            if transaction.head_start == Some(tx) {
+            if transaction.head_start.as_ref().is_some_and(|start| start.tx == tx) {
                 self.engine().shared.stats.head_starts_used += 1;
                 continue;
             }
-            let intend = Update::Intend(Intent { tx, deciders: deciders.clone(), edits: edits.to_vec() });
+            let intend = Update::Intend(self.intent(begun, edits.to_vec()));
             let outcome = self.update(inode, intend).await.map_err(nothing_changed)?;
             if outcome != Outcome::Done {
                 others.pop();
@@ -264,16 +308,19 @@ impl Client {
             }
         }
         if let Some(voters) = voters {
-            return self.vote(transaction, tx, voters, others).await.map(Attempt::Ended);
+            return self.vote(transaction, begun, voters, others).await.map(Attempt::Ended);
         }
-        let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits);
-        join(self.update(decider, commit), self.redate(transaction)).await.0.map(Attempt::Ended)
+        let Decider { inode: decider, seen } = begun.deciders[0];
+        let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits, seen);
+        let result = join(self.update(decider, commit), self.redate(transaction)).await.0;
+        self.note_fence(decider, &result);
+        result.map(Attempt::Ended)
     }
 
     /// Gives a newborn that had a head start its true time of birth. The commit decides alone, so if
     /// this fails the file is only a little older than it should be.
     async fn redate(&self, transaction: &Transaction) {
-        if let Some(tx) = transaction.head_start
+        if let Some(Begun { tx, .. }) = transaction.head_start
             && let Some((newborn, [Edit::Birth { attrs, .. }])) = transaction.parts().next()
         {
             self.engine().shared.stats.births_redated += 1;

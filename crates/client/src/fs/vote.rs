@@ -9,12 +9,12 @@
 
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
-use sixfold_proto::head::{Commit, Edit, Intent};
+use sixfold_proto::head::{Commit, Edit};
 use sixfold_proto::message::Mode;
 use sixfold_proto::op::{Op, Outcome, Update};
-use sixfold_proto::{Error, InodeId, OpId, Result};
+use sixfold_proto::{Error, InodeId, Result};
 
-use super::transaction::Transaction;
+use super::transaction::{Begun, Transaction};
 use crate::{Client, Locking};
 
 /// A directory, and the number of one of this client's pegs there.
@@ -65,7 +65,7 @@ impl Client {
     pub(super) async fn vote(
         &self,
         transaction: &Transaction,
-        tx: OpId,
+        begun: &Begun,
         voters: Voters,
         laid: &mut Vec<InodeId>,
     ) -> Result<Outcome> {
@@ -73,12 +73,13 @@ impl Client {
         let vote = async |(dir, peg): Peg| {
             let others = transaction.parts().map(|(inode, _)| inode).filter(|inode| *inode != dir).collect();
             let mut edits = transaction.edits_of(dir);
-            edits.push(Edit::Vote { peg, commit: Commit { tx, others } });
-            let intend = Update::Intend(Intent { tx, deciders: voters.directories(), edits });
+            edits.push(Edit::Vote { peg, commit: Commit { tx: begun.tx, others } });
+            let intend = Update::Intend(self.intent(begun, edits));
             (dir, self.call_once(dir, Op::Update(intend, Vec::new())).await)
         };
         let mut verdict = Ok(Outcome::Done);
         for (dir, result) in join_all(voters.0.map(vote)).await {
+            self.note_fence(dir, &result);
             laid.extend((weight(&result) < Weight::Obstacle).then_some(dir));
             verdict = std::cmp::max_by_key(verdict, result, weight);
         }

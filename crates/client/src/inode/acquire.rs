@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use sixfold_proto::head::{Head, Life};
-use sixfold_proto::message::{InodeReply, InodeRequest, Lock, Mode};
+use sixfold_proto::message::{InodeReply, InodeRequest, Lock, Mode, Waiter};
 use sixfold_proto::record::Standing;
-use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp};
+use sixfold_proto::{READ_QUORUM, SET_SIZE, Stamp, TenureId, Ticket};
 
 use super::commit::Pipeline;
 use super::tenure::{Phase, Seat, Tenure};
@@ -22,6 +22,8 @@ const GRACE: Timeout = Timeout::new(50, 2);
 const PARTIAL_MAX: Timeout = Timeout::new(200, 3);
 /// The pause after a try that failed, in which others get their chance.
 const BACK_OFF: Duration = Duration::from_millis(40);
+/// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
+const LEAD_MAX: Duration = Duration::from_secs(5);
 
 impl Inode {
     pub(super) fn handle_lock_reply(&mut self, cx: &mut Context, slot: usize, reply: InodeReply) {
@@ -40,10 +42,9 @@ impl Inode {
             InodeReply::CaughtUp(grant) if tenure.held_mut(slot, grant.id).is_some() => {
                 tenure.note_grant(slot, *grant)
             }
-            InodeReply::Recall(id, ticket) => {
-                cx.ids.witness(ticket.time);
+            InodeReply::Recall(id, waiter) => {
                 if let Some(held) = tenure.held_mut(slot, id) {
-                    held.waiter = Some(ticket);
+                    held.waiter = Some(waiter);
                 }
             }
             InodeReply::Revoked(id)
@@ -67,13 +68,33 @@ impl Inode {
         }
     }
 
+    /// Goes to the end of the queue, on all six servers, so that their orders stay the same.
+    pub(super) fn handle_ticket_too_old(&mut self, cx: &mut Context, slot: usize, id: TenureId, now: Ticket) {
+        let Some(tenure) = self.tenure.as_mut().filter(|tenure| tenure.lock.tenure == id) else { return };
+        cx.sessions.note_ticket_clock(tenure.set.server(slot), now, cx.now);
+        // A client whose requests are always slow on their way would otherwise be refused again and again.
+        let ticket = now + cx.sessions[tenure.set.server(slot)].round_trip().min(LEAD_MAX);
+        if tenure.is_asking() {
+            self.ticket = Some(ticket);
+            self.release(cx);
+        } else {
+            // It has the lock and yields to nobody, so its place on one more server cannot split a vote.
+            (tenure.lock.ticket, tenure.seats[slot]) = (ticket, Seat::default());
+        }
+    }
+
     /// Moves towards a lock that is good enough for the waiting calls.
     pub(super) fn acquire(&mut self, cx: &mut Context) {
         if let Some(tenure) = &mut self.tenure {
             tenure.drop_dead_seats(cx);
             let lost = !tenure.is_asking() && tenure.held().count() < READ_QUORUM;
             let unwanted = tenure.is_asking() && self.queue.is_empty() && cx.now >= self.heat.expects_until;
-            if lost || unwanted {
+            // The ticket clock starts again if a whole set does. A ticket from before would stay last in the queue.
+            let outdated = tenure.is_asking()
+                && cx.sessions.has_quorum(tenure.set, Mode::Shared)
+                && tenure.lock.ticket > cx.sessions.ticket(tenure.set, cx.now) + 2 * LEAD_MAX;
+            self.ticket.take_if(|_| outdated);
+            if lost || unwanted || outdated {
                 self.release(cx);
             }
         }
@@ -120,7 +141,7 @@ impl Inode {
     fn begin_tenure(&mut self, cx: &mut Context, mode: Mode) {
         cx.stats.tenures += 1;
         self.fetches.cancel();
-        let ticket = *self.ticket.get_or_insert_with(|| cx.ids.op(cx.wall));
+        let ticket = *self.ticket.get_or_insert_with(|| cx.sessions.ticket(self.id.set(), cx.now));
         let (polite, cells) = (self.would_relay(cx), self.first_needed(cx));
         let lock = Lock { tenure: cx.ids.tenure(), ticket, mode, polite, cells };
         self.tenure = Some(Box::new(Tenure::new(lock, self.id.set(), cx.now)));
@@ -185,9 +206,7 @@ impl Inode {
     fn stand_aside(&mut self, cx: &mut Context) {
         let Some(tenure) = &mut self.tenure else { return };
         for (slot, seat) in tenure.seats.iter_mut().enumerate() {
-            if let Some(held) =
-                seat.held.take_if(|held| held.waiter.is_some_and(|waiter| waiter < tenure.lock.ticket))
-            {
+            if let Some(held) = seat.held.take_if(|held| held.waiter == Some(Waiter::Older)) {
                 seat.yielded = Some(held.id);
                 cx.sessions.send_about(self.id, slot, InodeRequest::Yield(held.id));
             }

@@ -26,6 +26,9 @@ const SPARE_RUN_MAX: u64 = 15;
 pub(super) const STALL_MAX: Timeout = Timeout::new(3000, 4);
 /// Receipts are pruned once in this many records.
 const PRUNE_EVERY: u64 = 8192;
+/// The receipts of so many clients are never pruned, however many records others write. It is more than a
+/// large farm has mounts, so that a client that was cut off finds its receipt.
+const RECEIPTS_KEPT: usize = 1024;
 
 /// How long after a record was sent a stat may still be answered from before it.
 const OVERTAKE_MAX: Duration = Duration::from_millis(100);
@@ -180,7 +183,8 @@ impl Inode {
         self.pipeline.flights.push_back(flight);
         self.pipeline.untold = false;
         if stamp.seq.is_multiple_of(PRUNE_EVERY) {
-            self.queue.push_back(Call::own(cx, Op::Update(Update::Prune, Vec::new())).0);
+            let prune = Update::Prune { before: stamp.seq - PRUNE_EVERY, keep: RECEIPTS_KEPT };
+            self.queue.push_back(Call::own(cx, Op::Update(prune, Vec::new())).0);
         }
     }
 

@@ -32,7 +32,7 @@ use sixfold_proto::head::Life;
 use sixfold_proto::item::{Entry, Family, Key};
 use sixfold_proto::message::{InodeReply, InodeRequest};
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{GrantId, InodeId, Instant, OpId, Result, SET_SIZE, WallTime, wire};
+use sixfold_proto::{GrantId, InodeId, Instant, Result, SET_SIZE, Stamp, Ticket, WallTime, wire};
 
 use self::combine::Heat;
 use self::commit::Pipeline;
@@ -90,7 +90,7 @@ pub(crate) struct Inode {
     queue: VecDeque<Call>,
     tenure: Option<Box<Tenure>>,
     /// Our place in the lock's queue. A try that fails keeps it.
-    ticket: Option<OpId>,
+    ticket: Option<Ticket>,
     /// No new request for the lock, and no relay, goes out before this.
     retry_at: Instant,
     /// The next tenure must begin with a takeover.
@@ -144,6 +144,7 @@ impl Inode {
             InodeReply::Fetched(serial, data) => self.fetches.handle_data(serial, slot, data),
             InodeReply::Relayed(serial, relayed) => self.handle_relayed(cx, serial, relayed),
             InodeReply::Hot(tenure) => self.handle_hot(cx, slot, tenure),
+            InodeReply::TicketTooOld(tenure, ticket) => self.handle_ticket_too_old(cx, slot, tenure, ticket),
             InodeReply::Released => self.per_op.handle_released(),
             reply => {
                 self.pipeline.handle_reply(slot, &reply);
@@ -192,6 +193,12 @@ impl Inode {
         self.tenure.as_ref().is_some_and(|tenure| tenure.is_serving())
     }
 
+    /// The `seq` of the newest record that we know to be saved, unless we know nothing of the inode.
+    pub(crate) fn seen(&self) -> Option<u64> {
+        let saved = self.pipeline.saved();
+        (saved != Stamp::ZERO || self.is_ours()).then_some(saved.seq).max(self.relays.seen)
+    }
+
     /// Whether nothing is likely to want it again, because it is gone, or nameless and no longer ours.
     pub(crate) fn is_deleted(&self) -> bool {
         match self.cache.head.life {
@@ -224,8 +231,14 @@ impl Inode {
     fn finish(&mut self, cx: &mut Context, call: Call, result: Result<Outcome>) {
         match cx.config.locking {
             Locking::PerOp => self.per_op.hold_back(call, result),
-            _ => call.answer(cx, result),
+            _ => self.answer(cx, call, result),
         }
+    }
+
+    /// A guest is also told how far the log has come, for its next update or transaction to name.
+    fn answer(&self, cx: &mut Context, mut call: Call, result: Result<Outcome>) {
+        call.seen = self.seen();
+        call.answer(cx, result);
     }
 
     fn send_to_all(&self, cx: &mut Context, request: InodeRequest) {

@@ -82,7 +82,7 @@ impl PerOp {
 
 /// A transaction is one operation, so of all its steps only the commit is marked.
 fn is_marked(update: &Update) -> bool {
-    !matches!(update, Update::Intend(_) | Update::Decide(_) | Update::Resolve(..) | Update::Forget(_))
+    !matches!(update, Update::Intend(_) | Update::Decide(..) | Update::Resolve(..) | Update::Forget(_))
 }
 
 impl Inode {

@@ -46,6 +46,8 @@ pub(super) struct Relays {
     /// So many more looks go to the combiner before the lock is asked for, although the inode is not hot.
     visits: u8,
     hot: bool,
+    /// The `seq` of the newest saved record that a combiner has told of.
+    pub(super) seen: Option<u64>,
     /// A combiner has called the inode quiet, so the next request for the lock is not polite.
     pub(super) insist: bool,
     /// The waiting calls need a takeover, which a read-only client has to leave to a combiner.
@@ -162,11 +164,12 @@ impl Inode {
         let combiner = &cx.sessions[self.id.set().server(slot)];
         let (session, start_by) =
             (combiner.serial(), combiner.their_time(cx.now).unwrap_or_default() + START_WITHIN);
-        let confirmed = self.own_caller().confirmed;
+        let (confirmed, seen) = (self.own_caller().confirmed, self.seen());
         for mut call in self.queue.drain(..count) {
             cx.stats.relayed += 1;
             self.relays.visits = self.relays.visits.saturating_sub(1);
-            if call.is_update() {
+            call.note_seen(seen);
+            if call.may_take_effect() {
                 call.relayed_until = cx.now + RELAY_OVER_AFTER;
             }
             let serial = cx.ids.serial();
@@ -177,6 +180,7 @@ impl Inode {
                 identity: call.identity.clone(),
                 in_doubt: call.in_doubt,
                 confirmed,
+                seen: call.seen,
                 start_by,
             };
             cx.sessions.send_about(self.id, slot, InodeRequest::Relay(Box::new(relay)));
@@ -188,13 +192,14 @@ impl Inode {
         let Some(Sent { mut call, slot, at, .. }) = self.relays.sent.remove(&serial) else { return };
         let pause = cx.sessions[self.id.set().server(slot)].hold_back();
         match relayed {
-            Relayed::Done { result, quiet } => {
+            Relayed::Done { result, quiet, seen } => {
+                self.relays.seen = self.relays.seen.max(seen);
                 let quiet = quiet && call.way == Way::Any;
                 (self.relays.hot, self.relays.insist) = (!quiet, quiet && self.relays.visits == 0);
                 call.answer(cx, result);
             }
-            Relayed::BelowFloor(floor) if !call.in_doubt => {
-                call.renumber_after(cx, floor);
+            Relayed::BelowFloor(seen) if !call.in_doubt => {
+                self.relays.seen = self.relays.seen.max(Some(seen));
                 self.queue.push_front(call);
             }
             Relayed::Late { in_doubt } => {
@@ -248,7 +253,7 @@ impl Inode {
 
     fn try_again(&mut self, cx: &mut Context, mut call: Call) {
         cx.stats.relays_failed += 1;
-        call.in_doubt |= call.is_update();
+        call.in_doubt |= call.may_take_effect();
         self.submit(call);
     }
 

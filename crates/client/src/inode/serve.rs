@@ -7,7 +7,7 @@ use sixfold_proto::identity::Identity;
 use sixfold_proto::item::Key;
 use sixfold_proto::message::{Mode, Relayed};
 use sixfold_proto::op::{Look, Op, Outcome};
-use sixfold_proto::{Error, READ_QUORUM, Result, WRITE_QUORUM, WallTime};
+use sixfold_proto::{Error, READ_QUORUM, Result, WRITE_QUORUM};
 
 use super::defer::{Deferred, can_wait};
 use super::{Context, Inode, Members};
@@ -68,7 +68,7 @@ impl Inode {
                 _ => None,
             };
             match outcome {
-                Some(outcome) => call.answer(cx, Ok(outcome)),
+                Some(outcome) => self.answer(cx, call, Ok(outcome)),
                 None => self.queue.push_back(call),
             }
         }
@@ -115,6 +115,7 @@ impl Inode {
             now: cx.now,
             wall: cx.wall,
             full,
+            saved: self.pipeline.saved().seq,
             cache,
             draft,
             changed: false,
@@ -168,7 +169,7 @@ impl Inode {
         let is_own_update = |call: &&Call| call.is_update() && call.guest().is_none();
         let waiting = || self.queue.iter().filter(is_own_update);
         let tried = || self.pipeline.calls().chain(self.relays.calls()).filter(is_own_update);
-        let confirmed = waiting().chain(tried()).map(|call| call.id.time).min().unwrap_or(WallTime(0));
+        let confirmed = waiting().chain(tried()).map(|call| call.id.counter).min().unwrap_or(0);
         Caller { confirmed, clean: tried().next().is_none() && waiting().all(|call| !call.in_doubt) }
     }
 }
@@ -182,22 +183,19 @@ fn try_call(
     queue: &mut VecDeque<Call>,
 ) -> Option<(Call, Result<Outcome>)> {
     let caller = call.guest().map_or(own, |guest| Caller { confirmed: guest.confirmed, clean: false });
+    if call.guest().is_none() {
+        call.note_seen(Some(view.saved));
+    }
     match view.run(&mut call, caller, cx.sessions) {
         Tried::Done(result) => return Some((call, result)),
         Tried::Repeated(result) => {
             cx.stats.repeats_stopped += 1;
             return Some((call, result));
         }
-        Tried::BelowFloor(_) if call.in_doubt => {
-            return Some((call, Err(Error::Unknown { inode: view.inode, down: Vec::new() })));
-        }
-        Tried::BelowFloor(floor) if let Some(guest) = call.guest() => {
-            guest.tell(cx, Relayed::BelowFloor(floor))
-        }
-        Tried::BelowFloor(floor) => {
-            call.renumber_after(cx, floor);
-            queue.push_back(call);
-        }
+        Tried::BelowFloor => match call.guest().filter(|_| !call.in_doubt) {
+            Some(guest) => guest.tell(cx, Relayed::BelowFloor(view.saved)),
+            None => return Some((call, Err(Error::Unknown { inode: view.inode, down: Vec::new() }))),
+        },
         Tried::Waiting => queue.push_back(call),
     }
     None

@@ -1,9 +1,9 @@
 //! One spell with an inode's lock, from asking to letting go, and what each server has said of it.
 
 use sixfold_proto::head::Head;
-use sixfold_proto::message::{Grant, Lock};
+use sixfold_proto::message::{Grant, Lock, Waiter};
 use sixfold_proto::record::Standing;
-use sixfold_proto::{GrantId, Instant, OpId, SET_SIZE, SetId, Stamp};
+use sixfold_proto::{GrantId, Instant, SET_SIZE, SetId, Stamp};
 
 use super::fetch::Offer;
 use super::{Context, Members};
@@ -63,8 +63,8 @@ pub(super) struct Seat {
 pub(super) struct Held {
     pub(super) id: GrantId,
     pub(super) standing: Standing,
-    /// The oldest ticket that waits for it.
-    pub(super) waiter: Option<OpId>,
+    /// Whether somebody waits for it.
+    pub(super) waiter: Option<Waiter>,
 }
 
 impl Tenure {

@@ -10,8 +10,7 @@ use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Change, Record, Spare};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
-    BootId, ClientId, Clock, GrantId, InodeId, Instant, OpId, SET_SIZE, ServerId, Stamp, TenureId, VolumeId,
-    WallTime,
+    BootId, ClientId, Clock, GrantId, InodeId, Instant, SET_SIZE, ServerId, Stamp, TenureId, Ticket, VolumeId,
 };
 use sixfold_server::{Config, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
@@ -75,7 +74,8 @@ impl Rig {
         let reply = match request {
             Request::Hello(_) if self.starting != Some(peer) => Reply::Welcome,
             Request::Ping(lease) => {
-                Reply::Pong { lease, clock: lease.from, disk_time: Duration::ZERO, sync_age: Duration::ZERO }
+                let (disk_time, sync_age) = Default::default();
+                Reply::Pong { lease, clock: lease.from, ticket: Ticket(0), disk_time, sync_age }
             }
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
             _ => return,
@@ -122,7 +122,7 @@ impl Rig {
 }
 
 pub(crate) fn lock(client: u64) -> Request {
-    let (tenure, ticket) = (TenureId(client), OpId { time: WallTime(0), client: ClientId(client) });
+    let (tenure, ticket) = (TenureId(client), Ticket(0));
     let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
     Request::Inode(INODE, InodeRequest::Lock(lock))
 }

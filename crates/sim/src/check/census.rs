@@ -161,8 +161,9 @@ mod tests {
     #[test]
     fn leftovers_are_caught() {
         let intent = Intent {
-            tx: OpId { time: WallTime(0), client: ClientId(0) },
-            deciders: vec![DIR],
+            tx: OpId { client: ClientId(0), counter: 0 },
+            deciders: vec![],
+            time: WallTime(0),
             edits: vec![],
         };
         let intend = |head: &mut Head| head.intents.push(intent.clone());

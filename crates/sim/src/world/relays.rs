@@ -24,7 +24,7 @@ struct Unanswered {
 impl Relays {
     pub(super) fn note_sent(&mut self, inode: InodeId, relay: &Relay, sent: Duration, deadline: Duration) {
         self.0.retain(|earlier| earlier.deadline > sent);
-        if let Relay { serial, id, op: Op::Update(update, _), .. } = relay {
+        if let Relay { serial, id, op: Op::Update(update, _), seen: Some(_), .. } = relay {
             self.0.push(Unanswered {
                 serial: *serial,
                 id: *id,
@@ -57,17 +57,25 @@ impl Relays {
 #[cfg(test)]
 mod tests {
     use sixfold_proto::op::Outcome;
-    use sixfold_proto::{ClientId, Instant, WallTime};
+    use sixfold_proto::{ClientId, Instant};
 
     use super::*;
 
     /// Until when an update may start that was tried at seconds 1 and 2, after this answer to one try.
     fn last_start(serial: u64, answer: Relayed) -> Option<u64> {
-        let (mut relays, id) = (Relays::default(), OpId { time: WallTime(1), client: ClientId(1) });
+        let (mut relays, id) = (Relays::default(), OpId { client: ClientId(1), counter: 1 });
         for serial in [1, 2] {
-            let (op, confirmed, start_by) = (Op::Update(Update::Hold, Vec::new()), WallTime(0), Instant(0));
-            let relay =
-                Relay { serial, id, op, identity: Default::default(), in_doubt: false, confirmed, start_by };
+            let (op, confirmed, start_by) = (Op::Update(Update::Hold, Vec::new()), 0, Instant(0));
+            let relay = Relay {
+                serial,
+                id,
+                op,
+                identity: Default::default(),
+                in_doubt: false,
+                confirmed,
+                seen: Some(0),
+                start_by,
+            };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             relays.note_sent(InodeId::ROOT, &relay, sent, deadline);
         }
@@ -79,6 +87,9 @@ mod tests {
     fn a_relay_that_has_been_answered_excuses_nothing() {
         assert_eq!(last_start(1, Relayed::Declined), Some(4));
         assert_eq!(last_start(2, Relayed::Declined), Some(3));
-        assert_eq!(last_start(2, Relayed::Done { result: Ok(Outcome::Done), quiet: false }), None);
+        assert_eq!(
+            last_start(2, Relayed::Done { result: Ok(Outcome::Done), quiet: false, seen: None }),
+            None
+        );
     }
 }

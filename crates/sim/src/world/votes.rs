@@ -34,7 +34,8 @@ impl Votes {
                 record.change.head.intents.iter().for_each(|intent| self.note_try(dir, intent, None));
             }
             InodeRequest::Relay(relay)
-                if let Relay { serial, op: Op::Update(Update::Intend(intent), _), .. } = &**relay =>
+                if let Relay { serial, op: Op::Update(Update::Intend(intent), _), seen: Some(_), .. } =
+                    &**relay =>
             {
                 self.note_try(dir, intent, Some(*serial));
             }
@@ -80,9 +81,9 @@ mod tests {
 
     /// Whether a vote counts after so many tries, and this answer to the first.
     fn counts(tries: u64, answer: Relayed) -> bool {
-        let (mut votes, tx) = (Votes::default(), OpId { time: WallTime(1), client: ClientId(1) });
+        let (mut votes, tx) = (Votes::default(), OpId { client: ClientId(1), counter: 1 });
         let edits = vec![Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } }];
-        let intent = Intent { tx, deciders: vec![InodeId::ROOT, InodeId(3)], edits };
+        let intent = Intent { tx, deciders: Vec::new(), edits, time: WallTime(0) };
         (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));
         votes.note_answer(0, &answer);
         !votes.edits(tx, InodeId::ROOT).is_empty()
@@ -90,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_vote_that_was_never_sent_never_started_or_was_refused_does_not_count() {
-        let done = |outcome| Relayed::Done { result: Ok(outcome), quiet: false };
+        let done = |outcome| Relayed::Done { result: Ok(outcome), quiet: false, seen: None };
         assert!(counts(1, done(Outcome::Done)) && counts(1, Relayed::Declined));
         assert!(!counts(0, Relayed::Declined));
         assert!(!counts(2, done(Outcome::Outdated)));

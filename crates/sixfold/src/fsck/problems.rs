@@ -89,7 +89,8 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
 fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
     for intent in &stored.head.intents {
-        let deciders = Vec::from_iter(intent.deciders.iter().map(|decider| format!("inode {decider}")));
+        let deciders =
+            Vec::from_iter(intent.deciders.iter().map(|decider| format!("inode {}", decider.inode)));
         let detail = format!("waits for {} to decide {:?}", deciders.join(" and "), intent.tx);
         found.push((Kind::LeftoverIntent, detail));
     }

@@ -8,14 +8,23 @@ use std::thread;
 use serde_json::Value;
 use sixfold_net::{Connection, Options};
 use sixfold_proto::access::Role;
-use sixfold_proto::head::{Commit, Edit, Intent, Kind};
+use sixfold_proto::head::{Commit, Decider, Edit, Intent, Kind};
 use sixfold_proto::item::Entry;
 use sixfold_proto::op::{Outcome, Update};
 use sixfold_proto::{ClientId, InodeId, OpId, SetId, WallTime};
 
 use crate::support::{Cluster, Node};
 
-const TX: OpId = OpId { time: WallTime(i64::MAX as i128), client: ClientId(7) };
+const TX: OpId = OpId { client: ClientId(7), counter: 1 };
+
+fn intent_to_link(decider: InodeId) -> Intent {
+    Intent {
+        tx: TX,
+        deciders: vec![Decider { inode: decider, seen: 0 }],
+        edits: vec![Edit::Link],
+        time: WallTime(0),
+    }
+}
 
 /// Makes halves of transactions, as no honest client would.
 struct Vandal(Connection);
@@ -31,7 +40,7 @@ impl Vandal {
     }
 
     fn edit(&self, inode: InodeId, edit: Edit) {
-        self.update(inode, Update::Commit(Commit { tx: TX, others: Vec::new() }, vec![edit]));
+        self.update(inode, Update::Commit(Commit { tx: TX, others: Vec::new() }, vec![edit], u64::MAX));
     }
 
     fn point(&self, dir: InodeId, name: &'static str, from: Option<InodeId>, to: Option<InodeId>) {
@@ -74,12 +83,12 @@ fn every_planted_fault_is_reported_and_nothing_else() {
     vandal.point(inner, "outer", None, Some(outer));
     vandal.edit(stray, Edit::Parent(home));
     vandal.point(home, "dangling", None, Some(nowhere));
-    vandal.update(
-        intended,
-        Update::Intend(Intent { tx: TX, deciders: vec![nowhere], edits: vec![Edit::Link] }),
-    );
+    vandal.update(intended, Update::Intend(intent_to_link(nowhere)));
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
-    vandal.update(leaked, Update::Commit(Commit { tx: TX, others: vec![nowhere] }, vec![Edit::Unlink]));
+    vandal.update(
+        leaked,
+        Update::Commit(Commit { tx: TX, others: vec![nowhere] }, vec![Edit::Unlink], u64::MAX),
+    );
 
     let report = report(&cluster, "--wait 15");
     let problems = report["problems"].as_array().unwrap().iter();
@@ -109,7 +118,7 @@ fn what_is_on_its_way_out_is_waited_for_and_an_open_file_is_no_leak() {
     let [file, _, _] = ["file", "open", "deleted"].map(|name| make(&cluster, name));
     let _open = File::open(cluster.path(0, "open")).unwrap();
     ["open", "deleted"].iter().for_each(|name| fs::remove_file(cluster.path(0, name)).unwrap());
-    let intent = Intent { tx: TX, deciders: vec![InodeId::ROOT], edits: vec![Edit::Link] };
+    let intent = intent_to_link(InodeId::ROOT);
     Vandal::new(&cluster).update(file, Update::Intend(intent));
 
     let report = report(&cluster, "");

@@ -9,7 +9,7 @@ use sixfold_proto::head::{Head, Life};
 use sixfold_proto::item::{Family, Key};
 use sixfold_proto::record::{Change, Extent, Fragment, Record, Spare};
 use sixfold_proto::runs::Stripes;
-use sixfold_proto::{CELL, Stamp, TenureId, WallTime};
+use sixfold_proto::{CELL, Stamp, TenureId};
 use sixfold_store::{Entry, Patch};
 
 use crate::model::Model;
@@ -48,7 +48,7 @@ fn next(rng: &mut Rng, prev: Stamp, epoch: u32) -> Stamp {
 
 fn head(rng: &mut Rng) -> Head {
     let life = if rng.u8(..30) == 0 { Life::Gone } else { alive().life };
-    Head { life, floor: WallTime(rng.i128(..)), ..alive() }
+    Head { life, floor: rng.i128(..) as u64, ..alive() }
 }
 
 fn cells(rng: &mut Rng, stripes: &Range<u64>) -> Bytes {

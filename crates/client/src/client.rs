@@ -63,6 +63,11 @@ impl Client {
         self.0.id
     }
 
+    /// The time on the client's steady clock.
+    pub fn now(&self) -> Instant {
+        self.engine().shared.clock.now()
+    }
+
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
         self.engine().shared.stats.clone()

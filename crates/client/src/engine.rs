@@ -50,8 +50,6 @@ pub(crate) struct Engine {
     pub(crate) pins: Pins,
     pub(crate) queries: Queries,
     sleepers: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
-    /// Makes the kernel forget attributes that it was lent.
-    pub(crate) call_in: Box<dyn Fn(InodeId) + Send>,
     left: bool,
 }
 
@@ -89,7 +87,6 @@ impl Engine {
             pins: Pins::default(),
             queries: Queries::default(),
             sleepers: BTreeMap::new(),
-            call_in: Box::new(|_| ()),
             left: false,
         }
     }
@@ -303,9 +300,6 @@ impl Engine {
             };
             if inode.has_news() {
                 self.with_news.insert(id);
-            }
-            if inode.must_call_in(cx.now) {
-                (self.call_in)(id);
             }
             inode.shed_old_appends(&cx);
             inode.shed(cx.config.cache_bytes / 4);

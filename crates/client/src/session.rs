@@ -322,9 +322,9 @@ impl Sessions {
             tracing::warn!(%server, "lost the session with a server");
         }
         let session = self.get(server);
-        // A new session frees the old one's grants, on which loans may rest.
-        let retry_at =
-            if session.state == State::Open { session.loans_end_at(now) } else { now + RECONNECT_AFTER };
+        // An open session that was in doubt has waited already.
+        let doubted_at = session.doubted_at.filter(|_| session.state == State::Open);
+        let retry_at = doubted_at.unwrap_or(now) + RECONNECT_AFTER;
         (session.state, session.unanswered_since) = (State::Closed { retry_at }, None);
         // What was queued for the old connection must not go out on a new one.
         self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == server));

@@ -11,7 +11,6 @@ use futures::FutureExt;
 use sixfold_net::Connection;
 use sixfold_proto::InodeId;
 
-use crate::loans::Borrower;
 use crate::meter::Meter;
 use crate::mount::Mount;
 use crate::names::Place;
@@ -30,8 +29,8 @@ enum Subject {
 }
 
 impl Dispatcher {
-    pub(crate) fn new(connection: Connection, borrower: Borrower) -> Self {
-        let mount = Arc::new(Mount::new(connection.client().clone(), borrower));
+    pub(crate) fn new(connection: Connection) -> Self {
+        let mount = Arc::new(Mount::new(connection.client().clone()));
         connection.spawn(mount.clone().report_for_ever());
         Self { mount, connection }
     }

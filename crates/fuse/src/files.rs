@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use sixfold_client::Write;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::message::Capacity;
@@ -11,7 +11,6 @@ use sixfold_proto::op::{Allocate, SetAttrs};
 use sixfold_proto::{IO_BYTES_MAX, InodeId};
 
 use crate::failure::Result;
-use crate::loans::Lent;
 use crate::mount::Mount;
 use crate::{kernel, purpose};
 
@@ -37,7 +36,7 @@ impl Mount {
         node: INodeNo,
         thread: u32,
         is_for_open_file: bool,
-    ) -> Result<Lent> {
+    ) -> Result<FileAttr> {
         let mut turn = self.sizes.share_turn(node, inode).await;
         let mut attrs = self.look(inode, thread).await?;
         if self.sizes.would_lower(node, attrs.size) {
@@ -54,7 +53,7 @@ impl Mount {
             self.sizes.raise(node, attrs.size, &self.client).await;
         }
         drop(turn);
-        Ok(if inode.is_directory() { self.lend(attr, node.0 == inode.0, None) } else { attr.into() })
+        Ok(attr)
     }
 
     async fn look(&self, inode: InodeId, thread: u32) -> Result<Attrs> {
@@ -74,7 +73,7 @@ impl Mount {
         node: INodeNo,
         thread: u32,
         changes: SetAttrs,
-    ) -> Result<Lent> {
+    ) -> Result<FileAttr> {
         self.sizes.note_change(node);
         let turns_before = self.sizes.turns_shared(node);
         let mut attrs = self.client.set_attrs(inode, changes).await?;
@@ -84,7 +83,7 @@ impl Mount {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
         self.sizes.note_setter(node, thread);
-        Ok(self.note_answer(node, inode, &attrs).into())
+        Ok(self.note_answer(node, inode, &attrs))
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {

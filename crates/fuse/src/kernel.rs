@@ -6,8 +6,7 @@ use std::time::Duration;
 use fuser::{FopenFlags, InitFlags, KernelConfig};
 use sixfold_proto::IO_BYTES_MAX;
 
-/// How long the kernel may trust a name or an attribute that it has not been lent. Another machine may
-/// change either at any moment.
+/// How long the kernel may trust a name or an attribute. Another machine may change either at any moment.
 pub(crate) const TIMEOUT: Duration = Duration::ZERO;
 
 /// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.

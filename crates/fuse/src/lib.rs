@@ -2,7 +2,7 @@
 //!
 //! One thread reads the kernel's requests and never waits for the cluster. It turns each into a task
 //! on the client (`requests`, `dispatch`), and the task answers the kernel itself (`reply`). The kernel
-//! checks permissions, and caches nothing (`kernel`) but what the client lends it (`loans`).
+//! checks permissions, and caches nothing (`kernel`).
 
 mod attrs;
 mod dispatch;
@@ -11,7 +11,6 @@ mod file_locks;
 mod files;
 mod kernel;
 mod listing;
-mod loans;
 mod meter;
 mod mount;
 mod mourner;
@@ -37,7 +36,6 @@ use parking_lot::Mutex;
 use sixfold_net::Connection;
 
 use crate::dispatch::Dispatcher;
-use crate::loans::Borrower;
 pub use crate::meter::{Meter, Totals};
 use crate::mourner::Mourner;
 use crate::raiser::Raiser;
@@ -89,13 +87,11 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         MountOption::NoAtime,
         if options.read_only { MountOption::RO } else { MountOption::RW },
     ];
-    let (borrower, client) = (Borrower::default(), connection.client().clone());
-    let dispatcher = Dispatcher::new(connection.clone(), borrower.clone());
+    let dispatcher = Dispatcher::new(connection.clone());
     let (meter, mount) = (dispatcher.meter(), dispatcher.mount.clone());
     let mut session = Session::new(dispatcher, at, &config).map_err(|cause| {
         if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
     })?;
-    borrower.attach(session.notifier(), &client);
     let device = || session.as_fd().try_clone_to_owned().map_err(refused);
     if kernel::is_at_least(sizes::LINUX_MIN) {
         _ = mount.sizes.raiser.set(Raiser::new(device()?.into(), session.notifier(), connection));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fuser::{FileAttr, FileHandle, FileType, INodeNo};
+use fuser::{FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_client::{Client, Open};
@@ -12,7 +12,6 @@ use sixfold_proto::head::Attrs;
 
 use crate::attrs::file_attr;
 use crate::file_locks::FileLocks;
-use crate::loans::Borrower;
 use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
@@ -29,7 +28,6 @@ pub(crate) struct Mount {
     pub(crate) trails: Mutex<Trails>,
     pub(crate) sights: Mutex<Sights>,
     pub(crate) sizes: Sizes,
-    pub(crate) borrower: Borrower,
     pub(crate) meter: Meter,
     paths: Mutex<Paths>,
     handles: Mutex<FxHashMap<FileHandle, Handle>>,
@@ -44,10 +42,9 @@ pub(crate) struct Handle {
 }
 
 impl Mount {
-    pub(crate) fn new(client: Client, borrower: Borrower) -> Self {
+    pub(crate) fn new(client: Client) -> Self {
         Self {
             client,
-            borrower,
             file_locks: Mutex::default(),
             nodes: Mutex::default(),
             meter: Meter::default(),
@@ -95,17 +92,7 @@ impl Mount {
     pub(crate) fn note_answer(&self, node: INodeNo, inode: InodeId, attrs: &Attrs) -> FileAttr {
         self.sights.lock().note_answer(inode);
         self.sizes.note(node, inode, attrs.size);
-        let attr = file_attr(inode, attrs);
-        self.note_permissions(node, &attr);
-        attr
-    }
-
-    /// Must come before the kernel is told `attr`. Says whether these are a directory's permissions that it has already.
-    pub(crate) fn note_permissions(&self, node: INodeNo, attr: &FileAttr) -> bool {
-        attr.kind == FileType::Directory && {
-            let now = self.client.now();
-            self.nodes.lock().note_permissions(node, attr, now)
-        }
+        file_attr(inode, attrs)
     }
 
     /// The path by which an inode was opened, or else last reached. For the log only.

@@ -11,7 +11,6 @@ use sixfold_proto::{Error, InodeId};
 
 use crate::failure::Result;
 use crate::files::Opened;
-use crate::loans::Lent;
 use crate::mount::Mount;
 
 /// A name in a directory.
@@ -24,7 +23,7 @@ pub(crate) struct Place {
 }
 
 impl Mount {
-    pub(crate) async fn lookup(self: Arc<Self>, place: Place, thread: u32) -> Result<Lent> {
+    pub(crate) async fn lookup(self: Arc<Self>, place: Place, thread: u32) -> Result<FileAttr> {
         let before = self.trails.lock().before(thread, &place);
         let answers = self.sights.lock().begin_lookup(thread);
         // Before the kernel shows these attributes to anyone, it asks for them again.
@@ -34,23 +33,17 @@ impl Mount {
             && !self.client.lookup(old.dir, old.name).await.is_ok_and(|(still, _)| still == inode)
         {
             let alias = self.nodes.lock().enter_moved_file((place.node, place.name), inode);
-            return Ok(self.node_attr(alias, inode, found.1).await.into());
+            return Ok(self.node_attr(alias, inode, found.1).await);
         }
-        if !inode.is_directory() {
-            if self.client.is_hot(inode) {
-                self.sights.lock().note(thread, found, &answers);
-            }
-            return Ok(self.entry(place, found).await.into());
+        if !inode.is_directory() && self.client.is_hot(inode) {
+            self.sights.lock().note(thread, found, &answers);
         }
-        let until = self.client.lend_name(place.dir, place.name.clone(), inode).await;
-        let settled = self.nodes.lock().is_settled(&(place.node, place.name.clone()), inode);
-        let attr = self.entry(place.clone(), found).await;
-        Ok(self.lend(attr, settled, until.map(|until| (until, place))))
+        Ok(self.entry(place, found).await)
     }
 
-    pub(crate) async fn make(self: Arc<Self>, place: Place, new: NewInode) -> Result<Lent> {
+    pub(crate) async fn make(self: Arc<Self>, place: Place, new: NewInode) -> Result<FileAttr> {
         let made = self.client.create(place.dir, place.name.clone(), new).await?;
-        Ok(self.entry(place, made).await.into())
+        Ok(self.entry(place, made).await)
     }
 
     /// Creates and opens a file that the kernel has just failed to find. Another machine may get there first.
@@ -85,9 +78,9 @@ impl Mount {
         }
     }
 
-    pub(crate) async fn link(self: Arc<Self>, inode: InodeId, place: Place) -> Result<Lent> {
+    pub(crate) async fn link(self: Arc<Self>, inode: InodeId, place: Place) -> Result<FileAttr> {
         let attrs = self.client.link(inode, place.dir, place.name.clone()).await?;
-        Ok(self.entry(place, (inode, attrs)).await.into())
+        Ok(self.entry(place, (inode, attrs)).await)
     }
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place) -> Result<()> {

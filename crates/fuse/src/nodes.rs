@@ -10,12 +10,10 @@
 //!
 //! An alias also keeps the kernel from skipping a rename, as `trails` explains. A file gets one only for that.
 
-use fuser::{FileAttr, INodeNo};
+use fuser::INodeNo;
 use rustc_hash::FxHashMap;
+use sixfold_proto::InodeId;
 use sixfold_proto::item::Name;
-use sixfold_proto::{InodeId, Instant};
-
-use crate::loans::MARGIN;
 
 /// Far above any inode's id.
 const ALIAS_MIN: u64 = 1 << 63;
@@ -29,8 +27,6 @@ pub(crate) struct Nodes {
     nodes: FxHashMap<INodeNo, Node>,
     dentries: FxHashMap<Dentry, INodeNo>,
     aliases_made: u64,
-    /// Each directory's mode, owner and group as last told, and from when the kernel surely has them.
-    permissions: FxHashMap<INodeNo, ((u16, u32, u32), Instant)>,
 }
 
 struct Node {
@@ -43,23 +39,6 @@ struct Node {
 impl Nodes {
     pub(crate) fn inode(&self, number: INodeNo) -> InodeId {
         self.nodes.get(&number).map_or(InodeId(number.0), |node| node.inode)
-    }
-
-    /// Whether the kernel has this directory here already, and not under an alias.
-    pub(crate) fn is_settled(&self, dentry: &Dentry, inode: InodeId) -> bool {
-        self.dentries.get(dentry) == Some(&INodeNo(inode.0))
-    }
-
-    /// Notes the permissions that the kernel is about to be told for a directory, and says whether it has them
-    /// already. It makes each node from its first answer, except the root's, which it makes up.
-    pub(crate) fn note_permissions(&mut self, number: INodeNo, attr: &FileAttr, now: Instant) -> bool {
-        let new = (attr.perm, attr.uid, attr.gid);
-        let first = (new, if number == INodeNo::ROOT { now + MARGIN } else { now });
-        let (told, known_from) = self.permissions.entry(number).or_insert(first);
-        if std::mem::replace(told, new) != new {
-            *known_from = now + MARGIN;
-        }
-        *known_from <= now
     }
 
     /// The number to give the kernel for a name that leads to `inode`.
@@ -98,10 +77,7 @@ impl Nodes {
     pub(crate) fn forget(&mut self, number: INodeNo, lookups: u64) {
         match self.nodes.get_mut(&number) {
             Some(node) if node.lookups > lookups => node.lookups -= lookups,
-            _ => {
-                self.remove(number);
-                self.permissions.remove(&number);
-            }
+            _ => _ = self.remove(number),
         }
     }
 

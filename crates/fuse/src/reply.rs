@@ -18,7 +18,6 @@ use sixfold_proto::{FILE_BYTES_MAX, STRIPE};
 use crate::attrs::file_type;
 use crate::files::Opened;
 use crate::kernel::TIMEOUT;
-use crate::loans::Lent;
 use crate::xattrs::Measured;
 
 /// Inode ids are never used twice, so they need no generations to tell them apart.
@@ -53,11 +52,8 @@ reply!(ReplyEmpty, |reply, _: ()| reply.ok());
 reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
 reply!(ReplyWrite, |reply, length: u32| reply.written(length));
 reply!(ReplyCopyFileRange, |reply, length: u32| reply.copied(length.into()));
-reply!(ReplyAttr, |reply, lent: Lent| lent.send(|attr, timeout, _| reply.attr(timeout, attr)));
-
-reply!(ReplyEntry, |reply, lent: Lent| {
-    lent.send(|attr, for_attrs, for_name| reply.entry_with_ttls(for_attrs, for_name, attr, GENERATION))
-});
+reply!(ReplyAttr, |reply, attr: FileAttr| reply.attr(&TIMEOUT, &attr));
+reply!(ReplyEntry, |reply, attr: FileAttr| reply.entry(&TIMEOUT, &attr, GENERATION));
 reply!(ReplyOpen, |reply, file: Opened| reply.opened(file.handle, file.flags));
 
 reply!(ReplyCreate, |reply, (attr, file): (FileAttr, Opened)| {

@@ -9,7 +9,6 @@ use std::path::Path;
 use bytes::Bytes;
 use fuser::*;
 use sixfold_client::{NewInode, Write};
-use sixfold_proto::InodeId;
 use sixfold_proto::head::{FileLock, Kind};
 
 use crate::dispatch::{Dispatcher, bytes};
@@ -49,10 +48,6 @@ impl Filesystem for Dispatcher {
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
         self.mount.nodes.lock().forget(ino, lookups);
         self.mount.sizes.forget(ino);
-        // A lookup that crossed with this has made the node anew, perhaps just too late for a call-in.
-        if InodeId(ino.0).is_directory() {
-            self.mount.borrower.forget_attrs(InodeId(ino.0));
-        }
     }
 
     fn create(

@@ -59,7 +59,7 @@ impl Engine {
         let is_due = |bytes: usize, inode: &Inode| bytes > limit || now >= inode.used_at + UNUSED_MAX;
         while let Some((&id, _)) = (self.inodes.iter())
             .take_while(|(_, inode)| is_due(self.cached_bytes, inode))
-            .find(|(id, inode)| !self.busy.contains(id) && !inode.is_kept(now))
+            .find(|(id, _)| !self.busy.contains(id))
         {
             self.forget(id);
         }
@@ -71,8 +71,5 @@ impl Engine {
         let mut cx = self.shared.context();
         self.cached_bytes -= inode.bytes();
         inode.release(&mut cx);
-        if inode.must_call_in(cx.now) {
-            (self.call_in)(id);
-        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! `file` and `file_lock` need one inode each. `names` and `rename` change several in a `transaction`, where
 //! `ancestry` keeps moves from making a loop and `bid` makes rivals take turns. The rest only save round
-//! trips: `vote`, `hints`, `loan`, `permit`, and `head_start` with its two guessers, `clearing` and `filling`.
+//! trips: `vote`, `hints`, `permit`, and `head_start` with its two guessers, `clearing` and `filling`.
 
 mod ancestry;
 mod bid;
@@ -12,7 +12,6 @@ mod file_lock;
 mod filling;
 mod head_start;
 mod hints;
-mod loan;
 mod names;
 mod permit;
 mod rename;
@@ -39,7 +38,6 @@ pub(crate) struct Local {
     clearing: parking_lot::Mutex<clearing::Clearing>,
     hints: parking_lot::Mutex<hints::Hints>,
     guesses: parking_lot::Mutex<hints::Guesses>,
-    familiar: parking_lot::Mutex<loan::Familiar>,
     permits: parking_lot::Mutex<permit::Permits>,
     fences: parking_lot::Mutex<transaction::Fences>,
     pegs: parking_lot::Mutex<vote::Pegs>,

@@ -64,16 +64,16 @@ impl Client {
 
     /// The tenure in which we share an inode's side lock. Our own exclusive tenure is no use: it would
     /// carry on through our own change.
-    pub(super) fn side_tenure(&self, inode: InodeId) -> Option<TenureId> {
+    fn side_tenure(&self, inode: InodeId) -> Option<TenureId> {
         self.engine().with_held(inode.side_lock(), |lock, cx| lock.shared_tenure(cx))
     }
 
     /// There is nothing in a side lock to see, but a look leaves us holding it.
-    pub(super) async fn share_side_lock(&self, inode: InodeId) {
+    async fn share_side_lock(&self, inode: InodeId) {
         _ = self.stat(inode.side_lock()).await;
     }
 
-    /// Waits until no other client has a permit for this inode, or its name on loan.
+    /// Waits until no other client has a permit for this inode.
     pub(super) async fn clear_side_lock(&self, inode: InodeId) -> Result<()> {
         self.update(inode.side_lock(), Update::Hold).await.map(drop)
     }

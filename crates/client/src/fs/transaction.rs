@@ -303,9 +303,6 @@ impl Client {
                     Attempt::Withdrawn(ancestor)
                 });
             }
-            if loses_name {
-                self.clear_side_lock(inode).await.map_err(nothing_changed)?;
-            }
         }
         if let Some(voters) = voters {
             return self.vote(transaction, begun, voters, others).await.map(Attempt::Ended);

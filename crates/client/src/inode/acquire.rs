@@ -117,7 +117,7 @@ impl Inode {
     /// Ends the tenure. Records in flight carry on, and the calls that wait ask again.
     pub(crate) fn release(&mut self, cx: &mut Context) {
         self.tell_saved(cx);
-        if !self.is_kept(cx.now) && self.tenure.take().is_some() {
+        if self.tenure.take().is_some() {
             self.drop_deferred();
             let confirm = self.per_op.begin_unlock(cx, self.id.set());
             self.send_to_all(cx, InodeRequest::Release { confirm });

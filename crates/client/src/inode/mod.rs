@@ -7,7 +7,7 @@
 //!
 //! Off that path, `fetch` fills the cache, `takeover` settles what a dead holder left, and `fifth` brings
 //! in the server that a write lacks. `pace` moves relays on from a lost combiner, and `patience` says when to give up.
-//! `defer` and `loan` save round trips, and `per_op` is the yardstick.
+//! `defer` saves round trips, and `per_op` is the yardstick.
 
 mod acquire;
 mod combine;
@@ -15,7 +15,6 @@ mod commit;
 mod defer;
 mod fetch;
 mod fifth;
-mod loan;
 mod pace;
 mod patience;
 mod per_op;
@@ -38,8 +37,6 @@ use self::combine::Heat;
 use self::commit::Pipeline;
 use self::defer::Deferred;
 use self::fetch::Fetches;
-pub(crate) use self::loan::LOAN_MAX;
-use self::loan::Loans;
 use self::patience::Trouble;
 use self::per_op::PerOp;
 pub use self::relay::RELAY_OVER_AFTER;
@@ -102,7 +99,6 @@ pub(crate) struct Inode {
     pipeline: Pipeline,
     relays: Relays,
     heat: Heat,
-    loans: Loans,
     per_op: PerOp,
 }
 
@@ -123,7 +119,6 @@ impl Inode {
             pipeline: Pipeline::default(),
             relays: Relays::default(),
             heat: Heat::default(),
-            loans: Loans::default(),
             per_op: PerOp::default(),
         }
     }

@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-use sixfold_proto::WRITE_QUORUM;
+use sixfold_proto::message::Mode;
 use sixfold_proto::time::DEAF_MAX;
+use sixfold_proto::{READ_QUORUM, TenureId, WRITE_QUORUM};
 
 use super::serve::BATCH_BYTES;
 use super::{Context, Inode};
@@ -20,6 +21,17 @@ const TURN_MAX: Timeout = Timeout::new(300, 3);
 const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(Duration::from_secs(1));
 
 impl Inode {
+    /// The present tenure, if it is a shared one that nobody has recalled and whose leases stand.
+    pub(crate) fn shared_tenure(&self, cx: &Context) -> Option<TenureId> {
+        let tenure = self.tenure.as_deref()?;
+        let is_leased = |(slot, _): &(usize, _)| {
+            let session = &cx.sessions[tenure.set.server(*slot)];
+            session.is_leased(cx.now) && session.serial() == tenure.seats[*slot].session
+        };
+        let is_calm = tenure.lock.mode == Mode::Shared && tenure.is_serving() && !tenure.is_recalled();
+        (is_calm && tenure.held().filter(is_leased).count() >= READ_QUORUM).then_some(tenure.lock.tenure)
+    }
+
     /// Once recalled, decides which calls still belong to this turn.
     pub(super) fn fix_cutoff(&mut self, cx: &mut Context) {
         let Some(tenure) = &mut self.tenure else { return };
@@ -60,7 +72,7 @@ impl Inode {
         let owed = |call: &Call| call.serial < cutoff && !call.blocked && (may_write || !call.is_update());
         let has_work =
             self.queue.iter().any(owed) || self.per_op.is_under_way() || may_write && self.deferred.is_some();
-        if (overdue || !has_work) && !self.is_kept(cx.now) {
+        if overdue || !has_work {
             cx.stats.handoffs += 1;
             self.release(cx);
         }

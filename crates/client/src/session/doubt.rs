@@ -4,26 +4,17 @@
 //! connection is replaced, so a client then **doubts** it at once. It cannot tell a dead connection from a
 //! busy server, and a new session would only add to the work of that. So it leaves the verdict to the network.
 
+use std::time::Duration;
+
 use sixfold_proto::machine::Action;
 use sixfold_proto::{Instant, SET_SIZE, ServerId, WRITE_QUORUM};
 
-use super::{LISTEN_AGAIN_AFTER, Session, Sessions, Timeout};
-use crate::inode::LOAN_MAX;
+use super::{LISTEN_AGAIN_AFTER, Sessions, Timeout};
 
 /// A server counts as silent once a ping has been unanswered this long.
 pub(super) const SILENT_AFTER: Timeout = Timeout::new(100, 1);
-
-impl Session {
-    /// Whether a loan may rest on its grants.
-    pub(crate) fn backs_loan(&self, until: Instant) -> bool {
-        self.is_leased(until) && self.doubted_at.is_none()
-    }
-
-    /// When no loan will rest on its grants any more, if it ends now.
-    pub(super) fn loans_end_at(&self, now: Instant) -> Instant {
-        self.doubted_at.unwrap_or(now) + LOAN_MAX
-    }
-}
+/// A doubted connection has this long to come back, because a new session costs the client its grants.
+const GRACE: Duration = Duration::from_millis(400);
 
 impl Sessions {
     /// Doubts the connection to a silent server, if its set cannot do without it.
@@ -37,9 +28,7 @@ impl Sessions {
         if now < silent_at {
             self.wake_at = self.wake_at.min(silent_at);
         } else if SET_SIZE - server.set().servers().filter(is_missing).count() < WRITE_QUORUM {
-            self.get(server).doubted_at.get_or_insert(now);
-            // No new session could begin sooner, so the old one has that long to come back.
-            let may_end = now >= self[server].loans_end_at(now);
+            let may_end = now >= *self.get(server).doubted_at.get_or_insert(now) + GRACE;
             self.actions.push(Action::Doubt { server, may_end });
             self.wake_at = self.wake_at.min(now + LISTEN_AGAIN_AFTER);
         }

@@ -13,7 +13,7 @@ use sixfold_proto::identity::Identity;
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{Relay, Reply, Request};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId};
+use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId, validate};
 
 use self::forget::IDLE_AFTER;
 use crate::call::{Call, Way};
@@ -123,6 +123,8 @@ impl Engine {
         let (mut call, answer) = Call::own(&mut cx, op);
         if cx.config.read_only && call.is_update() {
             call.answer(&mut cx, Err(Error::NotPermitted));
+        } else if let Err(invalid) = validate::own_op(cx.config.id, &call.op) {
+            call.answer(&mut cx, Err(invalid.into()));
         } else {
             cx.stats.calls += 1;
             (call.identity, call.way) = (identity, way);
@@ -200,6 +202,9 @@ impl Engine {
 
     pub(crate) fn handle_reply(&mut self, server: ServerId, reply: Reply) {
         let mut cx = self.shared.context();
+        if let Err(invalid) = validate::reply(server.set(), &reply) {
+            return cx.sessions.handle_invalid(server, &invalid, cx.now);
+        }
         cx.sessions.handle_heard(server, cx.now);
         match reply {
             Reply::Welcome => {
@@ -216,7 +221,7 @@ impl Engine {
             Reply::Space(space) => cx.sessions.handle_space(server, space),
             Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),
             Reply::Inode(id, reply) => {
-                if let Some(inode) = self.inodes.get_mut(&id).filter(|_| id.set() == server.set()) {
+                if let Some(inode) = self.inodes.get_mut(&id) {
                     inode.handle_reply(&mut cx, server.slot(), reply);
                     self.touched.insert(id);
                 }

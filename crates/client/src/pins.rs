@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sixfold_proto::message::Request;
+use sixfold_proto::validate::PINS_MAX;
 use sixfold_proto::{InodeId, ServerId, SetId};
 
 use crate::session::Sessions;
@@ -36,8 +37,8 @@ impl Pins {
             if open.contains(&inode) { add } else { remove }.push(inode);
         }
         for server in sessions.servers() {
-            if let Some((add, remove)) = changes.get(&server.set()).cloned() {
-                sessions.send(server, Request::Pin { add, remove });
+            if let Some((add, remove)) = changes.get(&server.set()) {
+                tell(sessions, server, add, remove);
             }
         }
         self.told = open;
@@ -46,8 +47,16 @@ impl Pins {
     pub(crate) fn tell_new_session(&self, sessions: &mut Sessions, server: ServerId) {
         let add: Vec<InodeId> =
             self.told.iter().copied().filter(|inode| inode.set() == server.set()).collect();
-        if !add.is_empty() {
-            sessions.send(server, Request::Pin { add, remove: Vec::new() });
-        }
+        tell(sessions, server, &add, &[]);
+    }
+}
+
+/// Sends as many messages as the lists need.
+fn tell(sessions: &mut Sessions, server: ServerId, add: &[InodeId], remove: &[InodeId]) {
+    let (mut adds, mut removes) = (add.chunks(PINS_MAX), remove.chunks(PINS_MAX));
+    for _ in 0..adds.len().max(removes.len()) {
+        let [add, remove] =
+            [&mut adds, &mut removes].map(|chunks| chunks.next().unwrap_or_default().to_vec());
+        sessions.send(server, Request::Pin { add, remove });
     }
 }

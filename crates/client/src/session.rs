@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use sixfold_proto::machine::Action;
 use sixfold_proto::message::{Hello, InodeRequest, Lease, Mode, Request, Space};
+use sixfold_proto::validate::Invalid;
 use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM};
 
 use self::doubt::SILENT_AFTER;
@@ -310,6 +311,13 @@ impl Sessions {
             None => tracing::error!(%server, reason, "a server turned this client away"),
             Some(_) => self.get(server).state = State::Closed { retry_at: now + REAPPLY_AFTER },
         }
+    }
+
+    /// The rest of the session would be no use without the reply that cannot be taken.
+    pub(crate) fn handle_invalid(&mut self, server: ServerId, invalid: &Invalid, now: Instant) {
+        tracing::error!(%server, %invalid, "a server sent an invalid reply");
+        self.actions.push(Action::Disconnect(server));
+        self.handle_lost(server, now);
     }
 
     pub(crate) fn handle_evicted(&mut self, server: ServerId, now: Instant) {

@@ -3,7 +3,7 @@
 //! Connections with something to read take turns, so a busy one cannot starve the others. Messages
 //! pile up during a batch and leave in one write for each connection.
 //!
-//! A caller's requests reach the machine only if its badge allows them. Links also spread the volume's
+//! A caller's requests reach the machine only through its [`Validator`]. Links also spread the volume's
 //! description: servers and administrators send theirs when a link opens and when it changes.
 
 mod standby;
@@ -17,9 +17,10 @@ use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use sixfold_proto::ServerId;
-use sixfold_proto::access::{Badge, Role, Verdict};
+use sixfold_proto::access::{Badge, Role};
 use sixfold_proto::machine::{Action, Event, LinkId};
 use sixfold_proto::message::Reply;
+use sixfold_proto::validate::{Validator, Verdict};
 
 use self::standby::Standby;
 use crate::channel::{Channel, TURN_BYTES};
@@ -36,10 +37,9 @@ pub(crate) trait Dial: FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<
 
 impl<F: FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<()>> Dial for F {}
 
-#[derive(Clone, Copy)]
 enum Peer {
     Server(ServerId),
-    Client(SocketAddr),
+    Client(SocketAddr, Validator),
 }
 
 pub(crate) struct Link {
@@ -113,8 +113,8 @@ impl Links {
                     self.news = Some(volume);
                 }
             };
-            let more = match link.peer {
-                Peer::Server(server) => link.pipe.receive(&mut self.scratch, |peer, packet| {
+            let more = match &mut link.peer {
+                &mut Peer::Server(server) => link.pipe.receive(&mut self.scratch, |peer, packet| {
                     match packet {
                         Packet::Volume(volume) => hear(peer, volume),
                         Packet::Message(reply) => {
@@ -127,16 +127,16 @@ impl Links {
                     }
                     Ok(())
                 }),
-                Peer::Client(_) => link.pipe.receive(&mut self.scratch, |peer, packet| {
+                Peer::Client(_, validator) => link.pipe.receive(&mut self.scratch, |peer, packet| {
                     match packet {
                         Packet::Volume(volume) => hear(peer, volume),
-                        Packet::Message(request) => match peer.judge(&request) {
+                        Packet::Message(request) => match validator.judge(&request) {
                             Verdict::Allow => {
                                 link.mute_for = None;
                                 handle(Event::Request(id, request));
                             }
                             Verdict::Ignore => {}
-                            Verdict::Refuse(reason) => return Err(Fault::Refused(reason)),
+                            Verdict::Refuse(invalid) => return Err(Fault::Refused(invalid.to_string())),
                         },
                     }
                     Ok(())
@@ -182,7 +182,8 @@ impl Links {
 
     /// Takes in a caller that has come through the door.
     pub(crate) fn admit(&mut self, channel: Channel, address: SocketAddr) {
-        let id = self.add(Peer::Client(address), Some(0));
+        let Role::Server(own) = self.access.badge().role else { return };
+        let id = self.add(Peer::Client(address, Validator::new(channel.peer, own.set())), Some(0));
         self.attach(id, Ok(channel));
     }
 
@@ -307,7 +308,7 @@ impl Links {
                 }
                 self.ended.push(Event::Lost(server));
             }
-            Peer::Client(address) => {
+            Peer::Client(address, _) => {
                 self.complaints.note(address, fault);
                 self.ended.extend(link.mute_for.is_none().then_some(Event::Closed(id)));
                 if let Fault::Refused(reason) = fault {

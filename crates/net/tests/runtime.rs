@@ -127,7 +127,7 @@ fn a_client_that_starts_and_stops_streaming_loses_no_message_either_way() {
     let (server, address) = Node::server();
     let client = Node::client(&address);
     let link = server.next_caller();
-    let request = |serial| Request::Inode(InodeId(serial), InodeRequest::Saved(Stamp::ZERO));
+    let request = |serial| Request::Inode(InodeId(serial << 12), InodeRequest::Saved(Stamp::ZERO));
     // Two quiet seconds send it back to its first lane, so each round moves it there and back.
     for _ in 0..2 {
         let (began, mut first) = (SystemClock.now(), 0);
@@ -140,7 +140,7 @@ fn a_client_that_starts_and_stops_streaming_loses_no_message_either_way() {
             for serial in first..first + 20 {
                 let heard = server.next();
                 assert!(
-                    matches!(heard, Event::Request(from, Request::Inode(id, _)) if (from, id.0) == (link, serial))
+                    matches!(heard, Event::Request(from, Request::Inode(id, _)) if (from, id.0) == (link, serial << 12))
                 );
                 assert!(
                     matches!(client.next(), Event::Reply(SERVER, reply) if reply == text(length(serial)))

@@ -1,13 +1,8 @@
-//! Who may say what to a server. `docs/SECURITY.md` gives the reasons.
-//!
-//! Every request passes [`Badge::judge`] before a server sees it. The matches here name each variant, so
-//! a new kind of request does not compile until somebody has decided who may make it.
+//! Roles, and the badges that certify them. [`validate`](crate::validate) holds every request against them.
 
 use std::fmt;
 use std::str::FromStr;
 
-use crate::message::{InodeRequest, Mode, Request};
-use crate::op::Op;
 use crate::query::Query;
 use crate::{ClientId, CredentialId, ServerId, VolumeId};
 
@@ -38,17 +33,6 @@ pub struct Badge {
     pub role: Role,
 }
 
-/// What to do with a request.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// Pass it on to the server.
-    Allow,
-    /// It is a hint that an honest client may give, but that only a writer is believed about.
-    Ignore,
-    /// End the session, for this reason.
-    Refuse(String),
-}
-
 impl Query {
     /// The lowest role that may ask this.
     pub fn role(&self) -> Role {
@@ -72,47 +56,6 @@ impl Badge {
     /// and frees their locks, so nobody must be able to borrow another's.
     pub fn client_id(&self, random: u64) -> ClientId {
         ClientId(self.credential.0 & CREDENTIAL_BITS | random & !CREDENTIAL_BITS)
-    }
-
-    /// Whether the holder may make this request.
-    pub fn judge(&self, request: &Request) -> Verdict {
-        let needed = match request {
-            Request::Hello(hello) if !self.owns(hello.client) => {
-                return Verdict::Refuse(format!("the id {} goes with another credential", hello.client));
-            }
-            Request::Hello(hello) if hello.host.is_some_and(|host| self.role != Role::Server(host)) => {
-                return Verdict::Refuse(format!("a {} credential is not that server's", self.role));
-            }
-            Request::Hello(_) | Request::Ping(_) | Request::Goodbye | Request::Pin { .. } => Role::ReadOnly,
-            Request::Query(_, query) => query.role(),
-            Request::Inode(_, request) => match request {
-                InodeRequest::Saved(_) | InodeRequest::CatchUp if self.role == Role::ReadOnly => {
-                    return Verdict::Ignore;
-                }
-                InodeRequest::Lock(lock) if lock.mode == Mode::Shared => Role::ReadOnly,
-                InodeRequest::Relay(relay) if matches!(relay.op, Op::Look(_) | Op::Supposing(..)) => {
-                    Role::ReadOnly
-                }
-                InodeRequest::Yield(_) | InodeRequest::Release { .. } | InodeRequest::Fetch { .. } => {
-                    Role::ReadOnly
-                }
-                InodeRequest::Lock(_)
-                | InodeRequest::Relay(_)
-                | InodeRequest::Prepare { .. }
-                | InodeRequest::Append { .. }
-                | InodeRequest::Saved(_)
-                | InodeRequest::CatchUp => Role::Client,
-            },
-        };
-        if self.role >= needed {
-            Verdict::Allow
-        } else {
-            Verdict::Refuse(format!("that takes the role {needed}, and this credential has {}", self.role))
-        }
-    }
-
-    fn owns(&self, client: ClientId) -> bool {
-        self.client_id(client.0) == client
     }
 }
 

@@ -96,13 +96,6 @@ impl Usage {
     pub const LISTED_MAX: usize = 16;
     /// The most bytes in a path.
     pub const PATH_BYTES_MAX: usize = 2048;
-
-    /// Whether a report that came from a peer is small enough to keep.
-    pub fn is_well_formed(&self) -> bool {
-        self.files.len().max(self.waits.len()) <= Self::LISTED_MAX
-            && self.files.iter().all(|file| file.path.len() <= Self::PATH_BYTES_MAX)
-            && !self.span.is_zero()
-    }
 }
 
 /// One client's place in one server's queue for a lock.

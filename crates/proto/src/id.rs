@@ -165,7 +165,7 @@ pub struct GrantId {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     /// Counts takeovers.
-    pub epoch: u32,
+    pub epoch: u64,
     /// Counts records.
     pub seq: u64,
     /// Who wrote it.

@@ -15,6 +15,8 @@ pub type Name = Bytes;
 pub const NAME_BYTES_MAX: usize = 255;
 /// The most bytes in an extended attribute's value.
 pub const XATTR_BYTES_MAX: usize = 64 << 10;
+/// The most bytes in a symlink's target.
+pub const TARGET_BYTES_MAX: usize = 4095;
 
 /// What a name in a directory leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

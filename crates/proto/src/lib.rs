@@ -19,6 +19,7 @@ pub mod query;
 pub mod record;
 pub mod runs;
 pub mod time;
+pub mod validate;
 pub mod wire;
 
 pub use error::{Error, Result};

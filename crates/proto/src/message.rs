@@ -84,7 +84,7 @@ pub enum InodeRequest {
         /// The grant that must still stand.
         grant: GrantId,
         /// The epoch of the takeover.
-        epoch: u32,
+        epoch: u64,
     },
     /// Adds a record.
     Append {

@@ -88,21 +88,6 @@ impl Record {
     pub fn is_barrier(&self) -> bool {
         matches!(self.spare, Spare::Whole(_))
     }
-
-    /// Whether a record that came from a peer is safe to store.
-    pub fn is_well_formed(&self) -> bool {
-        let spare = match &self.spare {
-            Spare::None => true,
-            Spare::Neighbour(cells) => cells.is_well_formed(),
-            Spare::Whole(stripes) => stripes.is_well_formed(),
-        };
-        let follows = self.prev.seq < self.stamp.seq && self.prev.epoch <= self.stamp.epoch;
-        let keys = self.change.items.keys().all(|key| key.0.len() <= 512 && Key::all().contains(key));
-        let holes = self.change.holes.iter().all(|hole| hole.start <= hole.end);
-        // A floor or fence ahead of the log would refuse every later update or transaction.
-        let marks = self.change.head.floor.max(self.change.head.fence) <= self.stamp.seq;
-        spare && follows && marks && keys && holes && self.change.runs.is_well_formed()
-    }
 }
 
 /// Where one server's copy of an inode stands.
@@ -115,7 +100,7 @@ pub struct Standing {
     /// Whether its pending record is a barrier.
     pub barrier: bool,
     /// It accepts nothing from an epoch before this one.
-    pub promised: u32,
+    pub promised: u64,
     /// Repair has begun to overwrite this copy and has not finished, so it is no version at all.
     pub partial: bool,
 }

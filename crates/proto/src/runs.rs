@@ -84,7 +84,7 @@ impl<const UNIT: usize> Runs<UNIT> {
         self.0.is_empty()
     }
 
-    /// Whether runs that came from a peer are whole units, apart, and within the largest file.
+    /// Whether runs that came from a peer or a disk are whole units, apart, and within the largest file.
     pub fn is_well_formed(&self) -> bool {
         let whole = |(first, bytes): (u64, &Bytes)| {
             first <= u64::MAX / STRIPE as u64 && !bytes.is_empty() && bytes.len().is_multiple_of(UNIT)

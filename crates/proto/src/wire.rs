@@ -28,6 +28,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     buffer
 }
 
+/// How many bytes `value` encodes to.
+pub fn size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("our types always encode")
+}
+
 /// The value that is exactly these bytes.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match postcard::take_from_bytes(bytes).map_err(Malformed)? {

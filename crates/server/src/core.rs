@@ -106,9 +106,6 @@ impl Core {
             _ if !self.sessions.is_open(link) => self.reject(link, "the session is not open".into()),
             Request::Goodbye => self.handle_goodbye(link),
             Request::Pin { add, remove } => self.sessions.pin(link, add, remove),
-            Request::Inode(inode, _) if inode.set() != self.id.set() => {
-                self.reject(link, format!("inode {inode} belongs to another set"));
-            }
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }
@@ -126,9 +123,6 @@ impl Core {
                 }
             }
             InodeRequest::Prepare { grant, epoch } => self.handle_prepare(inode, grant, epoch)?,
-            InodeRequest::Append { record, .. } if !record.is_well_formed() => {
-                self.reject(link, "a record is malformed".into());
-            }
             InodeRequest::Append { record, saved } => self.handle_append(inode, record, saved)?,
             InodeRequest::Relay(_) => self.reject(link, "a server's own clients do not relay".into()),
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,

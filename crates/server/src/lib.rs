@@ -4,6 +4,9 @@
 //! of whoever holds a lock (`records`), has them synced (`jobs`), and reads them back (`reads`). Beside
 //! that run two ordinary clients. One runs the operations that others relay to it (`combiner`). Through
 //! the other the server catches up, and tidies after clients that died (`heal`).
+//!
+//! Whoever drives a server must pass every request through a
+//! [`Validator`](sixfold_proto::validate::Validator) first. The code here relies on what that checks.
 
 mod combiner;
 mod core;

@@ -15,7 +15,7 @@ use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_proto::runs::stripes_of;
 use sixfold_proto::time::DEAF_MAX;
-use sixfold_proto::{ClientId, GrantId, InodeId, Instant, Ticket};
+use sixfold_proto::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
 
 use crate::core::{Core, Result};
 
@@ -309,10 +309,11 @@ impl Core {
     fn add_cells(&mut self, inode: InodeId, grant: &mut Grant, needed: Needed) -> Result<()> {
         let Life::Alive(attrs) = grant.head.life else { return Ok(()) };
         let stripes = match needed {
-            Needed::Stripes(stripes) => stripes,
+            // A read may ask for bytes beyond the end of any file.
+            Needed::Stripes(stripes) => stripes.start..stripes.end.min(stripes_of(0..FILE_BYTES_MAX).end),
             Needed::Tail => stripes_of(attrs.size.saturating_sub(1)..attrs.size),
         };
-        if !stripes.is_empty() && stripes.end - stripes.start <= Needed::STRIPES_MAX {
+        if !stripes.is_empty() {
             let read = self.store.cells(inode, grant.standing.last, stripes.clone())?;
             grant.cells = read.filter(|read| !read.needs_disk()).map(|read| (stripes, read.load()));
         }

@@ -12,9 +12,6 @@ use sixfold_proto::query::Answer;
 use crate::core::Core;
 use crate::sessions::Session;
 
-/// A client chooses its own name, and must not swell the answers with it.
-const NAME_LETTERS_MAX: usize = 256;
-
 impl Core {
     pub(crate) fn activity(&self) -> Activity {
         let claims = self.contended.iter().flat_map(|&inode| self.claims(inode));
@@ -34,7 +31,7 @@ impl Core {
         let usage = session.usage.as_ref().filter(|(at, _)| self.now - *at < Usage::EVERY * 3 / 2);
         Caller {
             client: session.hello.client,
-            name: session.hello.name.chars().take(NAME_LETTERS_MAX).collect(),
+            name: session.hello.name.clone(),
             host: session.hello.host,
             silent: self.now - session.pinged_at,
             usage: usage.map(|(_, usage)| usage.clone()),
@@ -42,7 +39,7 @@ impl Core {
     }
 
     pub(crate) fn handle_report(&mut self, link: LinkId, usage: Box<Usage>) -> Answer {
-        let Some(session) = self.sessions.get_mut(link).filter(|_| usage.is_well_formed()) else {
+        let Some(session) = self.sessions.get_mut(link) else {
             return Answer::Unable;
         };
         session.usage = Some((self.now, usage));

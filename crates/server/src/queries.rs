@@ -7,7 +7,7 @@
 use sixfold_proto::InodeId;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::Reply;
-use sixfold_proto::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Query};
+use sixfold_proto::query::{Answer, BUCKETS, Health, Inspected, Query};
 use sixfold_proto::time::PIN_LEASE;
 
 use crate::core::{Core, Result};
@@ -37,19 +37,17 @@ impl Core {
         let answer = match query {
             Query::Health => Answer::Health(self.health()),
             Query::Sweep => Answer::Sweep(self.backlog.request_sweep()),
-            Query::Compare(theirs) if theirs.len() == BUCKETS => {
+            Query::Compare(theirs) => {
                 let ours = self.store.digests();
                 Answer::Buckets(
                     (0..BUCKETS as u16).filter(|&i| ours[usize::from(i)] != theirs[usize::from(i)]).collect(),
                 )
             }
-            Query::Inventory(buckets)
-                if buckets.len() <= BUCKETS && buckets.iter().all(|&i| usize::from(i) < BUCKETS) =>
-            {
+            Query::Inventory(buckets) => {
                 let lists = buckets.into_iter().map(|bucket| self.store.inventory(bucket));
                 Answer::Inventory(lists.collect::<Result<Vec<_>>>()?.concat())
             }
-            Query::Inspect(inodes) if inodes.len() <= INSPECT_MAX => {
+            Query::Inspect(inodes) => {
                 Answer::Inspected(inodes.into_iter().map(|inode| self.inspect(inode)).collect::<Result<_>>()?)
             }
             Query::Copy(inode, oldest, want) => {
@@ -63,7 +61,6 @@ impl Core {
             Query::Activity => Answer::Activity(Box::new(self.activity())),
             Query::Claims(inode) => Answer::Claims(self.claims(inode)),
             Query::Evict(client) => self.handle_evict(client),
-            Query::Compare(_) | Query::Inventory(_) | Query::Inspect(_) => Answer::Unable,
         };
         self.answer(link, serial, answer, shown);
         Ok(())

@@ -35,19 +35,15 @@ impl Core {
             Want::Extents(from) => {
                 self.store.extents(inode, at, from)?.map(|(extents, end)| Data::Extents(extents, end))
             }
-            Want::Cells(stripes)
-                if !stripes.is_empty() && stripes.end - stripes.start <= Want::STRIPES_MAX =>
-            {
-                match self.store.cells(inode, at, stripes)? {
-                    Some(read) if read.needs_disk() && self.reads_waiting >= READS_WAITING_MAX => None,
-                    Some(read) if read.needs_disk() => {
-                        self.reads_waiting += 1;
-                        self.jobs.push_back(Job::read(link, asker, read, self.now));
-                        return Ok(());
-                    }
-                    read => read.map(|read| Data::Cells(read.load())),
+            Want::Cells(stripes) if !stripes.is_empty() => match self.store.cells(inode, at, stripes)? {
+                Some(read) if read.needs_disk() && self.reads_waiting >= READS_WAITING_MAX => None,
+                Some(read) if read.needs_disk() => {
+                    self.reads_waiting += 1;
+                    self.jobs.push_back(Job::read(link, asker, read, self.now));
+                    return Ok(());
                 }
-            }
+                read => read.map(|read| Data::Cells(read.load())),
+            },
             Want::Items(_) | Want::Cells(_) => None,
         };
         self.send_data(link, asker, data);

@@ -41,7 +41,7 @@ impl Core {
         self.take_parked(inode)
     }
 
-    pub(crate) fn handle_prepare(&mut self, inode: InodeId, grant: GrantId, epoch: u32) -> Result<()> {
+    pub(crate) fn handle_prepare(&mut self, inode: InodeId, grant: GrantId, epoch: u64) -> Result<()> {
         let writer = self.writer(inode, Some(grant));
         let Replica { standing, head, pending, .. } = self.store.replica(inode)?;
         if let Some(link) = writer.filter(|_| epoch > standing.promised && !standing.partial) {

@@ -133,7 +133,7 @@ impl Sessions {
 
 impl Core {
     pub(crate) fn handle_hello(&mut self, link: LinkId, hello: Hello) {
-        if let Err(reason) = self.check_hello(link, &hello) {
+        if let Err(reason) = self.check_hello(&hello) {
             return self.reject(link, reason);
         }
         if self.sessions.evicted.contains(&hello.client) {
@@ -160,7 +160,7 @@ impl Core {
         self.welcome_if_ready(link);
     }
 
-    fn check_hello(&self, link: LinkId, hello: &Hello) -> Result<(), String> {
+    fn check_hello(&self, hello: &Hello) -> Result<(), String> {
         let overtaken =
             |session: &Session| session.hello.client == hello.client && session.hello.serial >= hello.serial;
         if hello.volume != self.volume {
@@ -170,7 +170,7 @@ impl Core {
                 "it is server {}, not {}; check the addresses in the volume file",
                 self.id, hello.server
             ))
-        } else if self.sessions.by_link.contains_key(&link) || self.sessions.by_link.values().any(overtaken) {
+        } else if self.sessions.by_link.values().any(overtaken) {
             Err("the client has a later session".into())
         } else {
             Ok(())
@@ -194,9 +194,6 @@ impl Core {
 
     pub(crate) fn handle_ping(&mut self, link: LinkId, lease: Lease) {
         match self.sessions.get_mut(link).filter(|session| session.state != State::Closed) {
-            Some(_) if lease.lasts > LEASE_MAX => {
-                self.reject(link, format!("a lease may last {LEASE_MAX:?} at most"))
-            }
             Some(session) => {
                 session.pinged_at = self.now;
                 session.expires_at = session.expires_at.max(self.now + outlasting(lease.lasts));

@@ -28,7 +28,7 @@ pub enum Entry {
     /// Applies this saved record. A partial copy stays partial.
     Learn(Arc<Record>),
     /// Raises the promise.
-    Promise(u32),
+    Promise(u64),
     /// Repair begins: drops all records but barriers, and marks the copy partial.
     Partial,
     /// Overwrites items and cells, to repair a partial copy or mend a whole one. Stamps stay.

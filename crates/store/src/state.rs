@@ -139,7 +139,7 @@ impl State {
     /// What the inode adds to its bucket's digest.
     pub(crate) fn digest(&self, inode: InodeId) -> u64 {
         let Standing { last, partial, .. } = self.replica.standing;
-        let words = [inode.0, last.epoch.into(), last.seq, last.tenure.0, partial.into()];
+        let words = [inode.0, last.epoch, last.seq, last.tenure.0, partial.into()];
         if self.is_listed() { xxh3_64(words.map(u64::to_le_bytes).as_flattened()) } else { 0 }
     }
 
@@ -167,7 +167,7 @@ impl State {
         self.replica.standing.saved = record.stamp;
     }
 
-    fn promise(&mut self, epoch: u32) {
+    fn promise(&mut self, epoch: u64) {
         self.replica.standing.promised = self.replica.standing.promised.max(epoch);
     }
 

@@ -8,7 +8,7 @@ use sixfold_proto::identity::Permissions;
 use sixfold_proto::message::Want;
 use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, SetTime};
 use sixfold_proto::runs::stripes_of;
-use sixfold_proto::{Error, FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE};
+use sixfold_proto::{Error, FILE_BYTES_MAX, STRIPE};
 
 use super::{Step, Stop, View, names, shown};
 
@@ -18,9 +18,6 @@ impl View<'_> {
     pub(super) fn read(&mut self, bytes: Range<u64>) -> Step<Bytes> {
         let end = bytes.end.min(self.file()?.size);
         let bytes = bytes.start.min(end)..end;
-        if bytes.end - bytes.start > IO_BYTES_MAX as u64 {
-            return Err(Error::ValueTooLarge.into());
-        }
         self.need([bytes.clone()])?;
         Ok(self.cache.read(bytes))
     }
@@ -29,9 +26,6 @@ impl View<'_> {
         let attrs = self.file()?;
         let start = offset.unwrap_or(attrs.size);
         let end = checked_size(start.saturating_add(data.len() as u64))?;
-        if data.len() > IO_BYTES_MAX {
-            return Err(Error::ValueTooLarge.into());
-        }
         if !data.is_empty() {
             self.check_room()?;
             let mode = if drop_set_id { self.permission()?.mode_after_write()? } else { attrs.mode };
@@ -77,7 +71,9 @@ impl View<'_> {
     fn hide_new_permissions(&mut self) {
         self.cache.permissions_changed_after = Some(self.cache.stamp);
         for intent in &mut self.head_mut().intents {
-            if intent.edits.iter().any(|edit| matches!(edit, Edit::Name { .. })) {
+            if intent.edits.iter().any(|edit| matches!(edit, Edit::Name { .. }))
+                && !intent.edits.contains(&Edit::HidePermissions)
+            {
                 intent.edits.push(Edit::HidePermissions);
             }
         }
@@ -86,7 +82,7 @@ impl View<'_> {
     pub(super) fn permit(&mut self) -> Step<Outcome> {
         self.wait_for_shown_permissions()?;
         let attrs = self.attrs()?;
-        self.head_mut().permits += 1;
+        self.head_mut().permits = self.cache.head.permits.wrapping_add(1);
         Ok(Outcome::Attrs(shown(attrs)))
     }
 

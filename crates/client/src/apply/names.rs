@@ -4,9 +4,10 @@
 //! could make the check untrue. So carrying it out needs no data and cannot fail.
 
 use sixfold_proto::head::{Attrs, Commit, Decider, Edit, Head, Intent, Kind, Life};
-use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
+use sixfold_proto::item::{Entry, Family, Key, Name};
 use sixfold_proto::op::{Listed, Look, Outcome};
-use sixfold_proto::{Error, InodeId, OpId, WallTime, wire};
+use sixfold_proto::validate::HEAD_BYTES_FULL;
+use sixfold_proto::{Error, FILE_BYTES_MAX, InodeId, OpId, WallTime, wire};
 
 use super::{Step, Stop, View};
 use crate::permission::{Rights, inherited_group};
@@ -61,9 +62,6 @@ impl View<'_> {
     }
 
     fn entry(&mut self, name: &Name) -> Step<Option<Entry>> {
-        if name.len() > NAME_BYTES_MAX {
-            return Err(Error::NameTooLong.into());
-        }
         let key = Key::entry(name);
         let value = match self.directory()?.size {
             ..=SMALL_DIRECTORY => self.item_among(&key, Family::Entry.keys())?,
@@ -173,7 +171,9 @@ impl View<'_> {
     /// The volume inode counts the blocks that it has handed out in its size.
     pub(super) fn reserve(&mut self) -> Step<Outcome> {
         let attrs = self.attrs()?;
-        Ok(Outcome::Number(self.store_attrs(Attrs { size: attrs.size + 1, ..attrs }).size))
+        Ok(Outcome::Number(
+            self.store_attrs(Attrs { size: FILE_BYTES_MAX.min(attrs.size + 1), ..attrs }).size,
+        ))
     }
 
     pub(super) fn reap(&mut self, was_born: bool) -> Step<Outcome> {
@@ -204,6 +204,9 @@ impl View<'_> {
     /// Whether the names lead where the edits expect. Any other obstacle is an error.
     fn check(&mut self, edits: &[Edit]) -> Step<bool> {
         self.wait_for_intents(None, |laid| edits.iter().any(|edit| conflict(laid, edit)))?;
+        if wire::size(&self.cache.head) >= HEAD_BYTES_FULL {
+            return Err(Error::Stalled(self.inode).into());
+        }
         for edit in edits {
             if let Edit::Birth { .. } = edit {
                 self.check_room()?;
@@ -276,16 +279,19 @@ impl View<'_> {
                 }
             }
             (Edit::Name { name, from, to }, Life::Alive(mut attrs)) => {
-                attrs.size = attrs.size + u64::from(to.is_some()) - u64::from(from.is_some());
-                attrs.links = attrs.links + subdirectories(to) - subdirectories(from);
+                // The counts are the last holder's word, and may be wrong.
+                let size = (attrs.size + u64::from(to.is_some())).saturating_sub(from.is_some().into());
+                attrs.size = size.min(FILE_BYTES_MAX);
+                attrs.links =
+                    attrs.links.saturating_add(subdirectories(to)).saturating_sub(subdirectories(from));
                 self.head_mut().life = Life::Alive(attrs);
                 self.store_item(Key::entry(name), to.map(|entry| wire::encode(&entry).into()));
             }
             (Edit::Link, Life::Alive(attrs)) => {
-                _ = self.store_attrs(Attrs { links: attrs.links + 1, ..attrs })
+                _ = self.store_attrs(Attrs { links: attrs.links.saturating_add(1), ..attrs })
             }
             (Edit::Unlink, Life::Alive(attrs)) => {
-                let links = if attrs.kind == Kind::Directory { 0 } else { attrs.links - 1 };
+                let links = if attrs.kind == Kind::Directory { 0 } else { attrs.links.saturating_sub(1) };
                 self.store_attrs(Attrs { links, ..attrs });
             }
             (Edit::Parent(parent), Life::Alive(attrs)) => {

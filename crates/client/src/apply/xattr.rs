@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use sixfold_proto::Error;
-use sixfold_proto::item::{Family, NAME_BYTES_MAX, Name, XATTR_BYTES_MAX};
+use sixfold_proto::item::{Family, Name};
 use sixfold_proto::op::Outcome;
 
 use super::{Step, View};
@@ -29,17 +29,14 @@ impl View<'_> {
     ) -> Step<Outcome> {
         let attrs = self.attrs()?;
         self.permission()?.xattr(name, Rights::WRITE)?;
-        if name.len() > NAME_BYTES_MAX {
-            return Err(Error::NameTooLong.into());
-        }
         let names = self.xattr_names()?;
         let found = names.contains(name);
         if exists == Some(!found) {
             return Err(if found { Error::Exists } else { Error::NoXattr }.into());
         }
-        if let Some(value) = &value {
+        if value.is_some() {
             self.check_room()?;
-            if value.len() > XATTR_BYTES_MAX || !found && names.len() >= XATTRS_MAX {
+            if !found && names.len() >= XATTRS_MAX {
                 return Err(Error::ValueTooLarge.into());
             }
         }

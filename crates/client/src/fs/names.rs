@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::{maybe_done, poll_immediate};
 use sixfold_proto::head::{Attrs, Edit, Kind};
 use sixfold_proto::identity::Permissions;
-use sixfold_proto::item::{Entry, Name};
+use sixfold_proto::item::{Entry, Name, TARGET_BYTES_MAX};
 use sixfold_proto::message::Mode;
 use sixfold_proto::op::{Listed, Look, Update};
 use sixfold_proto::{Error, InodeId, Result, SetId};
@@ -19,7 +19,8 @@ use crate::{Client, Locking};
 
 /// Inode numbers that a client reserves at a time.
 const BLOCK: u64 = 1 << 20;
-const TARGET_BYTES_MAX: usize = 4095;
+/// An id has 51 bits for the number.
+const BLOCKS: u64 = (1 << 51) / BLOCK;
 
 /// What to create.
 #[derive(Clone, Debug)]
@@ -161,7 +162,7 @@ impl Client {
             return Err(Error::Exists);
         }
         // The link has been made, so a failure to look at it must not be reported as its own.
-        Ok(self.stat(inode).await.unwrap_or(Attrs { links: before.links + 1, ..before }))
+        Ok(self.stat(inode).await.unwrap_or(Attrs { links: before.links.saturating_add(1), ..before }))
     }
 
     /// Removes a name of anything but a directory.
@@ -206,6 +207,9 @@ impl Client {
         if numbers.is_empty() {
             let reserved = self.update(InodeId::VOLUME, Update::Reserve).await.map_err(nothing_changed)?;
             let block = take!(reserved, Number)?;
+            if block >= BLOCKS {
+                return Err(Error::Full(InodeId::VOLUME.set()));
+            }
             *numbers = block * BLOCK..(block + 1) * BLOCK;
         }
         let number = numbers.start;

@@ -160,7 +160,7 @@ impl Inode {
         cx.stats.records += 1;
         cx.waves.note_sent(cx.now);
         let prev = self.cache.stamp;
-        let stamp = Stamp { seq: prev.seq + 1, tenure: tenure.lock.tenure, ..prev };
+        let stamp = Stamp { seq: prev.seq.saturating_add(1), tenure: tenure.lock.tenure, ..prev };
         (self.cache.stamp, draft.head) = (stamp, self.cache.head.clone());
 
         let is_large = draft.runs.spans().any(|span| span.end - span.start > SPARE_RUN_MAX);

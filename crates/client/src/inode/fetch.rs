@@ -94,8 +94,7 @@ fn decode<'a>(
     stripes: &Range<u64>,
     of_slot: impl Fn(usize) -> Option<&'a Fragment>,
 ) -> Option<Bytes> {
-    let fragments =
-        inode.slots().map(|slot| of_slot(slot).filter(|fragment| fragment.cells.is_well_formed()));
+    let fragments = inode.slots().map(of_slot);
     let first =
         fragments.iter().flatten().next().filter(|_| fragments.iter().flatten().count() >= DATA_CELLS)?;
     let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
@@ -166,8 +165,7 @@ impl Inode {
         offers.retain(|offer| offer.at == self.cache.stamp);
         let Some(Offer { stripes, .. }) = offers.first() else { return };
         let offer = |slot| offers.iter().find(|offer| offer.slot == slot && offer.stripes == *stripes);
-        if stripes.end.saturating_sub(stripes.start) <= Needed::STRIPES_MAX
-            && !stripes.is_empty()
+        if !stripes.is_empty()
             && let Some(bytes) = decode(self.id, stripes, |slot| Some(&offer(slot)?.fragment))
         {
             self.cache.fill_stripes(stripes.start, bytes);

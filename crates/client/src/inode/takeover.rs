@@ -21,7 +21,7 @@ impl Inode {
         self.drop_deferred();
         let Some(tenure) = &mut self.tenure else { return };
         let promised = tenure.held().map(|(_, held)| held.standing.promised.max(held.standing.last.epoch));
-        let epoch = promised.fold(tenure.start.epoch, u32::max) + 1;
+        let epoch = promised.fold(tenure.start.epoch, u64::max).saturating_add(1);
         let mut asked = [None; SET_SIZE];
         for (slot, held) in tenure.leased(cx).filter(|(_, held)| !held.standing.partial) {
             asked[slot] = Some(held.id);
@@ -79,7 +79,7 @@ impl Inode {
         }
     }
 
-    fn send_barrier(&mut self, cx: &mut Context, epoch: u32, verdict: Verdict) {
+    fn send_barrier(&mut self, cx: &mut Context, epoch: u64, verdict: Verdict) {
         let Some(tenure) = &mut self.tenure else { return };
         let Verdict { base, prev, tip, draft, adopted, drops } = verdict;
         cx.stats.takeovers += 1;
@@ -91,7 +91,7 @@ impl Inode {
         let Phase::Preparing { asked, .. } = tenure.phase else { return };
         tenure.phase = Phase::Deciding { members: asked, since: cx.now };
         tenure.seats.iter_mut().for_each(|seat| seat.prompt_at = cx.now);
-        let stamp = Stamp { epoch, seq: tip.seq.max(base.seq) + 1, tenure: tenure.lock.tenure };
+        let stamp = Stamp { epoch, seq: tip.seq.max(base.seq).saturating_add(1), tenure: tenure.lock.tenure };
         let whole = Spare::Whole(draft.runs.clone());
         send_record(cx, self.id, Shape { stamp, prev, members: asked, saved: base }, &draft, |_| {
             whole.clone()

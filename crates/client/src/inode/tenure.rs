@@ -38,7 +38,7 @@ pub(super) enum Phase {
         disagreeing_since: Option<Instant>,
     },
     /// Taking over: gathering promises.
-    Preparing { epoch: u32, asked: [Option<GrantId>; SET_SIZE], promises: Box<Promises>, since: Instant },
+    Preparing { epoch: u64, asked: [Option<GrantId>; SET_SIZE], promises: Box<Promises>, since: Instant },
     /// Taking over: waiting for the barrier to be on four.
     Deciding { members: Members, since: Instant },
     /// Running calls.

@@ -117,7 +117,7 @@ impl Healer {
     async fn learn_barrier(&self, inode: InodeId, stamp: Stamp, holders: &[ServerId]) -> Result<bool> {
         let mut answers = self.ask_each(holders, Query::Barrier(inode)).await.into_iter();
         let barrier = answers.find_map(|(_, answer)| match answer {
-            Answer::Barrier(record) if record.stamp == stamp && record.is_well_formed() => Some(record),
+            Answer::Barrier(record) if record.stamp == stamp => Some(record),
             _ => None,
         });
         let mut record = Arc::unwrap_or_clone(barrier.ok_or(Setback::Moved)?);

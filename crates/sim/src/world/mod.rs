@@ -15,9 +15,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_client::{Client, Config, Locking};
+use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event};
 use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::query::Query;
+use sixfold_proto::validate::Verdict;
 use sixfold_proto::{ClientId, InodeId, SET_SIZE, ServerId, SetId, VolumeId};
 
 use self::clock::{MachineClock, TrueTime};
@@ -112,7 +114,10 @@ impl World {
         let clock = MachineClock::new(self.time.clone(), &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
-        self.nodes.push(Node::new(config, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
+        // The clients that come after the workload's also look into the servers.
+        let works = self.nodes() < self.servers() + self.plan.lockings.len();
+        let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
+        self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
         self.start(self.nodes() - 1);
         self.nodes() - 1
     }
@@ -282,6 +287,10 @@ impl World {
             while let Some((from, event)) = self.network.receive(socket) {
                 received += 1;
                 self.trace.event(now, from, id, &event);
+                if let Event::Request(link, request) = &event {
+                    let verdict = self.network.judge(*link, request);
+                    assert_eq!(verdict, Verdict::Allow, "node {from} is honest, and sent {request:?}");
+                }
                 if from != id && matches!(event, Event::Reply(..)) {
                     self.nodes[from].heard = now;
                 }
@@ -315,7 +324,8 @@ impl World {
             match action {
                 Action::Connect(server) => {
                     let Node { process, stop, .. } = &self.nodes[node_of(server)];
-                    self.network.connect(id, server, process.is_none().then(|| stop.notice()));
+                    let refusal = process.is_none().then(|| stop.notice());
+                    self.network.connect(id, self.nodes[id].badge(), server, refusal);
                 }
                 Action::Doubt { server, may_end } => {
                     let Node { process, paused_since, .. } = &self.nodes[node_of(server)];

@@ -9,7 +9,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use sixfold_proto::ServerId;
+use sixfold_proto::access::Badge;
 use sixfold_proto::machine::{Action, Event, LinkId};
+use sixfold_proto::message::Request;
+use sixfold_proto::validate::{Validator, Verdict};
 
 use super::NodeId;
 use super::clock::TrueTime;
@@ -36,6 +39,8 @@ struct Socket {
     /// Nothing more that is sent to it will arrive.
     severed: bool,
     inbound: VecDeque<Packet>,
+    /// Checks what the caller sends. Only the server's end uses it.
+    validator: Validator,
 }
 
 struct Packet {
@@ -71,7 +76,7 @@ impl Network {
     }
 
     /// Opens a connection. With a `refusal`, nobody is listening.
-    pub(super) fn connect(&mut self, from: NodeId, server: ServerId, refusal: Option<Notice>) {
+    pub(super) fn connect(&mut self, from: NodeId, badge: Badge, server: ServerId, refusal: Option<Notice>) {
         let caller = SocketId(self.sockets.len());
         for node in [from, node_of(server)] {
             self.sockets.push(Socket {
@@ -80,6 +85,7 @@ impl Network {
                 open: true,
                 severed: false,
                 inbound: VecDeque::new(),
+                validator: Validator::new(badge, ServerId(node_of(server) as u16).set()),
             });
         }
         self.calls.insert((from, server), caller);
@@ -152,6 +158,11 @@ impl Network {
             self.close(socket, Notice::Soon);
         }
         Some((from, event))
+    }
+
+    /// Checks a request that has arrived on `link`, as a real server's network layer does.
+    pub(super) fn judge(&mut self, link: LinkId, request: &Request) -> Verdict {
+        self.sockets[link.0 as usize].validator.judge(request)
     }
 
     /// Has `socket` looked at again after `wait`.

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_client::{Client, Config};
+use sixfold_proto::access::{Badge, Role};
 use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::{BootId, ClientId, Instant, ServerId};
+use sixfold_proto::{BootId, ClientId, CredentialId, Instant, ServerId};
 use sixfold_server::{Combiner, Server};
 use sixfold_store::{Identity, Options, Store};
 
@@ -92,6 +93,7 @@ impl Process {
 pub(super) struct Node {
     /// It is a server's if it names a host.
     pub(super) config: Config,
+    pub(super) role: Role,
     pub(super) clock: Arc<MachineClock>,
     pub(super) drive: Drive,
     pub(super) process: Option<Process>,
@@ -114,9 +116,10 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub(super) fn new(config: Config, clock: MachineClock, drive: Drive) -> Self {
+    pub(super) fn new(config: Config, role: Role, clock: MachineClock, drive: Drive) -> Self {
         Self {
             config,
+            role,
             clock: Arc::new(clock),
             drive,
             process: None,
@@ -134,14 +137,19 @@ impl Node {
         }
     }
 
+    /// Each process has a credential of its own, which goes with its id.
+    pub(super) fn badge(&self) -> Badge {
+        Badge { volume: self.config.volume, credential: CredentialId(self.config.id.0), role: self.role }
+    }
+
     pub(super) fn next_time(&self) -> Duration {
         let due = self.wake.min(self.drive.next_time()).max(self.busy_until);
         if self.paused_since.is_some() { Duration::MAX } else { due }
     }
 
     pub(super) fn boot(&mut self, rng: &mut Rng) -> Result<(), String> {
-        let id = ClientId(rng.u64(..));
-        let config = Config { id, ..self.config.clone() };
+        self.config.id = ClientId(rng.u64(..));
+        let config = self.config.clone();
         let Some(server) = config.host else {
             self.process = Some(Process::Client(Client::new(config, self.clock.clone())));
             return Ok(());

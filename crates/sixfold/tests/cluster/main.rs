@@ -8,6 +8,7 @@ mod disks;
 mod errors;
 mod faults;
 mod fsck;
+mod hostile;
 mod monitoring;
 mod posix;
 mod seeing;

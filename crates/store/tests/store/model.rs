@@ -18,7 +18,7 @@ pub(crate) type Stripes = BTreeMap<u64, (u64, Option<Bytes>)>;
 pub(crate) struct Model {
     pub exists: bool,
     pub saved: Stamp,
-    pub promised: u32,
+    pub promised: u64,
     pub partial: bool,
     pub head: Head,
     /// The shelved records, then the pending ones.

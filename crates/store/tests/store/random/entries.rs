@@ -42,7 +42,7 @@ pub(super) fn key(rng: &mut Rng) -> Key {
     Family::Xattr.key(&[rng.u8(..6), 0][..rng.usize(1..=2)])
 }
 
-fn next(rng: &mut Rng, prev: Stamp, epoch: u32) -> Stamp {
+fn next(rng: &mut Rng, prev: Stamp, epoch: u64) -> Stamp {
     Stamp { epoch, seq: prev.seq + 1, tenure: TenureId(rng.u64(..)) }
 }
 
@@ -75,7 +75,7 @@ fn change(rng: &mut Rng) -> Change<CELL> {
     change
 }
 
-fn record(rng: &mut Rng, prev: Stamp, epoch: u32, spare: Spare) -> Arc<Record> {
+fn record(rng: &mut Rng, prev: Stamp, epoch: u64, spare: Spare) -> Arc<Record> {
     Arc::new(Record { stamp: next(rng, prev, epoch), prev, members: [None; 6], change: change(rng), spare })
 }
 

@@ -1,0 +1,166 @@
+//! What a client may say to a server.
+
+use super::op::{identity, op, op_id};
+use super::record::{is_within_bounds, key, record, stripes};
+use super::{Checked, Invalid, PINS_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range};
+use crate::access::{Badge, Role};
+use crate::activity::{FileLockWait, FileUsage, Usage};
+use crate::message::{Hello, InodeRequest, Lease, Lock, Mode, Needed, Relay, Request, Want};
+use crate::query::{BUCKETS, INSPECT_MAX, Query};
+use crate::time::LEASE_MAX;
+use crate::{ClientId, SetId};
+
+/// What to do with a request.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Pass it on to the server.
+    Allow,
+    /// Drop it, and keep the session: an honest client may have sent it.
+    Ignore,
+    /// End the session, for this reason.
+    Refuse(Invalid),
+}
+
+/// Checks the requests that arrive on one connection.
+#[derive(Clone, Debug)]
+pub struct Validator {
+    badge: Badge,
+    set: SetId,
+    /// The client that the connection's hello named.
+    client: Option<ClientId>,
+}
+
+impl Validator {
+    /// For a connection from the holder of `badge` to a server of `set`.
+    pub fn new(badge: Badge, set: SetId) -> Self {
+        Self { badge, set, client: None }
+    }
+
+    /// Decides on the connection's next request.
+    pub fn judge(&mut self, request: &Request) -> Verdict {
+        let sender = Sender { role: self.badge.role, client: self.client };
+        let checked = match request {
+            Request::Hello(hello) => self.hello(hello),
+            Request::Ping(asked) => lease(asked),
+            Request::Goodbye => Ok(()),
+            Request::Pin { add, remove } => [add, remove].into_iter().try_for_each(|inodes| {
+                count("the number of pins in a message", inodes.len(), PINS_MAX)?;
+                inodes.iter().try_for_each(|inode| in_set(self.set, *inode))
+            }),
+            Request::Inode(inode, request) => {
+                let verdict = in_set(self.set, *inode).and_then(|()| inode_request(sender, request));
+                return verdict.unwrap_or_else(Verdict::Refuse);
+            }
+            Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
+        };
+        checked.map_or_else(Verdict::Refuse, |()| Verdict::Allow)
+    }
+
+    /// The server compares the volume, the server and the serial with what it knows.
+    fn hello(&mut self, hello: &Hello) -> Checked {
+        let Hello { volume: _, server: _, client, serial: _, host, name } = hello;
+        ensure(self.client.is_none(), "a connection has only one hello")?;
+        if self.badge.client_id(client.0) != *client {
+            return Err(Invalid::ForeignId(*client));
+        }
+        if host.is_some_and(|host| self.badge.role != Role::Server(host)) {
+            return Err(Invalid::ForeignHost(self.badge.role));
+        }
+        count("the length of a client's name", name.len(), TEXT_BYTES_MAX)?;
+        self.client = Some(*client);
+        Ok(())
+    }
+}
+
+pub(super) fn lease(Lease { from: _, lasts }: &Lease) -> Checked {
+    ensure(*lasts <= LEASE_MAX, "a lease is too long")
+}
+
+/// Grants, stamps and epochs mean something only beside the server's own, so the server compares those.
+fn inode_request(sender: Sender, request: &InodeRequest) -> Result<Verdict, Invalid> {
+    match request {
+        InodeRequest::Lock(asked) => lock(sender, asked)?,
+        InodeRequest::Yield(_) | InodeRequest::Release { confirm: _ } => {}
+        InodeRequest::Prepare { grant: _, epoch: _ } => sender.needs(Role::Client)?,
+        InodeRequest::Append { record: share, saved: _ } => {
+            sender.needs(Role::Client)?;
+            if !is_within_bounds(share) {
+                return Ok(Verdict::Ignore);
+            }
+            record(share)?;
+        }
+        // A reader passes on what its grants showed, but only a writer is believed.
+        InodeRequest::Saved(_) | InodeRequest::CatchUp if sender.role == Role::ReadOnly => {
+            return Ok(Verdict::Ignore);
+        }
+        InodeRequest::Saved(_) | InodeRequest::CatchUp => {}
+        InodeRequest::Relay(relayed) => relay(sender, relayed)?,
+        InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
+    }
+    Ok(Verdict::Allow)
+}
+
+/// A ticket names no client, and the server turns away one that would overtake a long wait.
+fn lock(sender: Sender, Lock { tenure: _, ticket: _, mode, polite: _, cells }: &Lock) -> Checked {
+    sender.needs(match mode {
+        Mode::Shared => Role::ReadOnly,
+        Mode::Exclusive => Role::Client,
+    })?;
+    match cells {
+        Some(Needed::Stripes(needed)) => {
+            range("the number of stripes with a grant", needed, Needed::STRIPES_MAX)
+        }
+        Some(Needed::Tail) | None => Ok(()),
+    }
+}
+
+/// The combiner shortens a deadline that is too far off, and `confirmed` bears only on the sender's receipt.
+fn relay(sender: Sender, relay: &Relay) -> Checked {
+    let Relay { serial: _, id, op: relayed, in_doubt: _, confirmed: _, seen: _, start_by: _, identity: user } =
+        relay;
+    identity(user)?;
+    sender.is("a relayed operation", op_id(id))?;
+    op(sender, relayed)
+}
+
+fn want(want: &Want) -> Checked {
+    match want {
+        // A bound may be the successor of a key, which is one byte longer. The server finds nothing in a
+        // range that runs backwards.
+        Want::Items(keys) => [&keys.start, &keys.end].into_iter().try_for_each(|bound| key(bound, 1)),
+        Want::Cells(wanted) => stripes(wanted, Want::STRIPES_MAX),
+        Want::Extents(_) => Ok(()),
+    }
+}
+
+fn query(set: SetId, query: &Query) -> Checked {
+    match query {
+        Query::Health | Query::Sweep | Query::Activity | Query::Evict(_) => Ok(()),
+        Query::Compare(digests) => {
+            ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")
+        }
+        Query::Inventory(asked) => buckets(asked),
+        Query::Inspect(inodes) => {
+            count("the number of inodes to inspect", inodes.len(), INSPECT_MAX)?;
+            inodes.iter().try_for_each(|inode| in_set(set, *inode))
+        }
+        Query::Copy(inode, _, wanted) => in_set(set, *inode).and_then(|()| want(wanted)),
+        Query::Barrier(inode) | Query::Claims(inode) => in_set(set, *inode),
+        Query::Report(report) => usage(report),
+    }
+}
+
+pub(super) fn buckets(buckets: &[u16]) -> Checked {
+    ensure(buckets.is_sorted_by(|a, b| a < b), "buckets are out of order, or repeated")?;
+    ensure(buckets.last().is_none_or(|last| usize::from(*last) < BUCKETS), "there is no such bucket")
+}
+
+pub(super) fn usage(usage: &Usage) -> Checked {
+    let Usage { span, latency: _, failures: _, read_bytes: _, written_bytes: _, files, waits } = usage;
+    ensure(!span.is_zero(), "a report covers no time")?;
+    count("the number of lines in a report", files.len().max(waits.len()), Usage::LISTED_MAX)?;
+    for FileLockWait { inode: _, pid: _, time: _ } in waits {}
+    files.iter().try_for_each(|FileUsage { inode: _, path, requests: _, time: _ }| {
+        count("the length of a path in a report", path.len(), Usage::PATH_BYTES_MAX)
+    })
+}

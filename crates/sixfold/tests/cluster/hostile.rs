@@ -1,0 +1,98 @@
+//! Real servers outlive a peer that sends what no client of ours would.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use sixfold_client::{Client, Config};
+use sixfold_net::{Access, Runtime, SystemClock};
+use sixfold_proto::access::Role;
+use sixfold_proto::item::Key;
+use sixfold_proto::machine::{Action, Event, Machine};
+use sixfold_proto::message::{InodeRequest, Reply, Request, Want};
+use sixfold_proto::op::{Look, Op};
+use sixfold_proto::{InodeId, Instant, SET_SIZE, Stamp};
+
+use crate::support::{Cluster, Node};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The table's library cannot hold a key of over 65,535 bytes.
+const OVERSIZED: usize = 70_000;
+
+/// An ordinary client, whose requests are changed on their way out.
+struct Tamperer {
+    client: Client,
+    tamper: fn(&mut Request),
+    /// Why each session ended, if its server said.
+    endings: Sender<Option<String>>,
+}
+
+impl Tamperer {
+    fn start(access: &Access, tamper: fn(&mut Request)) -> (Runtime<Self>, Receiver<Option<String>>) {
+        let id = access.badge().client_id(1);
+        let config = Config { read_only: true, rush_readers: 0, ..Config::new(access.volume().id(), 1, id) };
+        let (client, (endings, ended)) = (Client::new(config, Arc::new(SystemClock)), mpsc::channel());
+        (Runtime::start(Self { client, tamper, endings }, access).unwrap(), ended)
+    }
+}
+
+impl Machine for Tamperer {
+    fn handle(&mut self, event: Event) {
+        match &event {
+            Event::Reply(_, Reply::Rejected(reason)) => _ = self.endings.send(Some(reason.clone())),
+            Event::Lost(_) => _ = self.endings.send(None),
+            _ => {}
+        }
+        self.client.handle(event);
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        let due = self.client.run(actions);
+        for action in actions {
+            if let Action::Send(_, request) = action {
+                (self.tamper)(request);
+            }
+        }
+        due
+    }
+}
+
+/// Has a read-only client look a file up, and returns why a server ended its session.
+fn refusal_of(tamper: fn(&mut Request)) -> String {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    fs::write(cluster.path(0, "file"), "before").unwrap();
+    // A server that starts moves its log into its table, which is where a long key does harm.
+    cluster.kill((0..SET_SIZE).map(Node::Server));
+    cluster.dev("start --servers").succeeded();
+    let (runtime, endings) = Tamperer::start(&cluster.access(Role::ReadOnly), tamper);
+    runtime.with(|Tamperer { client, .. }| {
+        let own = client.clone();
+        client.spawn(async move { drop(own.lookup(InodeId::ROOT, "file".into()).await) });
+    });
+    let reason = endings.recv_timeout(PATIENCE).unwrap().expect("a server has died");
+    fs::write(cluster.path(0, "file"), "after").unwrap();
+    assert!((0..SET_SIZE).all(|server| cluster.pid(Node::Server(server)).is_some()));
+    reason
+}
+
+#[test]
+fn no_server_dies_of_a_relayed_look_at_an_oversized_name() {
+    let reason = refusal_of(|request| {
+        if let Request::Inode(_, InodeRequest::Relay(relay)) = request {
+            relay.op = Op::Look(Look::Xattr(vec![b'x'; OVERSIZED].into()));
+        }
+    });
+    assert!(reason.contains("a name has 70000 bytes"), "{reason}");
+}
+
+#[test]
+fn no_server_dies_of_a_fetch_with_an_oversized_key() {
+    let reason = refusal_of(|request| {
+        if let Request::Inode(inode, InodeRequest::Fetch { at, want, .. }) = request {
+            (*inode, *at) = (InodeId(1 << 40), Stamp::ZERO);
+            *want = Want::Items(Key(vec![1; OVERSIZED].into())..Key(vec![2].into()));
+        }
+    });
+    assert!(reason.contains("the length of a key is 70000"), "{reason}");
+}

@@ -17,6 +17,7 @@ use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId, validate};
 
 use self::forget::IDLE_AFTER;
 use crate::call::{Call, Way};
+use crate::held_locks::HeldLocks;
 use crate::ids::Ids;
 use crate::inode::{Context, Inode};
 use crate::pins::Pins;
@@ -48,6 +49,7 @@ pub(crate) struct Engine {
     next_tick: Instant,
     next_ping: Instant,
     pub(crate) pins: Pins,
+    pub(crate) held_locks: HeldLocks,
     pub(crate) queries: Queries,
     sleepers: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
     left: bool,
@@ -85,6 +87,7 @@ impl Engine {
             next_tick: Instant(0),
             next_ping: Instant(0),
             pins: Pins::default(),
+            held_locks: HeldLocks::default(),
             queries: Queries::default(),
             sleepers: BTreeMap::new(),
             left: false,
@@ -210,6 +213,7 @@ impl Engine {
             Reply::Welcome => {
                 cx.sessions.handle_welcome(server, cx.now);
                 self.pins.tell_new_session(cx.sessions, server);
+                self.held_locks.tell(cx.sessions, server);
             }
             Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
             Reply::Evicted => cx.sessions.handle_evicted(server, cx.now),
@@ -273,6 +277,7 @@ impl Engine {
         if now >= self.next_ping {
             self.next_ping = now + sessions.lease(now) / 3;
             self.pins.tell_changes(sessions);
+            self.held_locks.tell_changes(sessions);
             sessions.servers().for_each(|server| sessions.ping(server, now));
             let mut cx = self.shared.context();
             for id in std::mem::take(&mut self.with_news) {

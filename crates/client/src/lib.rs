@@ -14,6 +14,7 @@ mod client;
 mod config;
 mod engine;
 mod fs;
+mod held_locks;
 mod ids;
 mod inode;
 mod permission;
@@ -27,7 +28,7 @@ mod waves;
 
 pub use client::Client;
 pub use config::{Config, Locking};
-pub use fs::{NewInode, Open, Rename, Write};
+pub use fs::{NewInode, Open, Rename, Unlocked, Write};
 pub use inode::RELAY_OVER_AFTER;
 pub use permission::Rights;
 pub use session::Timeout;

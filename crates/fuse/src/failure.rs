@@ -55,6 +55,7 @@ fn errno(error: &Error) -> Errno {
         Error::TooManyLinks => Errno::EMLINK,
         Error::FileTooLarge => Errno::EFBIG,
         Error::ValueTooLarge => Errno::E2BIG,
+        Error::TooManyFileLocks => Errno::ENOLCK,
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::GroupChanged => Errno::ESTALE,

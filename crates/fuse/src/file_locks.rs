@@ -2,17 +2,19 @@
 //!
 //! The kernel reports a close in two ways. A *flush* comes with every `close`, which waits for it, and
 //! frees the process's `fcntl` locks. A *release* follows the last `close` of an open file, and frees
-//! whatever was locked through that. A flush is a request that most files can do without.
+//! whatever was locked through that. Whether an open file gets flushes is fixed before anybody has locked it,
+//! so all of them do.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, FileHandle, LockOwner, LockType, OpenAccMode, OpenFlags, RequestId};
-use futures::channel::oneshot;
+use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
+use futures::future::join_all;
 use rustc_hash::FxHashMap;
-use sixfold_proto::InodeId;
+use sixfold_client::Unlocked;
 use sixfold_proto::head::{FileLock, FileLockOwner};
+use sixfold_proto::{Error, InodeId};
 
 use crate::failure::Result;
 use crate::mount::Mount;
@@ -28,28 +30,13 @@ const PAUSE_MAX: Duration = Duration::from_millis(32);
 pub(crate) struct FileLocks {
     /// Each owner, and the open file through which it last took a lock.
     owners: FxHashMap<InodeId, Vec<(FileLockOwner, FileHandle)>>,
-    /// Open files whose locks are being freed after their last `close` has returned, and who waits for that.
-    releases: FxHashMap<FileHandle, (InodeId, Vec<oneshot::Sender<()>>)>,
     /// Each request that may wait, and whether a signal has interrupted it.
     waits: FxHashMap<RequestId, bool>,
 }
 
 impl FileLocks {
-    /// Whether to hear of every close. That must be settled at the open, before any lock is taken.
-    pub(crate) fn wants_flush(&self, inode: InodeId, flags: OpenFlags) -> bool {
-        flags.acc_mode() == OpenAccMode::O_RDWR || self.owners.contains_key(&inode)
-    }
-
     pub(crate) fn interrupt(&mut self, request: RequestId) {
         self.waits.entry(request).and_modify(|interrupted| *interrupted = true);
-    }
-
-    /// If a release of the inode is under way, what is cancelled when that ends.
-    fn watch_release(&mut self, inode: InodeId) -> Option<oneshot::Receiver<()>> {
-        let (_, waiters) = self.releases.values_mut().find(|(released, _)| *released == inode)?;
-        let (waiter, ended) = oneshot::channel();
-        waiters.push(waiter);
-        Some(ended)
     }
 
     fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) {
@@ -95,7 +82,6 @@ impl Mount {
         inode: InodeId,
         lock: FileLock,
     ) -> Result<Option<FileLock>> {
-        self.wait_for_releases(inode).await;
         let conflict = self.client.test_file_lock(inode, lock).await?;
         // Another machine's process id would name an innocent process here.
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
@@ -125,18 +111,7 @@ impl Mount {
 
     pub(crate) async fn free_locks_taken_through(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
         let owners = self.file_locks.lock().extract(inode, |_, through| through == handle);
-        self.file_locks.lock().releases.insert(handle, (inode, Vec::new()));
-        let result = self.free_all(inode, owners).await;
-        self.file_locks.lock().releases.remove(&handle);
-        result
-    }
-
-    /// A program that closes a file and locks it again must neither meet its old lock nor lose its new one.
-    async fn wait_for_releases(&self, inode: InodeId) {
-        let watch_release = || self.file_locks.lock().watch_release(inode);
-        while let Some(ended) = watch_release() {
-            _ = ended.await;
-        }
+        self.free_all(inode, owners).await
     }
 
     async fn take(&self, request: SetLock) -> Result<()> {
@@ -144,7 +119,6 @@ impl Mount {
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
         loop {
-            self.wait_for_releases(inode).await;
             // From here on, a late release of the owner's earlier file leaves its locks alone.
             self.file_locks.lock().note(inode, owner, handle);
             // An attempt always runs to its end. Dropped halfway, it might take a lock that nobody frees.
@@ -178,14 +152,21 @@ impl Mount {
         }
     }
 
+    /// The unlocks all begin at once, so that none is skipped or kept waiting because another fails.
     async fn free_all(&self, inode: InodeId, owners: Vec<FileLockOwner>) -> Result<()> {
-        for owner in owners {
-            self.free(inode, owner, WHOLE_FILE).await?;
-        }
-        Ok(())
+        join_all(owners.into_iter().map(|owner| self.free(inode, owner, WHOLE_FILE)))
+            .await
+            .into_iter()
+            .collect()
     }
 
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<()> {
-        Ok(self.client.free_file_lock(inode, owner, bytes).await?)
+        let result = self.client.free_file_lock(inode, owner, bytes).await;
+        // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
+        // pages that were changed under that lock.
+        if !matches!(result, Ok(Unlocked::Cleanly) | Err(Error::TooManyFileLocks)) {
+            self.refuse_write_back(inode);
+        }
+        Ok(result.map(drop)?)
     }
 }

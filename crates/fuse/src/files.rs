@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo};
 use sixfold_client::Write;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::message::Capacity;
 use sixfold_proto::op::{Allocate, SetAttrs};
-use sixfold_proto::{IO_BYTES_MAX, InodeId};
+use sixfold_proto::{Error, IO_BYTES_MAX, InodeId};
 
 use crate::failure::Result;
 use crate::mount::Mount;
@@ -94,14 +94,12 @@ impl Mount {
         Ok(self.client.space().await?)
     }
 
-    pub(crate) async fn open(self: Arc<Self>, inode: InodeId, flags: OpenFlags) -> Result<Opened> {
-        Ok(self.opened(inode, flags))
+    pub(crate) async fn open(self: Arc<Self>, inode: InodeId) -> Result<Opened> {
+        Ok(self.opened(inode))
     }
 
-    pub(crate) fn opened(&self, inode: InodeId, flags: OpenFlags) -> Opened {
-        let mut treatment = kernel::OPEN_FLAGS;
-        treatment.set(FopenFlags::FOPEN_NOFLUSH, !self.file_locks.lock().wants_flush(inode, flags));
-        Opened { handle: self.make_handle(inode), flags: treatment }
+    pub(crate) fn opened(&self, inode: InodeId) -> Opened {
+        Opened { handle: self.make_handle(inode), flags: kernel::OPEN_FLAGS }
     }
 
     /// The last descriptor of an open file or directory has been closed.
@@ -126,6 +124,19 @@ impl Mount {
         self.sights.lock().note_answer(inode);
         self.meter.note(|usage| usage.written_bytes += u64::from(length));
         Ok(length)
+    }
+
+    /// Saves mapped pages, unless they may have been changed under a file lock that was lost.
+    pub(crate) async fn write_back(
+        self: Arc<Self>,
+        inode: InodeId,
+        handle: FileHandle,
+        write: Write,
+    ) -> Result<u32> {
+        if !self.may_write_back(handle) {
+            return Err(Error::FileLockLost(inode).into());
+        }
+        self.write(inode, write).await
     }
 
     /// Copies the first of `length` bytes. Left to itself, the kernel would go through its page cache.

@@ -38,6 +38,8 @@ pub(crate) struct Mount {
 pub(crate) struct Handle {
     inode: InodeId,
     path: Arc<str>,
+    /// A file lock on the inode was lost while this was open, so pages mapped through it must not be saved.
+    outlived_a_lock: bool,
     _open: Open,
 }
 
@@ -61,9 +63,22 @@ impl Mount {
     pub(crate) fn make_handle(&self, inode: InodeId) -> FileHandle {
         let id = FileHandle(self.handles_made.fetch_add(1, Ordering::Relaxed));
         let path = self.paths.lock().of(inode);
-        let handle = Handle { inode, path, _open: self.client.open(inode) };
+        let handle = Handle { inode, path, outlived_a_lock: false, _open: self.client.open(inode) };
         self.handles.lock().insert(id, handle);
         id
+    }
+
+    /// Makes the write-back of mapped pages fail for every handle that `inode` has now.
+    pub(crate) fn refuse_write_back(&self, inode: InodeId) {
+        let mut handles = self.handles.lock();
+        handles
+            .values_mut()
+            .filter(|handle| handle.inode == inode)
+            .for_each(|handle| handle.outlived_a_lock = true);
+    }
+
+    pub(crate) fn may_write_back(&self, id: FileHandle) -> bool {
+        self.handles.lock().get(&id).is_none_or(|handle| !handle.outlived_a_lock)
     }
 
     pub(crate) fn take_handle(&self, id: FileHandle) -> Option<Handle> {

@@ -56,7 +56,7 @@ impl Mount {
     ) -> Result<(FileAttr, Opened)> {
         loop {
             match self.client.create(place.dir, place.name.clone(), new.clone()).await {
-                Ok(made) => return Ok((self.entry(place, made).await, self.opened(made.0, flags))),
+                Ok(made) => return Ok((self.entry(place, made).await, self.opened(made.0))),
                 Err(Error::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
             }
@@ -74,7 +74,7 @@ impl Mount {
                     SetAttrs { size: Some(0), mtime: Some(SetTime::Now), drop_set_id, ..SetAttrs::default() };
                 attrs = self.client.set_attrs(inode, empty).await?;
             }
-            return Ok((self.entry(place, (inode, attrs)).await, self.opened(inode, flags)));
+            return Ok((self.entry(place, (inode, attrs)).await, self.opened(inode)));
         }
     }
 

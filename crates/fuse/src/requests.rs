@@ -143,8 +143,8 @@ impl Filesystem for Dispatcher {
 
     // Files.
 
-    fn open(&self, _: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.on_inode("open", ino, reply, |mount, inode| mount.open(inode, flags));
+    fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.on_inode("open", ino, reply, Mount::open);
     }
 
     fn read(
@@ -155,18 +155,23 @@ impl Filesystem for Dispatcher {
     }
 
     fn write(
-        &self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
+        &self, _: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel takes an append's offset from a size that may be out of date. A mapped page stays put.
-        let append = flags.0 & libc::O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let append = flags.0 & libc::O_APPEND != 0 && !is_mapped;
         let write = Write {
             offset: (!append).then_some(offset),
             data: Bytes::copy_from_slice(data),
             drop_set_id: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
         self.mount.sizes.note_change(ino);
-        self.on_inode("write", ino, reply, |mount, inode| mount.write(inode, write));
+        if is_mapped {
+            self.on_inode("write", ino, reply, |mount, inode| mount.write_back(inode, handle, write));
+        } else {
+            self.on_inode("write", ino, reply, |mount, inode| mount.write(inode, write));
+        }
     }
 
     fn copy_file_range(

@@ -46,8 +46,12 @@ pub enum Error {
     NoXattr,
     #[error("inode {0} has been deleted")]
     Gone(InodeId),
-    #[error("the file lock on inode {0} was lost while this client was out of touch; lock it again")]
+    #[error(
+        "the file lock on inode {0} was lost while this client was out of touch; unlock it, and lock it again"
+    )]
     FileLockLost(InodeId),
+    #[error("the file or this client would have too many file locks")]
+    TooManyFileLocks,
     #[error("set {0} is full; delete files or add a set")]
     Full(SetId),
     #[error("set {set} is read-only: a change needs 5 of its 6 servers, and {down:?} do not answer")]

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::item::{Entry, Name};
 use crate::{ClientId, InodeId, OpId, WallTime};
 
+/// The most ranges that may be locked on one file. Every record carries the whole list.
+pub const FILE_LOCKS_MAX: usize = 4096;
+
 /// Everything about an inode but its items and stripes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -28,11 +31,6 @@ pub struct Head {
 }
 
 impl Head {
-    /// The highest serial among a client's file locks.
-    pub fn latest_file_lock(&self, client: ClientId) -> Option<u64> {
-        self.file_locks.iter().filter(|lock| lock.owner.client == client).map(|lock| lock.serial).max()
-    }
-
     /// The head of an inode that has no records. Two inodes exist from the start.
     pub fn initial(inode: InodeId) -> Self {
         let life = match inode {
@@ -226,7 +224,23 @@ pub struct FileLock {
     pub exclusive: bool,
     /// The holder's process id on its own machine.
     pub pid: u32,
-    /// Rises with each lock that its client takes. The client fills it in.
+    /// Numbers its owner's latest lock or unlock on this file. The client fills it in.
+    pub serial: u64,
+}
+
+impl FileLock {
+    /// The name by which it can be revoked.
+    pub fn id(&self) -> FileLockId {
+        FileLockId { client: self.owner.client, serial: self.serial }
+    }
+}
+
+/// Names all the locks of one owner on one file, as they stand until that owner next locks or unlocks. So an
+/// order to revoke them that arrives late cannot free a lock that has been taken since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "see `FileLock`")]
+pub struct FileLockId {
+    pub client: ClientId,
     pub serial: u64,
 }
 
@@ -235,7 +249,7 @@ pub struct FileLock {
 pub struct FileLockOwner {
     /// The machine.
     pub client: ClientId,
-    /// The process or open file there.
+    /// The process or open file there. The client replaces a program's token by one that it never uses again.
     pub token: u64,
     /// `flock` and `fcntl` locks do not see each other.
     pub flock: bool,

@@ -3,6 +3,7 @@
 //! A **session** is one connection. Messages on it arrive in order or it ends, and whatever was
 //! granted in it means nothing in the next.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,29 @@ pub enum Request {
     Inode(InodeId, InodeRequest),
     /// A question that needs no lock, with a number for its answer.
     Query(u64, Query),
+    /// Replaces the list of file locks that this client still holds.
+    HeldFileLocks(HeldFileLocks),
+}
+
+/// The file locks that a client holds or is taking, by their serials.
+///
+/// A serial that has left the list never returns to it, so even an old list is right about what it lacks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldFileLocks {
+    /// The client's latest serial. The list says nothing about later ones.
+    pub issued: u64,
+    /// At most [`Self::MAX`] serials.
+    pub serials: BTreeSet<u64>,
+}
+
+impl HeldFileLocks {
+    /// The longest list that a server keeps for a session.
+    pub const MAX: usize = 1 << 17;
+
+    /// Whether the client no longer holds the locks with this serial.
+    pub fn has_given_up(&self, serial: u64) -> bool {
+        serial <= self.issued && !self.serials.contains(&serial)
+    }
 }
 
 /// Who is calling, and whom it expects.

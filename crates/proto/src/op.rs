@@ -1,13 +1,14 @@
 //! Operations on one inode. Whoever holds its lock runs them, each atomically and at most once.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::head::{Attrs, Commit, Edit, FileLock, FileLockOwner, Intent};
+use crate::head::{Attrs, Commit, Edit, FileLock, FileLockId, FileLockOwner, Intent};
 use crate::item::{Entry, Name};
-use crate::{ClientId, InodeId, OpId, WallTime};
+use crate::{InodeId, OpId, WallTime};
 
 /// An operation on one inode.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,15 +78,17 @@ pub enum Update {
     },
     /// Takes a file lock, or gives the [`Outcome::Conflict`] that prevents it.
     TakeFileLock(FileLock),
-    /// Frees some of an owner's file locks, and gives the [`Outcome::Number`] that it keeps.
-    FreeFileLock(FileLockOwner, Range<u64>),
-    /// Frees every file lock of a client that has gone, unless it has come back and taken another.
-    FreeAllFileLocks {
+    /// Frees some of an owner's file locks.
+    FreeFileLock {
         /// Whose.
-        client: ClientId,
-        /// The highest serial among its locks when it was found missing.
-        latest: u64,
+        owner: FileLockOwner,
+        /// Where.
+        bytes: Range<u64>,
+        /// The new [`FileLock::serial`] of the locks that the owner keeps.
+        serial: u64,
     },
+    /// Frees file locks whose client has fallen silent or has given them up.
+    RevokeFileLocks(BTreeSet<FileLockId>),
     /// Checks a transaction's edits here, and keeps them possible.
     Intend(Intent),
     /// Checks and makes a transaction's last edits. This alone decides it. The number is its intents'

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Claim, Usage};
-use crate::head::Head;
+use crate::head::{FileLockId, Head};
 use crate::message::{Data, Space, Want};
 use crate::record::{Record, Standing};
 use crate::{ClientId, InodeId, Stamp};
@@ -88,6 +88,8 @@ pub struct Inspected {
     pub pinned: bool,
     /// The clients with file locks on it of whom the server has heard nothing for a long time.
     pub absent: Vec<ClientId>,
+    /// Its file locks whose clients have told the server that they no longer hold them.
+    pub given_up: Vec<FileLockId>,
 }
 
 /// How one server is.

@@ -106,6 +106,7 @@ impl Core {
             _ if !self.sessions.is_open(link) => self.reject(link, "the session is not open".into()),
             Request::Goodbye => self.handle_goodbye(link),
             Request::Pin { add, remove } => self.sessions.pin(link, add, remove),
+            Request::HeldFileLocks(held) => self.sessions.hold_file_locks(link, held),
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }

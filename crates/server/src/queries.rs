@@ -5,6 +5,7 @@
 //! shows has been synced. So an inode that is written without a pause delays it by one sync or two.
 
 use sixfold_proto::InodeId;
+use sixfold_proto::head::FileLock;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::Reply;
 use sixfold_proto::query::{Answer, BUCKETS, Health, Inspected, Query};
@@ -90,6 +91,7 @@ impl Core {
         // Clients that were here before a restart get as long to come back as they would have had.
         let knows_all = self.now - self.started_at >= PIN_LEASE;
         let lockers = replica.head.file_locks.iter().map(|lock| lock.owner.client);
+        let ids = replica.head.file_locks.iter().map(FileLock::id);
         Ok(Inspected {
             standing: replica.standing,
             head: replica.head.clone(),
@@ -98,6 +100,7 @@ impl Core {
             absent: lockers
                 .filter(|&client| knows_all && !self.sessions.is_present(client, self.now))
                 .collect(),
+            given_up: ids.filter(|&id| self.sessions.has_given_up(id)).collect(),
         })
     }
 

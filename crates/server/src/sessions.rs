@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use sixfold_proto::activity::Usage;
+use sixfold_proto::head::FileLockId;
 use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{Hello, Lease, Reply};
+use sixfold_proto::message::{HeldFileLocks, Hello, Lease, Reply};
 use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
 use sixfold_proto::{ClientId, InodeId, Instant};
 
@@ -48,6 +49,7 @@ pub(crate) struct Session {
     pinned: FxHashSet<InodeId>,
     /// Those of its pins whose end the chores wait for.
     awaited: BTreeSet<InodeId>,
+    file_locks: HeldFileLocks,
     /// Its last report, and when that came.
     pub(crate) usage: Option<(Instant, Box<Usage>)>,
 }
@@ -114,7 +116,7 @@ impl Sessions {
         is_open
     }
 
-    /// None of the session's pins counts any more.
+    /// Has the chores look again at every inode that was waiting for this session to close it.
     fn report_awaited(&mut self, link: LinkId) {
         let awaited = self.by_link.get_mut(&link).map(|session| std::mem::take(&mut session.awaited));
         self.unpinned.extend(awaited.unwrap_or_default());
@@ -124,6 +126,18 @@ impl Sessions {
         self.by_link
             .values()
             .any(|session| session.hello.client == client && now - session.pinged_at < PIN_LEASE)
+    }
+
+    pub(crate) fn hold_file_locks(&mut self, link: LinkId, held: HeldFileLocks) {
+        self.by_link.entry(link).and_modify(|session| session.file_locks = held);
+        // The client may have given up a lock on a file that it keeps open.
+        self.report_awaited(link);
+    }
+
+    pub(crate) fn has_given_up(&self, lock: FileLockId) -> bool {
+        self.all().any(|session| {
+            session.hello.client == lock.client && session.file_locks.has_given_up(lock.serial)
+        })
     }
 
     pub(crate) fn links(&self, chosen: impl Fn(&Session) -> bool) -> Vec<LinkId> {
@@ -154,6 +168,7 @@ impl Core {
                 inodes,
                 pinned,
                 awaited,
+                file_locks: HeldFileLocks::default(),
                 usage,
             },
         );

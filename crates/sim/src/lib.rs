@@ -19,6 +19,8 @@ mod plan;
 mod run;
 mod tally;
 mod trace;
+#[cfg(test)]
+mod unsaved_unlocks;
 mod workload;
 mod world;
 

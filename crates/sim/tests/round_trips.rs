@@ -509,7 +509,7 @@ fn take(world: &mut Lockstep, client: usize) -> Result<Option<FileLock>, Error> 
 fn a_client_that_was_given_up_for_gone_keeps_a_lock_that_it_has_taken_since() {
     let mut world = Lockstep::new(Locking::Eager);
     let free_all = |world: &mut Lockstep, seen: FileLock| {
-        let free = Update::FreeAllFileLocks { client: seen.owner.client, latest: seen.serial };
+        let free = Update::RevokeFileLocks([seen.id()].into());
         world.call(1, async move |client, file| client.update(file, free).await).0.unwrap();
     };
     assert_eq!(take(&mut world, 0), Ok(None));
@@ -521,7 +521,7 @@ fn a_client_that_was_given_up_for_gone_keeps_a_lock_that_it_has_taken_since() {
     assert_eq!(take(&mut world, 1), Ok(None));
 }
 
-/// An unlock that fails is tried again every second, and the program may be locking anew just then.
+/// What a failed unlock leaves behind is revoked later, and the program may be locking anew just then.
 #[test]
 fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
     for delay in 0..20 {

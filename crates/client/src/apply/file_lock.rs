@@ -1,23 +1,23 @@
 //! The advisory locks of `flock` and `fcntl`. They live in the head, so they are as durable as data.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use sixfold_proto::head::{FileLock, FileLockOwner};
+use sixfold_proto::Error;
+use sixfold_proto::head::{FILE_LOCKS_MAX, FileLock, FileLockId, FileLockOwner};
 use sixfold_proto::op::Outcome;
-use sixfold_proto::{ClientId, Error};
 
 use super::{Step, View};
 
-/// Every record carries the whole list.
-const FILE_LOCKS_MAX: usize = 4096;
-
 impl View<'_> {
-    /// Stops a client that was evicted from writing on as though it had its locks.
+    /// Stops a client whose locks were revoked from changing the file as though it still had them.
     pub(super) fn check_file_locks(&self, owners: &[FileLockOwner]) -> Step<()> {
-        let all_held = owners.iter().all(|&owner| self.count_file_locks(owner) > 0);
-        if all_held { Ok(()) } else { Err(Error::FileLockLost(self.inode).into()) }
+        let holds =
+            |owner: &FileLockOwner| self.cache.head.file_locks.iter().any(|held| held.owner == *owner);
+        if owners.iter().all(holds) { Ok(()) } else { Err(Error::FileLockLost(self.inode).into()) }
     }
 
+    /// The lowest of the locks that are in the way of `wanted`.
     pub(super) fn conflict(&self, wanted: &FileLock) -> Option<FileLock> {
         let conflicts = |held: &&FileLock| {
             held.owner != wanted.owner
@@ -25,7 +25,7 @@ impl View<'_> {
                 && (held.exclusive || wanted.exclusive)
                 && overlap(&held.bytes, &wanted.bytes)
         };
-        self.cache.head.file_locks.iter().find(conflicts).cloned()
+        self.cache.head.file_locks.iter().filter(conflicts).min_by_key(|held| held.bytes.start).cloned()
     }
 
     pub(super) fn take_file_lock(&mut self, lock: &FileLock) -> Step<Outcome> {
@@ -33,12 +33,8 @@ impl View<'_> {
         if let Some(conflict) = self.conflict(lock) {
             return Ok(Outcome::Conflict(conflict));
         }
-        if self.cache.head.file_locks.len() >= FILE_LOCKS_MAX {
-            return Err(Error::ValueTooLarge.into());
-        }
-        self.free_file_lock(lock.owner, &lock.bytes);
-        let mut lock = lock.clone();
-        let locks = &mut self.head_mut().file_locks;
+        let (mut locks, mut lock) =
+            (self.file_locks_without(lock.owner, &lock.bytes, lock.serial), lock.clone());
         locks.retain(|held| {
             let touches = held.bytes.end == lock.bytes.start || lock.bytes.end == held.bytes.start;
             let merges = touches && held.owner == lock.owner && held.exclusive == lock.exclusive;
@@ -48,31 +44,45 @@ impl View<'_> {
             !merges
         });
         locks.push(lock);
+        self.store_file_locks(locks)
+    }
+
+    pub(super) fn free_file_lock(
+        &mut self,
+        owner: FileLockOwner,
+        bytes: &Range<u64>,
+        serial: u64,
+    ) -> Step<Outcome> {
+        self.store_file_locks(self.file_locks_without(owner, bytes, serial))
+    }
+
+    pub(super) fn revoke_file_locks(&mut self, ids: &BTreeSet<FileLockId>) -> Step<Outcome> {
+        let kept = self.cache.head.file_locks.iter().filter(|held| !ids.contains(&held.id()));
+        self.store_file_locks(kept.cloned().collect())
+    }
+
+    /// The file's locks, with `bytes` cut out of those of `owner`, and `serial` on the pieces that it keeps.
+    fn file_locks_without(&self, owner: FileLockOwner, bytes: &Range<u64>, serial: u64) -> Vec<FileLock> {
+        let (own, mut locks): (Vec<_>, Vec<_>) =
+            self.cache.head.file_locks.iter().cloned().partition(|held| held.owner == owner);
+        for held in own {
+            let Range { start, end } = held.bytes;
+            let pieces = [start..end.min(bytes.start), start.max(bytes.end)..end];
+            let pieces = pieces.into_iter().filter(|piece| !piece.is_empty());
+            locks.extend(pieces.map(|bytes| FileLock { bytes, serial, ..held.clone() }));
+        }
+        locks
+    }
+
+    /// Every change to the list passes through here, because an unlock or a conversion can lengthen it too.
+    fn store_file_locks(&mut self, locks: Vec<FileLock>) -> Step<Outcome> {
+        if locks.len() > FILE_LOCKS_MAX {
+            return Err(Error::TooManyFileLocks.into());
+        }
+        if locks != self.cache.head.file_locks {
+            self.head_mut().file_locks = locks;
+        }
         Ok(Outcome::Done)
-    }
-
-    pub(super) fn free_file_lock(&mut self, owner: FileLockOwner, bytes: &Range<u64>) -> Outcome {
-        let freed = |held: &FileLock| held.owner == owner && overlap(&held.bytes, bytes);
-        if self.cache.head.file_locks.iter().any(freed) {
-            let locks = &mut self.head_mut().file_locks;
-            for held in locks.extract_if(.., |held| freed(held)).collect::<Vec<_>>() {
-                let rest = [held.bytes.start..bytes.start, bytes.end..held.bytes.end];
-                let rest = rest.into_iter().filter(|part| !part.is_empty());
-                locks.extend(rest.map(|bytes| FileLock { bytes, ..held.clone() }));
-            }
-        }
-        Outcome::Number(self.count_file_locks(owner) as u64)
-    }
-
-    pub(super) fn free_all_file_locks(&mut self, client: ClientId, latest: u64) -> Outcome {
-        if self.cache.head.latest_file_lock(client).is_some_and(|serial| serial <= latest) {
-            self.head_mut().file_locks.retain(|held| held.owner.client != client);
-        }
-        Outcome::Done
-    }
-
-    fn count_file_locks(&self, owner: FileLockOwner) -> usize {
-        self.cache.head.file_locks.iter().filter(|held| held.owner == owner).count()
     }
 }
 

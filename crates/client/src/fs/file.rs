@@ -15,7 +15,7 @@ use super::take;
 use crate::Client;
 use crate::permission::{Check, Rights};
 
-/// While this lives, its inode outlives its last name, and this client's file locks on it stand.
+/// While this lives, its inode outlives its last name.
 pub struct Open {
     client: Client,
     inode: InodeId,
@@ -133,12 +133,16 @@ impl Client {
         value: Bytes,
         exists: Option<bool>,
     ) -> Result<()> {
-        self.update(inode, Update::SetXattr { name, value: Some(value), exists }).await.map(drop)
+        self.update_under_file_locks(inode, Update::SetXattr { name, value: Some(value), exists })
+            .await
+            .map(drop)
     }
 
     /// Removes an extended attribute.
     pub async fn remove_xattr(&self, inode: InodeId, name: Name) -> Result<()> {
-        self.update(inode, Update::SetXattr { name, value: None, exists: Some(true) }).await.map(drop)
+        self.update_under_file_locks(inode, Update::SetXattr { name, value: None, exists: Some(true) })
+            .await
+            .map(drop)
     }
 
     /// What the volume holds, and has room for. A set is as small as its smallest disk.

@@ -1,166 +1,291 @@
 //! `flock` and `fcntl` locks across machines.
 //!
-//! The servers evict a client that has been silent for too long. So that it cannot write on unaware,
-//! each of its changes to a locked file names the locks that it believes it holds, and fails without
-//! them until the program has unlocked or closed the file.
+//! The client keeps a **lock state** for each owner, from its first lock on a file until it has unlocked
+//! its last byte. Each state has a token that is never used again, and the saved locks carry that token in
+//! place of the program's. A lock state fills the role of a stateid in NFSv4:
+//!
+//! - Every change to the file names all of this client's lock states on it, and is refused if one of them has
+//!   no locks where the change runs. So a machine whose locks were revoked cannot write on unaware.
+//! - A state is **lost** once its saved locks may differ from those that the program believes it has: they
+//!   were revoked, an unlock failed, or a lock ended as unknown. The client then gives up what is left, and
+//!   the servers revoke it. A lost state never recovers. It ends when the program has unlocked all its bytes.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::pin::pin;
+use std::sync::Arc;
 
-use futures::channel::oneshot;
+use futures::future::select;
+use futures::lock::OwnedMutexGuard;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use sixfold_proto::head::{FileLock, FileLockOwner};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, InodeId, Result};
 
-use super::take;
-use crate::Client;
+use crate::{Client, Timeout};
 
-/// The file locks that this client believes it holds.
-#[derive(Default)]
-pub(super) struct Held {
-    owners: FxHashMap<InodeId, Vec<Belief>>,
-    /// Counts unlocks that have ended.
-    frees: u64,
-    /// Owners for which a lock, or the retry of an unlock, is on its way, and who waits for its end.
-    in_turn: FxHashMap<(InodeId, FileLockOwner), Vec<oneshot::Sender<()>>>,
+/// An unlock that has not been saved after this long is left to the servers. The call itself may go on
+/// trying for much longer than other machines may be kept out.
+const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
+
+/// What came of an unlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unlocked {
+    /// The bytes are free, and the owner had held its locks without a break.
+    Cleanly,
+    /// The owner had lost its locks, and has now unlocked the last of them. Changes to the file are allowed
+    /// again, so the caller must discard whatever it buffered under those locks.
+    AfterLoss,
 }
 
-struct Belief {
+/// The lock states of this client, by file.
+pub(super) type LockStates = FxHashMap<InodeId, Vec<Arc<LockState>>>;
+
+pub(super) struct LockState {
+    /// The owner as the program names it.
+    program: FileLockOwner,
+    /// The owner as the saved locks name it.
     owner: FileLockOwner,
-    /// False while it is in doubt: a lock or an unlock is on its way, or has failed as unknown.
-    sure: bool,
+    /// Held through each lock and unlock, so that they are saved in the order in which `belief` changes.
+    turn: Arc<futures::lock::Mutex<()>>,
+    belief: Mutex<Belief>,
 }
 
-impl Held {
-    fn sure_owners(&self, inode: InodeId) -> Vec<FileLockOwner> {
-        let beliefs = self.owners.get(&inode).into_iter().flatten();
-        beliefs.filter(|belief| belief.sure).map(|belief| belief.owner).collect()
+#[derive(Default)]
+struct Belief {
+    /// What the program has been told that it holds.
+    bytes: RangeSet<u64>,
+    /// The serial that the saved locks carry, or 0 if there are none.
+    serial: u64,
+    is_lost: bool,
+    /// The unlock of its last bytes has begun.
+    is_ending: bool,
+}
+
+impl LockState {
+    fn holds_any(&self) -> bool {
+        !self.belief.lock().bytes.is_empty()
     }
 
-    /// Begins an owner's turn, or else gives what is cancelled when the present one ends.
-    fn begin_turn(&mut self, inode: InodeId, owner: FileLockOwner) -> Option<oneshot::Receiver<()>> {
-        let Some(waiters) = self.in_turn.get_mut(&(inode, owner)) else {
-            self.in_turn.insert((inode, owner), Vec::new());
-            return None;
-        };
-        let (waiter, ended) = oneshot::channel();
-        waiters.push(waiter);
-        Some(ended)
-    }
-
-    /// Replaces the belief about one owner, where `None` means no lock, and returns the old one.
-    fn set(&mut self, inode: InodeId, owner: FileLockOwner, sure: Option<bool>) -> Option<bool> {
-        let beliefs = self.owners.entry(inode).or_default();
-        let old = beliefs.extract_if(.., |belief| belief.owner == owner).next();
-        beliefs.extend(sure.map(|sure| Belief { owner, sure }));
-        if beliefs.is_empty() {
-            self.owners.remove(&inode);
-        }
-        self.frees += u64::from(sure != Some(true));
-        old.map(|belief| belief.sure)
+    fn is_lost(&self) -> bool {
+        self.belief.lock().is_lost
     }
 }
 
-/// Ends an owner's turn when dropped.
-struct Turn<'a>(&'a Client, InodeId, FileLockOwner);
+/// The right to change a lock state. A state that is left with no bytes ends when this is dropped.
+struct Turn<'a> {
+    client: &'a Client,
+    inode: InodeId,
+    state: Arc<LockState>,
+    _guard: OwnedMutexGuard<()>,
+}
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.0.local().file_locks.lock().in_turn.remove(&(self.1, self.2));
+        let mut all = self.client.local().file_locks.lock();
+        if let Some(states) = all.get_mut(&self.inode).filter(|_| !self.state.holds_any()) {
+            states.retain(|state| !Arc::ptr_eq(state, &self.state));
+            if states.is_empty() {
+                all.remove(&self.inode);
+            }
+        }
     }
 }
 
-impl Client {
-    /// The lock that stands in the way of `lock`, if any.
-    pub async fn test_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
-        Ok(conflict(self.look(inode, Look::TestFileLock(lock)).await?))
-    }
-
-    /// Takes a lock on a file that is [open](Self::open), or returns the one that is in the way.
-    pub async fn try_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
-        self.in_turn(inode, lock.owner, self.take_file_lock(inode, lock)).await
-    }
-
-    /// Keeps a lock and the retry of an earlier unlock apart, or that could land second and free it.
-    async fn in_turn<T>(&self, inode: InodeId, owner: FileLockOwner, work: impl Future<Output = T>) -> T {
-        let begin_turn = || self.local().file_locks.lock().begin_turn(inode, owner);
-        while let Some(ended) = begin_turn() {
-            _ = ended.await;
+impl Turn<'_> {
+    /// Saves a lock or an unlock, which gives all the owner's locks the serial that `update` is handed.
+    async fn save(&self, update: impl FnOnce(u64) -> Update) -> Result<Outcome> {
+        let Self { client, inode, state, .. } = self;
+        if state.is_lost() {
+            return Err(Error::FileLockLost(*inode));
         }
-        let _turn = Turn(self, inode, owner);
-        work.await
-    }
-
-    async fn take_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
-        let (owner, serial) = (lock.owner, self.engine().shared.ids.serial());
-        let lock = FileLock { serial, ..lock };
-        let result = self.update_under_file_locks(inode, Update::TakeFileLock(lock)).await.map(conflict);
-        let mut held = self.local().file_locks.lock();
-        match result {
-            Ok(None) => _ = held.set(inode, owner, Some(true)),
-            Err(Error::Unknown { .. }) if !held.sure_owners(inode).contains(&owner) => {
-                held.set(inode, owner, Some(false));
+        let serial = client.engine().held_locks.issue();
+        let owners = Vec::from_iter(state.holds_any().then_some(state.owner));
+        let result = client.call(*inode, Op::Update(update(serial), owners)).await;
+        match &result {
+            Ok(Outcome::Done) => {
+                let replaced = std::mem::replace(&mut state.belief.lock().serial, serial);
+                client.engine().held_locks.retire(replaced);
             }
-            _ => {}
+            Err(Error::Unknown { .. } | Error::FileLockLost(_)) => {
+                client.engine().held_locks.give_up(serial);
+                self.lose();
+            }
+            _ => client.engine().held_locks.retire(serial),
         }
         result
     }
 
-    /// Frees an owner's locks on some bytes. It costs nothing if the owner has none on the file.
+    fn lose(&self) {
+        self.state.belief.lock().is_lost = true;
+        self.client.give_up_file_locks(&self.state);
+    }
+}
+
+impl Client {
+    /// The lowest lock that stands in the way of `lock`, if any.
+    pub async fn test_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
+        loop {
+            // No lock state has the token 0, so a program that has no state meets every lock.
+            let state = self.lock_state(inode, |state| state.program == lock.owner);
+            let owner = state.map_or(FileLockOwner { token: 0, ..lock.owner }, |state| state.owner);
+            match conflict(self.look(inode, Look::TestFileLock(FileLock { owner, ..lock.clone() })).await?) {
+                Some(other) if self.clear_own_unlocked(inode, &other).await => {}
+                found => return Ok(found),
+            }
+        }
+    }
+
+    /// Takes a lock on a file that is [open](Self::open), or returns the lowest that is in the way.
+    ///
+    /// After [`Error::Unknown`] the owner has lost any other locks that it had on the file.
+    pub async fn try_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
+        if lock.bytes.is_empty() {
+            return Err(Error::Invalid);
+        }
+        loop {
+            match self.take_file_lock(inode, &lock).await? {
+                Some(other) if self.clear_own_unlocked(inode, &other).await => {}
+                found => return Ok(found),
+            }
+        }
+    }
+
+    /// Frees an owner's locks on some bytes. It costs nothing if the owner has none there.
+    ///
+    /// After [`Error::TooManyFileLocks`] nothing has changed. After any other error the owner has lost all its
+    /// locks on the file, and the servers free them as soon as they can.
     pub async fn free_file_lock(
         &self,
         inode: InodeId,
         owner: FileLockOwner,
         bytes: Range<u64>,
-    ) -> Result<()> {
-        let set = |sure| self.local().file_locks.lock().set(inode, owner, sure);
-        let Some(sure) = set(Some(false)) else {
-            set(None);
-            return Ok(());
+    ) -> Result<Unlocked> {
+        let own_state = || self.lock_state(inode, |state| state.program == owner);
+        if bytes.is_empty() || own_state().is_none() {
+            return Ok(Unlocked::Cleanly);
+        }
+        let give_up_when_late = async {
+            loop {
+                self.sleep(self.allow(UNLOCK_WITHIN, inode.set())).await;
+                let is_concerned = |state: &Arc<LockState>| state.belief.lock().bytes.overlaps(&bytes);
+                own_state().filter(is_concerned).inspect(|state| self.give_up_file_locks(state));
+            }
         };
-        // An owner that lost its locks starts afresh only by freeing them all.
-        let all = bytes.start == 0 && bytes.end >= i64::MAX as u64;
-        let owners = if sure && !all { vec![owner] } else { Vec::new() };
-        match self.call(inode, Op::Update(Update::FreeFileLock(owner, bytes), owners)).await {
-            Ok(outcome) => _ = set((take!(outcome, Number)? > 0).then_some(true)),
-            Err(error) => {
-                set(Some(sure && !all));
-                if all {
-                    self.spawn(self.clone().free_later(inode, owner));
-                }
-                return Err(error);
-            }
-        }
-        Ok(())
+        let (unlock, timer) = (pin!(self.unlock(inode, owner, bytes.clone())), pin!(give_up_when_late));
+        select(unlock, timer).await.factor_first().0
     }
 
-    /// A program that has closed its file will not unlock again, and the servers evict only the dead.
-    async fn free_later(self, inode: InodeId, owner: FileLockOwner) {
-        loop {
-            self.sleep(Duration::from_secs(1)).await;
-            let is_settled = async {
-                self.local().file_locks.lock().sure_owners(inode).contains(&owner)
-                    || self.update(inode, Update::FreeFileLock(owner, 0..u64::MAX)).await.is_ok()
-            };
-            if self.in_turn(inode, owner, is_settled).await {
-                return;
-            }
-        }
-    }
-
+    /// Runs a change to a file, provided that this client has lost none of its locks on that file.
     pub(super) async fn update_under_file_locks(&self, inode: InodeId, update: Update) -> Result<Outcome> {
-        loop {
-            let (owners, frees) = {
-                let held = self.local().file_locks.lock();
-                (held.sure_owners(inode), held.frees)
-            };
+        let mut states = self.local().file_locks.lock().get(&inode).cloned().unwrap_or_default();
+        states.retain(|state| state.holds_any());
+        while !states.iter().any(|state| state.is_lost()) {
+            let owners = states.iter().map(|state| state.owner).collect();
             match self.call(inode, Op::Update(update.clone(), owners)).await {
-                // One of our own unlocks may have overtaken the update.
-                Err(Error::FileLockLost(_)) if self.local().file_locks.lock().frees != frees => {}
+                Err(Error::FileLockLost(_)) => {}
                 result => return result,
             }
+            // One of our own unlocks may have overtaken the change. Only the unlock's answer tells whether its
+            // locks had stood until then, and only in that case may the change go ahead without them.
+            for state in &states {
+                drop(state.turn.lock().await);
+            }
+            let named = states.len();
+            states.retain(|state| state.holds_any() || state.is_lost());
+            if states.len() == named {
+                break;
+            }
         }
+        Err(Error::FileLockLost(inode))
+    }
+
+    async fn take_file_lock(&self, inode: InodeId, lock: &FileLock) -> Result<Option<FileLock>> {
+        let turn = self.take_turn(inode, lock.owner).await;
+        if !self.engine().held_locks.has_room() {
+            return Err(Error::TooManyFileLocks);
+        }
+        let owner = turn.state.owner;
+        let take = |serial| Update::TakeFileLock(FileLock { owner, serial, ..lock.clone() });
+        let found = conflict(turn.save(take).await?);
+        if found.is_none() {
+            turn.state.belief.lock().bytes.insert(lock.bytes.clone());
+        }
+        Ok(found)
+    }
+
+    async fn unlock(&self, inode: InodeId, program: FileLockOwner, bytes: Range<u64>) -> Result<Unlocked> {
+        let turn = self.take_turn(inode, program).await;
+        let (owner, belief) = (turn.state.owner, &turn.state.belief);
+        let mut kept = belief.lock().bytes.clone();
+        if !kept.overlaps(&bytes) {
+            return Ok(Unlocked::Cleanly);
+        }
+        kept.remove(bytes.clone());
+        let is_last = kept.is_empty();
+        belief.lock().is_ending = is_last;
+        let result = match turn.save(|serial| Update::FreeFileLock { owner, bytes, serial }).await {
+            Ok(_) => Ok(Unlocked::Cleanly),
+            Err(Error::TooManyFileLocks) => return Err(Error::TooManyFileLocks),
+            Err(Error::FileLockLost(_)) if is_last => Ok(Unlocked::AfterLoss),
+            Err(error @ Error::FileLockLost(_)) => Err(error),
+            // Any other error would tell the program that nothing has changed, yet its locks are going to be freed.
+            Err(_) => {
+                turn.lose();
+                Err(Error::Unknown { inode, down: self.down(inode.set()) })
+            }
+        };
+        belief.lock().bytes = kept;
+        if is_last {
+            let serial = belief.lock().serial;
+            self.engine().held_locks.retire(serial);
+        }
+        result
+    }
+
+    /// Waits for the turn on a program's lock state, and begins a state if the program has none.
+    async fn take_turn(&self, inode: InodeId, program: FileLockOwner) -> Turn<'_> {
+        loop {
+            let state = self.lock_state(inode, |state| state.program == program).unwrap_or_else(|| {
+                let owner = FileLockOwner { token: self.engine().shared.ids.serial(), ..program };
+                let state =
+                    Arc::new(LockState { program, owner, turn: Arc::default(), belief: Mutex::default() });
+                self.local().file_locks.lock().entry(inode).or_default().push(state.clone());
+                state
+            });
+            let guard = state.turn.clone().lock_owned().await;
+            // The state may have ended in the turn before ours.
+            if self.lock_state(inode, |other| other.owner == state.owner).is_some() {
+                return Turn { client: self, inode, state, _guard: guard };
+            }
+        }
+    }
+
+    /// Gets a lock out of the way if a program of this client has unlocked it or lost it, and says whether it
+    /// did. The kernel reports a last `close` only after it has returned, and a program that then locks the
+    /// file again must not meet its own old lock.
+    async fn clear_own_unlocked(&self, inode: InodeId, lock: &FileLock) -> bool {
+        if lock.owner.client != self.id() {
+            return false;
+        }
+        match self.lock_state(inode, |state| state.owner == lock.owner && !state.is_lost()) {
+            Some(state) if state.belief.lock().is_ending => {
+                drop(state.turn.lock().await);
+                true
+            }
+            Some(_) => false,
+            None => self.update(inode, Update::RevokeFileLocks([lock.id()].into())).await.is_ok(),
+        }
+    }
+
+    fn give_up_file_locks(&self, state: &LockState) {
+        let serial = state.belief.lock().serial;
+        self.engine().held_locks.give_up(serial);
+    }
+
+    fn lock_state(&self, inode: InodeId, chosen: impl Fn(&LockState) -> bool) -> Option<Arc<LockState>> {
+        self.local().file_locks.lock().get(&inode)?.iter().find(|state| chosen(state)).cloned()
     }
 }
 

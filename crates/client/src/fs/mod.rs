@@ -24,6 +24,7 @@ use sixfold_proto::Error;
 use sixfold_proto::op::Outcome;
 
 pub use self::file::{Open, Write};
+pub use self::file_lock::Unlocked;
 pub use self::names::NewInode;
 pub use self::rename::Rename;
 
@@ -32,7 +33,7 @@ pub use self::rename::Rename;
 pub(crate) struct Local {
     /// Inode numbers that are ours to use. It stays locked while more are being reserved.
     numbers: futures::lock::Mutex<Range<u64>>,
-    file_locks: parking_lot::Mutex<file_lock::Held>,
+    file_locks: parking_lot::Mutex<file_lock::LockStates>,
     head_starts: parking_lot::Mutex<head_start::HeadStarts>,
     filling: parking_lot::Mutex<filling::Filling>,
     clearing: parking_lot::Mutex<clearing::Clearing>,

@@ -4,7 +4,9 @@
 
 use super::{Checked, Invalid, STRIPES_END, Sender, at_most, count, ensure, range};
 use crate::access::Role;
-use crate::head::{Attrs, Commit, Decider, Edit, FileLock, FileLockOwner, Intent};
+use crate::head::{
+    Attrs, Commit, Decider, Edit, FILE_LOCKS_MAX, FileLock, FileLockId, FileLockOwner, Intent,
+};
 use crate::identity::{
     GROUPS_MAX, ID_RANGES_MAX, Identity, KnownPrivileges, Namespace, Permissions, Privileges,
 };
@@ -68,11 +70,16 @@ fn update(sender: Sender, update: &Update) -> Checked {
         Update::TakeFileLock(lock) => {
             sender.is("a file lock", owner(&lock.owner)).and_then(|()| file_lock(lock))
         }
-        Update::FreeFileLock(held, bytes) => {
+        Update::FreeFileLock { owner: held, bytes, serial: _ } => {
             sender.is("a file lock", owner(held))?;
             range("an unlock", bytes, u64::MAX)
         }
-        Update::FreeAllFileLocks { client: _, latest: _ } => sender.needs(Role::Admin),
+        Update::RevokeFileLocks(ids) => {
+            count("the number of file locks to revoke", ids.len(), FILE_LOCKS_MAX)?;
+            ids.iter().try_for_each(|FileLockId { client, serial: _ }| {
+                sender.needs(Role::Admin).or_else(|_| sender.is("a file lock", *client))
+            })
+        }
         Update::Intend(laid) => sender.is("a transaction", op_id(&laid.tx)).and_then(|()| intent(laid)),
         Update::Commit(made, last, _) => {
             sender.is("a transaction", op_id(&made.tx))?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::op::{attrs, commit, file_lock, intent};
 use super::{Checked, HEAD_BYTES_MAX, KEY_BYTES_MAX, STEP_MAX, STRIPES_END, count, ensure, range};
-use crate::head::{Head, Life};
+use crate::head::{FILE_LOCKS_MAX, Head, Life};
 use crate::item::Key;
 use crate::record::{Change, Extent, Fragment, Record, Spare};
 use crate::runs::Runs;
@@ -52,6 +52,7 @@ pub(super) fn head(head: &Head) -> Checked {
     }
     intents.iter().try_for_each(intent)?;
     commits.iter().try_for_each(commit)?;
+    count("the number of file locks", file_locks.len(), FILE_LOCKS_MAX)?;
     file_locks.iter().try_for_each(file_lock)
 }
 

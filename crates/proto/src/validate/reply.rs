@@ -110,7 +110,7 @@ fn answer(set: SetId, answer: &Answer) -> Checked {
 }
 
 fn inspected(
-    Inspected { standing: _, head: saved, barrier_head, pinned: _, absent: _ }: &Inspected,
+    Inspected { standing: _, head: saved, barrier_head, pinned: _, absent: _, given_up: _ }: &Inspected,
 ) -> Checked {
     barrier_head.iter().chain([saved]).try_for_each(head)
 }

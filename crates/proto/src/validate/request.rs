@@ -5,7 +5,7 @@ use super::record::{is_within_bounds, key, record, stripes};
 use super::{Checked, Invalid, PINS_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range};
 use crate::access::{Badge, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
-use crate::message::{Hello, InodeRequest, Lease, Lock, Mode, Needed, Relay, Request, Want};
+use crate::message::{HeldFileLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Relay, Request, Want};
 use crate::query::{BUCKETS, INSPECT_MAX, Query};
 use crate::time::LEASE_MAX;
 use crate::{ClientId, SetId};
@@ -47,6 +47,9 @@ impl Validator {
                 count("the number of pins in a message", inodes.len(), PINS_MAX)?;
                 inodes.iter().try_for_each(|inode| in_set(self.set, *inode))
             }),
+            Request::HeldFileLocks(HeldFileLocks { issued: _, serials }) => sender
+                .needs(Role::Client)
+                .and_then(|()| count("the number of file locks held", serials.len(), HeldFileLocks::MAX)),
             Request::Inode(inode, request) => {
                 let verdict = in_set(self.set, *inode).and_then(|()| inode_request(sender, request));
                 return verdict.unwrap_or_else(Verdict::Refuse);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sixfold_client::Timeout;
-use sixfold_proto::head::Life;
+use sixfold_proto::head::{FileLock, Life};
 use sixfold_proto::op::Update;
 use sixfold_proto::query::{INSPECT_MAX, Inspected};
 use sixfold_proto::{InodeId, Instant, READ_QUORUM, Stamp, WRITE_QUORUM};
@@ -184,11 +184,17 @@ impl Healer {
         if stays_nameless(then, now) && !now.pinned && others().all(|view| !view.pinned) {
             updates.push(Update::Reap { was_born: now.head.life != Life::Unborn });
         }
+        let is_absent = |client| {
+            now.absent.contains(client)
+                && others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM
+        };
         let absent =
-            |client: &&_| others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM;
-        let free =
-            |&client| Some(Update::FreeAllFileLocks { client, latest: now.head.latest_file_lock(client)? });
-        updates.extend(now.absent.iter().filter(absent).filter_map(free));
+            now.head.file_locks.iter().filter(|lock| is_absent(&lock.owner.client)).map(FileLock::id);
+        // Silence needs witnesses, but a client's own word that it has given a lock up needs none.
+        let revoked: BTreeSet<_> = absent.chain(now.given_up.iter().copied()).collect();
+        if !revoked.is_empty() {
+            updates.push(Update::RevokeFileLocks(revoked));
+        }
         let mut done = 0;
         for update in updates {
             done += u64::from(self.client.update(inode, update).await.is_ok());
@@ -224,7 +230,7 @@ fn is_abandoned(then: &Inspected, now: &Inspected) -> bool {
     now.standing.partial
         || has_stuck_tail(then, now)
         || stays_nameless(then, now) && !now.pinned
-        || !now.absent.is_empty()
+        || !(now.absent.is_empty() && now.given_up.is_empty())
         || now.head.intents.iter().any(|intent| then.head.intents.contains(intent))
         || now.head.commits.iter().any(|commit| then.head.commits.contains(commit))
 }

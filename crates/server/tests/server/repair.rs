@@ -28,7 +28,14 @@ fn prompt(rig: &mut Rig, peers: &[(u16, Standing)]) {
     for &(peer, standing) in peers {
         let head = Head::initial(INODE);
         let barrier_head = standing.barrier.then(|| head.clone());
-        let copy = Inspected { standing, head, barrier_head, pinned: false, absent: Vec::new() };
+        let copy = Inspected {
+            standing,
+            head,
+            barrier_head,
+            pinned: false,
+            absent: Vec::new(),
+            given_up: Vec::new(),
+        };
         rig.answer(peer, |query| {
             matches!(query, Query::Inspect(_)).then(|| Answer::Inspected(vec![copy.clone()]))
         });

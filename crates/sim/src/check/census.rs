@@ -130,6 +130,7 @@ mod tests {
                 barrier_head: None,
                 pinned: false,
                 absent: vec![],
+                given_up: vec![],
             };
             census.copies.insert(inode, vec![copy; SET_SIZE]);
         }

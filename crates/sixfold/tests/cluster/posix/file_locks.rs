@@ -1,15 +1,16 @@
 //! `flock` and `fcntl` locks across machines.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
+use memmap2::MmapMut;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc::{self, F_RDLCK, F_UNLCK, F_WRLCK};
-use rustix::fs::{FlockOperation, fcntl_lock, flock};
+use rustix::fs::{FallocateFlags, FlockOperation, XattrFlags, fallocate, fcntl_lock, flock, fsetxattr};
 use rustix::io::Errno;
 use rustix::process::Signal;
 use sixfold_proto::time::PIN_LEASE;
@@ -148,4 +149,124 @@ fn a_machine_that_lost_its_lock_cannot_write_until_it_starts_afresh() {
     flock(&ours, TRY).unwrap();
     ours.write_all(b"third").unwrap();
     assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "first second third");
+}
+
+/// Pauses mount 0 until mount 1 has taken the first ten bytes from it, and written to them.
+fn lose_first_range(cluster: &Cluster, theirs: &File) {
+    cluster.pause(Node::Client(0));
+    eventually("the lock is free", || try_range(theirs, F_WRLCK, 0, 10));
+    theirs.write_all_at(b"theirs", 0).unwrap();
+}
+
+#[test]
+fn a_machine_that_lost_its_locks_cannot_change_the_file_while_it_unlocks_some() {
+    let cluster = Cluster::up("--sets 1");
+    let (ours, theirs) = (open(&cluster, 0), open(&cluster, 1));
+    assert!(try_range(&ours, F_WRLCK, 0, 10) && try_range(&ours, F_WRLCK, 20, 10));
+    ours.write_all_at(b"before", 0).unwrap();
+    lose_first_range(&cluster, &theirs);
+    // The pauses only put the two requests into the kernel's queue in this order.
+    let written = thread::scope(|scope| {
+        scope.spawn(|| fcntl(&ours, FcntlArg::F_SETLK(&range(F_UNLCK, 20, 10))));
+        thread::sleep(Duration::from_millis(200));
+        let writer = scope.spawn(|| ours.write_at(b"ours", 0));
+        thread::sleep(Duration::from_millis(200));
+        cluster.signal(Node::Client(0), Signal::CONT);
+        writer.join().unwrap()
+    });
+    assert_eq!(errno(written), Errno::IO);
+
+    let mode = || Permissions::from_mode(0o600);
+    assert_eq!(fcntl(&ours, FcntlArg::F_SETLK(&range(F_WRLCK, 40, 10))), Err(nix::Error::EIO));
+    assert_eq!(errno(ours.set_len(0)), Errno::IO);
+    assert_eq!(errno(ours.set_permissions(mode())), Errno::IO);
+    assert_eq!(fallocate(&ours, FallocateFlags::ZERO_RANGE, 0, 10), Err(Errno::IO));
+    assert_eq!(fsetxattr(&ours, "user.note", b"ours", XattrFlags::empty()), Err(Errno::IO));
+    assert_eq!(rustix::fs::copy_file_range(&ours, Some(&mut 4), &ours, Some(&mut 0), 2), Err(Errno::IO));
+    shell(&cluster.path(0, ""), "if echo ours >> file || : > file; then exit 1; fi");
+    assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"theirs");
+
+    // Once it has unlocked its last range, the program no longer believes that it holds anything.
+    assert!(try_range(&ours, F_UNLCK, 0, 10));
+    ours.set_permissions(mode()).unwrap();
+}
+
+#[test]
+fn pages_that_were_changed_under_a_lost_lock_are_not_written_back_after_the_unlock() {
+    let cluster = Cluster::up("--sets 1");
+    let (ours, theirs) = (open(&cluster, 0), open(&cluster, 1));
+    ours.write_all_at(b"before", 0).unwrap();
+    assert!(try_range(&ours, F_WRLCK, 0, 10));
+    // SAFETY: the mapping is only written to, and the file never shrinks.
+    let mut map = unsafe { MmapMut::map_mut(&ours) }.unwrap();
+    map.copy_from_slice(b"mapped");
+    lose_first_range(&cluster, &theirs);
+    cluster.signal(Node::Client(0), Signal::CONT);
+    assert!(try_range(&ours, F_UNLCK, 0, 0));
+    _ = map.flush();
+    drop((map, ours));
+    assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"theirs");
+
+    // SAFETY: as above.
+    let mut map = unsafe { MmapMut::map_mut(&open(&cluster, 0)) }.unwrap();
+    map.copy_from_slice(b"afresh");
+    map.flush().unwrap();
+    assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"afresh");
+}
+
+#[test]
+fn a_close_frees_the_locks_of_its_process_while_a_child_shares_the_open_file() {
+    let cluster = Cluster::up("--sets 1");
+    let theirs = open(&cluster, 1);
+    for (kind, writes) in [(F_WRLCK, true), (F_RDLCK, false)] {
+        let ours = File::options().read(!writes).write(writes).open(cluster.path(0, "file")).unwrap();
+        let mut child = Command::new("sleep").arg("60").stdin(ours.try_clone().unwrap()).spawn().unwrap();
+        assert!(try_range(&ours, kind, 0, 0) && !try_range(&theirs, F_WRLCK, 0, 0));
+        flock(&ours, TRY).unwrap();
+        drop(ours);
+        // A `flock` belongs to the open file, which the child still has.
+        let tries = BOTH_KINDS.map(|lock| lock(&theirs, TRY));
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert_eq!(tries, [Err(Errno::AGAIN), Ok(())]);
+        eventually("the child's exit frees the flock", || flock(&theirs, TRY).is_ok());
+        BOTH_KINDS.iter().for_each(|lock| lock(&theirs, FlockOperation::Unlock).unwrap());
+    }
+}
+
+#[test]
+fn a_test_for_a_lock_gives_the_lowest_conflict() {
+    let cluster = Cluster::up("--sets 1");
+    let (ours, theirs) = (open(&cluster, 0), open(&cluster, 1));
+    assert!([50, 10, 30].iter().all(|&start| try_range(&ours, F_WRLCK, start, 5)));
+    let mut conflict = range(F_RDLCK, 0, 0);
+    fcntl(&theirs, FcntlArg::F_GETLK(&mut conflict)).unwrap();
+    assert_eq!((conflict.l_start, conflict.l_len), (10, 5));
+}
+
+#[test]
+fn neither_unlocking_nor_converting_splits_locks_beyond_the_limit() {
+    const OWNERS: usize = 128;
+    const RANGES_EACH: i64 = 4096 / OWNERS as i64;
+    let cluster = Cluster::up("--sets 1");
+    let set = |file: &File, kind, start, length| {
+        fcntl(file, FcntlArg::F_OFD_SETLK(&range(kind, start, length))).map(drop)
+    };
+    // Many owners work at once, so that their unlocks share records.
+    let files = together(OWNERS, |index| {
+        let (file, start) = (open(&cluster, 0), 1000 * index as i64);
+        set(&file, F_WRLCK, start, 900).unwrap();
+        (1..RANGES_EACH).for_each(|gap| set(&file, F_UNLCK, start + 2 * gap - 1, 1).unwrap());
+        file
+    });
+    for (kind, start) in [(F_UNLCK, 500), (F_RDLCK, 500), (F_WRLCK, 950)] {
+        assert_eq!(set(&files[0], kind, start, 1), Err(nix::Error::ENOLCK));
+    }
+    let theirs = open(&cluster, 1);
+    assert!(!try_range(&theirs, F_RDLCK, 500, 1), "a refusal changes nothing");
+    // Whatever makes the list no longer still works.
+    for (kind, start, length) in [(F_UNLCK, 899, 1), (F_WRLCK, 899, 10), (F_RDLCK, 0, 1)] {
+        set(&files[0], kind, start, length).unwrap();
+    }
+    drop(files);
+    eventually("closing frees them all", || try_range(&theirs, F_WRLCK, 0, 0));
 }

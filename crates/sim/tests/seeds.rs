@@ -38,7 +38,10 @@ const RARE_PATHS: &[&str] = &[
     "server.barriers_learned",
     "server.repairs_bridged",
     "server.revocations",
+    "server.tickets_refused",
     "store.checkpoints",
+    "world.brief_cuts",
+    "world.contests",
     "world.long_outages",
 ];
 

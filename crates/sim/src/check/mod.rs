@@ -8,4 +8,4 @@ mod service;
 
 pub(crate) use census::Census;
 pub(crate) use linearizable::linearizable;
-pub(crate) use service::{Service, quorum_answered};
+pub(crate) use service::{Service, quorum_answered, shares_are_fair};

@@ -65,6 +65,18 @@ pub(crate) fn quorum_answered(observed: &Observed, heard: &[Duration]) -> Result
     Ok(())
 }
 
+/// Checks how many turns each of several clients has had, all of which asked again as soon as they could.
+///
+/// A lock that goes round gives all the same number. A client can miss a round when its request is slow on its way.
+pub(crate) fn shares_are_fair(turns: &[usize]) -> Result<(), String> {
+    let (least, most) = (turns.iter().min().unwrap_or(&0), turns.iter().max().unwrap_or(&0));
+    if 2 * most > 3 * (least + 2) {
+        Err(format!("the clients' turns were unfair: {turns:?}"))
+    } else {
+        Ok(())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use sixfold_proto::SetId;
@@ -92,6 +104,12 @@ mod tests {
         let failed = update(Ending::Failed(Error::Full(SetId(0))), 0);
         assert!(Service::DELAYED.check(&failed, Duration::ZERO).is_err());
         assert!(Service::READ_ONLY.check(&failed, Duration::ZERO).is_ok());
+    }
+
+    #[test]
+    fn a_client_that_is_starved_or_favoured_is_caught() {
+        assert!(shares_are_fair(&[40, 38, 42]).is_ok());
+        assert!(shares_are_fair(&[50, 50, 20]).is_err() && shares_are_fair(&[30, 60, 30]).is_err());
     }
 
     #[test]

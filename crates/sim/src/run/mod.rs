@@ -1,9 +1,12 @@
 //! One run, from an empty volume to the last check.
 //!
 //! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
-//! the load and the faults in it, and [`recovery`] has what must hold afterwards.
+//! the load and the faults in it, and [`recovery`] has what must hold afterwards. Some seeds add a short run
+//! with a script of its own: a [`contest`], or a [`brief_cut`].
 
+mod brief_cut;
 mod bursts;
+mod contest;
 mod recovery;
 
 use std::time::Duration;
@@ -16,9 +19,10 @@ use self::bursts::{Cue, Task};
 use crate::agenda::Agenda;
 use crate::call::{Call, Ending, Handle, Output, Place};
 use crate::check::Service;
+use crate::dice::Dice;
 use crate::fault::{Fault, Remedy};
 use crate::history::{Caller, History, TaskId};
-use crate::plan::Plan;
+use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
 use crate::workload::{FIRST_SHARED_LETTER, Workload};
 use crate::world::{News, NodeId, Stop, World};
@@ -47,8 +51,31 @@ struct Run {
     steps: u64,
 }
 
-/// Runs a seed's plan, and then its sequel if it has one and nothing has failed.
+/// Runs a seed's plan, and then any short run that it draws, unless something has failed.
 pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
+    let mut report = run_plan(seed, detail);
+    // These have dice of their own, so that no seed's plan depends on them.
+    let mut rng = Rng::with_seed(!seed).fork();
+    let script = rng.pick(&[Run::play_contest, Run::play_brief_cut]);
+    if rng.one_in(4) && report.verdict.is_ok() {
+        let short = Run::calm(rng, detail).follow_script(script);
+        short.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
+        report.fingerprint ^= short.fingerprint.rotate_left(2);
+        report.verdict = short.verdict;
+    }
+    report
+}
+
+/// Follows a script under each of the first `seeds`, and panics if any fails.
+#[cfg(test)]
+fn check_calm_runs(seeds: u64, script: impl Fn(&mut Run) -> Verdict) {
+    let run = |seed| Run::calm(Rng::with_seed(seed).fork(), Detail::Silent).follow_script(&script);
+    let failures: Vec<_> = (0..seeds).filter_map(|seed| Some((seed, run(seed).verdict.err()?))).collect();
+    assert!(failures.is_empty(), "{} of {seeds} failed: {failures:#?}", failures.len());
+}
+
+/// Runs a seed's plan, and then its sequel if it has one and nothing has failed.
+fn run_plan(seed: u64, detail: Detail) -> Report {
     let mut rng = Rng::with_seed(seed).fork();
     let mut plan = Plan::draw(&mut rng);
     let first = Run::new(plan.clone(), rng.clone(), detail).finish();
@@ -79,8 +106,18 @@ impl Run {
         }
     }
 
-    fn finish(mut self) -> Report {
-        let served = self.play();
+    /// A run of one set in which nothing goes wrong unless its script says so.
+    fn calm(mut rng: Rng, detail: Detail) -> Self {
+        let plan = Plan { scenario: Scenario::Calm, sets: 1, ..Plan::draw(&mut rng) };
+        Self::new(plan, rng, detail)
+    }
+
+    fn finish(self) -> Report {
+        self.follow_script(Self::play)
+    }
+
+    fn follow_script(mut self, script: impl FnOnce(&mut Self) -> Verdict) -> Report {
+        let served = script(&mut self);
         // A wrong answer comes first, since it may well be the cause of any other failure.
         let verdict = self.history.check_order(&self.workload.shared);
         (0..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));

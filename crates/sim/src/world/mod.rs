@@ -20,7 +20,7 @@ use sixfold_proto::machine::{Action, Event};
 use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::query::Query;
 use sixfold_proto::validate::Verdict;
-use sixfold_proto::{ClientId, InodeId, SET_SIZE, ServerId, SetId, VolumeId};
+use sixfold_proto::{ClientId, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId};
 
 use self::clock::{MachineClock, TrueTime};
 pub(crate) use self::drive::Damage;
@@ -247,6 +247,11 @@ impl World {
         server
     }
 
+    /// Makes a node put `ticket` on all its requests for locks.
+    pub(crate) fn forge_tickets(&mut self, node: NodeId, ticket: Ticket) {
+        self.nodes[node].false_ticket = Some(ticket);
+    }
+
     pub(crate) fn jump_clock(&mut self, node: NodeId, nanos: i64) {
         self.nodes[node].clock.jump(nanos);
     }
@@ -313,7 +318,10 @@ impl World {
     }
 
     fn send(&mut self, id: NodeId) {
-        while let Some(action) = self.nodes[id].unsent.pop_front() {
+        while let Some(mut action) = self.nodes[id].unsent.pop_front() {
+            if let Action::Send(_, Request::Inode(_, InodeRequest::Lock(lock))) = &mut action {
+                lock.ticket = self.nodes[id].false_ticket.unwrap_or(lock.ticket);
+            }
             if self.trap.take_if(|trap| trap.is_sprung_by(&action)).is_some() {
                 self.nodes[id].unsent.push_front(action);
                 self.nodes[id].wake = self.now();

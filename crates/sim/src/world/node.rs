@@ -8,7 +8,7 @@ use fastrand::Rng;
 use sixfold_client::{Client, Config};
 use sixfold_proto::access::{Badge, Role};
 use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::{BootId, ClientId, CredentialId, Instant, ServerId};
+use sixfold_proto::{BootId, ClientId, CredentialId, Instant, ServerId, Ticket};
 use sixfold_server::{Combiner, Server};
 use sixfold_store::{Identity, Options, Store};
 
@@ -111,6 +111,8 @@ pub(super) struct Node {
     pub(super) unsent: VecDeque<Action>,
     /// When another node last got a message from it.
     pub(super) heard: Duration,
+    /// What every request for a lock says as it leaves, whatever the client chose.
+    pub(super) false_ticket: Option<Ticket>,
     pub(super) relays: Relays,
     pub(super) votes: Votes,
 }
@@ -132,6 +134,7 @@ impl Node {
             readable: VecDeque::new(),
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
+            false_ticket: None,
             relays: Relays::default(),
             votes: Votes::default(),
         }

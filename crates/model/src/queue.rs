@@ -2,9 +2,10 @@
 //!
 //! Three clients ask once each, and client 0 has the oldest ticket. Requests reach the servers in any
 //! order. A holder is eager: it keeps the lock until it is recalled. No timer rescues anybody, except
-//! that a silent client's leases run out.
+//! that a silent client's leases run out. A client whose ticket is refused leaves all six queues and asks
+//! again, so it is just a later client.
 
-use sixfold_proto::message::Mode;
+use sixfold_proto::message::{Mode, Waiter};
 use sixfold_proto::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 use crate::search::{Model, Next, Promise, require};
@@ -46,8 +47,8 @@ enum Place {
     Absent,
     Sent,
     Waiting,
-    /// With the oldest waiter that the holder has been told of.
-    Holding(Option<u8>),
+    /// With what the holder has been told of waiters.
+    Holding(Option<Waiter>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -84,9 +85,7 @@ impl Model for Queue {
                     Place::Holding(Some(_)) if state.clients[client] == Client::Silent => {
                         ("is revoked by", Place::Absent)
                     }
-                    Place::Holding(Some(waiter)) if asking && usize::from(waiter) < client => {
-                        ("yields at", Place::Waiting)
-                    }
+                    Place::Holding(Some(Waiter::Older)) if asking => ("yields at", Place::Waiting),
                     _ => continue,
                 };
                 next.step(format_args!("client {client} {verb} server {number}"), |state| {
@@ -165,7 +164,8 @@ impl Queue {
                         Some(Flaw::GrantOmitsWaiter) => before[holder] == Place::Waiting,
                         _ => false,
                     };
-                    *told = if untold { *told } else { Some(waiter as u8) };
+                    let age = if waiter < holder { Waiter::Older } else { Waiter::Younger };
+                    *told = if untold { *told } else { Some(told.map_or(age, |told| told.min(age))) };
                 }
             }
             if blocked {

@@ -14,6 +14,9 @@ pub const ANSWER_IS_TRUE: Promise = "an answer stays true";
 /// A read that follows the answer, or the failure, shows how the update ends.
 pub const READ_IS_FINAL: Promise = "a finished update stays as first seen";
 
+/// Enough for one before the first copy is sent, and one after.
+const PRUNES_MAX: u8 = 2;
+
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug)]
 pub struct Relay {
@@ -32,6 +35,8 @@ pub enum Flaw {
     ConfirmErases,
     /// Receipts are pruned without raising the floor.
     NoFloor,
+    /// A retry names the newest record that its client has seen, and not the one that the first copy named.
+    RetryNamesNewerRecord,
     /// A retry that is refused leaves no receipt.
     RefusalLeavesNoReceipt,
     /// The client accepts an answer to an earlier copy.
@@ -64,7 +69,8 @@ enum Receipt {
 struct Inode {
     applied: u8,
     receipt: Receipt,
-    floor_passed: bool,
+    /// Stands for a place in the log. It rises whenever receipts are pruned.
+    floor: u8,
     /// Whether the update would succeed now, as a create does once the name is free.
     possible: bool,
 }
@@ -76,6 +82,8 @@ struct Combiner {
     queued: bool,
     /// That copy's deadline has passed.
     expired: bool,
+    /// The place in the log that the copy names.
+    seen: u8,
     answer: Option<Answer>,
 }
 
@@ -159,7 +167,9 @@ impl Relay {
     fn client_steps(&self, state: &State, next: &mut Next<State>) {
         if state.sent < self.combiners {
             next.step(format_args!("the client sends to combiner {}", state.sent), |state| {
-                state.combiners[state.sent].queued = true;
+                let is_afresh = state.sent == 0 || self.has(Flaw::RetryNamesNewerRecord);
+                let seen = if is_afresh { state.saved.floor } else { state.combiners[0].seen };
+                state.combiners[state.sent] = Combiner { queued: true, seen, ..state.combiners[state.sent] };
                 state.sent += 1;
             });
         }
@@ -196,9 +206,12 @@ impl Relay {
         next.step(format_args!("another client makes the update possible, or impossible"), |state| {
             state.save(Inode { possible: !inode.possible, ..inode });
         });
-        next.step(format_args!("receipts are pruned"), |state| {
-            state.save(Inode { receipt: Receipt::None, floor_passed: !self.has(Flaw::NoFloor), ..inode });
-        });
+        if inode.floor < PRUNES_MAX {
+            next.step(format_args!("receipts are pruned"), |state| {
+                let floor = inode.floor + u8::from(!self.has(Flaw::NoFloor));
+                state.save(Inode { receipt: Receipt::None, floor, ..inode });
+            });
+        }
         if state.told.is_some() {
             let receipt = if self.has(Flaw::ConfirmErases) { Receipt::None } else { Receipt::Confirmed };
             next.step(format_args!("the client's next update confirms this one"), |state| {
@@ -213,7 +226,7 @@ impl Relay {
         match inode.receipt {
             Receipt::Listed(answer) if looks => state.answer(answer),
             Receipt::Confirmed if looks => state.answer(Answer::Unknown),
-            _ if inode.floor_passed => state.answer(Answer::Unknown),
+            _ if state.combiners[state.holder].seen < inode.floor => state.answer(Answer::Unknown),
             _ if inode.possible => {
                 let receipt = Receipt::Listed(Answer::Done);
                 state.in_flight = Some(Inode { applied: inode.applied + 1, receipt, ..inode });

@@ -118,6 +118,7 @@ fn every_rule_about_relaying_is_needed() {
         (OnlyRetriesLook, AT_MOST_ONCE),
         (ConfirmErases, ANSWER_IS_TRUE),
         (NoFloor, AT_MOST_ONCE),
+        (RetryNamesNewerRecord, AT_MOST_ONCE),
         (RefusalLeavesNoReceipt, ANSWER_IS_TRUE),
         (HeedEarlierCopy, ANSWER_IS_TRUE),
         (FailBeforeDeadline, READ_IS_FINAL),

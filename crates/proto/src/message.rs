@@ -325,7 +325,7 @@ pub enum InodeReply {
 }
 
 /// How the oldest ticket that waits for a grant compares with the holder's own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Waiter {
     /// A holder that is still gathering grants yields this one.
     Older,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_client::{Client, Config, Locking, NewInode, Rename};
 use sixfold_proto::head::{FileLock, FileLockOwner, Kind};
+use sixfold_proto::item::Family;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{InodeRequest, Relay, Request};
 use sixfold_proto::op::{Op, Update};
@@ -38,6 +39,8 @@ struct Lockstep {
     links: [[LinkId; SET_SIZE]; 2],
     /// Three stripes long, and last written by client 0.
     file: InodeId,
+    /// The servers are sent bytes that do not decode in place of every item of this family.
+    spoiled: Option<Family>,
 }
 
 impl Lockstep {
@@ -62,6 +65,7 @@ impl Lockstep {
             clients,
             links,
             file: InodeId::ROOT,
+            spoiled: None,
         };
         world.pass(2 * LEASE_MAX);
         world.file = world.create(NAME);
@@ -118,7 +122,8 @@ impl Lockstep {
                 if let Action::Connect(server) = action {
                     links[server.slot()].0 += 2;
                 }
-                let Action::Send(server, request) = action else { continue };
+                let Action::Send(server, mut request) = action else { continue };
+                self.spoiled.into_iter().for_each(|family| spoil(&mut request, family));
                 round.extend(kind(&request));
                 if server.slot() < self.reachable {
                     self.servers[server.slot()].handle(Event::Request(links[server.slot()], request));
@@ -152,6 +157,14 @@ fn run(machine: &mut impl Machine) -> Vec<Action> {
     let mut actions = Vec::new();
     machine.run(&mut actions);
     actions
+}
+
+fn spoil(request: &mut Request, family: Family) {
+    if let Request::Inode(_, InodeRequest::Append { record, .. }) = request {
+        for (_, value) in Arc::make_mut(record).change.items.range_mut(family.keys()) {
+            value.iter_mut().for_each(|value| *value = Bytes::from_static(&[0xff]));
+        }
+    }
 }
 
 /// `None` for what only keeps a session going.
@@ -539,4 +552,84 @@ fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
         (0..200).for_each(|_| drop(world.round()));
         assert!(take(&mut world, 1).unwrap().is_some(), "two holders, after a delay of {delay}");
     }
+}
+
+#[test]
+fn an_entry_that_does_not_decode_is_an_error_and_no_free_name() {
+    let (mut world, name) = (Lockstep::new(Locking::Eager), || Bytes::from_static(b"spoiled"));
+    world.spoiled = Some(Family::Entry);
+    world.create(name());
+    world.spoiled = None;
+    let errors = world.call(1, async move |client, file| {
+        let found = client.lookup(InodeId::ROOT, name()).await.err();
+        // By now the entry is in the cache, from which a lookup is answered by another path.
+        let found_again = client.lookup(InodeId::ROOT, name()).await.err();
+        let listed = client.list(InodeId::ROOT, 0).await.err();
+        [found, found_again, listed, client.link(file, InodeId::ROOT, name()).await.err()]
+    });
+    assert_eq!(errors.0, [const { Some(Error::Damaged(InodeId::ROOT)) }; 4]);
+    assert_eq!(world.call(1, async |client, file| client.stat(file).await).0.unwrap().links, 1);
+}
+
+/// Has a client combine one guest's append, and returns by how much that has made the file grow.
+fn combine_an_append(world: &mut Lockstep, combiner: usize, in_doubt: bool) -> u64 {
+    let size =
+        |world: &mut Lockstep| world.call(combiner, async |it, file| it.stat(file).await).0.unwrap().size;
+    let before = size(world);
+    let op = Op::Update(Update::Write { offset: None, data: "line".into(), drop_set_id: false }, Vec::new());
+    let (id, start_by) = (OpId { client: ClientId(9), counter: 1 }, world.time.now() + LEASE_MAX);
+    let relay = Relay {
+        serial: 0,
+        id,
+        op,
+        identity: Default::default(),
+        in_doubt,
+        confirmed: 0,
+        seen: Some(0),
+        start_by,
+    };
+    world.clients[combiner].combine(LinkId(0), world.file, relay);
+    world.pass(20 * ROUND);
+    size(world) - before
+}
+
+#[test]
+fn an_update_whose_receipt_does_not_decode_is_not_run_again() {
+    let mut world = Lockstep::new(Locking::Eager);
+    world.spoiled = Some(Family::Receipt);
+    assert_eq!(combine_an_append(&mut world, 0, false), 4);
+    assert_eq!(combine_an_append(&mut world, 1, true), 0);
+}
+
+#[test]
+fn a_vote_that_does_not_decode_is_not_taken_for_a_refusal() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let [from, to] = abandon_a_move(&mut world);
+    world.spoiled = Some(Family::Peg);
+    assert_eq!(world.call(1, async move |client, _| client.entry(from, &NAME).await).0, Ok(None));
+    let config = Config { locking: Locking::Eager, ..Config::new(VOLUME, 1, ClientId(4)) };
+    world.clients[1] = Client::new(config, world.time.clone());
+    // To abort the other half now would leave the file with no name at all.
+    assert_eq!(
+        world.call(1, async move |client, _| client.entry(to, &NAME).await).0,
+        Err(Error::Damaged(from))
+    );
+}
+
+#[test]
+fn an_update_whose_receipt_was_pruned_is_not_run_again() {
+    let mut world = Lockstep::new(Locking::Eager);
+    assert_eq!(combine_an_append(&mut world, 0, false), 4);
+    let prune = Update::Prune { before: u64::MAX, keep: 0 };
+    world.call(0, async |client, file| client.update(file, prune).await).0.unwrap();
+    assert_eq!(combine_an_append(&mut world, 1, true), 0);
+    world.write(1, 0, 10);
+}
+
+#[test]
+fn no_abort_can_fence_off_the_transactions_that_begin_after_it() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let decide = Update::Decide(OpId { client: world.clients[0].id(), counter: u64::MAX }, u64::MAX);
+    world.call(1, async |client, _| client.update(InodeId::ROOT, decide).await).0.unwrap();
+    world.create("later".into());
 }

@@ -108,6 +108,11 @@ impl Found {
                     entries.push(entry);
                     frame = rest;
                 }
+                if !frame.is_empty() {
+                    return Err(StoreError::Damaged(
+                        "a frame of the log ends in the middle of an entry".into(),
+                    ));
+                }
             }
         }
         let later = self.numbers().filter(|&number| number >= next).max();

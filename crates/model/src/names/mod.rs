@@ -96,7 +96,8 @@ pub struct State {
     stored: Tree,
     /// The tree as it would be if each commit took effect everywhere at once.
     truth: Tree,
-    /// By inode, transactions numbered below this cannot commit there.
+    /// By inode, transactions numbered below this cannot commit there. The number stands for the place in that
+    /// inode's log at which a transaction began.
     fences: [u8; INODES],
     transactions: [Transaction; 3],
     gave_way_to_itself: bool,

@@ -1,11 +1,13 @@
-//! Which polite requests count as a fight.
+//! Which polite requests count as a fight, and how far a client can bend the queue.
 
 use std::time::Duration;
 
+use sixfold_proto::Ticket;
 use sixfold_proto::machine::{Event, LinkId, Machine};
-use sixfold_proto::message::{InodeReply, InodeRequest, Mode, Reply, Request};
+use sixfold_proto::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
+use sixfold_proto::time::{DEAF_MAX, LEASE_MAX};
 
-use crate::rig::{Rig, lock};
+use crate::rig::{INODE, Rig, granted, lock};
 
 /// How many of ten polite requests that arrive together are turned away.
 fn turned_away(rig: &mut Rig, mode: Mode) -> usize {
@@ -33,4 +35,49 @@ fn a_crowd_of_readers_is_no_fight_even_behind_a_writer() {
 #[test]
 fn a_crowd_of_writers_is_a_fight() {
     assert_eq!(turned_away(&mut Rig::new(), Mode::Exclusive), 7);
+}
+
+/// What the server's ticket clock shows, by a ping that also renews the lease on `link`.
+fn ticket_now(rig: &mut Rig, link: u64) -> Option<Ticket> {
+    let replies = rig.send(link, Request::Ping(Lease { lasts: LEASE_MAX, ..Lease::default() }));
+    replies
+        .iter()
+        .find_map(|(_, reply)| if let Reply::Pong { ticket, .. } = reply { Some(*ticket) } else { None })
+}
+
+fn lock_with(client: u64, ticket: Ticket) -> Request {
+    let mut request = lock(client);
+    if let Request::Inode(_, InodeRequest::Lock(lock)) = &mut request {
+        lock.ticket = ticket;
+    }
+    request
+}
+
+#[test]
+fn no_ticket_that_a_client_sends_moves_the_ticket_clock() {
+    let mut rig = Rig::new();
+    rig.hello(1, 1);
+    let before = ticket_now(&mut rig, 1);
+    rig.send(1, lock_with(1, Ticket(u64::MAX)));
+    assert_eq!(ticket_now(&mut rig, 1), before);
+}
+
+#[test]
+fn a_holder_that_answers_every_recall_with_a_yield_loses_the_lock() {
+    const STEP: Duration = Duration::from_millis(500);
+    let mut rig = Rig::new();
+    (1..=2).for_each(|client| drop(rig.hello(client, client)));
+    let mut grant = granted(&rig.send(1, lock(1))).unwrap();
+    rig.send(2, lock(2));
+    for _ in 0..(DEAF_MAX + 2 * LEASE_MAX).div_duration_f32(STEP) as u32 {
+        (1..=2).for_each(|link| _ = ticket_now(&mut rig, link));
+        let mut replies = rig.send(1, Request::Inode(INODE, InodeRequest::Yield(grant)));
+        grant = granted(&replies).unwrap_or(grant);
+        replies.extend(rig.pass(STEP));
+        replies.retain(|(link, _)| *link == LinkId(2));
+        if granted(&replies).is_some() {
+            return;
+        }
+    }
+    panic!("the waiter never got the lock");
 }

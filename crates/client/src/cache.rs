@@ -10,6 +10,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_proto::head::{Head, Life};
 use sixfold_proto::item::{Family, Key, Page};
+use sixfold_proto::record::Extent;
 use sixfold_proto::runs::{Stripes, stripes_of};
 use sixfold_proto::{STRIPE, Stamp};
 
@@ -26,6 +27,10 @@ pub(crate) struct Cache {
     stripes: Stripes,
     /// Stripes that are known. Those without bytes in `stripes` are holes.
     known_stripes: RangeSet<u64>,
+    /// Stripes that the servers store. They are tracked apart from the bytes, which are much more to fetch.
+    allocated: RangeSet<u64>,
+    /// Stripes that are known to be either in `allocated`, or holes.
+    known_allocation: RangeSet<u64>,
     items: BTreeMap<Key, Bytes>,
     /// Keys that are known. Those not in `items` are absent.
     known_keys: RangeSet<Key>,
@@ -37,8 +42,15 @@ impl Cache {
     /// A cache that knows only what follows from the head.
     pub(crate) fn new(stamp: Stamp, head: Head) -> Self {
         let mut cache = Self { stamp, ..Self::default() };
-        let size = if let Life::Alive(attrs) = &head.life { attrs.size } else { 0 };
-        cache.known_stripes.insert(stripes_of(0..size).end..u64::MAX);
+        let (size, allocated) =
+            if let Life::Alive(attrs) = &head.life { (attrs.size, attrs.stripes) } else { (0, 0) };
+        let end = stripes_of(0..size).end;
+        cache.known_stripes.insert(end..u64::MAX);
+        cache.set_allocated(end..u64::MAX, false);
+        // The count tells all about a file that has no holes, or nothing else.
+        if allocated == end || allocated == 0 {
+            cache.set_allocated(0..end, allocated > 0);
+        }
         if stamp == Stamp::ZERO {
             cache.known_keys.insert(Key::all());
         } else if size == 0 {
@@ -109,6 +121,40 @@ impl Cache {
         let offset = |stripe: u64| (stripe - first) as usize * STRIPE;
         for gap in self.gaps(first..first + (bytes.len() / STRIPE) as u64) {
             self.write_stripes(gap.start, bytes.slice(offset(gap.start)..offset(gap.end)));
+        }
+    }
+
+    /// How many of `stripes` the servers store, or else the first for which that is not known.
+    pub(crate) fn count_allocated(&self, stripes: &Range<u64>) -> Result<u64, u64> {
+        if stripes.is_empty() {
+            return Ok(0);
+        }
+        if let Some(gap) = self.known_allocation.gaps(stripes).next() {
+            return Err(gap.start);
+        }
+        let within = |run: &Range<u64>| run.end.min(stripes.end) - run.start.max(stripes.start);
+        Ok(self.allocated.overlapping(stripes).map(within).sum())
+    }
+
+    pub(crate) fn set_allocated(&mut self, stripes: Range<u64>, is_allocated: bool) {
+        if stripes.is_empty() {
+            return;
+        }
+        self.known_allocation.insert(stripes.clone());
+        if is_allocated { self.allocated.insert(stripes) } else { self.allocated.remove(stripes) }
+    }
+
+    /// Takes in all the extents that a server has among `stripes`.
+    pub(crate) fn fill_allocation(&mut self, stripes: Range<u64>, extents: &[Extent]) {
+        if stripes.is_empty() {
+            return;
+        }
+        for gap in self.known_allocation.gaps(&stripes).collect::<Vec<_>>() {
+            self.set_allocated(gap.clone(), false);
+            let from = extents.partition_point(|extent| extent.stripes.end <= gap.start);
+            for Extent { stripes, .. } in extents[from..].iter().take_while(|it| it.stripes.start < gap.end) {
+                self.set_allocated(stripes.start.max(gap.start)..stripes.end.min(gap.end), true);
+            }
         }
     }
 

@@ -34,7 +34,7 @@ pub(crate) fn file_attr(inode: InodeId, attrs: &Attrs) -> FileAttr {
 }
 
 /// What `chmod`, `chown`, `truncate` or `utimensat` asks for.
-pub(crate) fn set_attrs(changes: SetAttr, drop_set_id: bool) -> SetAttrs {
+pub(crate) fn set_attrs(changes: SetAttr, drop_set_id: bool, is_through_open_file: bool) -> SetAttrs {
     let set_time = |time| match time {
         TimeOrNow::Now => SetTime::Now,
         TimeOrNow::SpecificTime(time) => SetTime::To(wall_time(time)),
@@ -47,6 +47,7 @@ pub(crate) fn set_attrs(changes: SetAttr, drop_set_id: bool) -> SetAttrs {
         atime: changes.atime.map(set_time),
         mtime: changes.mtime.map(set_time),
         drop_set_id,
+        is_through_open_file,
         ..SetAttrs::default()
     }
 }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use fuser::INodeNo;
-use futures::FutureExt;
+use fuser::{FileAttr, INodeNo, ReplyEntry};
+use futures::{FutureExt, TryFutureExt};
 use sixfold_net::Connection;
 use sixfold_proto::InodeId;
 
+use crate::kernel_copies::Answer;
 use crate::meter::Meter;
 use crate::mount::Mount;
 use crate::names::Place;
@@ -72,6 +73,21 @@ impl Dispatcher {
         T: Future<Output = failure::Result<R::Value>> + Send + 'static,
     {
         self.spawn(call, Subject::Name(place.clone()), reply, task(self.mount.clone(), place));
+    }
+
+    /// Serves a request that gives a name to a file, and the file's node to the kernel.
+    pub(crate) fn on_new_name<T>(
+        &self,
+        call: &'static str,
+        place: Place,
+        reply: ReplyEntry,
+        task: impl FnOnce(Arc<Mount>, Place) -> T,
+    ) where
+        T: Future<Output = failure::Result<FileAttr>> + Send + 'static,
+    {
+        self.on_name(call, place, reply, |mount, place| {
+            task(mount.clone(), place).inspect_ok(move |attr| mount.note_copy(attr.ino, attr, Answer::Entry))
+        });
     }
 
     fn spawn<R: Reply>(

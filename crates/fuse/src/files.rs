@@ -3,18 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo};
-use sixfold_client::Write;
+use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use sixfold_client::{Rights, Write};
 use sixfold_proto::head::Attrs;
 use sixfold_proto::message::Capacity;
 use sixfold_proto::op::{Allocate, SetAttrs};
 use sixfold_proto::{Error, IO_BYTES_MAX, InodeId};
 
+use crate::caller::Caller;
 use crate::failure::Result;
 use crate::mount::Mount;
 use crate::{kernel, purpose};
 
-const SET_ID: u16 = 0o6000;
+/// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
+const OPEN_TO_RUN: i32 = 0x20;
 
 /// An open file, and how the kernel is to treat it.
 pub(crate) struct Opened {
@@ -71,18 +73,22 @@ impl Mount {
         self: Arc<Self>,
         inode: InodeId,
         node: INodeNo,
-        thread: u32,
+        caller: Caller,
         changes: SetAttrs,
     ) -> Result<FileAttr> {
         self.sizes.note_change(node);
         let turns_before = self.sizes.turns_shared(node);
-        let mut attrs = self.client.set_attrs(inode, changes).await?;
+        let mut attrs = if self.is_refresher(caller) {
+            self.client.stat(inode).await?
+        } else {
+            self.act(caller, async |client| client.set_attrs(inode, changes).await).await?
+        };
         let _turn = self.sizes.turn_alone(node).await;
         // A `stat` that has overtaken this answer may yet be shown its size, which must then be as new.
         if self.sizes.turns_shared(node) != turns_before {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
-        self.sizes.note_setter(node, thread);
+        self.sizes.note_setter(node, caller.thread);
         Ok(self.note_answer(node, inode, &attrs))
     }
 
@@ -92,6 +98,11 @@ impl Mount {
 
     pub(crate) async fn space(self: Arc<Self>) -> Result<Capacity> {
         Ok(self.client.space().await?)
+    }
+
+    /// Checks that the caller may open a file or directory. Later reads and writes rest on this.
+    pub(crate) async fn check_open(&self, caller: Caller, inode: InodeId, flags: OpenFlags) -> Result<()> {
+        Ok(self.act(caller, async |client| client.check_access(inode, rights_to_open(flags)).await).await?)
     }
 
     pub(crate) async fn open(self: Arc<Self>, inode: InodeId) -> Result<Opened> {
@@ -118,9 +129,9 @@ impl Mount {
         Ok(data)
     }
 
-    pub(crate) async fn write(self: Arc<Self>, inode: InodeId, write: Write) -> Result<u32> {
+    pub(crate) async fn write(&self, caller: Caller, inode: InodeId, write: Write) -> Result<u32> {
         let length = write.data.len() as u32;
-        self.client.write_with(inode, write).await?;
+        self.act(caller, async |client| client.write_with(inode, write.clone()).await).await?;
         self.sights.lock().note_answer(inode);
         self.meter.note(|usage| usage.written_bytes += u64::from(length));
         Ok(length)
@@ -131,12 +142,13 @@ impl Mount {
         self: Arc<Self>,
         inode: InodeId,
         handle: FileHandle,
+        caller: Caller,
         write: Write,
     ) -> Result<u32> {
         if !self.may_write_back(handle) {
             return Err(Error::FileLockLost(inode).into());
         }
-        self.write(inode, write).await
+        self.write(caller, inode, write).await
     }
 
     /// Copies the first of `length` bytes. Left to itself, the kernel would go through its page cache.
@@ -145,10 +157,10 @@ impl Mount {
         from: Spot,
         to: Spot,
         length: u64,
-        drop_set_id: bool,
+        caller: Caller,
     ) -> Result<u32> {
         let data = self.clone().read(from, length.try_into().unwrap_or(u32::MAX)).await?;
-        self.write(to.inode, Write { offset: Some(to.offset), data, drop_set_id }).await
+        self.write(caller, to.inode, Write { offset: Some(to.offset), data, drop_set_id: true }).await
     }
 
     pub(crate) async fn allocate(
@@ -156,7 +168,7 @@ impl Mount {
         from: Spot,
         length: u64,
         mode: FallocateFlags,
-        drop_set_id: bool,
+        caller: Caller,
     ) -> Result<()> {
         if !FallocateFlags::all().contains(mode) {
             return Err(Errno::EOPNOTSUPP.into());
@@ -167,11 +179,17 @@ impl Mount {
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
-        if drop_set_id && self.client.stat(from.inode).await?.mode & SET_ID != 0 {
-            self.client.set_attrs(from.inode, SetAttrs { drop_set_id, ..SetAttrs::default() }).await?;
-        }
-        self.client.allocate(from.inode, allocate).await?;
+        self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
         self.sights.lock().note_answer(from.inode);
         Ok(())
+    }
+}
+
+pub(crate) fn rights_to_open(flags: OpenFlags) -> Rights {
+    match flags.0 & libc::O_ACCMODE {
+        _ if flags.0 & OPEN_TO_RUN != 0 => Rights::EXECUTE,
+        libc::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => Rights::READ,
+        libc::O_WRONLY => Rights::WRITE,
+        _ => Rights::READ | Rights::WRITE,
     }
 }

@@ -4,12 +4,15 @@
 //! on the client (`requests`, `dispatch`), and the task answers the kernel itself (`reply`). The kernel
 //! checks permissions, and caches nothing (`kernel`).
 
+mod appends;
 mod attrs;
+mod caller;
 mod dispatch;
 mod failure;
 mod file_locks;
 mod files;
 mod kernel;
+mod kernel_copies;
 mod listing;
 mod meter;
 mod mount;
@@ -19,6 +22,7 @@ mod nodes;
 mod paths;
 mod purpose;
 mod raiser;
+mod refresher;
 mod reply;
 mod requests;
 mod sights;
@@ -39,6 +43,7 @@ use crate::dispatch::Dispatcher;
 pub use crate::meter::{Meter, Totals};
 use crate::mourner::Mourner;
 use crate::raiser::Raiser;
+use crate::refresher::Refresher;
 
 const DEVICE: &str = "/dev/fuse";
 
@@ -49,6 +54,12 @@ pub struct Options {
     pub allow_other: bool,
     /// Refuse every change.
     pub read_only: bool,
+    /// Let no program be run from the mount.
+    pub no_exec: bool,
+    /// Let set-id programs run as their owner or group. Only root may allow that.
+    pub set_id: bool,
+    /// Let device files be opened. Only root may allow that.
+    pub devices: bool,
 }
 
 /// Why a volume could not be mounted.
@@ -77,6 +88,7 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         return Err(MountError::NotDirectory { at: at.into() });
     }
 
+    let mount_point = at.canonicalize().map_err(refused)?;
     let is_root = rustix::process::geteuid().is_root();
     let mut config = Config::default();
     config.acl = if is_root || options.allow_other { SessionACL::All } else { SessionACL::Owner };
@@ -86,12 +98,16 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         MountOption::DefaultPermissions,
         MountOption::NoAtime,
         if options.read_only { MountOption::RO } else { MountOption::RW },
+        if options.no_exec { MountOption::NoExec } else { MountOption::Exec },
+        if options.set_id { MountOption::Suid } else { MountOption::NoSuid },
+        if options.devices { MountOption::Dev } else { MountOption::NoDev },
     ];
     let dispatcher = Dispatcher::new(connection.clone());
     let (meter, mount) = (dispatcher.meter(), dispatcher.mount.clone());
     let mut session = Session::new(dispatcher, at, &config).map_err(|cause| {
         if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
     })?;
+    _ = mount.copies.refresher.set(Refresher::new(mount_point, connection.clone()).map_err(refused)?);
     let device = || session.as_fd().try_clone_to_owned().map_err(refused);
     if kernel::is_at_least(sizes::LINUX_MIN) {
         _ = mount.sizes.raiser.set(Raiser::new(device()?.into(), session.notifier(), connection));

@@ -12,6 +12,7 @@ use sixfold_proto::head::Attrs;
 
 use crate::attrs::file_attr;
 use crate::file_locks::FileLocks;
+use crate::kernel_copies::KernelCopies;
 use crate::meter::Meter;
 use crate::names::Place;
 use crate::nodes::Nodes;
@@ -28,6 +29,7 @@ pub(crate) struct Mount {
     pub(crate) trails: Mutex<Trails>,
     pub(crate) sights: Mutex<Sights>,
     pub(crate) sizes: Sizes,
+    pub(crate) copies: KernelCopies,
     pub(crate) meter: Meter,
     paths: Mutex<Paths>,
     handles: Mutex<FxHashMap<FileHandle, Handle>>,
@@ -53,6 +55,7 @@ impl Mount {
             trails: Mutex::default(),
             sights: Mutex::default(),
             sizes: Sizes::default(),
+            copies: KernelCopies::default(),
             paths: Mutex::new(Paths::new()),
             handles: Mutex::default(),
             handles_made: AtomicU64::new(0),

@@ -34,10 +34,19 @@ const ON_NAMES: &[c_long] = &[
 const LINUX_MIN: [u32; 2] = [5, 11];
 
 /// A request names its thread as we would, which `/proc` does not if it belongs to another namespace.
-static MAY_LOOK: LazyLock<bool> = LazyLock::new(|| {
-    kernel::is_at_least(LINUX_MIN)
-        && fs::read_link("/proc/self").is_ok_and(|link| *link == *process::id().to_string())
-});
+pub(crate) static IS_PROC_OURS: LazyLock<bool> =
+    LazyLock::new(|| fs::read_link("/proc/self").is_ok_and(|link| *link == *process::id().to_string()));
+
+static MAY_LOOK: LazyLock<bool> = LazyLock::new(|| kernel::is_at_least(LINUX_MIN) && *IS_PROC_OURS);
+
+/// What `/proc` shows of a thread that has sent us a request.
+pub(crate) enum Activity {
+    /// It is in this call: its number, its six arguments, the stack pointer and the program counter.
+    Waiting(String),
+    /// It has not fallen asleep yet.
+    Running,
+    Hidden,
+}
 
 pub(crate) fn is_permission_check(thread: u32) -> bool {
     system_call(thread).is_some_and(|line| shows_no_attrs(&line))
@@ -68,20 +77,29 @@ fn state_and_user_ticks(line: &str) -> Option<(&str, u64)> {
     Some((fields.next()?, fields.nth(10)?.parse().ok()?))
 }
 
-/// The call that a waiting thread is in: its number, its six arguments, the stack pointer and the program counter.
+/// The call that a thread is waiting in, if that can be seen at once.
 pub(crate) fn system_call(thread: u32) -> Option<String> {
-    if !*MAY_LOOK {
-        return None;
-    }
     for _ in 0..TRIES {
-        let mut line = [0; 256];
-        let length = fs::File::open(format!("/proc/{thread}/syscall")).ok()?.read(&mut line).ok()?;
-        if !line.starts_with(b"running") {
-            return String::from_utf8(line[..length].into()).ok().filter(|line| is_own_call(line));
+        match activity(thread) {
+            Activity::Waiting(call) => return Some(call),
+            Activity::Running => thread::yield_now(),
+            Activity::Hidden => break,
         }
-        thread::yield_now();
     }
     None
+}
+
+pub(crate) fn activity(thread: u32) -> Activity {
+    let read = || {
+        let mut line = [0; 256];
+        let length = fs::File::open(format!("/proc/{thread}/syscall")).ok()?.read(&mut line).ok()?;
+        String::from_utf8(line[..length].into()).ok()
+    };
+    match MAY_LOOK.then(read).flatten() {
+        Some(line) if line.starts_with("running") => Activity::Running,
+        Some(line) if is_own_call(&line) => Activity::Waiting(line),
+        _ => Activity::Hidden,
+    }
 }
 
 /// An io_uring worker has no program counter, and shows whatever call it was started from.

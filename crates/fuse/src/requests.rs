@@ -8,13 +8,16 @@ use std::path::Path;
 
 use bytes::Bytes;
 use fuser::*;
+use futures::TryFutureExt;
 use sixfold_client::{NewInode, Write};
 use sixfold_proto::head::{FileLock, Kind};
 
+use crate::appends::Written;
+use crate::caller::Caller;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::file_locks::{SetLock, WHOLE_FILE};
 use crate::files::Spot;
-use crate::mount::Mount;
+use crate::kernel_copies::Answer;
 use crate::names::new_inode;
 use crate::{attrs, kernel};
 
@@ -42,87 +45,105 @@ impl Filesystem for Dispatcher {
     // Names.
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.on_name("lookup", self.place(dir, name), reply, |mount, at| mount.lookup(at, request.pid()));
+        let caller = Caller::of(request);
+        self.on_name("lookup", self.place(dir, name), reply, |mount, at| {
+            mount.clone().with_current_copy(caller, None, mount.lookup(at, caller))
+        });
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        self.mount.copies.forget(self.inode(ino), ino, lookups);
         self.mount.nodes.lock().forget(ino, lookups);
         self.mount.sizes.forget(ino);
     }
 
     fn create(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _umask: Mode, flags: OpenFlags,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _umask: Mode, flags: OpenFlags,
         drop_set_id: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let new = new_inode(Kind::File, mode.bits(), owner);
         let place = self.place(dir, name);
-        self.on_name("create", place, reply, |mount, at| mount.create(at, new, flags, drop_set_id));
+        self.on_name("create", place, reply, |mount, at| {
+            let created = mount.clone().create(at, new, flags, drop_set_id, Caller::of(request));
+            created.inspect_ok(move |(attr, _)| mount.note_copy(attr.ino, attr, Answer::Entry))
+        });
     }
 
     fn mknod(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _umask: Mode,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _umask: Mode,
         device: u32, owner: Owner, _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = NewInode { device, ..new_inode(attrs::kind(kind), mode.bits(), owner) };
-        self.on_name("mknod", self.place(dir, name), reply, |mount, at| mount.make(at, new));
+        let caller = Caller::of(request);
+        self.on_new_name("mknod", self.place(dir, name), reply, |mount, at| mount.make(at, new, caller));
     }
 
     fn mkdir(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _umask: Mode, owner: Owner,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, mode: Mode, _umask: Mode, owner: Owner,
         _: &[SecurityContext], reply: ReplyEntry,
     ) {
         let new = new_inode(Kind::Directory, mode.bits(), owner);
-        self.on_name("mkdir", self.place(dir, name), reply, |mount, at| mount.make(at, new));
+        let caller = Caller::of(request);
+        self.on_new_name("mkdir", self.place(dir, name), reply, |mount, at| mount.make(at, new, caller));
     }
 
     fn symlink(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
+        &self, request: &Request, dir: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
         let new = NewInode { target: bytes(target.as_os_str()), ..new_inode(Kind::Symlink, 0o777, owner) };
-        self.on_name("symlink", self.place(dir, name), reply, |mount, at| mount.make(at, new));
+        let caller = Caller::of(request);
+        self.on_new_name("symlink", self.place(dir, name), reply, |mount, at| mount.make(at, new, caller));
     }
 
-    fn link(&self, _: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.on_name("link", self.place(dir, name), reply, |mount, at| mount.link(self.inode(ino), at));
+    fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (inode, caller) = (self.inode(ino), Caller::of(request));
+        self.on_new_name("link", self.place(dir, name), reply, |mount, at| mount.link(inode, at, caller));
     }
 
-    fn unlink(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.on_name("unlink", self.place(dir, name), reply, Mount::unlink);
+    fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.on_name("unlink", self.place(dir, name), reply, |mount, at| mount.unlink(at, Caller::of(request)));
     }
 
-    fn rmdir(&self, _: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.on_name("rmdir", self.place(dir, name), reply, Mount::rmdir);
+    fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.on_name("rmdir", self.place(dir, name), reply, |mount, at| mount.rmdir(at, Caller::of(request)));
     }
 
     fn rename(
-        &self, _: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr, flags: RenameFlags,
+        &self, request: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr, flags: RenameFlags,
         _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        let to = self.place(to_dir, to_name);
-        self.on_name("rename", self.place(dir, name), reply, |mount, from| mount.rename(from, to, flags));
+        let (from, to) = (self.place(dir, name), self.place(to_dir, to_name));
+        self.on_name("rename", from, reply, |mount, from| mount.rename(from, to, flags, Caller::of(request)));
     }
 
     // Attributes.
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        self.on_inode("stat", ino, reply, |mount, inode| mount.stat(inode, ino, request.pid(), handle.is_some()));
+        self.on_inode("stat", ino, reply, |mount, inode| {
+            let stat = mount.clone().stat(inode, ino, request.pid(), handle.is_some());
+            mount.with_current_copy(Caller::of(request), Some(ino), stat)
+        });
     }
 
     fn setattr(
-        &self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, drop_set_id: bool,
-        reply: ReplyAttr,
+        &self, request: &Request, ino: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
+        drop_set_id: bool, reply: ReplyAttr,
     ) {
-        let changes = attrs::set_attrs(changes, drop_set_id);
-        self.on_inode("setattr", ino, reply, |mount, inode| mount.set_attrs(inode, ino, request.pid(), changes));
+        let changes = attrs::set_attrs(changes, drop_set_id, handle.is_some());
+        self.on_inode("setattr", ino, reply, |mount, inode| {
+            let changed = mount.clone().set_attrs(inode, ino, Caller::of(request), changes);
+            changed.inspect_ok(move |attr| mount.note_copy(ino, attr, Answer::Change))
+        });
     }
 
     fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
-        self.on_inode("readlink", ino, reply, Mount::read_link);
+        self.on_inode("readlink", ino, reply, |mount, inode| mount.read_link(inode));
     }
 
-    fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        self.on_inode("getxattr", ino, reply, |mount, inode| mount.xattr(inode, bytes(name), room));
+    fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let caller = Caller::of(request);
+        self.on_inode("getxattr", ino, reply, |mount, inode| mount.xattr(caller, inode, bytes(name), room));
     }
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
@@ -130,21 +151,26 @@ impl Filesystem for Dispatcher {
     }
 
     fn setxattr(
-        &self, _: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
+        &self, request: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
         reply: ReplyEmpty,
     ) {
-        let (name, value) = (bytes(name), Bytes::copy_from_slice(value));
-        self.on_inode("setxattr", ino, reply, |mount, inode| mount.set_xattr(inode, name, value, flags));
+        let (caller, name, value) = (Caller::of(request), bytes(name), Bytes::copy_from_slice(value));
+        self.on_inode("setxattr", ino, reply, |mount, inode| mount.set_xattr(caller, inode, name, value, flags));
     }
 
-    fn removexattr(&self, _: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.on_inode("removexattr", ino, reply, |mount, inode| mount.remove_xattr(inode, bytes(name)));
+    fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (caller, name) = (Caller::of(request), bytes(name));
+        self.on_inode("removexattr", ino, reply, |mount, inode| mount.remove_xattr(caller, inode, name));
     }
 
     // Files.
 
-    fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.on_inode("open", ino, reply, Mount::open);
+    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let caller = Caller::of(request);
+        self.on_inode("open", ino, reply, async move |mount, inode| {
+            mount.check_open(caller, inode, flags).await?;
+            mount.open(inode).await
+        });
     }
 
     fn read(
@@ -155,22 +181,19 @@ impl Filesystem for Dispatcher {
     }
 
     fn write(
-        &self, _: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        // The kernel takes an append's offset from a size that may be out of date. A mapped page stays put.
-        let append = flags.0 & libc::O_APPEND != 0 && !is_mapped;
-        let write = Write {
-            offset: (!append).then_some(offset),
-            data: Bytes::copy_from_slice(data),
-            drop_set_id: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
-        };
+        let (caller, has_o_append) = (Caller::of(request), flags.0 & libc::O_APPEND != 0);
+        let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let write = Write { offset: Some(offset), data: Bytes::copy_from_slice(data), drop_set_id };
         self.mount.sizes.note_change(ino);
-        if is_mapped {
-            self.on_inode("write", ino, reply, |mount, inode| mount.write_back(inode, handle, write));
+        if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            self.on_inode("write", ino, reply, |mount, inode| mount.write_back(inode, handle, caller, write));
         } else {
-            self.on_inode("write", ino, reply, |mount, inode| mount.write(inode, write));
+            self.on_inode("write", ino, reply, |mount, inode| {
+                mount.write_or_append(Written { inode, node: ino, caller, offset, has_o_append }, write)
+            });
         }
     }
 
@@ -180,7 +203,7 @@ impl Filesystem for Dispatcher {
     ) {
         let from = Spot { inode: self.inode(from), offset: from_offset };
         self.on_inode("copy", to, reply, |mount, inode| {
-            mount.copy(from, Spot { inode, offset }, length, !is_root(request))
+            mount.copy(from, Spot { inode, offset }, length, Caller::of(request))
         });
     }
 
@@ -189,7 +212,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         self.on_inode("fallocate", ino, reply, |mount, inode| {
-            mount.allocate(Spot { inode, offset }, length, mode, !is_root(request))
+            mount.allocate(Spot { inode, offset }, length, mode, Caller::of(request))
         });
     }
 
@@ -219,8 +242,12 @@ impl Filesystem for Dispatcher {
 
     // Directories.
 
-    fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.on_inode("opendir", ino, reply, Mount::open_dir);
+    fn opendir(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        let caller = Caller::of(request);
+        self.on_inode("opendir", ino, reply, async move |mount, dir| {
+            mount.check_open(caller, dir, flags).await?;
+            mount.open_dir(dir).await
+        });
     }
 
     fn readdir(&self, _: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {

@@ -10,6 +10,7 @@ use fuser::{Errno, XattrFlags};
 use sixfold_proto::InodeId;
 use sixfold_proto::item::Name;
 
+use crate::caller::Caller;
 use crate::failure::Result;
 use crate::mount::Mount;
 
@@ -23,8 +24,15 @@ pub(crate) enum Measured {
 }
 
 impl Mount {
-    pub(crate) async fn xattr(self: Arc<Self>, inode: InodeId, name: Name, room: u32) -> Result<Measured> {
-        measure(self.client.xattr(inode, supported(name)?).await?, room)
+    pub(crate) async fn xattr(
+        self: Arc<Self>,
+        caller: Caller,
+        inode: InodeId,
+        name: Name,
+        room: u32,
+    ) -> Result<Measured> {
+        let name = supported(name)?;
+        measure(self.act(caller, async |client| client.xattr(inode, name.clone()).await).await?, room)
     }
 
     /// The kernel guards the values of `trusted` attributes, but leaves it to us to hide their names.
@@ -42,6 +50,7 @@ impl Mount {
 
     pub(crate) async fn set_xattr(
         self: Arc<Self>,
+        caller: Caller,
         inode: InodeId,
         name: Name,
         value: Bytes,
@@ -53,11 +62,20 @@ impl Mount {
             _ if flags.is_empty() => None,
             _ => return Err(Errno::EINVAL.into()),
         };
-        Ok(self.client.set_xattr(inode, supported(name)?, value, exists).await?)
+        let name = supported(name)?;
+        Ok(self
+            .act(caller, async |client| client.set_xattr(inode, name.clone(), value.clone(), exists).await)
+            .await?)
     }
 
-    pub(crate) async fn remove_xattr(self: Arc<Self>, inode: InodeId, name: Name) -> Result<()> {
-        Ok(self.client.remove_xattr(inode, supported(name)?).await?)
+    pub(crate) async fn remove_xattr(
+        self: Arc<Self>,
+        caller: Caller,
+        inode: InodeId,
+        name: Name,
+    ) -> Result<()> {
+        let name = supported(name)?;
+        Ok(self.act(caller, async |client| client.remove_xattr(inode, name.clone()).await).await?)
     }
 }
 

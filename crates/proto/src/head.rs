@@ -75,7 +75,7 @@ pub struct Attrs {
     pub links: u32,
     /// Bytes in a file or a symlink's target; entries in a directory.
     pub size: u64,
-    /// No more stripes than this hold data. The rest are holes.
+    /// How many stripes hold data. The rest are holes.
     pub stripes: u64,
     /// The device that a device file stands for.
     pub device: u32,

@@ -33,6 +33,15 @@ pub(crate) struct Args {
     /// Refuse every change, as a mount with a read-only credential always does.
     #[arg(long)]
     read_only: bool,
+    /// Let no program be run from the mount.
+    #[arg(long)]
+    noexec: bool,
+    /// Let set-id programs run as their owner or group. Root on any client machine can make such a program.
+    #[arg(long)]
+    suid: bool,
+    /// Let device files be opened. Root on any client machine can make such a file.
+    #[arg(long)]
+    dev: bool,
     /// Let other users in, as a mount by root always does.
     #[arg(long)]
     allow_other: bool,
@@ -48,6 +57,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
+    // For anybody else fusermount3 would drop these options, and mount all the same.
+    ensure!(
+        !(args.suid || args.dev) || rustix::process::geteuid().is_root(),
+        "only root can mount with --suid or --dev"
+    );
     allocator::suit_a_mount();
     ask_for_priority(args.nice);
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
@@ -63,7 +77,13 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let signalled = end.clone();
     on_termination(move || drop(signalled.send(None)))?;
     let read_only = args.read_only || access.badge().role == Role::ReadOnly;
-    let options = sixfold_fuse::Options { allow_other: args.allow_other, read_only };
+    let options = sixfold_fuse::Options {
+        allow_other: args.allow_other,
+        read_only,
+        no_exec: args.noexec,
+        set_id: args.suid,
+        devices: args.dev,
+    };
     let mounted =
         sixfold_fuse::mount(connection.clone(), &args.at, options).inspect_err(|_| connection.close())?;
     let (meter, client) = (mounted.meter(), connection.client().clone());

@@ -29,9 +29,12 @@ impl View<'_> {
         if !data.is_empty() {
             self.check_room()?;
             let mode = if drop_set_id { self.permission()?.mode_after_write()? } else { attrs.mode };
-            self.need(ragged_ends(start..end))?;
-            let written = self.overwrite(start, data.clone());
-            let stripes = attrs.stripes + written;
+            let touched = stripes_of(start..end);
+            // Both are asked for before either is awaited.
+            let (ends, rewritten) =
+                (self.need(ragged_ends(start..end)), self.count_allocated(touched.clone()));
+            let stripes = attrs.stripes.saturating_add(touched.end - touched.start - ends.and(rewritten)?);
+            self.overwrite(start, data.clone());
             self.store_contents(Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
         }
         Ok(Outcome::Number(start))
@@ -47,7 +50,7 @@ impl View<'_> {
         }
         if let Some(size) = set.size {
             self.file()?;
-            self.zero(checked_size(size)?..u64::MAX, attrs.size)?;
+            attrs = self.zero(checked_size(size)?..u64::MAX, attrs)?;
             attrs = self.store_contents(attrs, size);
         }
         let time = |time: SetTime| if let SetTime::To(time) = time { time } else { self.wall };
@@ -89,10 +92,10 @@ impl View<'_> {
     /// Space cannot be set aside, because an overwrite goes to fresh space anyway. The size does move.
     pub(super) fn allocate(&mut self, allocate: &Allocate) -> Step<Outcome> {
         let attrs = self.file()?;
-        let attrs = Attrs { mode: self.permission()?.mode_after_write()?, ..attrs };
+        let mut attrs = Attrs { mode: self.permission()?.mode_after_write()?, ..attrs };
         let end = checked_size(allocate.bytes.end)?;
         if allocate.zero {
-            self.zero(allocate.bytes.clone(), attrs.size)?;
+            attrs = self.zero(allocate.bytes.clone(), attrs)?;
         } else {
             self.check_room()?;
         }
@@ -118,8 +121,16 @@ impl View<'_> {
         if self.wants.len() == wanted_before { Ok(()) } else { Err(Stop::Missing) }
     }
 
-    /// Writes bytes whose ragged ends are in the cache. Returns how many stripes that takes.
-    fn overwrite(&mut self, start: u64, data: Bytes) -> u64 {
+    /// How many of `stripes` are not holes. Only a sparse file can hold the operation up for that.
+    fn count_allocated(&mut self, stripes: Range<u64>) -> Step<u64> {
+        self.cache.count_allocated(&stripes).map_err(|unknown| {
+            self.wants.push(Want::Extents(unknown));
+            Stop::Missing
+        })
+    }
+
+    /// Writes bytes whose ragged ends are in the cache.
+    fn overwrite(&mut self, start: u64, data: Bytes) {
         let [before, after] = ragged_ends(start..start + data.len() as u64);
         let whole: Bytes = if before.is_empty() && after.is_empty() {
             data
@@ -129,30 +140,40 @@ impl View<'_> {
         let (first, count) = (start / STRIPE_BYTES, whole.len() / STRIPE);
         self.draft().runs.insert(first, whole.clone());
         self.cache.write_stripes(first, whole);
-        count as u64
+        self.cache.set_allocated(first..first + count as u64, true);
     }
 
-    /// Zeroes bytes of a file that is `size` long: whole stripes become holes.
-    fn zero(&mut self, bytes: Range<u64>, size: u64) -> Step<()> {
+    /// Zeroes bytes of a file, and gives its attributes with the new count of stripes. Whole stripes become holes.
+    fn zero(&mut self, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
+        let size = attrs.size;
         if bytes.start >= bytes.end.min(size) {
-            return Ok(());
+            return Ok(attrs);
         }
         let end = if bytes.end >= size { size.next_multiple_of(STRIPE_BYTES) } else { bytes.end };
         let hole_start = bytes.start.next_multiple_of(STRIPE_BYTES).min(end);
         let hole_end = (end - end % STRIPE_BYTES).max(hole_start);
         let edges = [bytes.start..hole_start, hole_end..end];
-        self.need(edges.clone())?;
-        for edge in edges.into_iter().filter(|edge| !edge.is_empty()) {
+        let hole = stripes_of(hole_start..hole_end);
+        let old_edges = self.need(edges.clone());
+        let freed =
+            if hole == stripes_of(0..size) { Ok(attrs.stripes) } else { self.count_allocated(hole.clone()) };
+        let freed = old_edges.and(freed)?;
+        let counts = edges.clone().map(|edge| self.count_allocated(stripes_of(edge)));
+        let counts = counts.into_iter().collect::<Step<Vec<_>>>()?;
+        // Zeroing part of a hole must not make it take space.
+        for (edge, _) in edges.into_iter().zip(counts).filter(|(_, count)| *count > 0) {
             self.overwrite(edge.start, vec![0; (edge.end - edge.start) as usize].into());
         }
-        if hole_start < hole_end {
-            self.draft().punch(stripes_of(hole_start..hole_end));
-            self.cache.punch(stripes_of(hole_start..hole_end));
+        if !hole.is_empty() {
+            self.draft().punch(hole.clone());
+            self.cache.punch(hole.clone());
+            self.cache.set_allocated(hole, false);
         }
-        Ok(())
+        Ok(Attrs { stripes: attrs.stripes.saturating_sub(freed), ..attrs })
     }
 
     fn store_contents(&mut self, attrs: Attrs, size: u64) -> Attrs {
+        // The count is exact, unless a faulty client has stored a false one.
         let stripes = attrs.stripes.min(stripes_of(0..size).end);
         self.store_attrs(Attrs { size, stripes, mtime: self.wall, ..attrs })
     }

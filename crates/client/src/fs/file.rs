@@ -34,7 +34,7 @@ pub struct Write {
     pub offset: Option<u64>,
     /// What.
     pub data: Bytes,
-    /// See [`SetAttrs::drop_set_id`].
+    /// Drop the set-id bits that the caller may not keep.
     pub drop_set_id: bool,
 }
 
@@ -52,6 +52,13 @@ impl Client {
             None => self.look(inode, Look::Stat).await,
         };
         take!(result?, Attrs)
+    }
+
+    /// A file's size, if this client holds its lock and so need not ask.
+    pub fn size_at_hand(&self, inode: InodeId) -> Option<u64> {
+        take!(self.engine().look_at_once(inode, &Look::Stat, self.identity())?, Attrs)
+            .ok()
+            .map(|attrs| attrs.size)
     }
 
     /// Whether the caller has these rights to an inode now, as `open` must know. It changes nothing, so the

@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 use sixfold_proto::head::Life;
 use sixfold_proto::message::{Data, InodeRequest, Needed, Want};
 use sixfold_proto::op::{Look, Op, Update};
-use sixfold_proto::record::Fragment;
+use sixfold_proto::record::{Extent, Fragment};
 use sixfold_proto::runs::stripes_of;
 use sixfold_proto::{CELL, DATA_CELLS, FILE_BYTES_MAX, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
 
@@ -88,12 +88,12 @@ impl Fetch {
     }
 }
 
-/// Whole stripes from the fragments that each slot has given, if those are enough.
+/// Whole stripes, and their extents, from the fragments that each slot has given, if those are enough.
 fn decode<'a>(
     inode: InodeId,
     stripes: &Range<u64>,
     of_slot: impl Fn(usize) -> Option<&'a Fragment>,
-) -> Option<Bytes> {
+) -> Option<(Bytes, &'a [Extent])> {
     let fragments = inode.slots().map(of_slot);
     let first =
         fragments.iter().flatten().next().filter(|_| fragments.iter().flatten().count() >= DATA_CELLS)?;
@@ -115,7 +115,7 @@ fn decode<'a>(
             bytes.resize(bytes.len() + count * STRIPE, 0);
         }
     }
-    Some(bytes.into())
+    Some((bytes.into(), &first.extents))
 }
 
 /// Cuts `stripes` wherever an extent or a run of cells begins or ends in any of the fragments.
@@ -166,9 +166,10 @@ impl Inode {
         let Some(Offer { stripes, .. }) = offers.first() else { return };
         let offer = |slot| offers.iter().find(|offer| offer.slot == slot && offer.stripes == *stripes);
         if !stripes.is_empty()
-            && let Some(bytes) = decode(self.id, stripes, |slot| Some(&offer(slot)?.fragment))
+            && let Some((bytes, extents)) = decode(self.id, stripes, |slot| Some(&offer(slot)?.fragment))
         {
             self.cache.fill_stripes(stripes.start, bytes);
+            self.cache.fill_allocation(stripes.clone(), extents);
         }
     }
 
@@ -265,7 +266,10 @@ impl Inode {
                     }
                 };
                 decode(self.id, stripes, fragment)
-                    .map(|bytes| self.cache.fill_stripes(stripes.start, bytes))
+                    .map(|(bytes, extents)| {
+                        self.cache.fill_stripes(stripes.start, bytes);
+                        self.cache.fill_allocation(stripes.clone(), extents);
+                    })
                     .is_some()
             }
             Want::Items(keys) => fetch.asked.iter_mut().any(|asked| {
@@ -273,7 +277,11 @@ impl Inode {
                 self.cache.fill_items(keys.start.clone(), std::mem::take(page));
                 true
             }),
-            Want::Extents(_) => true,
+            Want::Extents(from) => fetch.asked.iter().any(|asked| {
+                let Asked::Gave(Data::Extents(extents, end)) = asked else { return false };
+                self.cache.fill_allocation(*from..*end, extents);
+                from < end
+            }),
         }
     }
 }

@@ -10,6 +10,7 @@ mod faults;
 mod fsck;
 mod hostile;
 mod monitoring;
+mod mount_options;
 mod posix;
 mod seeing;
 mod support;

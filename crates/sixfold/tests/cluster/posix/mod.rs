@@ -1,6 +1,7 @@
 //! What `docs/SEMANTICS.md` tells programs to expect.
 
 mod attributes;
+mod callers;
 mod contents;
 mod directories;
 mod file_locks;
@@ -10,6 +11,7 @@ mod permissions;
 mod programs;
 mod races;
 mod unlinked;
+mod writes;
 
 use std::fmt::Debug;
 use std::fs::File;

@@ -1,0 +1,82 @@
+//! Tells an append from a write at an offset.
+//!
+//! An append must land at the end of the file as the holder of its lock knows it, whereas the kernel sends the
+//! size that it last saw. A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor
+//! `RWF_NOAPPEND` (`fuse_write_flags`). `/proc` shows those among the arguments of the caller's `pwritev2`.
+//! That costs too much for every write, so it is read only where the offset leaves a doubt that matters.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use sixfold_client::Write;
+use sixfold_proto::InodeId;
+
+use crate::caller::Caller;
+use crate::failure::Result;
+use crate::mount::Mount;
+use crate::purpose::{self, Activity};
+
+/// A caller that we have overtaken is waiting for a processor, on which it will fall asleep at once.
+const POLL_EVERY: Duration = Duration::from_millis(1);
+const POLLS_MAX: usize = 1000;
+
+/// A write, as far as the kernel describes it.
+#[derive(Clone, Copy)]
+pub(crate) struct Written {
+    pub(crate) inode: InodeId,
+    pub(crate) node: INodeNo,
+    pub(crate) caller: Caller,
+    pub(crate) offset: u64,
+    pub(crate) has_o_append: bool,
+}
+
+impl Mount {
+    pub(crate) async fn write_or_append(self: Arc<Self>, written: Written, mut write: Write) -> Result<u32> {
+        if self.is_append(written).await {
+            write.offset = None;
+        }
+        let length = self.write(written.caller, written.inode, write).await?;
+        self.note_written(written, length);
+        Ok(length)
+    }
+
+    async fn is_append(&self, write: Written) -> bool {
+        let Written { inode, node, caller, offset, has_o_append } = write;
+        let fits_descriptor = self.copies.with(inode, node, |copy| {
+            if has_o_append { offset == copy.likely_size } else { offset < copy.least_size }
+        });
+        // At the true end of the file, both kinds of write do the same.
+        if fits_descriptor == Some(true) || self.client.size_at_hand(inode) == Some(offset) {
+            return has_o_append;
+        }
+        let flags = self.write_flags(caller.thread).await;
+        if has_o_append { flags & libc::RWF_NOAPPEND == 0 } else { flags & libc::RWF_APPEND != 0 }
+    }
+
+    /// The kernel raises its size to the end of each write, by the offset that it sent.
+    fn note_written(&self, write: Written, length: u32) {
+        let end = write.offset + u64::from(length);
+        self.copies.with(write.inode, write.node, |copy| {
+            (copy.likely_size, copy.least_size) = (copy.likely_size.max(end), copy.least_size.max(end));
+        });
+    }
+
+    /// The flags of the `pwritev2` that a thread is in. Any other call, and one that we cannot see, has none.
+    async fn write_flags(&self, thread: u32) -> i32 {
+        for _ in 0..POLLS_MAX {
+            match purpose::activity(thread) {
+                Activity::Waiting(call) => return pwritev2_flags(&call).unwrap_or(0),
+                Activity::Running => self.client.sleep(POLL_EVERY).await,
+                Activity::Hidden => break,
+            }
+        }
+        0
+    }
+}
+
+fn pwritev2_flags(call: &str) -> Option<i32> {
+    let mut words = call.split(' ');
+    (words.next()?.parse() == Ok(libc::SYS_pwritev2)).then_some(())?;
+    u64::from_str_radix(words.nth(5)?.strip_prefix("0x")?, 16).ok().map(|flags| flags as i32)
+}

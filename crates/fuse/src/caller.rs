@@ -1,0 +1,170 @@
+//! Who is behind a request, so that the holder of the inode's lock can check it.
+//!
+//! A request has the caller's user, group and thread, but neither its supplementary groups nor its capabilities.
+//! Those are in `/proc`, and cannot change while the thread waits for our answer. Most checks do not depend on
+//! them, so they are read only when one has failed as undetermined.
+//!
+//! `/proc` cannot show a caller from outside our PID namespace, nor the identity that the kernel has borrowed
+//! for a stacked file system. For those the kernel's own check stands in, as far as `kernel_copies` shows that
+//! it was made against the present permissions. Whatever is still in doubt is refused.
+
+use std::fs;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use fuser::Request;
+use rustix::process::Pid;
+use sixfold_client::Client;
+use sixfold_proto::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
+use sixfold_proto::{Error, Result};
+
+use crate::mount::Mount;
+use crate::purpose::IS_PROC_OURS;
+
+/// The kernel withholds ids only on an id-mapped mount, which we do not allow. No file has this id.
+const NO_ID: u32 = u32::MAX;
+/// A rename has at most two directories and two files, and each may change once while it is tried.
+const VOUCHED_MAX: usize = 8;
+
+static OWN_UID_MAP: LazyLock<Option<String>> =
+    LazyLock::new(|| fs::read_to_string("/proc/self/uid_map").ok());
+
+/// The thread that made a request, and its ids for file access.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    uid: u32,
+    gid: u32,
+    /// Zero for a thread outside our PID namespace.
+    pub(crate) thread: u32,
+}
+
+impl Caller {
+    pub(crate) fn of(request: &Request) -> Self {
+        Self {
+            uid: request.uid().unwrap_or(NO_ID),
+            gid: request.gid().unwrap_or(NO_ID),
+            thread: request.pid(),
+        }
+    }
+
+    /// The caller's identity in full, as far as we can learn it ourselves.
+    pub(crate) fn identity_without_kernel(self) -> Identity {
+        let privileges = if self.uid == 0 { self.privileges_at_hand() } else { self.read_privileges() };
+        Identity { uid: self.uid, gid: self.gid, privileges }
+    }
+
+    /// What can be learnt without `/proc`. Nearly all of root's checks depend on its capabilities.
+    fn privileges_at_hand(self) -> Privileges {
+        if self.uid != 0 {
+            return Privileges::Unread;
+        }
+        let sets =
+            Pid::from_raw(self.thread as i32).and_then(|it| rustix::thread::capabilities(Some(it)).ok());
+        match sets {
+            Some(sets) if sets.effective.bits() & Capability::ALL == Capability::ALL => Privileges::All,
+            // Root in a container has fewer, but overlayfs acts for it with those of whoever mounted that.
+            _ => Privileges::Vouched(Vec::new()),
+        }
+    }
+
+    fn read_privileges(self) -> Privileges {
+        let read = |file| fs::read(format!("/proc/{}/{file}", self.thread)).ok();
+        let text = |file| Some(String::from_utf8_lossy(&read(file)?).into_owned());
+        let known = || {
+            let mut known = self.parse_status(&text("status")?)?;
+            if known.capabilities != 0 {
+                let uids = text("uid_map")?;
+                if Some(&uids) != OWN_UID_MAP.as_ref() {
+                    known.namespace =
+                        Some(Namespace { uids: parse_map(&uids)?, gids: parse_map(&text("gid_map")?)? });
+                }
+            }
+            Some(Privileges::Known(known.into()))
+        };
+        IS_PROC_OURS.then(known).flatten().unwrap_or(Privileges::Vouched(Vec::new()))
+    }
+
+    /// Gives nothing if the thread's own ids are not those of its request.
+    fn parse_status(self, status: &str) -> Option<KnownPrivileges> {
+        let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+        let ids = |name| parse_numbers(field(name)?);
+        // The last of the four ids is the one for file access.
+        (ids("Uid:")?.last() == Some(&self.uid) && ids("Gid:")?.last() == Some(&self.gid)).then_some(())?;
+        let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()? & Capability::ALL;
+        Some(KnownPrivileges { groups: ids("Groups:")?, capabilities, namespace: None })
+    }
+}
+
+impl Mount {
+    /// Runs `work` with a client that acts as the caller, and again if its check needs to know more.
+    pub(crate) async fn act<T, F>(&self, caller: Caller, work: impl Fn(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.act_with(caller, caller.privileges_at_hand(), work).await
+    }
+
+    /// Like `act`, for a change of names. A refused transaction costs much more than a read of `/proc`.
+    pub(crate) async fn transact<T, F>(&self, caller: Caller, work: impl Fn(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.act_with(caller, caller.identity_without_kernel().privileges, work).await
+    }
+
+    async fn act_with<T, F>(
+        &self,
+        caller: Caller,
+        mut privileges: Privileges,
+        work: impl Fn(Client) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        loop {
+            let identity = Identity { uid: caller.uid, gid: caller.gid, privileges: privileges.clone() };
+            let met = match work(self.client.acting_as(identity)).await {
+                Err(Error::Undetermined(met)) => met,
+                result => return result,
+            };
+            match &mut privileges {
+                Privileges::Unread => privileges = caller.read_privileges(),
+                Privileges::Vouched(passed) if passed.len() < VOUCHED_MAX && self.copies.surely_has(met) => {
+                    passed.push(met);
+                }
+                _ => return Err(Error::Undetermined(met)),
+            }
+        }
+    }
+}
+
+/// The ids outside a namespace, from lines of: first id inside, first id outside, count.
+fn parse_map(map: &str) -> Option<Vec<Range<u32>>> {
+    let range = |line| match parse_numbers(line)?[..] {
+        [_, first, count] => Some(first..first.saturating_add(count)),
+        _ => None,
+    };
+    map.lines().map(range).collect()
+}
+
+fn parse_numbers(text: &str) -> Option<Vec<u32>> {
+    text.split_whitespace().map(|word| word.parse().ok()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_status_counts_only_if_it_has_the_ids_of_the_request() {
+        let status = "Name:\tUid: 0 0 0 0\nUid:\t1\t1\t1\t5\nGid:\t6\t6\t6\t6\nGroups:\t7 8 \nCapEff:\t0000000000000402\n";
+        let parse = |uid| Caller { uid, gid: 6, thread: 1 }.parse_status(status);
+        assert_eq!(parse(5), Some(KnownPrivileges { groups: vec![7, 8], capabilities: 2, namespace: None }));
+        assert_eq!([parse(0), parse(1)], [None, None]);
+    }
+
+    #[test]
+    fn a_map_gives_the_ids_outside_its_namespace() {
+        assert_eq!(parse_map("  0  1000  1\n  1  100000  65536\n"), Some(vec![1000..1001, 100_000..165_536]));
+    }
+}

@@ -1,0 +1,143 @@
+//! Makes the kernel take an inode's present permissions, by using the mount as a program would.
+//!
+//! `statx` can ask for fresh attributes, and can also show the kernel's copy without asking. If the copy is still
+//! old, a `chown` that changes nothing follows: the kernel keeps writers out for that, and always takes its answer.
+
+use std::fs::File;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{io, thread};
+
+use fuser::INodeNo;
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
+use sixfold_net::{Connection, Pool};
+use sixfold_proto::InodeId;
+use sixfold_proto::identity::Permissions;
+
+const THREADS_MAX: usize = 64;
+
+pub(crate) struct Refresher {
+    pool: Mutex<Pool<Job>>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    mount_point: PathBuf,
+    /// The mount's device number. Something else may have been mounted in its place since.
+    device: (u32, u32),
+    /// The threads that are using the mount now.
+    threads: Mutex<FxHashSet<u32>>,
+}
+
+struct Job {
+    inode: InodeId,
+    node: INodeNo,
+    path: Arc<str>,
+    done: oneshot::Sender<Option<Permissions>>,
+}
+
+impl Refresher {
+    /// `mount_point` must be absolute, and the volume mounted there.
+    pub(crate) fn new(mount_point: PathBuf, connection: Connection) -> io::Result<Self> {
+        // With an empty mask the kernel sends no request, which nobody would answer yet.
+        let top = statx(CWD, &mount_point, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        let shared = Arc::new(Shared { mount_point, device: device(&top), threads: Mutex::default() });
+        let own = shared.clone();
+        let pool = Pool::new("refresher", THREADS_MAX, move |job: Job| {
+            if job.done.is_canceled() {
+                return;
+            }
+            let taken = thread::scope(|scope| {
+                thread::Builder::new()
+                    .spawn_scoped(scope, || own.run_apart(&job))?
+                    .join()
+                    .unwrap_or(Err(io::ErrorKind::Other.into()))
+            });
+            if let Err(error) = &taken {
+                tracing::debug!(%error, path = &*job.path, "cannot refresh the kernel's copy of permissions");
+            }
+            // A task that is woken from outside the client would not be run.
+            connection.spawn(async move { _ = job.done.send(taken.ok()) });
+        });
+        Ok(Self { pool: Mutex::new(pool), shared })
+    }
+
+    /// Gives the permissions that the kernel has afterwards.
+    pub(crate) async fn refresh(&self, inode: InodeId, node: INodeNo, path: Arc<str>) -> Option<Permissions> {
+        let (done, finished) = oneshot::channel();
+        self.pool.lock().submit(Job { inode, node, path, done });
+        finished.await.ok()?
+    }
+
+    pub(crate) fn has_thread(&self, thread: u32) -> bool {
+        self.shared.threads.lock().contains(&thread)
+    }
+}
+
+impl Shared {
+    /// A thread that waits for a request which the mount has read cannot be killed. If it shared the mount's
+    /// descriptors, a mount that was killed would keep `/dev/fuse` open, and so wait for itself for ever.
+    fn run_apart(&self, job: &Job) -> io::Result<Permissions> {
+        // SAFETY: the descriptors are closed for this thread alone, which uses only those that it opens itself.
+        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
+        self.threads.lock().insert(thread);
+        let taken = self.run(job);
+        self.threads.lock().remove(&thread);
+        taken
+    }
+
+    fn run(&self, job: &Job) -> io::Result<Permissions> {
+        let file = open_node(&self.mount_point, job.node).or_else(|_| {
+            // Only root may open a file by its handle.
+            let path = self.mount_point.join(job.path.trim_start_matches('/'));
+            openat(CWD, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+        })?;
+        let look = |how| {
+            let seen = statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
+            let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
+            Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
+        };
+        let (present, seen) = look(AtFlags::STATX_FORCE_SYNC)?;
+        if device(&seen) != self.device || seen.stx_ino != job.inode.0 {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        if look(AtFlags::STATX_DONT_SYNC)?.0 != present {
+            chownat(&file, "", None, None, AtFlags::EMPTY_PATH)?;
+        }
+        Ok(look(AtFlags::STATX_DONT_SYNC)?.0)
+    }
+}
+
+/// Opens one of the kernel's nodes as a path, whatever names it has.
+fn open_node(mount_point: &Path, node: INodeNo) -> io::Result<OwnedFd> {
+    /// The kernel's `file_handle`, with what `fuse_encode_fh` puts in it.
+    #[repr(C)]
+    struct Handle {
+        bytes: u32,
+        kind: i32,
+        node: [u32; 2],
+        generation: u32,
+    }
+    const FILEID_INO64_GEN: i32 = 0x81;
+    let node = [(node.0 >> 32) as u32, node.0 as u32];
+    let handle = Handle { bytes: 12, kind: FILEID_INO64_GEN, node, generation: 0 };
+    let (top, flags) = (File::open(mount_point)?, libc::O_PATH | libc::O_CLOEXEC);
+    // SAFETY: the handle is as long as it says, and a descriptor that is returned has no other owner.
+    unsafe {
+        match libc::syscall(libc::SYS_open_by_handle_at, top.as_fd().as_raw_fd(), &raw const handle, flags) {
+            -1 => Err(io::Error::last_os_error()),
+            descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
+        }
+    }
+}
+
+fn device(seen: &Statx) -> (u32, u32) {
+    (seen.stx_dev_major, seen.stx_dev_minor)
+}

@@ -1,0 +1,47 @@
+//! What `mount -t sixfold` makes of the options that mount(8) has for every file system.
+
+use crate::support::{Cluster, PROGRAM, Ran, unshare};
+
+/// It runs in a mount namespace of its own, where it installs the helper and writes an fstab.
+const SCRIPT: &str = r#"
+    mkdir -p at more/etc more/bin more/sbin more/log
+    echo "$PWD/volume.toml $PWD/at sixfold noauto,cache=32,$OPTIONS" >more/etc/fstab
+    install "$HELPER" more/sbin/mount.sixfold
+    ln -s "$PROGRAM" more/bin/sixfold
+    mount -t overlay overlay -o lowerdir=more/etc:/etc /etc
+    mount -t overlay overlay -o lowerdir=more/sbin:/usr/sbin /usr/sbin
+    mount -t overlay overlay -o lowerdir=more/bin:/usr/bin /usr/bin
+    mount --bind more/log /var/log
+    works() { if "$@" 2>/dev/null; then echo -n "yes "; else echo -n "no "; fi; }
+    mount "$PWD/at"
+    trap 'umount --lazy at' EXIT
+    cp /bin/true at/program
+"#;
+
+fn run(options: &str, steps: &str) -> String {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let mut bash = unshare("--mount bash -euo pipefail -c");
+    bash.arg(format!("{SCRIPT}{steps}"))
+        .current_dir(&cluster.dir)
+        .env("PROGRAM", PROGRAM)
+        .env("OPTIONS", options);
+    Ran::new(bash.env("HELPER", concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/mount.sixfold")))
+        .succeeded()
+}
+
+#[test]
+fn a_remount_takes_effect_or_fails() {
+    let steps = r#"
+        works mount -o ro "$PWD/at"
+        mount -o remount,ro at; works touch at/file
+        mount -o remount,rw,noexec at; works touch at/file; works at/program
+        mount -o remount,exec at; works at/program
+        works mount -o remount,cache=64 at
+        works mount -o remount,strictatime at"#;
+    assert_eq!(run("defaults", steps), "no no yes no yes no no ");
+}
+
+#[test]
+fn the_generic_options_in_fstab_are_honoured() {
+    assert_eq!(run("user,relatime,sync,noexec", "works at/program; works touch at/file"), "no yes ");
+}

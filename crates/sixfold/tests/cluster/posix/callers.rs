@@ -1,0 +1,166 @@
+//! A call is checked against the permissions that the file has now, with all that its caller is entitled to.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown, fchown};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::SystemTime;
+
+use rustix::fs::{Access, AtFlags, Mode, OFlags, accessat, fchmod, openat};
+use rustix::io::Errno;
+use rustix::process::{Gid, Uid};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+
+use super::{errno, may_switch_user, open, shell};
+use crate::support::{Cluster, PROGRAM};
+
+const USER: u32 = 1234;
+
+/// Runs `work` on a thread of an ordinary user.
+fn as_user<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let become_user = || {
+        set_thread_groups(&[]).unwrap();
+        set_thread_gid(Gid::from_raw(USER)).unwrap();
+        set_thread_uid(Uid::from_raw(USER)).unwrap();
+        work()
+    };
+    thread::scope(|scope| scope.spawn(become_user).join().unwrap())
+}
+
+fn chmod(path: &Path, mode: u32) {
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+#[test]
+fn a_former_owner_cannot_change_a_file_through_an_open_descriptor() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    shell(&cluster.path(0, ""), &format!("touch file; mkdir dir; chown {USER}:0 file dir"));
+    for name in ["file", "dir"] {
+        let opened = File::open(cluster.path(0, name)).unwrap();
+        chown(cluster.path(1, name), Some(0), None).unwrap();
+        let before = fs::metadata(cluster.path(1, name)).unwrap();
+        as_user(|| {
+            assert_eq!(fchmod(&opened, Mode::from(0o4777)), Err(Errno::PERM), "{name}");
+            assert_eq!(errno(fchown(&opened, Some(USER), None)), Errno::PERM, "{name}");
+            assert_eq!(errno(fchown(&opened, None, Some(USER))), Errno::PERM, "{name}");
+            assert_eq!(errno(opened.set_modified(SystemTime::UNIX_EPOCH)), Errno::PERM, "{name}");
+        });
+        let after = fs::metadata(cluster.path(1, name)).unwrap();
+        assert_eq!((after.mode(), after.uid(), after.gid()), (before.mode(), 0, 0));
+    }
+}
+
+/// The kernel checks a `chmod` by its copy of the owner, and does not ask for a new one first.
+#[test]
+fn a_new_owner_can_change_a_file_by_its_path_at_once() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let (top, _file) = (File::open(cluster.path(0, "")).unwrap(), open(&cluster, 0));
+    chown(cluster.path(1, "file"), Some(USER), None).unwrap();
+    as_user(|| rustix::fs::chmodat(&top, "file", Mode::RUSR, AtFlags::empty())).unwrap();
+}
+
+#[test]
+fn a_chmod_elsewhere_binds_and_frees_at_once_while_this_machine_writes() {
+    const ROUNDS: usize = 300;
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let (top, file) = (File::open(cluster.path(0, "")).unwrap(), open(&cluster, 0));
+    file.write_all_at(&[0; 4096], 0).unwrap();
+    // The kernel alone answers `access`, as it does the open of a FIFO.
+    let try_to_read = |round: usize| match round % 4 {
+        0 | 1 => openat(&top, "file", OFlags::RDONLY, Mode::empty()).map(drop),
+        _ => accessat(&top, "file", Access::READ_OK, AtFlags::empty()),
+    };
+    let is_done = AtomicBool::new(false);
+    let wrong: Vec<_> = thread::scope(|scope| {
+        for writer in 0..4 {
+            let (file, is_done) = (&file, &is_done);
+            scope.spawn(move || {
+                while !is_done.load(Ordering::Relaxed) {
+                    file.write_all_at(b"x", writer).unwrap();
+                }
+            });
+        }
+        let wrong = (0..2 * ROUNDS).filter_map(|round| {
+            let (mode, expected) = [(0o600, Err(Errno::ACCESS)), (0o666, Ok(()))][round % 2];
+            chmod(&cluster.path(1, "file"), mode);
+            Some((round, as_user(|| try_to_read(round)))).filter(|(_, result)| *result != expected)
+        });
+        let wrong = wrong.collect();
+        is_done.store(true, Ordering::Relaxed);
+        wrong
+    });
+    assert!(wrong.is_empty(), "{} wrong answers: {wrong:?}", wrong.len());
+}
+
+/// Each of these rights is one that the request itself does not show.
+const USE_RIGHTS: &str = r#"
+    mkdir -m 770 team; mkdir -m 1777 sticky; mkdir -m 700 private; chown 50:60 team sticky private
+    install -m 606 -o 50 -g 60 /dev/null barred; install -m 666 -o 50 /dev/null sticky/theirs
+    member="setpriv --reuid 7 --regid 7 --groups 60"
+    $member sh -ec 'echo one >team/a; mv team/a team/b; chgrp 60 team/b; chmod 2755 team/b; cat team/b; ls team'
+    stat -c %a team/b
+    $member sh -ec 'touch sticky/mine; mv sticky/mine sticky/moved; mv sticky/moved team; mkdir sticky/d; rmdir sticky/d'
+    $member sh -c '! cat barred && ! rm -f sticky/theirs && ! ls private' 2>/dev/null
+    touch private/root; chown 50 private/root; rm private/root
+"#;
+
+#[test]
+fn supplementary_groups_and_capabilities_count() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let capable = "setpriv --reuid 7 --regid 7 --clear-groups --inh-caps +dac_override,+fowner \
+        --ambient-caps +dac_override,+fowner";
+    let script = format!(
+        "{USE_RIGHTS}
+        {capable} sh -ec 'touch private/a; chmod 600 barred; rm sticky/theirs'
+        $member unshare --pid --fork --user touch team/from-a-container
+        setpriv --bounding-set -sys_admin sh -ec 'touch private/b; chmod 644 barred; rm team/b'"
+    );
+    assert_eq!(shell(&cluster.path(0, ""), &script), "one\nb\n2755\n");
+}
+
+#[test]
+fn a_caller_outside_the_mounts_pid_namespace_keeps_its_groups() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let script = format!(
+        "mkdir apart; trap 'cd /; umount --lazy {}/apart' EXIT
+        read -r < <(exec unshare --pid --fork {PROGRAM} mount --volume volume.toml apart 2>/dev/null)
+        cd apart
+        {USE_RIGHTS}",
+        cluster.dir.display()
+    );
+    assert_eq!(shell(&cluster.dir, &script), "one\nb\n2755\n");
+}
+
+#[test]
+fn a_strangers_change_drops_a_set_group_id_bit_that_a_members_keeps() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let script = r#"
+        echo text >source
+        for groups in 61 60; do
+          for change in 'echo >>file' 'truncate -s 9 file' 'fallocate -l 99 file' 'fallocate -pl 1 file' 'cp source file'; do
+            install -m 2666 -g 60 source file
+            setpriv --reuid 7 --regid 7 --groups $groups sh -c "$change"
+            stat --printf '%a ' file
+          done
+        done"#;
+    assert_eq!(shell(&cluster.path(0, ""), script), "666 ".repeat(5) + &"2666 ".repeat(5));
+}

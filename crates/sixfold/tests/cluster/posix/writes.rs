@@ -1,0 +1,65 @@
+//! Where a write lands, and the space that it takes.
+
+use std::fs::{self, File};
+use std::io::IoSlice;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+
+use super::open;
+use crate::support::Cluster;
+
+#[test]
+fn the_flags_of_a_write_decide_whether_it_appends() {
+    const NO_APPEND: ReadWriteFlags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+    let cluster = Cluster::up("--sets 1");
+    let (plain, other) = (open(&cluster, 0), open(&cluster, 1));
+    let appending = File::options().append(true).open(cluster.path(0, "file")).unwrap();
+    let write = |file: &File, text: &str, offset, flags| {
+        pwritev2(file, &[IoSlice::new(text.as_bytes())], offset, flags)
+    };
+
+    write(&appending, "aaaa", 0, ReadWriteFlags::empty()).unwrap();
+    // Linux has had this flag since 6.9.
+    if write(&appending, "B", 1, NO_APPEND) == Err(Errno::OPNOTSUPP) {
+        plain.write_all_at(b"B", 1).unwrap();
+    }
+    // From here on, the size that the first mount's kernel has is too small.
+    other.write_all_at(b"cc", 4).unwrap();
+    write(&plain, "D", 0, ReadWriteFlags::APPEND).unwrap();
+    other.write_all_at(b"ee", 7).unwrap();
+    plain.write_all_at(b"F", 5).unwrap();
+    assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "aBaacFDee");
+}
+
+#[test]
+fn a_file_shows_exactly_the_blocks_that_hold_data() {
+    const BLOCK: u64 = 4096;
+    let cluster = Cluster::up("--sets 1");
+    let files = [open(&cluster, 0), open(&cluster, 1)];
+    let mut holds_data = [false; 64];
+    let mut rng = fastrand::Rng::with_seed(1);
+    for step in 0..300 {
+        let (file, first) = (&files[rng.usize(..2)], rng.usize(..56));
+        let blocks = first..first + rng.usize(1..8);
+        let (offset, length) = (first as u64 * BLOCK, blocks.len() as u64 * BLOCK);
+        match rng.u8(..8) {
+            0 => {
+                file.set_len(offset).unwrap();
+                holds_data[first..].fill(false);
+            }
+            1 | 2 => {
+                let punch = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+                rustix::fs::fallocate(file, punch, offset, length).unwrap();
+                holds_data[blocks].fill(false);
+            }
+            _ => {
+                let margin = rng.u64(..2) * 100;
+                file.write_all_at(&vec![1; (length - 2 * margin) as usize], offset + margin).unwrap();
+                holds_data[blocks].fill(true);
+            }
+        }
+        let expected = holds_data.iter().filter(|holds| **holds).count() as u64 * BLOCK / 512;
+        assert_eq!(file.metadata().unwrap().blocks(), expected, "step {step}");
+    }
+}

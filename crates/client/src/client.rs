@@ -1,5 +1,6 @@
 //! The handle through which programs use a volume.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,10 @@ const HOLD_BACK_STEP: Duration = Duration::from_millis(100);
 
 /// How much of its pause is left after each such step at least. If all came back in the first lull, they would end it.
 const HOLD_BACK_EASING: f32 = 0.99;
+
+/// The pauses between the tries of a call that waits for the servers to free space, and how long it waits in all.
+const ROOM_POLL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(200);
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// A client of one volume. Clones share its locks and its cache.
 ///
@@ -155,16 +160,25 @@ impl Client {
         self.call_by(Way::Any, inode, op).await
     }
 
-    /// Runs an operation, clearing away any abandoned transaction that blocks it.
+    /// Runs an operation, clearing away any abandoned transaction that blocks it, and waiting for room that is on
+    /// its way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts any relay.
     pub(crate) async fn call_by(&self, way: Way, inode: InodeId, op: Op) -> Result<Outcome> {
+        let mut waited = Duration::ZERO;
         loop {
-            match self.call_once_by(way, inode, op.clone()).await? {
-                Outcome::Blocked(intent) => {
+            match self.call_once_by(way, inode, op.clone()).await {
+                Ok(Outcome::Blocked(intent)) => {
                     if let Some(outcome) = Box::pin(self.get_past(inode, *intent, &op)).await? {
                         return Ok(outcome);
                     }
                 }
-                outcome => return Ok(outcome),
+                Err(Error::Reclaiming(set)) if waited >= ROOM_WAIT_MAX => return Err(Error::Full(set)),
+                Err(Error::Reclaiming(_)) => {
+                    self.engine().shared.stats.waits_for_room += u64::from(waited.is_zero());
+                    let pause = (waited / 4).clamp(ROOM_POLL.start, ROOM_POLL.end);
+                    self.sleep(pause).await;
+                    waited += pause;
+                }
+                result => return result,
             }
         }
     }

@@ -208,6 +208,19 @@ impl Sessions {
         fit.count() < WRITE_QUORUM && set.servers().any(|server| !self[server].has_room())
     }
 
+    /// The error for new data, if the set has no room for any.
+    pub(crate) fn lack_of_room(&self, set: SetId) -> Option<Error> {
+        let expects_room = |server: &ServerId| {
+            let session = &self[*server];
+            session.is_answering()
+                && (session.has_room() || session.space.is_some_and(|space| space.reclaiming))
+        };
+        self.is_full(set).then(|| match set.servers().filter(expects_room).count() {
+            WRITE_QUORUM.. => Error::Reclaiming(set),
+            _ => Error::Full(set),
+        })
+    }
+
     /// Finds out soon whether a held-up operation is waiting for a server that has stopped.
     ///
     /// Each answer doubles the wait for the next ping. A server that answers is only busy, and the pings

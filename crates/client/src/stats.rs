@@ -31,6 +31,8 @@ counts! {
     calls,
     /// Those of them that waited in this client first, because their servers were overloaded.
     held_back,
+    /// Calls that waited for the servers to free the space of overwritten or deleted data.
+    waits_for_room,
     /// Requests for a lock.
     tenures,
     /// Locks given up because somebody else waited.

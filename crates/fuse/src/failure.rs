@@ -59,7 +59,7 @@ fn errno(error: &Error) -> Errno {
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::GroupChanged => Errno::ESTALE,
-        Error::Full(_) => Errno::ENOSPC,
+        Error::Full(_) | Error::Reclaiming(_) => Errno::ENOSPC,
         Error::ReadOnly { .. } => Errno::EROFS,
         Error::FileLockLost(_)
         | Error::Unreachable { .. }

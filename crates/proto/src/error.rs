@@ -54,6 +54,9 @@ pub enum Error {
     TooManyFileLocks,
     #[error("set {0} is full; delete files or add a set")]
     Full(SetId),
+    /// A client tries again by itself, and gives its caller [`Error::Full`] if no room comes.
+    #[error("set {0} has no room until it has freed the space of overwritten or deleted data")]
+    Reclaiming(SetId),
     #[error("set {set} is read-only: a change needs 5 of its 6 servers, and {down:?} do not answer")]
     ReadOnly { set: SetId, down: Vec<ServerId> },
     #[error("set {set} is out of reach: a read needs 4 of its 6 servers, and {down:?} do not answer")]

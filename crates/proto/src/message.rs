@@ -282,6 +282,8 @@ pub struct Space {
     pub total_bytes: u64,
     /// What is left for new data. At 0, only a reserve for takeovers and deletions remains.
     pub free_bytes: u64,
+    /// Nothing is left, but the server is freeing the space of overwritten or deleted data. Writers should wait.
+    pub reclaiming: bool,
 }
 
 /// What a whole volume holds, and has room for.

@@ -52,6 +52,8 @@ pub(crate) struct Core {
     pub(crate) held_answers: Vec<HeldAnswer>,
     /// Inodes with records that the store had no room for.
     pub(crate) starved: BTreeSet<InodeId>,
+    /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
+    pub(crate) room_expected_by: Instant,
     pub(crate) backlog: Backlog,
     pub(crate) jobs: VecDeque<Job>,
     /// How many of those, or of the jobs that are out, are reads.
@@ -88,6 +90,7 @@ impl Core {
             gathering: Gathering::default(),
             held_answers: Vec::new(),
             starved: BTreeSet::new(),
+            room_expected_by: now,
             backlog: Backlog::default(),
             jobs: VecDeque::new(),
             reads_waiting: 0,

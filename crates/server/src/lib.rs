@@ -19,6 +19,7 @@ mod parked;
 mod queries;
 mod reads;
 mod records;
+mod room;
 mod sessions;
 mod sync_point;
 

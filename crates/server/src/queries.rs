@@ -113,7 +113,7 @@ impl Core {
             inodes: self.store.stats().held.inodes,
             files: self.store.stats().held.files,
             sessions: self.sessions.count_open() as u64,
-            space: self.store.space(),
+            space: self.space(),
         }
     }
 }

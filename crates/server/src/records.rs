@@ -15,6 +15,7 @@ use sixfold_store::{Entry, Position, Replica};
 
 use crate::core::{Core, Result};
 use crate::parked::Parked;
+use crate::room::frees_space;
 
 /// A gap that has not closed by itself in this time needs repair.
 const GAP_MAX: Duration = Duration::from_millis(50);
@@ -150,6 +151,9 @@ impl Core {
         parked.remove(record.stamp);
         self.count_unaccepted(inode, &record, -1);
         self.stats.records_accepted += 1;
+        if frees_space(&record) {
+            self.expect_room();
+        }
         self.gathering.note_record(link, self.now);
         let reply = InodeReply::Accepted(record.stamp);
         self.log_synced(inode, Entry::Accept(record), Some((link, reply)))?;

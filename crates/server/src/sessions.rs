@@ -34,8 +34,8 @@ pub(crate) struct Sessions {
     pub(crate) evicted: BTreeSet<ClientId>,
     /// Shared with the combiner, which takes relays only from these.
     pub(crate) guests: Guests,
-    /// What every open session was last told about the disk.
-    was_full: bool,
+    /// What every open session was last told about the disk: whether it was full, and whether reclaiming.
+    told: (bool, bool),
 }
 
 pub(crate) struct Session {
@@ -194,7 +194,7 @@ impl Core {
 
     /// A restart forgets the lock table, so nothing is granted until every forgotten lease has ended.
     fn welcome_if_ready(&mut self, link: LinkId) {
-        // What the newcomer is told must be `was_full`, or it might miss the next change.
+        // What the newcomer is told must be `told`, or it might miss the next change.
         self.tell_if_room_changed();
         if self.now - self.started_at >= outlasting(LEASE_MAX)
             && let Some(session) = self.sessions.get_mut(link)
@@ -263,8 +263,9 @@ impl Core {
 
     /// Clients must hear at once that the disk is full, or a fast one would use up the reserve as well.
     pub(crate) fn tell_if_room_changed(&mut self) {
-        let full = self.store.space().free_bytes == 0;
-        if std::mem::replace(&mut self.sessions.was_full, full) == full {
+        let space = self.space();
+        let news = (space.free_bytes == 0, space.reclaiming);
+        if std::mem::replace(&mut self.sessions.told, news) == news {
             return;
         }
         for link in self.sessions.links(|session| session.state == State::Open) {
@@ -273,7 +274,7 @@ impl Core {
     }
 
     fn tell_space(&mut self, link: LinkId) {
-        self.reply(link, Reply::Space(self.store.space()));
+        self.reply(link, Reply::Space(self.space()));
     }
 
     fn release_all(&mut self, link: LinkId) {

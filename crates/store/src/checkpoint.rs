@@ -34,6 +34,8 @@ pub(crate) struct Mark {
     pub heap_end: u64,
     /// Dead blocks that may not have been punched out yet.
     pub freed: Vec<Range<u64>>,
+    /// The dead bytes in blocks that also have live cells.
+    pub stranded_bytes: u64,
     pub counts: Counts,
     /// The numbers of the rows in the queue of tombstones.
     pub queued_tombstones: Range<u64>,
@@ -51,9 +53,10 @@ pub(crate) struct Checkpoint {
     pub mark: Mark,
     /// The length to which the finished log file is cut, if a burst has made it longer.
     pub log_kept_bytes: u64,
-    /// Set by `run`: the blocks that this checkpoint freed, and the bytes of cells that it wrote.
+    /// Set by `run`: the blocks that this checkpoint freed, the bytes of cells that it wrote, and the mark's new count.
     pub freed: Vec<Range<u64>>,
     pub written_bytes: u64,
+    pub stranded_bytes: u64,
 }
 
 impl Checkpoint {
@@ -72,9 +75,11 @@ impl Checkpoint {
         }
         writes.change_queue(&self.tombstones);
         writes.dead.push(writes.pack.addresses.end..self.room.end);
-        self.freed = writes.count_dead()?;
+        self.stranded_bytes = self.mark.stranded_bytes;
+        self.freed = writes.count_dead(&mut self.stranded_bytes)?;
         self.written_bytes = writes.pack.bytes();
-        let mark = Mark { freed: [&self.mark.freed[..], &self.freed].concat(), ..self.mark.clone() };
+        let freed = [&self.mark.freed[..], &self.freed].concat();
+        let mark = Mark { freed, stranded_bytes: self.stranded_bytes, ..self.mark.clone() };
         writes.set(row::mark(), Some(&mark));
 
         writes.pack.write(storage)?;
@@ -161,7 +166,7 @@ impl Writes<'_> {
     }
 
     /// Returns the blocks that are now wholly dead. Those that are partly dead keep a count in the table.
-    fn count_dead(&mut self) -> Result<Vec<Range<u64>>> {
+    fn count_dead(&mut self, stranded_bytes: &mut u64) -> Result<Vec<Range<u64>>> {
         let (mut freed, mut partly) = (Vec::new(), BTreeMap::<u64, u64>::new());
         for Range { start, end } in merged(std::mem::take(&mut self.dead)) {
             let whole_start = start.next_multiple_of(BLOCK).min(end);
@@ -172,9 +177,13 @@ impl Writes<'_> {
             }
         }
         for (block, bytes) in partly {
+            *stranded_bytes += bytes;
             let bytes = bytes + self.storage.get::<u64>(&row::dead(block))?.unwrap_or(0);
             self.set(row::dead(block), (bytes != BLOCK).then_some(bytes));
-            freed.extend((bytes == BLOCK).then(|| block * BLOCK..(block + 1) * BLOCK));
+            if bytes == BLOCK {
+                freed.push(block * BLOCK..(block + 1) * BLOCK);
+                *stranded_bytes = stranded_bytes.saturating_sub(BLOCK);
+            }
         }
         Ok(merged(freed))
     }

@@ -13,7 +13,7 @@ use crate::storage::Storage;
 
 /// Blocking work for a store. Several may run at once and finish in any order.
 ///
-/// At most five background jobs and two of bulk cells are out at a time. None may hold up a group commit.
+/// At most six background jobs and two of bulk cells are out at a time. None may hold up a group commit.
 pub struct Job {
     pub(crate) storage: Arc<Storage>,
     pub(crate) work: Work,

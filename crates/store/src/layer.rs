@@ -27,6 +27,8 @@ pub(crate) struct Layer {
     pub dead: Dead,
     /// The checkpoint will write no more than this to the heap.
     pub heap_bytes: u64,
+    /// Some change hides cells, if the table has any there. Only the checkpoint finds out whether it has.
+    pub may_free: bool,
 }
 
 /// The changes to one inode. A cell that is written again replaces the last, so a hot file stays small.

@@ -46,6 +46,10 @@ impl Reclaimer {
         self.blocks(self.waiting.len())
     }
 
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.waiting.iter().any(|(_, freed)| !freed.is_empty())
+    }
+
     pub(crate) fn poll_punch(&mut self) -> Option<Punch> {
         if self.punching > 0 {
             return None;

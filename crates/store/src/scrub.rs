@@ -1,7 +1,8 @@
 //! The scrub reads every row and every cell at a gentle pace, to find damage that no client runs into.
 //!
 //! It also finds **stragglers**: small spans that keep a block whose other cells have died. The store
-//! writes those again, close together, so that their blocks can be freed.
+//! writes those again, close together, so that their blocks can be freed. A pass of the scrub can take weeks, so
+//! a store that runs short of room makes a pass of its own that reads only the stragglers: it **repacks**.
 
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ use crate::{Options, read, row};
 const STEP: Duration = Duration::from_millis(100);
 /// Fewer stragglers than this stay, for moving them would only make as many new ones.
 const STRAGGLERS_MIN: usize = 8;
+/// A store repacks only for the sake of one part in this many of its disk.
+const REPACK_SHARE: u64 = 128;
+const REPACK_STEP_BYTES: u64 = 2 << 20;
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -32,7 +36,20 @@ pub(crate) struct Scrubber {
     overtaken: bool,
 }
 
+#[derive(Default)]
+pub(crate) struct Repacker {
+    /// The key of the next row, during a pass.
+    cursor: Option<Vec<u8>>,
+    pub running: bool,
+    overtaken: bool,
+    /// The dead bytes in blocks that also have live cells.
+    pub stranded_bytes: u64,
+    /// The least that those have been since the last pass ended. So much is beside cells that are not worth moving.
+    unmovable_bytes: u64,
+}
+
 pub(crate) struct Step {
+    pub repacks: bool,
     cursor: Vec<u8>,
     budget_bytes: u64,
     stragglers: Vec<(InodeId, Fragment)>,
@@ -50,7 +67,13 @@ impl Scrubber {
             return None;
         }
         (self.running, self.overtaken, self.next) = (true, false, now + STEP);
-        Some(Step { cursor: self.cursor.clone(), budget_bytes, stragglers: Vec::new(), _guard: guard })
+        Some(Step {
+            repacks: false,
+            cursor: self.cursor.clone(),
+            budget_bytes,
+            stragglers: Vec::new(),
+            _guard: guard,
+        })
     }
 
     pub(crate) fn handle_checkpoint(&mut self) {
@@ -68,10 +91,46 @@ impl Scrubber {
     }
 }
 
+impl Repacker {
+    pub(crate) fn new(stranded_bytes: u64) -> Self {
+        Self { stranded_bytes, ..Self::default() }
+    }
+
+    /// Whether a pass is under way, or might free enough of a disk of this size to be worth making.
+    pub(crate) fn has_work(&self, disk_bytes: u64) -> bool {
+        self.cursor.is_some() || self.stranded_bytes - self.unmovable_bytes > disk_bytes / REPACK_SHARE
+    }
+
+    pub(crate) fn begin_step(&mut self, guard: ReadGuard) -> Step {
+        (self.running, self.overtaken) = (true, false);
+        let cursor = self.cursor.get_or_insert(row::all(row::Kind::Span).start).clone();
+        Step { repacks: true, cursor, budget_bytes: REPACK_STEP_BYTES, stragglers: Vec::new(), _guard: guard }
+    }
+
+    pub(crate) fn handle_checkpoint(&mut self, stranded_bytes: u64) {
+        (self.overtaken, self.stranded_bytes) = (true, stranded_bytes);
+        self.unmovable_bytes = self.unmovable_bytes.min(stranded_bytes);
+    }
+
+    /// Returns stragglers that are still as the table has them. A step that a checkpoint overtook is made again.
+    pub(crate) fn handle_step(&mut self, step: Step) -> Vec<(InodeId, Fragment)> {
+        self.running = false;
+        if self.overtaken {
+            return Vec::new();
+        }
+        self.cursor = Some(step.cursor).filter(|cursor| !cursor.is_empty());
+        if self.cursor.is_none() {
+            self.unmovable_bytes = self.stranded_bytes;
+        }
+        step.stragglers
+    }
+}
+
 impl Step {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let (mut spans, mut bytes, mut next) = (Vec::new(), 0, Vec::new());
-        for row in storage.scan(self.cursor.clone()..vec![u8::MAX]) {
+        let end = if self.repacks { row::all(row::Kind::Span).end } else { vec![u8::MAX] };
+        for row in storage.scan(self.cursor.clone()..end) {
             let (key, value) = row?;
             if bytes >= self.budget_bytes {
                 next = key.to_vec();
@@ -80,6 +139,9 @@ impl Step {
             bytes += (key.len() + value.len()) as u64;
             if let Some(inode) = row::span_owner(&key) {
                 let span: Span = storage.decode(&value)?;
+                if self.repacks && !is_straggler(storage, &span)? {
+                    continue;
+                }
                 // However few its cells, a span may cost a read of its own.
                 bytes += span.addresses().map_or(0, |stored| BLOCK.max(stored.end - stored.start));
                 spans.push((inode, span));

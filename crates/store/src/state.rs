@@ -79,6 +79,7 @@ impl State {
         }
         layer.heap_bytes -= cells_before * STRIDE as u64;
         layer.heap_bytes += delta.spans.cells_in_memory * STRIDE as u64;
+        layer.may_free |= delta.below == Below::Cleared || delta.spans.iter().len() > 0 || !dead.is_empty();
         self.restate();
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use sixfold_proto::item::{Key, Page};
 use sixfold_proto::message::Space;
 use sixfold_proto::record::{Extent, Standing};
-use sixfold_proto::{InodeId, Stamp};
+use sixfold_proto::{CELL, InodeId, Stamp};
 
 use self::schedule::Schedule;
 use crate::entry::Logged;
@@ -21,7 +21,7 @@ use crate::log::Log;
 use crate::reclaim::Reclaimer;
 use crate::recover::Recovered;
 use crate::replicas::Replicas;
-use crate::scrub::Scrubber;
+use crate::scrub::{Repacker, Scrubber};
 use crate::storage::Storage;
 use crate::view::View;
 use crate::{Counts, Entry, Options, Position, Read, Replica, TombstoneBatch, read, row};
@@ -49,6 +49,7 @@ pub struct Store {
     heap: Heap,
     reclaimer: Reclaimer,
     scrubber: Scrubber,
+    repacker: Repacker,
     schedule: Schedule,
     ready: VecDeque<Work>,
     /// The disk's room when last measured, less what has been written since.
@@ -92,6 +93,7 @@ impl Store {
             heap: Heap::new(heap_end),
             reclaimer: Reclaimer::default(),
             scrubber: Scrubber::new(mark.scrub_cursor),
+            repacker: Repacker::new(mark.stranded_bytes),
             schedule: Schedule::default(),
             ready: VecDeque::new(),
             stats: Stats::default(),
@@ -111,6 +113,7 @@ impl Store {
     pub fn log(&mut self, inode: InodeId, entry: Entry) -> Result<()> {
         let bulk = entry.spans().into_iter().filter(|span| span.count() >= self.options.bulk_cells);
         let bulk: Vec<_> = bulk.map(|span| self.heap.place(inode, span)).collect();
+        self.schedule.bulk_bytes += bulk.iter().map(|span| span.count() * CELL as u64).sum::<u64>();
         let logged = Logged { serial: self.log.serial + 1, inode, entry: entry.without(&bulk), bulk };
         self.replicas
             .update(inode, |state| state.apply(inode, entry, logged.bulk.clone(), &mut self.active))?;
@@ -203,7 +206,8 @@ impl Store {
 
     /// The room for new data, which leaves out the reserve.
     pub fn space(&self) -> Space {
-        Space { free_bytes: self.unclaimed_bytes().saturating_sub(self.reserve_bytes()), ..self.space }
+        let free_bytes = self.free_bytes();
+        Space { free_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming(), ..self.space }
     }
 
     /// Whether anything at all may be logged: not if the reserve is nearly gone, or checkpoints lag far behind.
@@ -220,6 +224,10 @@ impl Store {
         let layers = [self.frozen.as_deref(), Some(&self.active)];
         let pending = self.replicas.get(inode)?.replica.records_through(at);
         Ok(pending.map(|records| View::new(&self.storage, inode, layers, records)))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.unclaimed_bytes().saturating_sub(self.reserve_bytes())
     }
 
     fn reserve_bytes(&self) -> u64 {

@@ -69,8 +69,8 @@ pub(crate) struct View<'a> {
     pub(crate) wall: WallTime,
     /// The user on whose behalf the present operation runs.
     pub(crate) identity: Identity,
-    /// There is no room for new data.
-    pub(crate) full: bool,
+    /// Why new data is refused, if it is.
+    pub(crate) lack_of_room: Option<Error>,
     /// The `seq` of the newest record that is known to be saved.
     pub(crate) saved: u64,
     pub(crate) cache: &'a mut Cache,
@@ -207,7 +207,7 @@ impl View<'_> {
     }
 
     fn check_room(&self) -> Step<()> {
-        if self.full { Err(Error::Full(self.inode.set()).into()) } else { Ok(()) }
+        self.lack_of_room.clone().map_or(Ok(()), |error| Err(error.into()))
     }
 
     fn item(&mut self, key: &Key) -> Step<Option<Bytes>> {

@@ -149,7 +149,8 @@ impl View<'_> {
         let ctime = if let Life::Alive(attrs) = self.cache.head.life { attrs.ctime } else { WallTime(0) };
         let wall = intents.iter().map(|intent| intent.time).fold(ctime, WallTime::max);
         let (identity, cache) = (self.identity.clone(), &mut self.cache.clone());
-        let mut view = View { wall, identity, cache, draft: None, wants: Vec::new(), ..*self };
+        let mut view =
+            View { wall, identity, cache, draft: None, wants: Vec::new(), lack_of_room: None, ..*self };
         verdicts.iter().for_each(|&(tx, committed)| _ = view.resolve(tx, committed));
         let step = view.look(look, None);
         self.wants.append(&mut view.wants);
@@ -325,7 +326,7 @@ mod tests {
                 now,
                 wall,
                 identity: Default::default(),
-                full: false,
+                lack_of_room: None,
                 saved: 0,
                 cache,
                 draft: None,

@@ -104,7 +104,7 @@ impl Inode {
     pub(super) fn run_batch(&mut self, cx: &mut Context, members: Option<Members>, limit: usize) -> usize {
         let cutoff = self.tenure.as_ref().and_then(|tenure| tenure.cutoff).unwrap_or(u64::MAX);
         let own = self.own_caller();
-        let (inode, full) = (self.id, cx.sessions.is_full(self.id.set()));
+        let (inode, lack_of_room) = (self.id, cx.sessions.lack_of_room(self.id.set()));
         let (earlier, mut riders, since) = match self.deferred.take().map(|deferred| *deferred) {
             Some(Deferred { draft, results, since }) => (Some(draft), results, since),
             None => (None, Vec::new(), cx.now),
@@ -114,7 +114,7 @@ impl Inode {
             inode,
             now: cx.now,
             wall: cx.wall,
-            full,
+            lack_of_room,
             saved: self.pipeline.saved().seq,
             cache,
             draft,

@@ -18,7 +18,9 @@ use crate::query::{Answer, INSPECT_MAX, Inspected};
 /// Checks a reply from a server of `set`.
 pub fn reply(set: SetId, reply: &Reply) -> Checked {
     match reply {
-        Reply::Welcome | Reply::Evicted | Reply::Space(Space { total_bytes: _, free_bytes: _ }) => Ok(()),
+        Reply::Welcome
+        | Reply::Evicted
+        | Reply::Space(Space { total_bytes: _, free_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
         Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _ } => lease(given),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply(about)),

@@ -87,6 +87,11 @@ impl Queue {
         if !self.looks.contains_key(&inode) && core.store.is_unsettled(inode)? {
             core.stats.chore_looks += 1;
             let look = core.inspect(inode)?;
+            if matches!(&look.head.life, Life::Alive(attrs) if attrs.links == 0 && attrs.stripes > 0)
+                && !look.pinned
+            {
+                core.expect_room();
+            }
             self.insert(core, inode, since, look);
         }
         Ok(())

@@ -171,7 +171,8 @@ impl Snapshot {
 impl Drive {
     fn space(&self) -> Space {
         let total_bytes = self.capacity.unwrap_or(1 << 40);
-        Space { total_bytes, free_bytes: total_bytes.saturating_sub(self.contents.file_bytes(|_| true)) }
+        let free_bytes = total_bytes.saturating_sub(self.contents.file_bytes(|_| true));
+        Space { total_bytes, free_bytes, reclaiming: false }
     }
 
     fn sync(&mut self) -> io::Result<()> {

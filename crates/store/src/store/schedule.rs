@@ -25,6 +25,8 @@ pub(super) struct Schedule {
     quiet_since: Instant,
     /// When a tick first saw changes in the active layer.
     changed_since: Option<Instant>,
+    /// The bulk cells that have been logged since the last checkpoint began.
+    pub bulk_bytes: u64,
     /// A checkpoint that waits for its bulk cells to be synced.
     checkpoint: Option<Box<Checkpoint>>,
     compacting: bool,
@@ -39,8 +41,11 @@ pub(super) struct Schedule {
 impl Store {
     /// The next job. All that has been logged by now shares one sync, so call this after a batch.
     pub fn poll_job(&mut self) -> Option<Job> {
+        // Bulk cells take next to no room in the log, and each may leave as many dead until a checkpoint.
         let is_full = self.log.bytes() >= self.options.log_bytes
-            || self.active.deltas.len() >= self.options.changed_inodes;
+            || self.schedule.bulk_bytes > self.free_bytes() / 4
+            || self.active.deltas.len() >= self.options.changed_inodes
+            || self.is_checkpoint_urgent() && !self.repacker.running;
         if is_full {
             self.begin_checkpoint();
         }
@@ -89,7 +94,7 @@ impl Store {
         if now >= self.schedule.retry_at && self.space.free_bytes > self.floor_bytes() {
             self.ready.extend(self.schedule.stalled.drain(..));
         }
-        if self.space().free_bytes == 0 && !std::mem::replace(&mut self.schedule.discarded, true) {
+        if self.free_bytes() == 0 && !std::mem::replace(&mut self.schedule.discarded, true) {
             self.ready.push_back(Work::Discard);
         }
         self.ready
@@ -117,7 +122,32 @@ impl Store {
             schedule.compacting = true;
             return Some(Work::Compact(schedule.uncompacted.take()));
         }
-        self.ready.pop_front().or_else(|| self.reclaimer.poll_punch().map(Work::Punch))
+        (self.ready.pop_front()).or_else(|| self.reclaimer.poll_punch().map(Work::Punch)).or_else(|| {
+            self.is_repack_due().then(|| Work::Scrub(self.repacker.begin_step(self.reclaimer.guard())))
+        })
+    }
+
+    /// Whether work that is under way or due may yet free space. None goes on while a write has found the disk full.
+    pub(super) fn is_reclaiming(&self) -> bool {
+        let may_free = self.active.may_free || self.frozen.as_ref().is_some_and(|layer| layer.may_free);
+        let repacks = self.repacker.running || self.wants_repacking();
+        self.reclaimer.has_backlog() || self.schedule.stalled.is_empty() && (may_free || repacks)
+    }
+
+    /// Repacking begins well before the room runs out, and may use half of the reserve for the cells that it moves.
+    fn wants_repacking(&self) -> bool {
+        self.free_bytes() < self.space.total_bytes / 16
+            && self.unclaimed_bytes() > self.reserve_bytes() / 2
+            && self.repacker.has_work(self.space.total_bytes)
+    }
+
+    /// A checkpoint that finishes during a step wastes the step, so the two take turns.
+    fn is_repack_due(&self) -> bool {
+        self.wants_repacking() && !self.repacker.running && self.frozen.is_none()
+    }
+
+    fn is_checkpoint_urgent(&self) -> bool {
+        self.free_bytes() == 0 && self.active.may_free
     }
 
     fn finish(&mut self, work: Work) -> Result<()> {
@@ -136,15 +166,23 @@ impl Store {
                 self.schedule.uncompacted = self.frozen.take();
                 self.replicas.finish_checkpoint();
                 self.scrubber.handle_checkpoint();
+                self.repacker.handle_checkpoint(checkpoint.stranded_bytes);
                 self.stats.checkpoints += 1;
                 self.stats.table_writes += checkpoint.changed.len() as u64;
                 self.count_heap_bytes(checkpoint.written_bytes);
                 self.reclaimer.handle_checkpoint(checkpoint.freed, checkpoint.mark.heap_end);
             }
             Work::Compact(_) => self.schedule.compacting = false,
-            Work::Punch(_) => self.reclaimer.handle_punched(),
+            Work::Punch(_) => {
+                self.reclaimer.handle_punched();
+                self.measure_space();
+            }
             Work::Scrub(step) => {
-                for (inode, fragment) in self.scrubber.handle_step(step, &self.options) {
+                let stragglers = match step.repacks {
+                    true => self.repacker.handle_step(step),
+                    false => self.scrubber.handle_step(step, &self.options),
+                };
+                for (inode, fragment) in stragglers {
                     self.rewrite(inode, fragment)?;
                 }
             }
@@ -178,7 +216,7 @@ impl Store {
     }
 
     fn is_checkpoint_due(&mut self) -> bool {
-        let (is_short_of_room, now) = (self.space().free_bytes == 0, self.schedule.now);
+        let now = self.schedule.now;
         let schedule = &mut self.schedule;
         if schedule.serial != self.log.serial {
             (schedule.serial, schedule.quiet_since) = (self.log.serial, now);
@@ -187,7 +225,7 @@ impl Store {
             return false;
         }
         let age = now - *schedule.changed_since.get_or_insert(now);
-        is_short_of_room || age >= self.options.age || now - schedule.quiet_since >= self.options.idle
+        age >= self.options.age || now - schedule.quiet_since >= self.options.idle
     }
 
     /// Freezes the active layer, unless the last checkpoint is still running. The log then grows meanwhile.
@@ -205,14 +243,15 @@ impl Store {
             serial: self.log.serial,
             heap_end: room.end,
             freed: self.reclaimer.backlog(),
+            stranded_bytes: self.repacker.stranded_bytes,
             counts: self.replicas.counts,
             queued_tombstones: tombstones.rows.clone(),
             scrub_cursor: self.scrubber.cursor.clone(),
         };
         let changed = self.replicas.begin_checkpoint(layer.deltas.keys().copied());
         self.frozen = Some(layer.clone());
-        self.schedule.changed_since = None;
-        let (freed, written_bytes) = Default::default();
+        (self.schedule.changed_since, self.schedule.bulk_bytes) = (None, 0);
+        let (freed, written_bytes, stranded_bytes) = Default::default();
         self.schedule.checkpoint = Some(Box::new(Checkpoint {
             layer,
             changed,
@@ -222,6 +261,7 @@ impl Store {
             log_kept_bytes,
             freed,
             written_bytes,
+            stranded_bytes,
         }));
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use sixfold_proto::item::{Family, Key};
+use sixfold_proto::message::Space;
 use sixfold_proto::record::{Change, Fragment};
 use sixfold_proto::{CELL, InodeId, Instant};
 use sixfold_store::{Disk, Entry, FileName, Job, MemoryDisk, Options, Patch, Store, StoreError};
@@ -387,4 +388,53 @@ fn a_tombstone_that_goes_to_the_back_of_the_queue_is_not_lost_in_a_crash() {
         let expected: &[InodeId] = if checkpoints { &[OTHER] } else { &[FILE, OTHER] };
         assert_eq!(open(&disk).oldest_tombstones(10).unwrap().inodes, expected);
     }
+}
+
+/// Logs `count` writes to a file on a disk of 32 MiB, as a client would that waits only while the store says that it
+/// is reclaiming. Returns how many were logged.
+fn write_while_there_is_room(count: u64, mut stripes: impl FnMut(u64) -> Range<u64>) -> u64 {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    disk.set_capacity(32 << 20);
+    let options = Options { log_bytes: 1 << 20, log_growth_bytes: 8 << 10, ..Options::default() };
+    let mut store = Store::open(disk, IDENTITY, options).unwrap();
+    for seq in 1..=count {
+        for waited in 0.. {
+            assert!(waited < 1000, "the store says that it is reclaiming, and no room comes");
+            match store.space() {
+                Space { free_bytes: 1.., .. } => break,
+                Space { reclaiming: true, .. } => store.tick(now),
+                _ => return seq - 1,
+            }
+            store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+        }
+        store.log(FILE, Entry::Learn(write(seq, stripes(seq - 1)))).unwrap();
+        if seq % 32 == 0 {
+            now = now + std::time::Duration::from_millis(1);
+            store.tick(now);
+            run_jobs(&mut store);
+        }
+    }
+    count
+}
+
+#[test]
+fn large_overwrites_never_fill_a_disk() {
+    assert_eq!(write_while_there_is_room(2000, |index| index % 64 * 128..(index % 64 + 1) * 128), 2000);
+}
+
+/// The file takes 18 of the 26 MiB that there are for cells, and would take twice that with its stragglers.
+#[test]
+fn small_random_overwrites_never_fill_a_disk() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let stripes = |index: u64| match rng.u64(..144 * 128) {
+        _ if index < 144 => index * 128..(index + 1) * 128,
+        stripe => stripe..stripe + 1,
+    };
+    assert_eq!(write_while_there_is_room(60_000, stripes), 60_000);
+}
+
+#[test]
+fn a_disk_that_live_data_has_filled_says_that_no_room_is_coming() {
+    let written = write_while_there_is_room(1000, |index| index * 128..(index + 1) * 128);
+    assert!((190..230).contains(&written), "{written}");
 }

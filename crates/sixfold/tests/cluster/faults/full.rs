@@ -59,3 +59,21 @@ fn full_disks_give_enospc_and_deleting_makes_room() {
     }
     assert_holds(&cluster, DELETED * PIECES_PER_FILE..end);
 }
+
+/// Each loop writes several times what the disks hold, and keeps a small part of it.
+#[test]
+fn only_live_data_fills_the_disks() {
+    let cluster = cluster_on_small_disks();
+    let (path, piece) = (cluster.path(0, "file"), noise(0, PIECE));
+    let write_file = |file: File, pieces| (0..pieces).for_each(|_| (&file).write_all(&piece).unwrap());
+    write_file(File::create(&path).unwrap(), 32);
+    (0..40).for_each(|_| write_file(File::options().write(true).open(&path).unwrap(), 32));
+    // Two of these files do not fit, so each needs the room of the one before.
+    for _ in 0..2 {
+        write_file(File::create(&path).unwrap(), 240);
+    }
+    for _ in 0..2 {
+        fs::remove_file(&path).unwrap();
+        write_file(File::create(&path).unwrap(), 240);
+    }
+}

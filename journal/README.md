@@ -39,6 +39,8 @@ the commits that they name, and are not rewritten when the code moves on.
 
 | | |
 |---|---|
+| [ids-and-tickets](ids-and-tickets.md) | Request ids, the floor, the fence and lock queues without a wall clock |
+| [false-errors](false-errors.md) | An `EIO` with every server up, and decoding errors that passed for absence |
 | [store-log](store-log.md), [store-heap](store-heap.md), [store-table](store-table.md) | One server's disk |
 | [runtime](runtime.md) | Sockets and threads |
 | [mount](mount.md) | FUSE, and its traps |

@@ -22,7 +22,8 @@ Under `--locking eager` the same transactions run with travelling locks, which s
 renames a second against 2,264, with 40 clients on 22 machines (one run each).
 
 **Aborting needs no marker.** A marker for each aborted transaction would have to be collected some day. The deciding
-inode has a fence instead, a time up to which nothing may commit. A wrong clock costs a retry.
+inode has a fence instead, a time up to which nothing may commit. A wrong clock costs a retry. (That was a mistake, and the fence is
+now [a place in the log](ids-and-tickets.md).)
 
 **A moved file's ctime is outside the transaction.** It is set beside it, and a directory's times move when the intent is
 laid. That spares a stat of a busy directory from waiting for every rename. The cost is that those times can move for a

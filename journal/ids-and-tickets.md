@@ -82,6 +82,12 @@ no ticket either, only whether the waiter is older.
 An honest client is refused too, when it asks again with a ticket that it kept through a failed try. It then loses its place. In 12,000 ordinary seeds, most of them
 storms, that happened 46,862 times in 3,350 runs, and no call broke its time limit.
 
+## Do the checks bite?
+
+We planted six bugs for the new rules, and the seeds caught each within the first 600: tickets from the wall clock, no refusal of old tickets, a server that does not follow its peers' ticket clocks,
+a retry that names a newer record, a commit that is younger than its intents, and an intent that fails on a deleted inode. With tickets from the wall clock, the check of fairness
+fails 17 of the 20 contests that have no false tickets.
+
 ## What is left
 
 - A client with false tickets can delay each of another's turns by 0.1 s, and can still sit on a lock until it counts as deaf.

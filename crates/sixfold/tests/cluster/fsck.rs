@@ -11,20 +11,9 @@ use sixfold_proto::access::Role;
 use sixfold_proto::head::{Commit, Decider, Edit, Intent, Kind};
 use sixfold_proto::item::Entry;
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{ClientId, InodeId, OpId, SetId, WallTime};
+use sixfold_proto::{InodeId, OpId, SetId, WallTime};
 
 use crate::support::{Cluster, Node};
-
-const TX: OpId = OpId { client: ClientId(7), counter: 1 };
-
-fn intent_to_link(decider: InodeId) -> Intent {
-    Intent {
-        tx: TX,
-        deciders: vec![Decider { inode: decider, seen: 0 }],
-        edits: vec![Edit::Link],
-        time: WallTime(0),
-    }
-}
 
 /// Makes halves of transactions, as no honest client would.
 struct Vandal(Connection);
@@ -34,13 +23,27 @@ impl Vandal {
         Self(Connection::open(&cluster.access(Role::Admin), Options::default()).unwrap())
     }
 
+    /// A client may only begin transactions in its own name.
+    fn tx(&self) -> OpId {
+        OpId { client: self.0.client().id(), counter: 1 }
+    }
+
+    fn intend_to_link(&self, inode: InodeId, decider: InodeId) {
+        let deciders = vec![Decider { inode: decider, seen: 0 }];
+        let intent = Intent { tx: self.tx(), deciders, edits: vec![Edit::Link], time: WallTime(0) };
+        self.update(inode, Update::Intend(intent));
+    }
+
     fn update(&self, inode: InodeId, update: Update) {
         let client = self.0.client().clone();
         assert_eq!(self.0.block_on(async move { client.update(inode, update).await }), Ok(Outcome::Done));
     }
 
     fn edit(&self, inode: InodeId, edit: Edit) {
-        self.update(inode, Update::Commit(Commit { tx: TX, others: Vec::new() }, vec![edit], u64::MAX));
+        self.update(
+            inode,
+            Update::Commit(Commit { tx: self.tx(), others: Vec::new() }, vec![edit], u64::MAX),
+        );
     }
 
     fn point(&self, dir: InodeId, name: &'static str, from: Option<InodeId>, to: Option<InodeId>) {
@@ -83,11 +86,11 @@ fn every_planted_fault_is_reported_and_nothing_else() {
     vandal.point(inner, "outer", None, Some(outer));
     vandal.edit(stray, Edit::Parent(home));
     vandal.point(home, "dangling", None, Some(nowhere));
-    vandal.update(intended, Update::Intend(intent_to_link(nowhere)));
+    vandal.intend_to_link(intended, nowhere);
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
     vandal.update(
         leaked,
-        Update::Commit(Commit { tx: TX, others: vec![nowhere] }, vec![Edit::Unlink], u64::MAX),
+        Update::Commit(Commit { tx: vandal.tx(), others: vec![nowhere] }, vec![Edit::Unlink], u64::MAX),
     );
 
     let report = report(&cluster, "--wait 15");
@@ -118,8 +121,7 @@ fn what_is_on_its_way_out_is_waited_for_and_an_open_file_is_no_leak() {
     let [file, _, _] = ["file", "open", "deleted"].map(|name| make(&cluster, name));
     let _open = File::open(cluster.path(0, "open")).unwrap();
     ["open", "deleted"].iter().for_each(|name| fs::remove_file(cluster.path(0, name)).unwrap());
-    let intent = intent_to_link(InodeId::ROOT);
-    Vandal::new(&cluster).update(file, Update::Intend(intent));
+    Vandal::new(&cluster).intend_to_link(file, InodeId::ROOT);
 
     let report = report(&cluster, "");
     assert_eq!((&report["clean"], &report["files"]), (&true.into(), &1.into()), "{report}");

@@ -1,18 +1,21 @@
 //! Opening, reading, writing and closing. Every change is saved before it is answered.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
-use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
 use sixfold_client::{Rights, Write};
 use sixfold_proto::head::Attrs;
 use sixfold_proto::message::Capacity;
 use sixfold_proto::op::{Allocate, SetAttrs};
 use sixfold_proto::{Error, IO_BYTES_MAX, InodeId};
 
+use crate::bounds::Bounds;
 use crate::caller::Caller;
 use crate::failure::Result;
 use crate::mount::Mount;
+use crate::raiser::Answers;
 use crate::{kernel, purpose};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
@@ -27,11 +30,12 @@ pub(crate) struct Opened {
 /// A byte of a file.
 pub(crate) struct Spot {
     pub(crate) inode: InodeId,
+    pub(crate) node: INodeNo,
     pub(crate) offset: u64,
 }
 
 impl Mount {
-    /// The kernel may be asking for a call on an open file, such as `lseek`. Then no `stat` is waiting.
+    /// The kernel names an open file if it is asking for an `lseek`, which goes by its own copy of the size.
     pub(crate) async fn stat(
         self: Arc<Self>,
         inode: InodeId,
@@ -39,20 +43,24 @@ impl Mount {
         thread: u32,
         is_for_open_file: bool,
     ) -> Result<FileAttr> {
-        let mut turn = self.sizes.share_turn(node, inode).await;
+        let began = Instant::now();
+        if is_for_open_file {
+            self.sizes.note_change(node);
+        }
+        let mut turn = self.sizes.share_turn(node).await;
         let mut attrs = self.look(inode, thread).await?;
-        if self.sizes.would_lower(node, attrs.size) {
+        if self.sizes.would_lower(node, attrs.size, began) {
             drop(turn);
             turn = self.sizes.turn_alone(node).await;
             attrs = self.client.stat(inode).await?;
         }
-        let attr = self.note_answer(node, inode, &attrs);
+        let may_be_above = self.with_bounds(node, |bounds| bounds.size_max() > attrs.size) == Some(true);
+        let attr = self.note_answer(node, inode, &attrs, began);
         // A raise makes the kernel drop the answer, and a permission check would then go by an older one.
-        if self.sizes.may_be_below(node, attrs.size)
-            && !is_for_open_file
-            && !purpose::is_permission_check(thread)
-        {
-            self.sizes.raise(node, attrs.size, &self.client).await;
+        if self.sizes.may_be_below(node, attrs.size) && !purpose::is_permission_check(thread) {
+            // If the file has shrunk, only this answer can bring the kernel's size down for the `lseek`.
+            let answers = if is_for_open_file && may_be_above { Answers::Keep } else { Answers::Void };
+            self.sizes.raise(node, attrs.size, answers, &self.client).await;
         }
         drop(turn);
         Ok(attr)
@@ -78,18 +86,25 @@ impl Mount {
     ) -> Result<FileAttr> {
         self.sizes.note_change(node);
         let turns_before = self.sizes.turns_shared(node);
-        let mut attrs = if self.is_refresher(caller) {
-            self.client.stat(inode).await?
+        self.with_bounds(node, |bounds| bounds.note_setting(true));
+        let changed = if self.is_refresher(caller) {
+            self.client.stat(inode).await
         } else {
-            self.act(caller, async |client| client.set_attrs(inode, changes).await).await?
+            self.act(caller, async |client| client.set_attrs(inode, changes).await).await
         };
+        let mut attrs =
+            changed.inspect_err(|_| _ = self.with_bounds(node, |bounds| bounds.note_setting(false)))?;
         let _turn = self.sizes.turn_alone(node).await;
         // A `stat` that has overtaken this answer may yet be shown its size, which must then be as new.
         if self.sizes.turns_shared(node) != turns_before {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
         self.sizes.note_setter(node, caller.thread);
-        Ok(self.note_answer(node, inode, &attrs))
+        self.with_bounds(node, |bounds| {
+            bounds.note_setting(false);
+            bounds.note_exact(attrs.links, attrs.size);
+        });
+        Ok(self.note_answer(node, inode, &attrs, Instant::now()))
     }
 
     pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {
@@ -105,11 +120,33 @@ impl Mount {
         Ok(self.act(caller, async |client| client.check_access(inode, rights_to_open(flags)).await).await?)
     }
 
-    pub(crate) async fn open(self: Arc<Self>, inode: InodeId) -> Result<Opened> {
-        Ok(self.opened(inode))
+    /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's copy of the size, and
+    /// ask nothing first. The kernel may have discarded what this call's lookup told it, so the size is forced up.
+    pub(crate) async fn open(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        flags: OpenFlags,
+    ) -> Result<Opened> {
+        if flags.acc_mode() != OpenAccMode::O_WRONLY {
+            let _turn = self.sizes.share_turn(node).await;
+            let size = match self.client.stat(inode).await {
+                // It has been replaced since the lookup. `ESTALE` would use up the kernel's one retry.
+                Err(Error::Gone(_)) => 0,
+                attrs => attrs?.size,
+            };
+            if self.sizes.may_be_below(node, size) {
+                self.with_bounds(node, |bounds| bounds.note_growth(size));
+                self.sizes.raise(node, size, Answers::Void, &self.client).await;
+            }
+        }
+        Ok(self.opened(inode, node, flags))
     }
 
-    pub(crate) fn opened(&self, inode: InodeId) -> Opened {
+    pub(crate) fn opened(&self, inode: InodeId, node: INodeNo, flags: OpenFlags) -> Opened {
+        if flags.acc_mode() != OpenAccMode::O_RDONLY {
+            self.with_bounds(node, Bounds::open_for_writing);
+        }
         Opened { handle: self.make_handle(inode), flags: kernel::OPEN_FLAGS }
     }
 
@@ -123,7 +160,7 @@ impl Mount {
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
         if data.len() < length as usize {
             // The kernel takes a page's short read for the end of the file.
-            self.sizes.note_end(INodeNo(from.inode.0), from.offset + data.len() as u64);
+            self.sizes.note_end(from.node, from.offset + data.len() as u64);
         }
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
         Ok(data)
@@ -149,6 +186,18 @@ impl Mount {
             return Err(Error::FileLockLost(inode).into());
         }
         self.write(caller, inode, write).await
+    }
+
+    /// Waits for a write or a copy, after which the kernel extends its size from the offset that it had sent.
+    pub(crate) async fn extending(
+        self: Arc<Self>,
+        node: INodeNo,
+        offset: u64,
+        change: impl Future<Output = Result<u32>>,
+    ) -> Result<u32> {
+        let length = change.await?;
+        self.with_bounds(node, |bounds| bounds.note_growth(offset.saturating_add(length.into())));
+        Ok(length)
     }
 
     /// Copies the first of `length` bytes. Left to itself, the kernel would go through its page cache.
@@ -180,6 +229,9 @@ impl Mount {
             keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         };
         self.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
+        self.with_bounds(from.node, |bounds| {
+            bounds.note_growth(if allocate.keep_size { 0 } else { allocate.bytes.end })
+        });
         self.sights.lock().note_answer(from.inode);
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod appends;
 mod attrs;
+mod bounds;
 mod caller;
 mod dispatch;
 mod failure;
@@ -14,6 +15,7 @@ mod files;
 mod kernel;
 mod kernel_copies;
 mod listing;
+mod lookup;
 mod meter;
 mod mount;
 mod mourner;
@@ -109,9 +111,7 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
     })?;
     _ = mount.copies.refresher.set(Refresher::new(mount_point, connection.clone()).map_err(refused)?);
     let device = || session.as_fd().try_clone_to_owned().map_err(refused);
-    if kernel::is_at_least(sizes::LINUX_MIN) {
-        _ = mount.sizes.raiser.set(Raiser::new(device()?.into(), session.notifier(), connection));
-    }
+    _ = mount.sizes.raiser.set(Raiser::new(device()?.into(), session.notifier(), connection));
     let mourner = Mourner::hire(device()?).map_err(MountError::NoShell)?;
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
     Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter, mourner })

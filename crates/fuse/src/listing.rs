@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use fuser::{FileAttr, FopenFlags, INodeNo};
+use fuser::{Errno, FopenFlags, INodeNo};
 use futures::future::join_all;
 use sixfold_proto::InodeId;
 use sixfold_proto::head::Kind;
@@ -23,7 +23,17 @@ const ABOVE: u64 = 2;
 const LINE_BYTES: usize = 152;
 
 impl Mount {
-    pub(crate) async fn open_dir(self: Arc<Self>, dir: InodeId) -> Result<Opened> {
+    /// The kernel answers `ESTALE` by walking the path again, which may then lead to the node that is open.
+    pub(crate) async fn open_dir(
+        self: Arc<Self>,
+        dir: InodeId,
+        node: INodeNo,
+        thread: u32,
+    ) -> Result<Opened> {
+        if !self.nodes.lock().open_directory(node) {
+            self.trails.lock().allow_moves(thread);
+            return Err(Errno::ESTALE.into());
+        }
         Ok(Opened { handle: self.make_handle(dir), flags: FopenFlags::empty() })
     }
 
@@ -45,32 +55,29 @@ impl Mount {
         Ok(lines)
     }
 
-    /// As many entries as fit in `room` bytes, with their attributes. These are fetched all at once,
-    /// and stay in the client's cache for the `stat` calls that usually follow one by one.
-    pub(crate) async fn list_with_attrs(
+    /// As many entries as fit in `room` bytes. Their attributes are fetched all at once, into the client's cache,
+    /// for the `stat` calls that usually follow one by one. The kernel would not keep them, so it gets none.
+    pub(crate) async fn list_and_fetch(
         self: Arc<Self>,
         dir: InodeId,
         after: u64,
         room: usize,
-    ) -> Result<Vec<(Listed, Option<FileAttr>)>> {
+    ) -> Result<Vec<Listed>> {
         let fitting = self.clone().list(dir, after).await?.into_iter().scan(room, |room, line| {
             *room = room.checked_sub(LINE_BYTES + line.name.len().next_multiple_of(8))?;
             Some(line)
         });
-        if self.client.is_in_a_rush(dir) {
-            return Ok(fitting.map(|line| (line, None)).collect());
+        let lines: Vec<_> = fitting.collect();
+        if !self.client.is_in_a_rush(dir) {
+            // A file that cannot be reached, or has just gone, is still listed.
+            join_all(
+                lines
+                    .iter()
+                    .filter(|line| line.position > ABOVE)
+                    .map(|line| self.client.stat(line.entry.inode)),
+            )
+            .await;
         }
-        Ok(join_all(fitting.map(|line| self.with_attrs(line))).await)
-    }
-
-    /// A file that cannot be reached, or has just gone, is still listed. A directory's attributes are
-    /// kept from the kernel, which would make a node of them.
-    async fn with_attrs(&self, line: Listed) -> (Listed, Option<FileAttr>) {
-        let inode = line.entry.inode;
-        let attrs = if line.position > ABOVE { self.client.stat(inode).await.ok() } else { None };
-        match attrs.filter(|_| !inode.is_directory()) {
-            Some(attrs) => (line, Some(self.node_attr(INodeNo(inode.0), inode, attrs).await)),
-            None => (line, None),
-        }
+        Ok(lines)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use fuser::{FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
@@ -11,11 +12,11 @@ use sixfold_proto::InodeId;
 use sixfold_proto::head::Attrs;
 
 use crate::attrs::file_attr;
+use crate::bounds::Bounds;
 use crate::file_locks::FileLocks;
 use crate::kernel_copies::KernelCopies;
 use crate::meter::Meter;
-use crate::names::Place;
-use crate::nodes::Nodes;
+use crate::nodes::{Found, Nodes};
 use crate::paths::Paths;
 use crate::sights::Sights;
 use crate::sizes::Sizes;
@@ -88,29 +89,46 @@ impl Mount {
         self.handles.lock().remove(&id)
     }
 
-    /// Notes what a name leads to, and puts it in the kernel's terms.
-    pub(crate) async fn entry(&self, place: Place, (inode, attrs): (InodeId, Attrs)) -> FileAttr {
-        self.paths.lock().remember(place.dir, &place.name, inode);
-        let node = self.nodes.lock().enter((place.node, place.name), inode);
-        self.node_attr(node, inode, attrs).await
+    /// Notes what a name leads to, and [chooses](Nodes::enter) its node.
+    pub(crate) fn enter(&self, found: &Found) -> (INodeNo, bool) {
+        self.paths.lock().remember(found.place.dir, &found.place.name, found.inode);
+        self.nodes.lock().enter(found)
     }
 
-    /// The attributes with which the kernel is to make or refresh a node.
-    pub(crate) async fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: Attrs) -> FileAttr {
-        let attr = if self.sizes.would_lower(node, attrs.size) {
+    /// The attributes with which the kernel is to make or refresh a node, for a request that `began` then.
+    pub(crate) async fn node_attr(
+        &self,
+        node: INodeNo,
+        inode: InodeId,
+        attrs: Attrs,
+        began: Instant,
+    ) -> FileAttr {
+        let attr = if self.sizes.would_lower(node, attrs.size, began) {
             let _turn = self.sizes.turn_alone(node).await;
-            self.note_answer(node, inode, &self.client.stat(inode).await.unwrap_or(attrs))
+            self.note_answer(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began)
         } else {
-            self.note_answer(node, inode, &attrs)
+            self.note_answer(node, inode, &attrs, began)
         };
         FileAttr { ino: node, ..attr }
     }
 
     /// Every answer with attributes in it passes through here, on its way to the kernel.
-    pub(crate) fn note_answer(&self, node: INodeNo, inode: InodeId, attrs: &Attrs) -> FileAttr {
+    pub(crate) fn note_answer(
+        &self,
+        node: INodeNo,
+        inode: InodeId,
+        attrs: &Attrs,
+        began: Instant,
+    ) -> FileAttr {
         self.sights.lock().note_answer(inode);
         self.sizes.note(node, inode, attrs.size);
+        self.with_bounds(node, |bounds| bounds.note(attrs, began));
         file_attr(inode, attrs)
+    }
+
+    /// Does nothing for a directory.
+    pub(crate) fn with_bounds<T>(&self, node: INodeNo, work: impl FnOnce(&mut Bounds) -> T) -> Option<T> {
+        self.nodes.lock().bounds(node).map(work)
     }
 
     /// The path by which an inode was opened, or else last reached. For the log only.

@@ -1,10 +1,11 @@
-//! Finding, making and removing names.
+//! Making and removing names.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo, OpenFlags, Owner, RenameFlags};
 use sixfold_client::{Client, NewInode, Rename};
-use sixfold_proto::head::Kind;
+use sixfold_proto::head::{Attrs, Kind};
 use sixfold_proto::item::Name;
 use sixfold_proto::op::{SetAttrs, SetTime};
 use sixfold_proto::{Error, InodeId};
@@ -24,37 +25,17 @@ pub(crate) struct Place {
 }
 
 impl Mount {
-    pub(crate) async fn lookup(self: Arc<Self>, place: Place, caller: Caller) -> Result<FileAttr> {
-        let thread = caller.thread;
-        let before = self.trails.lock().before(thread, &place);
-        let answers = self.sights.lock().begin_lookup(thread);
-        // Before the kernel shows these attributes to anyone, it asks for them again.
-        let found @ (inode, _) = self
-            .act(caller, async |client| client.lookup_at_a_glance(place.dir, place.name.clone()).await)
-            .await?;
-        self.trails.lock().note(thread, (place.clone(), inode), before.clone());
-        if let Some((old, _)) = before.filter(|(_, other)| *other == inode && !inode.is_directory())
-            && !self.client.lookup(old.dir, old.name).await.is_ok_and(|(still, _)| still == inode)
-        {
-            let alias = self.nodes.lock().enter_moved_file((place.node, place.name), inode);
-            return Ok(self.node_attr(alias, inode, found.1).await);
-        }
-        if !inode.is_directory() && self.client.is_hot(inode) {
-            self.sights.lock().note(thread, found, &answers);
-        }
-        Ok(self.entry(place, found).await)
-    }
-
     pub(crate) async fn make(
         self: Arc<Self>,
         place: Place,
         new: NewInode,
         caller: Caller,
     ) -> Result<FileAttr> {
+        let began = Instant::now();
         let made = self
             .transact(caller, async |client| client.create(place.dir, place.name.clone(), new.clone()).await)
             .await?;
-        Ok(self.entry(place, made).await)
+        Ok(self.entry(&place, made, began).await)
     }
 
     /// Creates and opens a file that the kernel has just failed to find. Another machine may get there first.
@@ -66,11 +47,12 @@ impl Mount {
         drop_set_id: bool,
         caller: Caller,
     ) -> Result<(FileAttr, Opened)> {
+        let began = Instant::now();
         loop {
             let create =
                 async |client: Client| client.create(place.dir, place.name.clone(), new.clone()).await;
             match self.transact(caller, create).await {
-                Ok(made) => return Ok((self.entry(place, made).await, self.opened(made.0))),
+                Ok(made) => return Ok(self.created(&place, made, flags, began).await),
                 Err(Error::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
             }
@@ -89,29 +71,51 @@ impl Mount {
                     SetAttrs { size: Some(0), mtime: Some(SetTime::Now), drop_set_id, ..SetAttrs::default() };
                 attrs = opener.set_attrs(inode, empty).await?;
             }
-            return Ok((self.entry(place, (inode, attrs)).await, self.opened(inode)));
+            return Ok(self.created(&place, (inode, attrs), flags, began).await);
         }
     }
 
+    async fn created(
+        &self,
+        place: &Place,
+        file: (InodeId, Attrs),
+        flags: OpenFlags,
+        began: Instant,
+    ) -> (FileAttr, Opened) {
+        let attr = self.entry(place, file, began).await;
+        (attr, self.opened(file.0, attr.ino, flags))
+    }
+
+    /// The new name gets the node of the old one.
     pub(crate) async fn link(
         self: Arc<Self>,
         inode: InodeId,
+        node: INodeNo,
         place: Place,
         caller: Caller,
     ) -> Result<FileAttr> {
+        let began = Instant::now();
         let attrs = self
             .transact(caller, async |client| client.link(inode, place.dir, place.name.clone()).await)
             .await?;
-        Ok(self.entry(place, (inode, attrs)).await)
+        self.nodes.lock().enter_again(node);
+        let attr = self.node_attr(node, inode, attrs, began).await;
+        self.with_bounds(node, |bounds| bounds.note_exact(attr.nlink, attr.size));
+        Ok(attr)
     }
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place, caller: Caller) -> Result<()> {
-        self.trails.lock().erase(&place);
-        Ok(self.transact(caller, async |client| client.unlink(place.dir, place.name.clone()).await).await?)
+        let node = self.trails.lock().found_at(caller.thread, &place);
+        self.transact(caller, async |client| client.unlink(place.dir, place.name.clone()).await).await?;
+        node.into_iter().for_each(|node| self.nodes.lock().note_removal(node, &place));
+        Ok(())
     }
 
     pub(crate) async fn rmdir(self: Arc<Self>, place: Place, caller: Caller) -> Result<()> {
-        Ok(self.transact(caller, async |client| client.rmdir(place.dir, place.name.clone()).await).await?)
+        let node = self.trails.lock().found_at(caller.thread, &place);
+        self.transact(caller, async |client| client.rmdir(place.dir, place.name.clone()).await).await?;
+        node.into_iter().for_each(|node| self.nodes.lock().note_removal(node, &place));
+        Ok(())
     }
 
     pub(crate) async fn rename(
@@ -127,12 +131,18 @@ impl Mount {
             _ if flags.is_empty() => Rename::Replace,
             _ => return Err(Errno::EINVAL.into()),
         };
+        let [source, target] = [&from, &to].map(|place| self.trails.lock().found_at(caller.thread, place));
         let rename = async |client: Client| {
             client.rename(from.dir, from.name.clone(), to.dir, to.name.clone(), how).await
         };
         self.transact(caller, rename).await?;
-        self.trails.lock().erase(&from);
-        self.nodes.lock().rename((from.node, from.name), (to.node, to.name), how == Rename::Exchange);
+        let mut nodes = self.nodes.lock();
+        source.into_iter().for_each(|node| nodes.note_rename(node, &from, &to));
+        match target {
+            Some(node) if how == Rename::Exchange => nodes.note_rename(node, &to, &from),
+            Some(node) => nodes.note_removal(node, &to),
+            None => {}
+        }
         Ok(())
     }
 }

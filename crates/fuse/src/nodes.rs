@@ -1,144 +1,312 @@
-//! The numbers by which the kernel knows inodes.
+//! The kernel's inodes, which FUSE calls nodes, and which of them a lookup is answered with.
 //!
-//! A node's number is normally its inode's id. But the kernel keeps a directory in one place only. Told
-//! that it is somewhere else, because another machine has moved it, the kernel *tries* for its rename
-//! lock, and fails the call with `ESTALE` if any rename here holds that, even the call itself.
+//! An inode normally has one node, whose number is its id. The page cache, a FIFO's pipe and the locks on a
+//! directory all belong to the node, so one is what programs need. A lookup gets a second node, an **alias**, only
+//! where the first would make the kernel give a wrong answer:
 //!
-//! So a directory that turns up under a new name gets an **alias**, and the kernel takes it for another
-//! directory. `stat` still shows the true number, provided that the kernel does not keep the attributes
-//! that came with an alias.
+//! - The first is the source of the rename whose target this is, and the kernel would skip the rename (`trails`).
+//! - The kernel's copy of its attributes is wrong in a way that no answer is sure to mend (`bounds`).
+//! - It is a directory that another machine has given a new parent, and the kernel cannot follow. To do so
+//!   the kernel *tries* for its rename lock, and fails the call with `ESTALE` if any thread holds that.
 //!
-//! An alias also keeps the kernel from skipping a rename, as `trails` explains. A file gets one only for that.
+//! Two nodes of one directory are never open at once, for each would grant an exclusive `flock`.
+
+use std::time::Instant;
 
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use sixfold_proto::InodeId;
-use sixfold_proto::item::Name;
+
+use crate::bounds::Bounds;
+use crate::names::Place;
+use crate::trails::{Context, Step};
 
 /// Far above any inode's id.
 const ALIAS_MIN: u64 = 1 << 63;
 
-/// A name in a directory, as the kernel sees it.
-pub(crate) type Dentry = (INodeNo, Name);
-
-/// The directories and aliases that the kernel remembers.
+/// The nodes that the kernel remembers, other than the root.
 #[derive(Default)]
 pub(crate) struct Nodes {
-    nodes: FxHashMap<INodeNo, Node>,
-    dentries: FxHashMap<Dentry, INodeNo>,
+    /// The oldest first.
+    by_inode: FxHashMap<InodeId, Vec<Node>>,
+    aliases: FxHashMap<INodeNo, InodeId>,
     aliases_made: u64,
 }
 
 struct Node {
-    inode: InodeId,
-    dentry: Dentry,
+    number: INodeNo,
     /// How often the kernel has been given the node, less what it has forgotten.
     lookups: u64,
+    /// No lookup gets it again. It lasts for those who have it.
+    is_retired: bool,
+    /// The name under which a hidden thread has it, and may be renaming it.
+    hidden_at: Option<Box<Place>>,
+    shape: Shape,
+}
+
+enum Shape {
+    Directory(Directory),
+    Other(Bounds),
+}
+
+struct Directory {
+    /// Where the kernel last had it for certain.
+    home: Place,
+    /// The kernel has since been asked to move it to another parent, and may have done so.
+    may_have_moved: bool,
+    /// When this machine last renamed it. A lookup that began earlier is no news of where it is.
+    renamed_at: Option<Instant>,
+    opens: u32,
+}
+
+/// A lookup's answer, for which a node is needed.
+pub(crate) struct Found<'a> {
+    pub(crate) place: &'a Place,
+    pub(crate) inode: InodeId,
+    pub(crate) began: Instant,
+    pub(crate) context: &'a Context,
+    /// A node that the kernel wrongly has above the other directory of this rename.
+    pub(crate) false_ancestor: Option<INodeNo>,
 }
 
 impl Nodes {
     pub(crate) fn inode(&self, number: INodeNo) -> InodeId {
-        self.nodes.get(&number).map_or(InodeId(number.0), |node| node.inode)
+        self.aliases.get(&number).copied().unwrap_or(InodeId(number.0))
     }
 
-    /// The number to give the kernel for a name that leads to `inode`.
-    pub(crate) fn enter(&mut self, dentry: Dentry, inode: InodeId) -> INodeNo {
-        let (plain, before) = (INodeNo(inode.0), self.dentries.remove(&dentry));
-        if !inode.is_directory() {
-            return plain;
+    /// Chooses the node for a name and counts the lookup. Also says whether that asks the kernel to move the
+    /// node from another parent, which must then be [confirmed](Self::confirm_move).
+    pub(crate) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
+        let number = self.choose(found).unwrap_or_else(|| self.add(found));
+        let node = self.get_mut(number).expect("it was just chosen or added");
+        node.lookups += 1;
+        if found.context.is_hidden {
+            node.hidden_at = Some(Box::new(found.place.clone()));
         }
-        let number = match (before, self.nodes.get(&plain)) {
-            (Some(number), _) if self.inode(number) == inode => number,
-            (_, Some(elsewhere)) if elsewhere.dentry != dentry => self.new_alias(),
-            _ => plain,
+        let Shape::Directory(dir) = &mut node.shape else { return (number, false) };
+        if dir.was_renamed_since(found.began) {
+            return (number, false);
+        }
+        dir.may_have_moved = dir.needs_move(found.place);
+        if !dir.may_have_moved {
+            dir.home = found.place.clone();
+        }
+        (number, dir.may_have_moved)
+    }
+
+    fn choose(&self, found: &Found) -> Option<INodeNo> {
+        let mut usable = self.of(found.inode).iter().filter(|node| self.is_usable(node, found));
+        let rank = |node: &&Node| node.directory().map(|dir| (dir.opens > 0, dir.home == *found.place));
+        let chosen = if found.inode.is_directory() { usable.max_by_key(rank) } else { usable.next() };
+        chosen.map(|node| node.number)
+    }
+
+    fn is_usable(&self, node: &Node, Found { place, began, context, false_ancestor, .. }: &Found) -> bool {
+        let may_be_source = if context.is_hidden {
+            node.hidden_at.as_deref().is_some_and(|name| name != *place)
+        } else {
+            context.source.as_ref().is_some_and(|source| source.node == node.number)
         };
-        self.count_lookup(number, dentry, inode)
+        // The kernel refuses to move a node beneath itself, with `ELOOP`.
+        let can_move = || context.may_move && self.path_up(place.node).all(|step| step.node != node.number);
+        let fits = |dir: &Directory| dir.was_renamed_since(*began) || !dir.needs_move(place) || can_move();
+        !node.is_retired
+            && !may_be_source
+            && *false_ancestor != Some(node.number)
+            && node.directory().is_none_or(fits)
     }
 
-    /// An alias for a file that the caller has just seen under another name, which it no longer has.
-    pub(crate) fn enter_moved_file(&mut self, dentry: Dentry, inode: InodeId) -> INodeNo {
-        let known = self.dentries.get(&dentry).copied().filter(|&number| self.inode(number) == inode);
-        let number = known.unwrap_or_else(|| self.new_alias());
-        self.count_lookup(number, dentry, inode)
-    }
-
-    /// Follows a rename on this machine, after which the kernel moves its own nodes.
-    pub(crate) fn rename(&mut self, from: Dentry, to: Dentry, exchange: bool) {
-        let (moved, other) = (self.dentries.remove(&from), self.dentries.remove(&to));
-        for (number, dentry) in [(moved, to), (other.filter(|_| exchange), from)] {
-            if let Some(number) = number
-                && let Some(node) = self.remove(number)
-            {
-                self.insert(number, Node { dentry, ..node });
-            }
+    fn add(&mut self, &Found { place, inode, .. }: &Found) -> INodeNo {
+        let nodes = self.by_inode.entry(inode).or_insert_with(|| Vec::with_capacity(1));
+        let mut number = INodeNo(inode.0);
+        if !nodes.is_empty() {
+            self.aliases_made += 1;
+            number = INodeNo(ALIAS_MIN + self.aliases_made);
+            self.aliases.insert(number, inode);
         }
-    }
-
-    pub(crate) fn forget(&mut self, number: INodeNo, lookups: u64) {
-        match self.nodes.get_mut(&number) {
-            Some(node) if node.lookups > lookups => node.lookups -= lookups,
-            _ => _ = self.remove(number),
-        }
-    }
-
-    fn new_alias(&mut self) -> INodeNo {
-        self.aliases_made += 1;
-        INodeNo(ALIAS_MIN + self.aliases_made)
-    }
-
-    fn count_lookup(&mut self, number: INodeNo, dentry: Dentry, inode: InodeId) -> INodeNo {
-        let lookups = self.remove(number).map_or(0, |node| node.lookups) + 1;
-        self.insert(number, Node { inode, dentry, lookups });
+        let shape = if inode.is_directory() {
+            Shape::Directory(Directory {
+                home: place.clone(),
+                may_have_moved: false,
+                renamed_at: None,
+                opens: 0,
+            })
+        } else {
+            Shape::Other(Bounds::default())
+        };
+        nodes.push(Node { number, lookups: 0, is_retired: false, hidden_at: None, shape });
         number
     }
 
-    fn insert(&mut self, number: INodeNo, node: Node) {
-        self.dentries.insert(node.dentry.clone(), number);
-        self.nodes.insert(number, node);
+    /// Counts the lookup that comes with the answer to a `link`.
+    pub(crate) fn enter_again(&mut self, number: INodeNo) {
+        self.get_mut(number).into_iter().for_each(|node| node.lookups += 1);
     }
 
-    fn remove(&mut self, number: INodeNo) -> Option<Node> {
-        let node = self.nodes.remove(&number)?;
-        if self.dentries.get(&node.dentry) == Some(&number) {
-            self.dentries.remove(&node.dentry);
+    /// Returns whether that was the node's last lookup.
+    pub(crate) fn forget(&mut self, number: INodeNo, lookups: u64) -> bool {
+        let inode = self.inode(number);
+        let Some(node) = self.get_mut(number) else { return true };
+        node.lookups = node.lookups.saturating_sub(lookups);
+        if node.lookups > 0 {
+            return false;
         }
-        Some(node)
+        self.aliases.remove(&number);
+        let nodes = self.by_inode.entry(inode).or_default();
+        nodes.retain(|node| node.number != number);
+        if nodes.is_empty() {
+            self.by_inode.remove(&inode);
+        }
+        true
+    }
+
+    pub(crate) fn confirm_move(&mut self, Step { place, node, .. }: Step) {
+        if let Some(dir) = self.directory_mut(node) {
+            (dir.home, dir.may_have_moved) = (place, false);
+        }
+    }
+
+    /// Follows a rename on this machine, after which the kernel moves the node that it had found.
+    pub(crate) fn note_rename(&mut self, number: INodeNo, from: &Place, to: &Place) {
+        let Some(node) = self.get_mut(number) else { return };
+        node.hidden_at.take_if(|name| **name == *from);
+        if let Shape::Directory(dir) = &mut node.shape {
+            (dir.home, dir.may_have_moved, dir.renamed_at) = (to.clone(), false, Some(Instant::now()));
+        }
+    }
+
+    /// Follows the removal or replacement of a name on this machine. The kernel takes a link from the node that
+    /// it had found there, even if another machine has since moved that inode away.
+    pub(crate) fn note_removal(&mut self, number: INodeNo, place: &Place) {
+        let Some(node) = self.get_mut(number) else { return };
+        node.hidden_at.take_if(|name| **name == *place);
+        node.is_retired |= match &mut node.shape {
+            Shape::Directory(_) => true,
+            Shape::Other(bounds) => bounds.note_unlink(),
+        };
+    }
+
+    pub(crate) fn retire(&mut self, number: INodeNo) {
+        self.get_mut(number).into_iter().for_each(|node| node.is_retired = true);
+    }
+
+    /// Counts an open of a directory, unless another of its nodes is open.
+    pub(crate) fn open_directory(&mut self, number: INodeNo) -> bool {
+        let is_open = |node: &Node| node.directory().is_some_and(|dir| dir.opens > 0);
+        let may_open = !self.of(self.inode(number)).iter().any(|node| node.number != number && is_open(node));
+        self.directory_mut(number).into_iter().for_each(|dir| dir.opens += u32::from(may_open));
+        may_open
+    }
+
+    pub(crate) fn close_directory(&mut self, number: INodeNo) {
+        self.directory_mut(number).into_iter().for_each(|dir| dir.opens = dir.opens.saturating_sub(1));
+    }
+
+    /// A directory's node and those above it, as the kernel has them.
+    pub(crate) fn path_up(&self, from: INodeNo) -> impl Iterator<Item = Step> {
+        let step = |node| {
+            let place = self.get(node)?.directory()?.home.clone();
+            Some(Step { place, inode: self.inode(node), node })
+        };
+        // The limit ends a loop, which a move that was never confirmed can leave here.
+        std::iter::successors(step(from), move |below| step(below.place.node)).take(self.by_inode.len())
+    }
+
+    /// The bounds of a node that is not a directory.
+    pub(crate) fn bounds(&mut self, number: INodeNo) -> Option<&mut Bounds> {
+        let Shape::Other(bounds) = &mut self.get_mut(number)?.shape else { return None };
+        Some(bounds)
+    }
+
+    /// The node that an ordinary lookup of a file gets, if it has one.
+    pub(crate) fn current(&self, inode: InodeId) -> Option<INodeNo> {
+        self.of(inode).iter().find(|node| !node.is_retired).map(|node| node.number)
+    }
+
+    fn of(&self, inode: InodeId) -> &[Node] {
+        self.by_inode.get(&inode).map_or(&[], Vec::as_slice)
+    }
+
+    fn get(&self, number: INodeNo) -> Option<&Node> {
+        self.of(self.inode(number)).iter().find(|node| node.number == number)
+    }
+
+    fn get_mut(&mut self, number: INodeNo) -> Option<&mut Node> {
+        self.by_inode.get_mut(&self.inode(number))?.iter_mut().find(|node| node.number == number)
+    }
+
+    fn directory_mut(&mut self, number: INodeNo) -> Option<&mut Directory> {
+        let Shape::Directory(dir) = &mut self.get_mut(number)?.shape else { return None };
+        Some(dir)
+    }
+}
+
+impl Node {
+    fn directory(&self) -> Option<&Directory> {
+        let Shape::Directory(dir) = &self.shape else { return None };
+        Some(dir)
+    }
+}
+
+impl Directory {
+    /// The kernel needs no lock to give a node another name under the same parent.
+    fn needs_move(&self, to: &Place) -> bool {
+        self.may_have_moved || self.home.node != to.node
+    }
+
+    fn was_renamed_since(&self, time: Instant) -> bool {
+        self.renamed_at.is_some_and(|at| at >= time)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use sixfold_proto::SetId;
+
     use super::*;
 
-    const DIR: InodeId = InodeId(101);
-    const PLAIN: INodeNo = INodeNo(DIR.0);
+    fn at(parent: INodeNo, name: &'static str) -> Place {
+        Place { dir: InodeId(parent.0), node: parent, name: name.into() }
+    }
 
-    fn at(parent: u64, name: &'static str) -> Dentry {
-        (INodeNo(parent), name.into())
+    fn enter(nodes: &mut Nodes, place: &Place, inode: InodeId, context: &Context) -> (INodeNo, bool) {
+        nodes.enter(&Found { place, inode, began: Instant::now(), context, false_ancestor: None })
+    }
+
+    fn ordinary() -> Context {
+        Context { may_move: true, ..Context::default() }
     }
 
     #[test]
-    fn only_a_move_by_another_machine_makes_an_alias() {
-        let mut nodes = Nodes::default();
-        assert_eq!(nodes.enter(at(3, "a"), DIR), PLAIN);
-        nodes.rename(at(5, "c"), at(3, "a"), true);
-        assert_eq!(nodes.enter(at(5, "c"), DIR), PLAIN);
+    fn a_hidden_thread_never_gets_one_node_under_two_names() {
+        let (mut nodes, file) = (Nodes::default(), InodeId::new(7, SetId(0), false));
+        let [a, b] = ["a", "b"].map(|name| at(INodeNo::ROOT, name));
+        let hidden = Context { is_hidden: true, ..Context::default() };
+        let first = enter(&mut nodes, &a, file, &hidden);
+        assert_eq!(enter(&mut nodes, &b, file, &ordinary()), first);
+        let second = enter(&mut nodes, &b, file, &hidden);
+        assert_ne!(second, first);
+        assert_eq!([&a, &b].map(|name| enter(&mut nodes, name, file, &hidden)), [first, second]);
+    }
 
-        let alias = nodes.enter(at(5, "b"), DIR);
-        assert_ne!(alias, PLAIN);
-        assert_eq!(nodes.inode(alias), DIR);
-        nodes.rename(at(5, "b"), at(9, "d"), false);
-        assert_eq!(nodes.enter(at(9, "d"), DIR), alias);
+    #[test]
+    fn a_directory_is_never_moved_beneath_itself() {
+        let (mut nodes, [outer, inner]) =
+            (Nodes::default(), [7, 8].map(|id| InodeId::new(id, SetId(0), true)));
+        let (above, _) = enter(&mut nodes, &at(INodeNo::ROOT, "outer"), outer, &ordinary());
+        let (below, _) = enter(&mut nodes, &at(above, "inner"), inner, &ordinary());
+        let (alias, is_moving) = enter(&mut nodes, &at(below, "outer"), outer, &ordinary());
+        assert!(alias != above && !is_moving);
+        assert_eq!(nodes.inode(alias), outer);
     }
 
     #[test]
     fn a_node_lasts_until_the_kernel_has_forgotten_every_lookup() {
-        let mut nodes = Nodes::default();
-        let [_, alias, _] = [3, 5, 5].map(|parent| nodes.enter(at(parent, "a"), DIR));
-        nodes.forget(PLAIN, 1);
-        nodes.forget(alias, 1);
-        assert_eq!(nodes.inode(alias), DIR);
-        nodes.forget(alias, 1);
-        assert!(nodes.nodes.is_empty() && nodes.dentries.is_empty());
+        let (mut nodes, dir) = (Nodes::default(), InodeId::new(7, SetId(0), true));
+        let [plain, alias, again] =
+            [3, 5, 5].map(|parent| enter(&mut nodes, &at(INodeNo(parent), "a"), dir, &Context::default()).0);
+        assert!(plain != alias && alias == again);
+        assert_eq!([plain, alias, alias].map(|node| nodes.forget(node, 1)), [true, false, true]);
+        assert!(nodes.by_inode.is_empty() && nodes.aliases.is_empty());
     }
 }

@@ -52,23 +52,51 @@ pub(crate) fn is_permission_check(thread: u32) -> bool {
     system_call(thread).is_some_and(|line| shows_no_attrs(&line))
 }
 
+/// The flags of the rename that a thread is in, if `/proc` shows them.
+pub(crate) fn rename_flags(thread: u32) -> Option<u32> {
+    let line = system_call(thread)?;
+    let mut words = line.split(' ');
+    match words.next()?.parse().ok()? {
+        libc::SYS_renameat2 => Some(u64::from_str_radix(words.nth(4)?.strip_prefix("0x")?, 16).ok()? as u32),
+        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+        libc::SYS_renameat => Some(0),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => Some(0),
+        _ => None,
+    }
+}
+
 /// Watches a thread that we have answered, to tell when it has finished with the answer.
 #[derive(Default)]
 pub(crate) struct Waking {
     first_ticks: Option<u64>,
 }
 
+/// How far such a thread has got.
+pub(crate) enum Progress {
+    /// It is gone, or asleep other than on a lock or a disk, or has been back in its own code.
+    Finished,
+    /// It has a processor or is waiting for one.
+    Runnable,
+    Unknown,
+}
+
 impl Waking {
-    /// It has if it is gone, or asleep other than on a lock or a disk, or has been back in its own code.
-    pub(crate) fn is_over(&mut self, thread: u32) -> bool {
+    pub(crate) fn progress(&mut self, thread: u32) -> Progress {
         /// The kernel's share-out of a thread's time between its own code and the program's is rough.
         const TICKS_MIN: u64 = 2;
         if !*MAY_LOOK || thread == 0 {
-            return false;
+            return Progress::Unknown;
         }
-        let Ok(line) = fs::read_to_string(format!("/proc/{thread}/stat")) else { return true };
-        let Some((state, ticks)) = state_and_user_ticks(&line) else { return false };
-        !matches!(state, "R" | "D") || ticks >= *self.first_ticks.get_or_insert(ticks) + TICKS_MIN
+        let Ok(line) = fs::read_to_string(format!("/proc/{thread}/stat")) else { return Progress::Finished };
+        match state_and_user_ticks(&line) {
+            Some((_, ticks)) if ticks >= *self.first_ticks.get_or_insert(ticks) + TICKS_MIN => {
+                Progress::Finished
+            }
+            Some(("R", _)) => Progress::Runnable,
+            Some(("D", _)) | None => Progress::Unknown,
+            Some(_) => Progress::Finished,
+        }
     }
 }
 

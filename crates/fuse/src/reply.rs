@@ -100,14 +100,10 @@ reply!(ReplyDirectory, |mut reply, lines: Vec<Listed>| {
     reply.ok()
 });
 
-reply!(ReplyDirectoryPlus, |mut reply, lines: Vec<(Listed, Option<FileAttr>)>| {
-    for (Listed { position, name, entry }, attr) in lines {
-        let name = OsStr::from_bytes(&name);
-        let full = match attr {
-            Some(attr) => reply.add(position, name, &TIMEOUT, &attr, GENERATION),
-            None => reply.add_without_attr(INodeNo(entry.inode.0), position, file_type(entry.kind), name),
-        };
-        if full {
+reply!(ReplyDirectoryPlus, |mut reply, lines: Vec<Listed>| {
+    for Listed { position, name, entry } in lines {
+        let (number, kind) = (INodeNo(entry.inode.0), file_type(entry.kind));
+        if reply.add_without_attr(number, position, kind, OsStr::from_bytes(&name)) {
             break;
         }
     }

@@ -13,6 +13,7 @@ use sixfold_client::{NewInode, Write};
 use sixfold_proto::head::{FileLock, Kind};
 
 use crate::appends::Written;
+use crate::bounds::Bounds;
 use crate::caller::Caller;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::file_locks::{SetLock, WHOLE_FILE};
@@ -53,8 +54,11 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
         self.mount.copies.forget(self.inode(ino), ino, lookups);
-        self.mount.nodes.lock().forget(ino, lookups);
-        self.mount.sizes.forget(ino);
+        // Under the lock, so that no lookup makes the node anew in between.
+        let mut nodes = self.mount.nodes.lock();
+        if nodes.forget(ino, lookups) {
+            self.mount.sizes.forget(ino);
+        }
     }
 
     fn create(
@@ -98,7 +102,7 @@ impl Filesystem for Dispatcher {
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (inode, caller) = (self.inode(ino), Caller::of(request));
-        self.on_new_name("link", self.place(dir, name), reply, |mount, at| mount.link(inode, at, caller));
+        self.on_new_name("link", self.place(dir, name), reply, |mount, at| mount.link(inode, ino, at, caller));
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -120,6 +124,7 @@ impl Filesystem for Dispatcher {
     // Attributes.
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        self.mount.note_check(request.pid(), ino);
         self.on_inode("stat", ino, reply, |mount, inode| {
             let stat = mount.clone().stat(inode, ino, request.pid(), handle.is_some());
             mount.with_current_copy(Caller::of(request), Some(ino), stat)
@@ -169,7 +174,7 @@ impl Filesystem for Dispatcher {
         let caller = Caller::of(request);
         self.on_inode("open", ino, reply, async move |mount, inode| {
             mount.check_open(caller, inode, flags).await?;
-            mount.open(inode).await
+            mount.open(inode, ino, flags).await
         });
     }
 
@@ -177,7 +182,7 @@ impl Filesystem for Dispatcher {
         &self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyData,
     ) {
-        self.on_inode("read", ino, reply, |mount, inode| mount.read(Spot { inode, offset }, length));
+        self.on_inode("read", ino, reply, |mount, inode| mount.read(Spot { inode, node: ino, offset }, length));
     }
 
     fn write(
@@ -192,7 +197,8 @@ impl Filesystem for Dispatcher {
             self.on_inode("write", ino, reply, |mount, inode| mount.write_back(inode, handle, caller, write));
         } else {
             self.on_inode("write", ino, reply, |mount, inode| {
-                mount.write_or_append(Written { inode, node: ino, caller, offset, has_o_append }, write)
+                let written = Written { inode, node: ino, caller, offset, has_o_append };
+                mount.clone().extending(ino, offset, mount.write_or_append(written, write))
             });
         }
     }
@@ -201,9 +207,10 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, _: FileHandle,
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
-        let from = Spot { inode: self.inode(from), offset: from_offset };
+        let from = Spot { inode: self.inode(from), node: from, offset: from_offset };
         self.on_inode("copy", to, reply, |mount, inode| {
-            mount.copy(from, Spot { inode, offset }, length, Caller::of(request))
+            let copy = mount.clone().copy(from, Spot { inode, node: to, offset }, length, Caller::of(request));
+            mount.extending(to, offset, copy)
         });
     }
 
@@ -212,7 +219,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         self.on_inode("fallocate", ino, reply, |mount, inode| {
-            mount.allocate(Spot { inode, offset }, length, mode, Caller::of(request))
+            mount.allocate(Spot { inode, node: ino, offset }, length, mode, Caller::of(request))
         });
     }
 
@@ -234,9 +241,12 @@ impl Filesystem for Dispatcher {
     }
 
     fn release(
-        &self, _: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, _: &Request, ino: INodeNo, handle: FileHandle, flags: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
+        if flags.acc_mode() != OpenAccMode::O_RDONLY {
+            self.mount.with_bounds(ino, Bounds::close_for_writing);
+        }
         self.on_inode("close", ino, reply, |mount, inode| mount.release(inode, handle));
     }
 
@@ -246,7 +256,7 @@ impl Filesystem for Dispatcher {
         let caller = Caller::of(request);
         self.on_inode("opendir", ino, reply, async move |mount, dir| {
             mount.check_open(caller, dir, flags).await?;
-            mount.open_dir(dir).await
+            mount.open_dir(dir, ino, caller.thread).await
         });
     }
 
@@ -256,10 +266,11 @@ impl Filesystem for Dispatcher {
 
     fn readdirplus(&self, _: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectoryPlus) {
         let room = reply.remaining_capacity();
-        self.on_inode("readdir", ino, reply, |mount, dir| mount.list_with_attrs(dir, after, room));
+        self.on_inode("readdir", ino, reply, |mount, dir| mount.list_and_fetch(dir, after, room));
     }
 
     fn releasedir(&self, _: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.mount.nodes.lock().close_directory(ino);
         self.on_inode("closedir", ino, reply, |mount, dir| mount.release(dir, handle));
     }
 

@@ -1,11 +1,12 @@
 //! Keeps the kernel's own idea of a file's size from hiding the true one.
 //!
-//! While a thread is extending a file with `truncate` or `fallocate`, Linux 7.3 shows `stat` the smaller of our
-//! answer and the size that it has. Such a call can begin after we have answered, and before the caller wakes.
-//! Two rules make the smaller one right too:
+//! The kernel discards an answer that has raced with a write, and `lseek`, `sendfile` and others then go by the size
+//! that it had. And while a thread is extending a file with `truncate` or `fallocate`, Linux 7.3 shows `stat` the smaller
+//! of our answer and that size. Such a call can begin after we have answered, and before the caller wakes.
+//! Two rules make the kernel's size large enough:
 //!
-//! 1. If the kernel may have less than a `stat` has found, we **raise** its size before we answer.
-//! 2. An answer may lower it again only to a size that was looked at after that `stat` began.
+//! 1. If the kernel may have less than a `stat`, an `lseek` or an `open` has found, we **raise** its size before we answer.
+//! 2. An answer may lower it again only to a size that was looked at after that call began.
 //!
 //! For the second, answers take **turns**. A `stat` shares one, from before its look until it is answered. An answer
 //! that can lower the size has one alone, and looks again if it must.
@@ -22,17 +23,16 @@ use sixfold_client::Client;
 use sixfold_proto::InodeId;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
-use crate::purpose::Waking;
-use crate::raiser::Raiser;
+use crate::purpose::{Progress, Waking};
+use crate::raiser::{Answers, Raiser};
 
-/// The first version that is not known to show our answer regardless.
-pub(crate) const LINUX_MIN: [u32; 2] = [6, 19];
-/// How long we wait for a thread that should need only microseconds: a setter to wake, or a raise to take effect.
+/// How long we wait for a thread that should need only microseconds: a setter that `/proc` does not show to be waiting
+/// for a processor, or a raise to take effect.
 /// The rest of a raise may be waiting for a page, and that for a setter which needs our turn.
 const PATIENCE: Duration = Duration::from_millis(400);
 const POLL_EVERY: Duration = Duration::from_millis(1);
 
-/// What is known of the kernel's sizes. Without a raiser, which older kernels do not need, nothing is kept.
+/// What is known of the kernel's sizes. The raiser exists once the volume is mounted.
 #[derive(Default)]
 pub(crate) struct Sizes {
     files: Mutex<FxHashMap<INodeNo, Told>>,
@@ -43,8 +43,8 @@ pub(crate) struct Sizes {
 #[derive(Default)]
 struct Told {
     least: u64,
-    /// How many answers have told of less than `least` or `goal`.
-    lowerings: u64,
+    /// When an answer last told of less than `least` or `goal`.
+    lowered_at: Option<Instant>,
     /// The most that any raise is trying for.
     goal: u64,
     /// The thread whose `truncate`, `chmod` or the like was answered last, and when. On waking it sets the kernel's
@@ -64,7 +64,7 @@ pub(crate) enum Turn {
 impl Sizes {
     /// Must come before the kernel is told `size`.
     pub(crate) fn note(&self, node: INodeNo, inode: InodeId, size: u64) {
-        if self.raiser.get().is_some() && !inode.is_directory() {
+        if !inode.is_directory() {
             self.files.lock().entry(node).or_insert_with(|| Told::new(size)).note(size);
         }
     }
@@ -88,8 +88,9 @@ impl Sizes {
         self.files.lock().remove(&node);
     }
 
-    pub(crate) fn would_lower(&self, node: INodeNo, size: u64) -> bool {
-        self.with(node, |told| size < told.least) == Some(true)
+    /// Whether an answer to a request that `began` then could take the kernel below a size that it has had since.
+    pub(crate) fn would_lower(&self, node: INodeNo, size: u64, began: Instant) -> bool {
+        self.with(node, |told| size < told.least || told.lowered_at > Some(began)) == Some(true)
     }
 
     pub(crate) fn may_be_below(&self, node: INodeNo, size: u64) -> bool {
@@ -101,10 +102,8 @@ impl Sizes {
         self.with(node, |told| told.turns_shared)
     }
 
-    pub(crate) async fn share_turn(&self, node: INodeNo, inode: InodeId) -> Option<Turn> {
-        self.raiser.get().filter(|_| !inode.is_directory())?;
-        // If a lookup has crossed with `forget`, the kernel has a size that we know nothing of.
-        let turns = self.files.lock().entry(node).or_default().turns.clone();
+    pub(crate) async fn share_turn(&self, node: INodeNo) -> Option<Turn> {
+        let turns = self.with(node, |told| told.turns.clone())?;
         let turn = Turn::Shared(turns.read_owned().await);
         self.with(node, |told| told.turns_shared += 1);
         Some(turn)
@@ -115,20 +114,28 @@ impl Sizes {
     }
 
     /// Needs a turn, which keeps further setters away.
-    pub(crate) async fn raise(&self, node: INodeNo, size: u64, client: &Client) {
+    pub(crate) async fn raise(&self, node: INodeNo, size: u64, answers: Answers, client: &Client) {
         let Some(raiser) = self.raiser.get() else { return };
         self.outwait_setter(node, client).await;
-        let Some(lowerings) = self.with(node, |told| told.begin_raise(size)) else { return };
-        if let Either::Left(_) = select(pin!(raiser.raise(node, size)), pin!(client.sleep(PATIENCE))).await {
-            self.with(node, |told| told.end_raise(size, lowerings));
+        let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
+        if let Either::Left(_) =
+            select(pin!(raiser.raise(node, size, answers)), pin!(client.sleep(PATIENCE))).await
+        {
+            // Unless it is void, an older answer may yet lower the size again.
+            if answers == Answers::Void {
+                self.with(node, |told| told.end_raise(size, lowered_at));
+            }
         }
     }
 
     async fn outwait_setter(&self, node: INodeNo, client: &Client) {
         let mut waking = Waking::default();
         while let Some((thread, answered_at)) = self.with(node, |told| told.setter).flatten() {
-            if answered_at.elapsed() >= PATIENCE || waking.is_over(thread) {
-                return self.note_change(node);
+            match waking.progress(thread) {
+                Progress::Unknown if answered_at.elapsed() < PATIENCE => {}
+                // It needs nothing of us, so this wait can have no limit.
+                Progress::Runnable => {}
+                Progress::Unknown | Progress::Finished => return self.note_change(node),
             }
             client.sleep(POLL_EVERY).await;
         }
@@ -146,18 +153,18 @@ impl Told {
 
     fn note(&mut self, size: u64) {
         if size < self.least.max(self.goal) {
-            (self.least, self.goal, self.lowerings) = (self.least.min(size), 0, self.lowerings + 1);
+            (self.least, self.goal, self.lowered_at) = (self.least.min(size), 0, Some(Instant::now()));
         }
     }
 
     /// Returns what `end_raise` will need.
-    fn begin_raise(&mut self, size: u64) -> u64 {
+    fn begin_raise(&mut self, size: u64) -> Option<Instant> {
         self.goal = self.goal.max(size);
-        self.lowerings
+        self.lowered_at
     }
 
-    fn end_raise(&mut self, size: u64, lowerings: u64) {
-        if self.lowerings == lowerings {
+    fn end_raise(&mut self, size: u64, lowered_at: Option<Instant>) {
+        if self.lowered_at == lowered_at {
             self.least = self.least.max(size);
         }
     }
@@ -172,17 +179,17 @@ mod tests {
         let mut told = Told::new(10);
         told.note(20);
         assert_eq!(told.least, 10);
-        let lowerings = told.begin_raise(20);
-        told.end_raise(20, lowerings);
+        let lowered_at = told.begin_raise(20);
+        told.end_raise(20, lowered_at);
         assert_eq!(told.least, 20);
     }
 
     #[test]
     fn a_smaller_size_told_during_a_raise_outlasts_it() {
         let mut told = Told::new(10);
-        let lowerings = told.begin_raise(20);
+        let lowered_at = told.begin_raise(20);
         told.note(15);
-        told.end_raise(20, lowerings);
+        told.end_raise(20, lowered_at);
         assert_eq!(told.least, 10);
     }
 }

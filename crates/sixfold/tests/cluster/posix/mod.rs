@@ -6,10 +6,12 @@ mod contents;
 mod directories;
 mod file_locks;
 mod hot;
+mod moves;
 mod outages;
 mod permissions;
 mod programs;
 mod races;
+mod stale_copies;
 mod unlinked;
 mod writes;
 

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use rustls::{AlertDescription, CertificateError};
-use sixfold_proto::wire::{MESSAGE_BYTES_MAX, Malformed, VERSION};
+use sixfold_proto::wire::{Malformed, VERSION};
 
 /// The most lines about callers between two tidyings.
 const COMPLAINTS_MAX: u64 = 10;
@@ -23,8 +23,8 @@ pub(crate) enum Fault {
     Tls(rustls::Error),
     #[error("{0}")]
     Refused(String),
-    #[error("a message claims {0} bytes, and the limit is {MESSAGE_BYTES_MAX}")]
-    Oversized(usize),
+    #[error("a message claims {length} bytes, and the limit is {limit}")]
+    Oversized { length: usize, limit: usize },
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error("the peer has left too many bytes unread")]

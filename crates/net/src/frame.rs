@@ -52,14 +52,31 @@ impl Inbox {
         Ok(Some(packet))
     }
 
+    /// Like [`pop`](Self::pop), from a caller that may send `bytes_max` in one packet.
+    pub(crate) fn pop_bounded<T: DeserializeOwned>(&mut self, bytes_max: usize) -> Result<Option<T>, Fault> {
+        let Some(encoding) = self.next_frame_within(bytes_max)? else { return Ok(None) };
+        let packet = wire::decode_bounded(encoding)?;
+        self.start += LENGTH_BYTES + encoding.len();
+        Ok(Some(packet))
+    }
+
     /// The next packet's encoding, if all of it is here.
     pub(crate) fn next_frame(&self) -> Result<Option<&[u8]>, Fault> {
+        self.next_frame_within(MESSAGE_BYTES_MAX)
+    }
+
+    fn next_frame_within(&self, limit: usize) -> Result<Option<&[u8]>, Fault> {
         let Some((length, rest)) = self.buffer[self.start..].split_first_chunk() else { return Ok(None) };
         let length = u32::from_le_bytes(*length) as usize;
-        if length > MESSAGE_BYTES_MAX {
-            return Err(Fault::Oversized(length));
+        if length > limit {
+            return Err(Fault::Oversized { length, limit });
         }
         Ok(rest.get(..length))
+    }
+
+    /// The bytes that wait for the rest of their packet.
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        self.buffer.len() - self.start
     }
 
     /// Whether it has lately held a large message.
@@ -178,7 +195,7 @@ mod tests {
     #[test]
     fn each_violation_is_named() {
         let violation = |bytes: &[u8]| decoded(&mut Inbox::default(), bytes).unwrap_err();
-        assert!(matches!(violation(&[255; 4]), Fault::Oversized(_)));
+        assert!(matches!(violation(&[255; 4]), Fault::Oversized { .. }));
         assert!(matches!(violation(&[1, 0, 0, 0, 9]), Fault::Malformed(_)));
     }
 }

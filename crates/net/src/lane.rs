@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use sixfold_proto::machine::{Action, Event, LinkId};
 
 use crate::channel::Channel;
+use crate::fault::Fault;
 use crate::links::{Link, Links};
+use crate::quota::Share;
 use crate::{Access, Volume};
 
 const WAKER: Token = Token(usize::MAX);
@@ -26,7 +28,7 @@ const LITTLE_MAIL: usize = 2;
 pub(crate) enum Mail {
     Act(Action),
     /// A client that has just come through the door.
-    Admit(Box<Channel>, SocketAddr),
+    Admit(Box<Channel>, SocketAddr, Result<Share, Fault>),
     /// A link from another lane.
     TakeIn(LinkId, Box<Link>),
     Adopt(Volume),
@@ -137,7 +139,7 @@ impl Lane {
                 Mail::Act(action) => {
                     links.act(action, |_, _, _| Err(io::Error::other("a lane only answers")))
                 }
-                Mail::Admit(channel, address) => links.admit(*channel, address),
+                Mail::Admit(channel, address, share) => links.admit(*channel, address, share),
                 Mail::TakeIn(id, link) => links.take_in(id, *link),
                 Mail::Adopt(volume) => links.adopt(volume),
                 Mail::Tidy => links.tidy(),

@@ -18,6 +18,7 @@ mod lanes;
 mod links;
 mod pipe;
 mod pool;
+mod quota;
 mod runtime;
 mod service;
 mod system;

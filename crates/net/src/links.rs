@@ -27,6 +27,7 @@ use crate::channel::{Channel, TURN_BYTES};
 use crate::fault::{Complaints, Fault};
 use crate::frame::Packet;
 use crate::pipe::Pipe;
+use crate::quota::Share;
 use crate::{Access, Volume};
 
 /// A caller that sends no message for this many tidyings is dropped. The machine never knew of it.
@@ -181,10 +182,15 @@ impl Links {
     }
 
     /// Takes in a caller that has come through the door.
-    pub(crate) fn admit(&mut self, channel: Channel, address: SocketAddr) {
+    pub(crate) fn admit(&mut self, channel: Channel, address: SocketAddr, share: Result<Share, Fault>) {
         let Role::Server(own) = self.access.badge().role else { return };
         let id = self.add(Peer::Client(address, Validator::new(channel.peer, own.set())), Some(0));
         self.attach(id, Ok(channel));
+        match share {
+            Ok(share) if let Some(link) = self.links.get_mut(&id) => link.pipe.share = Some(share),
+            Ok(_) => {}
+            Err(fault) => self.fail(id, &fault),
+        }
     }
 
     /// Gives a link the outcome of its handshake, unless it has been dropped meanwhile.

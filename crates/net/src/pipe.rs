@@ -11,14 +11,15 @@ use mio::{Interest, Registry, Token};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sixfold_proto::access::Badge;
-use sixfold_proto::wire::MESSAGE_BYTES_MAX;
+use sixfold_proto::access::{Badge, Role};
+use sixfold_proto::wire::{MESSAGE_BYTES_MAX, READ_ONLY_BYTES_MAX};
 use socket2::SockRef;
 
 use crate::channel::Channel;
 use crate::fault::Fault;
 use crate::frame::{Outbox, Packet};
 use crate::intake::Intake;
+use crate::quota::Share;
 use crate::system::is_resending;
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
@@ -37,6 +38,10 @@ pub(crate) struct Pipe {
     ending: bool,
     /// Why a write failed. Reading goes on to the end first: the peer may have said why it left.
     write_error: Option<io::Error>,
+    /// A packet has been left out, for want of room.
+    has_overflowed: bool,
+    /// Its part in its credential's quota, if a client has called.
+    pub(crate) share: Option<Share>,
 }
 
 impl Pipe {
@@ -103,15 +108,29 @@ impl Pipe {
             Err(Fault::Io(error)) if error.kind() == ErrorKind::WouldBlock => false,
             Err(fault) => return Err(self.write_error.take().map_or(fault, Fault::Io)),
         };
-        while let Some(packet) = intake.inbox.pop()? {
-            deliver(intake.channel.peer, packet)?;
+        let peer = intake.channel.peer;
+        let bytes_max = if peer.role == Role::ReadOnly { READ_ONLY_BYTES_MAX } else { MESSAGE_BYTES_MAX };
+        let is_caller = self.share.is_some();
+        while let Some(packet) =
+            if is_caller { intake.inbox.pop_bounded(bytes_max) } else { intake.inbox.pop() }?
+        {
+            deliver(peer, packet)?;
+        }
+        if let Some(share) = &mut self.share {
+            share.set_received(intake.inbox.waiting_bytes())?;
         }
         Ok(more)
     }
 
     /// Queues a packet for the next [`flush`](Self::flush).
+    ///
+    /// A few small requests can ask for gigabytes, so a batch that has passed the limit is not queued to its
+    /// end. What was left out is never missed, because the next flush ends the connection.
     pub(crate) fn push(&mut self, packet: &Packet<impl Serialize>) {
-        self.outbox.push(packet);
+        self.has_overflowed |= self.outbox.unsent_bytes() > 2 * UNSENT_BYTES_MAX;
+        if !self.has_overflowed {
+            self.outbox.push(packet);
+        }
     }
 
     /// Sends all that the socket will take.
@@ -128,7 +147,10 @@ impl Pipe {
                 }
             }
         }
-        if self.outbox.unsent_bytes() > UNSENT_BYTES_MAX { Err(Fault::Backlog) } else { Ok(()) }
+        if self.has_overflowed || self.outbox.unsent_bytes() > UNSENT_BYTES_MAX {
+            return Err(Fault::Backlog);
+        }
+        self.share.as_mut().map_or(Ok(()), |share| share.set_unsent(self.outbox.unsent_bytes()))
     }
 
     pub(crate) fn is_flushed(&self) -> bool {

@@ -16,7 +16,7 @@ use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{InodeReply, Reply, Request};
 use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, Clock, Instant, ServerId};
-use sixfold_server::{Config, Done, Job, Server, Stats};
+use sixfold_server::{Config, Done, Job, Limits, Server, Stats};
 use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
@@ -67,6 +67,7 @@ pub fn serve(
         let mut config = Config {
             client: client_config(access, &format!("server {server}")),
             boot: BootId(random() as u32),
+            limits: Limits::default(),
         };
         config.client.host = Some(server);
         tracing::info!(%server, volume = %volume.id(), boot = %config.boot, "serving");

@@ -9,6 +9,17 @@ use crate::{ClientId, CredentialId, ServerId, VolumeId};
 /// The bits of a client's id that are its credential's. The rest are random.
 const CREDENTIAL_BITS: u64 = !0 << 48;
 
+/// The bits of a credential's id that the ids of its clients begin with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CredentialPrefix(u64);
+
+impl ClientId {
+    /// The credential that this client came with.
+    pub fn credential(self) -> CredentialPrefix {
+        CredentialPrefix(self.0 & CREDENTIAL_BITS)
+    }
+}
+
 /// What a credential allows. Each role may ask for all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {

@@ -59,7 +59,7 @@ pub enum Answer {
     Buckets(Vec<u16>),
     /// To [`Query::Inventory`].
     Inventory(Vec<(InodeId, Standing)>),
-    /// To [`Query::Inspect`], in the order asked.
+    /// To [`Query::Inspect`], in the order asked. If the heads are large, it has only the first few.
     Inspected(Vec<Inspected>),
     /// To [`Query::Copy`]: the version that was read, and the data.
     Copied(Stamp, Data),

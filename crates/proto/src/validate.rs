@@ -23,8 +23,8 @@ mod request;
 
 use std::ops::Range;
 
-pub use self::op::own_op;
-pub use self::reply::reply;
+pub use self::op::{commit, own_op};
+pub use self::reply::{outcome, reply};
 pub use self::request::{Validator, Verdict};
 use crate::access::Role;
 use crate::{ClientId, Error, FILE_BYTES_MAX, InodeId, STRIPE, SetId};

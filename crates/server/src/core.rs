@@ -17,6 +17,7 @@ use crate::jobs::Job;
 use crate::locks::Queue;
 use crate::parked::Parked;
 use crate::queries::HeldAnswer;
+use crate::quota::{Accounts, Limits, Resource};
 use crate::reads::Asker;
 use crate::records::Unsynced;
 use crate::sessions::Sessions;
@@ -41,12 +42,16 @@ pub(crate) struct Core {
     pub(crate) ticket_clock: (Ticket, Instant),
     pub(crate) store: Store,
     pub(crate) sessions: Sessions,
+    pub(crate) limits: Limits,
+    pub(crate) accounts: Accounts,
     pub(crate) locks: FxHashMap<InodeId, Queue>,
     /// Inodes whose locks have waiters.
     pub(crate) contended: BTreeSet<InodeId>,
     /// Inodes whose locks are to be looked at in the next run.
     pub(crate) touched: BTreeSet<InodeId>,
     pub(crate) parked: BTreeMap<InodeId, Parked>,
+    /// How many bytes have been left parked since they were last brought within their limit.
+    pub(crate) newly_parked_bytes: usize,
     pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
     pub(crate) gathering: Gathering,
     pub(crate) held_answers: Vec<HeldAnswer>,
@@ -56,8 +61,6 @@ pub(crate) struct Core {
     pub(crate) room_expected_by: Instant,
     pub(crate) backlog: Backlog,
     pub(crate) jobs: VecDeque<Job>,
-    /// How many of those, or of the jobs that are out, are reads.
-    pub(crate) reads_waiting: usize,
     /// How long syncs and reads take, with their time in any queue.
     pub(crate) disk_time: Peak,
     /// When each sync that writers wait for began, oldest first.
@@ -82,10 +85,13 @@ impl Core {
             ticket_clock: (Ticket(0), now),
             store,
             sessions: Sessions::default(),
+            limits: config.limits,
+            accounts: Accounts::default(),
             locks: FxHashMap::default(),
             contended: BTreeSet::new(),
             touched: BTreeSet::new(),
             parked: BTreeMap::new(),
+            newly_parked_bytes: 0,
             unsynced: FxHashMap::default(),
             gathering: Gathering::default(),
             held_answers: Vec::new(),
@@ -93,7 +99,6 @@ impl Core {
             room_expected_by: now,
             backlog: Backlog::default(),
             jobs: VecDeque::new(),
-            reads_waiting: 0,
             disk_time: Peak::default(),
             syncs: Vec::new(),
             actions: Vec::new(),
@@ -106,9 +111,16 @@ impl Core {
         match request {
             Request::Hello(hello) => self.handle_hello(link, hello),
             Request::Ping(lease) => self.handle_ping(link, lease),
+            // What was sent behind the request that ended a session needs no line of log each.
+            _ if self.sessions.has_ended(link) => {}
             _ if !self.sessions.is_open(link) => self.reject(link, "the session is not open".into()),
             Request::Goodbye => self.handle_goodbye(link),
-            Request::Pin { add, remove } => self.sessions.pin(link, add, remove),
+            Request::Pin { add, remove } => {
+                let credential = self.credential(link);
+                if self.charge(link, credential, Resource::Pins, add.len()) {
+                    self.sessions.pin(link, add, remove);
+                }
+            }
             Request::HeldFileLocks(held) => self.sessions.hold_file_locks(link, held),
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
@@ -118,7 +130,12 @@ impl Core {
 
     fn handle_inode_request(&mut self, link: LinkId, inode: InodeId, request: InodeRequest) -> Result<()> {
         match request {
-            InodeRequest::Lock(lock) => self.handle_lock(link, inode, lock),
+            InodeRequest::Lock(lock) => {
+                let credential = self.credential(link);
+                if self.charge(link, credential, Resource::Locks, 1) {
+                    self.handle_lock(link, inode, lock);
+                }
+            }
             InodeRequest::Yield(grant) => self.handle_yield(link, inode, grant),
             InodeRequest::Release { confirm } => {
                 self.release(link, inode);
@@ -126,11 +143,11 @@ impl Core {
                     self.reply_about(link, inode, InodeReply::Released);
                 }
             }
-            InodeRequest::Prepare { grant, epoch } => self.handle_prepare(inode, grant, epoch)?,
-            InodeRequest::Append { record, saved } => self.handle_append(inode, record, saved)?,
+            InodeRequest::Prepare { grant, epoch } => self.handle_prepare(link, inode, grant, epoch)?,
+            InodeRequest::Append { record, saved } => self.handle_append(link, inode, record, saved)?,
             InodeRequest::Relay(_) => self.reject(link, "a server's own clients do not relay".into()),
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
-            InodeRequest::CatchUp => self.backlog.want(inode, true),
+            InodeRequest::CatchUp => self.backlog.want_if_room(inode, true, self.limits.wanted_repairs),
             InodeRequest::Fetch { serial, at, want } => {
                 self.read(link, Asker::Fetch { inode, serial }, inode, at, want)?
             }
@@ -166,6 +183,7 @@ impl Core {
             self.backlog.note_damage(inode, stripes);
         }
         actions.append(&mut self.actions);
+        self.accounts.values_mut().for_each(|account| account.answer_bytes = 0);
         let is_gathering = self.now < self.gathering.until && self.store.positions().next().is_some();
         Ok(if is_gathering { self.gathering.until.min(self.next_tick()) } else { self.next_tick() })
     }

@@ -1,6 +1,7 @@
 //! Work that blocks on the disk. The server hands it out, and whoever drives the server runs it.
 
 use sixfold_proto::Instant;
+use sixfold_proto::access::CredentialPrefix;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::Data;
 use sixfold_store::Read;
@@ -10,6 +11,9 @@ use crate::reads::Asker;
 
 const LARGE_READ_CELLS: u64 = 64;
 
+/// Where a read is to be sent, and whose quota it counts against even if that session has ended.
+type Reader = (LinkId, CredentialPrefix);
+
 /// Disk work, to be done on any thread.
 pub struct Job(Work);
 
@@ -17,7 +21,7 @@ enum Work {
     /// A group commit comes with the time at which it began.
     Store(sixfold_store::Job, Option<Instant>),
     /// A read comes with the time at which it was asked for.
-    Read(LinkId, Asker, Read, Instant),
+    Read(Reader, Asker, Read, Instant),
 }
 
 /// A job that has run.
@@ -25,20 +29,20 @@ pub struct Done(Finished);
 
 enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
-    Read(LinkId, Asker, Data, Instant),
+    Read(Reader, Asker, Data, Instant),
 }
 
 impl Job {
-    pub(crate) fn read(link: LinkId, asker: Asker, read: Read, now: Instant) -> Self {
-        Self(Work::Read(link, asker, read, now))
+    pub(crate) fn read(reader: Reader, asker: Asker, read: Read, now: Instant) -> Self {
+        Self(Work::Read(reader, asker, read, now))
     }
 
     /// Does the work. It blocks.
     pub fn run(self) -> Done {
         Done(match self.0 {
             Work::Store(job, began) => Finished::Store(job.run(), began),
-            Work::Read(link, asker, read, asked_at) => {
-                Finished::Read(link, asker, Data::Cells(read.load()), asked_at)
+            Work::Read(reader, asker, read, asked_at) => {
+                Finished::Read(reader, asker, Data::Cells(read.load()), asked_at)
             }
         })
     }
@@ -76,8 +80,8 @@ impl Core {
                 }
                 self.store.handle_done(done)?;
             }
-            Finished::Read(link, asker, data, asked_at) => {
-                self.reads_waiting -= 1;
+            Finished::Read((link, credential), asker, data, asked_at) => {
+                self.accounts.entry(credential).or_default().reads -= 1;
                 self.disk_time.note(self.now - asked_at, self.now);
                 self.send_data(link, asker, Some(data));
             }

@@ -17,6 +17,7 @@ mod locks;
 mod operator;
 mod parked;
 mod queries;
+mod quota;
 mod reads;
 mod records;
 mod room;
@@ -38,6 +39,7 @@ pub use crate::combiner::Combiner;
 use crate::core::Core;
 use crate::heal::Healer;
 pub use crate::jobs::{Done, Job};
+pub use crate::quota::{Footprint, Limits};
 
 /// A server's settings.
 #[derive(Clone, Debug)]
@@ -46,6 +48,8 @@ pub struct Config {
     pub client: sixfold_client::Config,
     /// Must be random, and new at every start.
     pub boot: BootId,
+    /// How much it keeps for its peers.
+    pub limits: Limits,
 }
 
 /// Counts since the server started.
@@ -120,7 +124,12 @@ impl Server {
             )
         });
         let core = Core::new(&config, store, clock);
-        let combiner = Combiner::new(combiner_client.clone(), core.id.set(), core.sessions.guests.clone());
+        let combiner = Combiner::new(
+            combiner_client.clone(),
+            core.id.set(),
+            core.sessions.guests.clone(),
+            config.limits,
+        );
         let core = Arc::new(Mutex::new(core));
         let healer = Healer::start(core.clone(), healer_client.clone());
         (Self { core, healer_client, combiner_client, healer, failure: None }, combiner)
@@ -159,6 +168,11 @@ impl Server {
     /// How it is, as it would tell an operator.
     pub fn health(&self) -> Health {
         self.core.lock().health()
+    }
+
+    /// What it keeps for its peers.
+    pub fn footprint(&self) -> Footprint {
+        self.core.lock().footprint()
     }
 
     fn try_core<T>(&mut self, work: impl FnOnce(&mut Core) -> Result<T, StoreError>) -> Option<T> {

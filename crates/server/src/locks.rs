@@ -94,6 +94,11 @@ impl Queue {
         }
     }
 
+    /// How many sessions hold it or wait for it.
+    pub(crate) fn count(&self) -> usize {
+        self.holders.len() + self.waiters.len()
+    }
+
     fn note_grant(&mut self, mode: Mode, now: Instant) {
         let goes_on = mode == Mode::Shared && now - self.granted_at < COOL_AFTER;
         (self.rush, self.granted_at) = (if goes_on { self.rush.saturating_add(1) } else { 0 }, now);

@@ -10,6 +10,7 @@ use sixfold_proto::message::Reply;
 use sixfold_proto::query::Answer;
 
 use crate::core::Core;
+use crate::queries::as_many_as_fit;
 use crate::sessions::Session;
 
 impl Core {
@@ -23,7 +24,7 @@ impl Core {
             flushes: self.stats.flushes.clone(),
             waiters: waits.len() as u64,
             longest_wait: waits.into_iter().max().unwrap_or_default(),
-            callers: self.sessions.all().map(|session| self.caller(session)).collect(),
+            callers: as_many_as_fit(self.sessions.all().map(|session| self.caller(session))),
         }
     }
 
@@ -49,6 +50,9 @@ impl Core {
     pub(crate) fn handle_evict(&mut self, client: ClientId) -> Answer {
         // A server without its own clients could neither heal nor combine.
         if self.sessions.all().any(|session| session.hello.client == client && session.hello.host.is_some()) {
+            return Answer::Unable;
+        }
+        if self.sessions.evicted.len() >= self.limits.evictions && !self.sessions.evicted.contains(&client) {
             return Answer::Unable;
         }
         if self.sessions.evicted.insert(client) {

@@ -7,8 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use sixfold_proto::record::{Record, Spare};
-use sixfold_proto::{CELL, Instant, STRIPE, Stamp};
+use sixfold_proto::record::{Change, Record};
+use sixfold_proto::{Instant, Stamp, wire};
+
+/// Roughly what an entry takes in the maps.
+const INODE_BYTES: usize = 512;
+const STAMP_BYTES: usize = 64;
+const PART_BYTES: usize = 256;
 
 pub(crate) struct Parked {
     records: BTreeMap<Stamp, Arc<Record>>,
@@ -16,12 +21,17 @@ pub(crate) struct Parked {
     saved: BTreeSet<Stamp>,
     /// When the server last moved on, or else when the first of these arrived.
     pub(crate) since: Instant,
-    pub(crate) bytes: usize,
+    record_bytes: usize,
 }
 
 impl Parked {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { records: BTreeMap::new(), saved: BTreeSet::new(), since: now, bytes: 0 }
+        Self { records: BTreeMap::new(), saved: BTreeSet::new(), since: now, record_bytes: 0 }
+    }
+
+    /// Roughly the memory that it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        INODE_BYTES + self.record_bytes + self.saved.len() * STAMP_BYTES
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -32,8 +42,8 @@ impl Parked {
         if record.is_barrier() || self.saved.contains(&record.stamp) {
             self.note_saved(record.prev);
         }
-        self.bytes += weight(&record);
-        self.bytes -= self.records.insert(record.stamp, record).map_or(0, |twin| weight(&twin));
+        self.record_bytes += weight(&record);
+        self.record_bytes -= self.records.insert(record.stamp, record).map_or(0, |twin| weight(&twin));
     }
 
     /// Whatever a saved record builds on is saved too.
@@ -61,7 +71,7 @@ impl Parked {
     }
 
     pub(crate) fn remove(&mut self, stamp: Stamp) {
-        self.bytes -= self.records.remove(&stamp).map_or(0, |record| weight(&record));
+        self.record_bytes -= self.records.remove(&stamp).map_or(0, |record| weight(&record));
     }
 
     /// Drops what a server that has reached `stamp` has no more use for.
@@ -75,14 +85,15 @@ impl Parked {
         }
     }
 
-    /// Drops the oldest records until no more than `bytes` are left.
+    /// Drops the oldest records, and then the oldest stamps, until no more than `bytes` are left.
     pub(crate) fn shrink_to(&mut self, bytes: usize) {
-        while self.bytes > bytes
+        while self.bytes() > bytes
             && let Some((&oldest, _)) = self.records.first_key_value()
         {
             self.remove(oldest);
             self.saved = self.saved.split_off(&oldest.min(self.saved.last().copied().unwrap_or_default()));
         }
+        while self.bytes() > bytes && self.saved.pop_first().is_some() {}
     }
 
     /// Records that, applied in order, take a copy from the version `from` to the saved version `to`.
@@ -97,13 +108,9 @@ impl Parked {
     }
 }
 
-fn weight(record: &Record) -> usize {
-    let spare = match &record.spare {
-        Spare::None => 0,
-        Spare::Neighbour(cells) => cells.count() * CELL,
-        Spare::Whole(stripes) => stripes.count() * STRIPE,
-    };
-    let items: usize =
-        record.change.items.values().map(|value| 64 + value.as_ref().map_or(0, |value| value.len())).sum();
-    size_of::<Record>() + record.change.runs.count() * CELL + spare + items
+/// Roughly the memory that a record takes.
+pub(crate) fn weight(record: &Record) -> usize {
+    let Change { head, items, holes, runs } = &record.change;
+    let parts = items.len() + holes.len() + runs.spans().count() + head.intents.len() + head.commits.len();
+    size_of::<Record>() + wire::size(record) + (parts + head.file_locks.len()) * PART_BYTES
 }

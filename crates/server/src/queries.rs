@@ -4,12 +4,14 @@
 //! four or five and throw its own away. It is worked out at once, and then held back until all that it
 //! shows has been synced. So an inode that is written without a pause delays it by one sync or two.
 
+use serde::Serialize;
 use sixfold_proto::InodeId;
 use sixfold_proto::head::FileLock;
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::Reply;
 use sixfold_proto::query::{Answer, BUCKETS, Health, Inspected, Query};
 use sixfold_proto::time::PIN_LEASE;
+use sixfold_proto::wire::{self, MESSAGE_BYTES_MAX};
 
 use crate::core::{Core, Result};
 use crate::reads::Asker;
@@ -17,6 +19,19 @@ use crate::sync_point::SyncPoint;
 
 /// Bounds the memory that answers take while the disk is stuck.
 const HELD_ANSWERS_MAX: usize = 512;
+
+/// An inventory of more inodes might not fit in a message.
+const INVENTORY_MAX: usize = MESSAGE_BYTES_MAX / 96;
+
+/// The start of a list, as far as it fits in half a message. A larger message would end the asker's connection.
+pub(crate) fn as_many_as_fit<T: Serialize>(all: impl Iterator<Item = T>) -> Vec<T> {
+    let mut bytes = 0;
+    all.take_while(|next| {
+        bytes += wire::size(next);
+        bytes <= MESSAGE_BYTES_MAX / 2
+    })
+    .collect()
+}
 
 /// An answer that waits for what it shows to be synced.
 pub(crate) struct HeldAnswer {
@@ -28,6 +43,10 @@ pub(crate) struct HeldAnswer {
 
 impl Core {
     pub(crate) fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
+        if self.account(link).answer_bytes >= self.limits.answer_bytes {
+            self.reply(link, Reply::Answer(serial, Answer::Unable));
+            return Ok(());
+        }
         let shown = match &query {
             Query::Compare(_) | Query::Inventory(_) => SyncPoint::all(&self.store),
             Query::Inspect(inodes) => SyncPoint::of(&self.store, inodes),
@@ -45,11 +64,22 @@ impl Core {
                 )
             }
             Query::Inventory(buckets) => {
-                let lists = buckets.into_iter().map(|bucket| self.store.inventory(bucket));
-                Answer::Inventory(lists.collect::<Result<Vec<_>>>()?.concat())
+                let mut inodes = Vec::new();
+                for bucket in buckets {
+                    if inodes.len() <= INVENTORY_MAX {
+                        inodes.append(&mut self.store.inventory(bucket)?);
+                    }
+                }
+                // A part of an inventory would show the rest as missing.
+                if inodes.len() <= INVENTORY_MAX { Answer::Inventory(inodes) } else { Answer::Unable }
             }
             Query::Inspect(inodes) => {
-                Answer::Inspected(inodes.into_iter().map(|inode| self.inspect(inode)).collect::<Result<_>>()?)
+                let mut failure = Ok(());
+                let copies = inodes
+                    .into_iter()
+                    .map_while(|inode| self.inspect(inode).map_err(|error| failure = Err(error)).ok());
+                let copies = as_many_as_fit(copies);
+                failure.map(|()| Answer::Inspected(copies))?
             }
             Query::Copy(inode, oldest, want) => {
                 let at = oldest.max(self.store.replica(inode)?.standing.saved);
@@ -63,6 +93,7 @@ impl Core {
             Query::Claims(inode) => Answer::Claims(self.claims(inode)),
             Query::Evict(client) => self.handle_evict(client),
         };
+        self.account(link).answer_bytes += wire::size(&answer);
         self.answer(link, serial, answer, shown);
         Ok(())
     }

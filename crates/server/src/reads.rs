@@ -3,15 +3,12 @@
 use sixfold_proto::machine::LinkId;
 use sixfold_proto::message::{Data, InodeReply, Want};
 use sixfold_proto::query::Answer;
-use sixfold_proto::{InodeId, Stamp};
+use sixfold_proto::{InodeId, Stamp, wire};
 
 use crate::core::{Core, Result};
 use crate::jobs::Job;
+use crate::quota::Account;
 use crate::sync_point::SyncPoint;
-
-/// Readers go round a slow disk, and so do not wait for it before they ask again. Beyond this many, which is
-/// more than a thousand clients read ahead, it refuses them.
-const READS_WAITING_MAX: usize = 16_384;
 
 /// The request that some data will answer.
 #[derive(Clone, Copy)]
@@ -29,23 +26,31 @@ impl Core {
         at: Stamp,
         want: Want,
     ) -> Result<()> {
+        let (credential, limits) = (self.credential(link), self.limits);
+        let Account { reads, answer_bytes, .. } = *self.account(link);
         let data = match want {
+            _ if answer_bytes >= limits.answer_bytes => None,
             _ if self.store.replica(inode)?.standing.partial => None,
             Want::Items(keys) if keys.start < keys.end => self.store.items(inode, at, keys)?.map(Data::Items),
             Want::Extents(from) => {
                 self.store.extents(inode, at, from)?.map(|(extents, end)| Data::Extents(extents, end))
             }
             Want::Cells(stripes) if !stripes.is_empty() => match self.store.cells(inode, at, stripes)? {
-                Some(read) if read.needs_disk() && self.reads_waiting >= READS_WAITING_MAX => None,
+                // Readers go round a slow disk, and so do not wait for it before they ask again.
+                Some(read) if read.needs_disk() && reads >= limits.reads => None,
                 Some(read) if read.needs_disk() => {
-                    self.reads_waiting += 1;
-                    self.jobs.push_back(Job::read(link, asker, read, self.now));
+                    self.account(link).reads += 1;
+                    self.jobs.push_back(Job::read((link, credential), asker, read, self.now));
                     return Ok(());
                 }
                 read => read.map(|read| Data::Cells(read.load())),
             },
             Want::Items(_) | Want::Cells(_) => None,
         };
+        // Cells that are in memory are shared with the store, and take no room until they are sent.
+        if let Some(listed @ (Data::Items(_) | Data::Extents(..))) = &data {
+            self.account(link).answer_bytes += wire::size(listed);
+        }
         self.send_data(link, asker, data);
         Ok(())
     }

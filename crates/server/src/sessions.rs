@@ -16,6 +16,7 @@ use sixfold_proto::{ClientId, InodeId, Instant};
 
 use crate::combiner::Guests;
 use crate::core::Core;
+use crate::quota::Resource;
 
 /// A connection that has been silent this long is closed.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -46,7 +47,7 @@ pub(crate) struct Session {
     expires_at: Instant,
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
-    pinned: FxHashSet<InodeId>,
+    pub(crate) pinned: FxHashSet<InodeId>,
     /// Those of its pins whose end the chores wait for.
     awaited: BTreeSet<InodeId>,
     file_locks: HeldFileLocks,
@@ -73,6 +74,14 @@ impl Sessions {
 
     pub(crate) fn is_open(&self, link: LinkId) -> bool {
         self.by_link.get(&link).is_some_and(|session| session.state == State::Open)
+    }
+
+    pub(crate) fn has_ended(&self, link: LinkId) -> bool {
+        self.by_link.get(&link).is_some_and(|session| session.state == State::Closed)
+    }
+
+    pub(crate) fn count_pins(&self) -> usize {
+        self.pins.len()
     }
 
     pub(crate) fn count_open(&self) -> usize {
@@ -156,6 +165,9 @@ impl Core {
         for earlier in self.sessions.links(|session| session.hello.client == hello.client) {
             self.close(earlier);
             self.release_all(earlier);
+        }
+        if !self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
+            return;
         }
         let (inodes, pinned, awaited, usage) = Default::default();
         self.sessions.by_link.insert(

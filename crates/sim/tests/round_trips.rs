@@ -52,7 +52,12 @@ impl Lockstep {
             let identity = Identity { volume: VOLUME, server };
             let store = Store::open(MemoryDisk::new(), identity, Options::default()).unwrap();
             let client = Config { host: Some(server), ..config(100 + u64::from(server.0)) };
-            Server::new(sixfold_server::Config { client, boot: BootId(1) }, store, time.clone()).0
+            Server::new(
+                sixfold_server::Config { client, boot: BootId(1), limits: Default::default() },
+                store,
+                time.clone(),
+            )
+            .0
         };
         let servers = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
         let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));

@@ -140,6 +140,16 @@ impl Entry {
         }
     }
 
+    /// The keys of the items that the entry sets or removes.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &Key> {
+        let items = match self {
+            Self::Accept(record) | Self::Learn(record) => Some(&record.change.items),
+            Self::Patch(patch) => Some(&patch.items),
+            _ => None,
+        };
+        items.into_iter().flat_map(BTreeMap::keys)
+    }
+
     /// Whether all that it does is to add a pending record, so that dropping the record undoes it. The
     /// first record of an inode or of an epoch does more.
     pub(crate) fn can_be_forgotten(&self) -> bool {

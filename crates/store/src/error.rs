@@ -31,6 +31,9 @@ pub enum StoreError {
     /// and start empty, to be filled from the other servers.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// The caller gave a key of this many bytes, which it should have refused itself. Nothing was changed.
+    #[error("a key has {0} bytes, and the table holds {KEY_BYTES_MAX} at most", KEY_BYTES_MAX = crate::storage::KEY_BYTES_MAX)]
+    KeyTooLong(usize),
     /// The disk failed. Nothing that was waiting for it counts as synced.
     #[error("disk error: {0}")]
     Io(#[from] io::Error),

@@ -19,6 +19,13 @@ use crate::span::Span;
 /// Damage that finds no room among the reports is found again by the next read or scrub.
 const REPORTS_MAX: usize = 4096;
 
+/// The table in a folder panics on a longer key. The limit is kept here, so that a table in memory has it too.
+pub(crate) const KEY_BYTES_MAX: usize = u16::MAX as usize;
+
+pub(crate) fn check_key(bytes: usize) -> Result<()> {
+    if bytes <= KEY_BYTES_MAX { Ok(()) } else { Err(StoreError::KeyTooLong(bytes)) }
+}
+
 pub(crate) struct Storage {
     // Before `disk`, so that it is closed before the folder is unlocked.
     table: Box<dyn Table>,
@@ -40,12 +47,14 @@ impl Storage {
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        check_key(key.len())?;
         self.checked(self.table.get(key))?.map(|value| self.decode(&value)).transpose()
     }
 
     pub(crate) fn scan(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Result<(Bytes, Bytes)>> {
-        let rows = (!keys.is_empty()).then(|| self.table.scan(keys));
-        rows.into_iter().flatten().map(|row| self.checked(row))
+        let refusal = check_key(keys.start.len().max(keys.end.len())).err();
+        let rows = (refusal.is_none() && !keys.is_empty()).then(|| self.table.scan(keys));
+        refusal.map(Err).into_iter().chain(rows.into_iter().flatten().map(|row| self.checked(row)))
     }
 
     pub(crate) fn values<T: DeserializeOwned>(
@@ -62,6 +71,7 @@ impl Storage {
     }
 
     pub(crate) fn commit(&self, batch: Batch) -> Result<()> {
+        batch.keys().try_for_each(|key| check_key(key.len()))?;
         self.checked(self.table.commit(batch))
     }
 

@@ -22,7 +22,7 @@ use crate::reclaim::Reclaimer;
 use crate::recover::Recovered;
 use crate::replicas::Replicas;
 use crate::scrub::{Repacker, Scrubber};
-use crate::storage::Storage;
+use crate::storage::{Storage, check_key};
 use crate::view::View;
 use crate::{Counts, Entry, Options, Position, Read, Replica, TombstoneBatch, read, row};
 
@@ -111,6 +111,8 @@ impl Store {
 
     /// Applies an entry at once, and queues it to be synced.
     pub fn log(&mut self, inode: InodeId, entry: Entry) -> Result<()> {
+        // Once in the log, a key that the table cannot hold would fail every checkpoint, also after a restart.
+        entry.keys().try_for_each(|key| check_key(row::INODE_PREFIX + key.0.len()))?;
         let bulk = entry.spans().into_iter().filter(|span| span.count() >= self.options.bulk_cells);
         let bulk: Vec<_> = bulk.map(|span| self.heap.place(inode, span)).collect();
         self.schedule.bulk_bytes += bulk.iter().map(|span| span.count() * CELL as u64).sum::<u64>();

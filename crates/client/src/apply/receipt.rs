@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sixfold_proto::head::{Edit, Life};
 use sixfold_proto::item::{Family, Key};
 use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{Error, Result, wire};
+use sixfold_proto::{Error, Result, validate, wire};
 
 use super::{Step, Tried, View};
 use crate::call::Call;
@@ -89,7 +89,10 @@ impl View<'_> {
         if !caller.clean {
             if let Some(index) = receipt.outcomes.iter().position(|(counter, _)| *counter == call.id.counter)
             {
-                return Err(Tried::Repeated(receipt.outcomes.swap_remove(index).1));
+                // The last holder may have written anything here, and a guest would drop an invalid reply.
+                let result = receipt.outcomes.swap_remove(index).1;
+                let is_valid = result.iter().all(|outcome| validate::outcome(outcome).is_ok());
+                return Err(Tried::Repeated(if is_valid { result } else { Err(unknown) }));
             }
             if call.id.counter < receipt.confirmed {
                 // A stray copy of an update that was answered long ago. Nobody is listening.

@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use sixfold_proto::head::{Attrs, Commit, Kind, Life};
 use sixfold_proto::item::{Family, Key};
 use sixfold_proto::op::Outcome;
-use sixfold_proto::{ClientId, OpId, wire};
+use sixfold_proto::{ClientId, Error, OpId, validate, wire};
 
 use super::{Step, View};
 
@@ -63,6 +64,12 @@ impl View<'_> {
             return Ok(Vec::new());
         }
         let items = self.items(keys, usize::MAX)?.into_iter();
-        items.map(|(key, value)| Ok((key.clone(), self.decode(&key, &value)?))).collect()
+        let peg = |(key, value): (Key, Bytes)| {
+            // The commit may be moved to the head, and a server refuses a record with an invalid one.
+            let commit = self.decode(&key, &value)?;
+            validate::commit(&commit).map_err(|_| Error::Damaged(self.inode))?;
+            Ok((key, commit))
+        };
+        items.map(peg).collect()
     }
 }

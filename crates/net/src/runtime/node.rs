@@ -1,5 +1,6 @@
 //! What a runtime's mutex guards: a machine, its connections and its alarm.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -17,6 +18,7 @@ use crate::intake::Taps;
 use crate::lane::{Lane, Mail};
 use crate::lanes::Lanes;
 use crate::links::Links;
+use crate::quota::Quotas;
 use crate::system::Alarm;
 use crate::{SystemClock, Volume};
 
@@ -27,6 +29,7 @@ pub(super) struct Node<M> {
     pub(super) door: Option<Doorstop>,
     pub(super) links: Links,
     pub(super) lanes: Arc<Lanes>,
+    quotas: Quotas,
     alarm: Alarm,
     tidy_at: Instant,
     /// Kept between runs for its capacity.
@@ -43,7 +46,18 @@ impl<M: Machine + 'static> Node<M> {
         this: Weak<Shared<M>>,
     ) -> Self {
         let (tidy_at, actions) = (SystemClock.now() + TIDY_EVERY, Vec::new());
-        Self { machine, volume_file: None, door: None, links, lanes, alarm, tidy_at, actions, this }
+        Self {
+            machine,
+            volume_file: None,
+            door: None,
+            links,
+            lanes,
+            quotas: Quotas::default(),
+            alarm,
+            tidy_at,
+            actions,
+            this,
+        }
     }
 
     /// Says whether some connection has more to read already.
@@ -65,10 +79,11 @@ impl<M: Machine + 'static> Node<M> {
 
     /// Other servers stay with the machine, and clients go to a lane.
     pub(super) fn admit(&mut self, channel: Channel, address: SocketAddr) {
+        let share = self.quotas.admit(channel.peer.credential);
         if matches!(channel.peer.role, Role::Server(_)) {
-            return self.links.admit(channel, address);
+            return self.links.admit(channel, address, share);
         }
-        self.lanes.next_home().post(Mail::Admit(Box::new(channel), address));
+        self.lanes.next_home().post(Mail::Admit(Box::new(channel), address, share));
     }
 
     /// A combiner only replies through its server's lanes. The server looks after them.
@@ -121,6 +136,10 @@ impl<M: Machine + 'static> Node<M> {
     fn act(&mut self, action: Action) {
         let Some(action) = self.lanes.route(action) else { return };
         self.links.act(action, |id, server, access| {
+            // A writer can name inodes on thousands of sets that do not exist, and each is called again and again.
+            if access.volume.address(server).is_none() {
+                return Err(io::Error::other("the volume has no such server"));
+            }
             let node = self.this.clone();
             let call = move || {
                 let channel = access.call(server);

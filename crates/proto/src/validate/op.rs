@@ -173,7 +173,8 @@ pub(super) fn intent(Intent { tx, deciders, edits: laid, time: _ }: &Intent) -> 
     edits(*tx, laid)
 }
 
-pub(super) fn commit(Commit { tx: _, others }: &Commit) -> Checked {
+/// Checks a commit. One that is read from an item has passed no other check.
+pub fn commit(Commit { tx: _, others }: &Commit) -> Checked {
     count("the number of inodes in a transaction", others.len(), PARTS_MAX)
 }
 

@@ -13,6 +13,9 @@ use crate::wire::{self, MESSAGE_BYTES_MAX};
 /// Leaves room for a record to come back in a promise, beside a head.
 const RECORD_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 2 * HEAD_BYTES_MAX;
 
+/// So many items, holes and runs keep a record within [`wire::STRUCTURE_BYTES_MAX`], beside the largest head.
+const PARTS_MAX: usize = 120_000;
+
 /// Whether a record keeps to the limits that a holder can pass by building on its predecessor's.
 pub(super) fn is_within_bounds(record: &Record) -> bool {
     let Record { stamp, prev, members: _, change, spare: _ } = record;
@@ -27,7 +30,12 @@ pub(super) fn is_within_bounds(record: &Record) -> bool {
     };
     // A floor or a fence ahead of the log would refuse every later update or transaction.
     let marks = change.head.floor.max(change.head.fence) <= stamp.seq;
-    follows && marks && wire::size(&change.head) <= HEAD_BYTES_MAX && wire::size(record) <= RECORD_BYTES_MAX
+    let parts = change.items.len() + change.holes.len() + change.runs.spans().count();
+    follows
+        && marks
+        && parts <= PARTS_MAX
+        && wire::size(&change.head) <= HEAD_BYTES_MAX
+        && wire::size(record) <= RECORD_BYTES_MAX
 }
 
 pub(super) fn record(Record { stamp, prev, members: _, change, spare }: &Record) -> Checked {

@@ -63,9 +63,10 @@ fn relayed(relayed: &Relayed) -> Checked {
     }
 }
 
-/// Bytes and names come from items, which a writer may have filled with anything that a record can hold.
-/// They are checked where they are used, so that such an inode costs nobody a session.
-fn outcome(outcome: &Outcome) -> Checked {
+/// Checks an outcome. One that is read from a receipt has passed no other check.
+///
+/// Bytes and names may have any length, because they come from items, which a writer can fill as it likes.
+pub fn outcome(outcome: &Outcome) -> Checked {
     match outcome {
         Outcome::Done | Outcome::Number(_) | Outcome::Entry(_) | Outcome::Parent(_) => Ok(()),
         Outcome::Committed(_) | Outcome::Outdated | Outcome::Fenced(_) | Outcome::Permits(_) => Ok(()),

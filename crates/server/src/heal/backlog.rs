@@ -42,6 +42,17 @@ impl Backlog {
         }
     }
 
+    /// Like `want`, for an inode that may be in need of repair only because a peer says so.
+    pub(crate) fn want_if_room(&mut self, inode: InodeId, urgent: bool, wanted_max: usize) {
+        if self.wanted.len() < wanted_max || self.wanted.contains(&inode) {
+            self.want(inode, urgent);
+        }
+    }
+
+    pub(crate) fn count_wanted(&self) -> usize {
+        self.wanted.len()
+    }
+
     pub(crate) fn note_damage(&mut self, inode: InodeId, stripes: Range<u64>) {
         if !stripes.is_empty() {
             tracing::warn!(%inode, ?stripes, "cells have failed their checksums, and will be rebuilt");

@@ -12,7 +12,7 @@ use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
     BootId, ClientId, Clock, GrantId, InodeId, Instant, SET_SIZE, ServerId, Stamp, TenureId, Ticket, VolumeId,
 };
-use sixfold_server::{Config, Server};
+use sixfold_server::{Config, Limits, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
 const SERVER: Identity = Identity { volume: VolumeId(1), server: ServerId(0) };
@@ -40,7 +40,8 @@ impl Rig {
         let mut client = sixfold_client::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
-        let (server, _) = Server::new(Config { client, boot: BootId(1) }, store, clock.clone());
+        let (server, _) =
+            Server::new(Config { client, boot: BootId(1), limits: Limits::default() }, store, clock.clone());
         let mut rig = Self { server, clock, starting, asked: Vec::new() };
         rig.pass(2 * LEASE_MAX);
         rig

@@ -9,7 +9,7 @@ use sixfold_client::{Client, Config};
 use sixfold_proto::access::{Badge, Role};
 use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::{BootId, ClientId, CredentialId, Instant, ServerId, Ticket};
-use sixfold_server::{Combiner, Server};
+use sixfold_server::{Combiner, Limits, Server};
 use sixfold_store::{Identity, Options, Store};
 
 use super::clock::MachineClock;
@@ -94,6 +94,7 @@ pub(super) struct Node {
     /// It is a server's if it names a host.
     pub(super) config: Config,
     pub(super) role: Role,
+    pub(super) limits: Limits,
     pub(super) clock: Arc<MachineClock>,
     pub(super) drive: Drive,
     pub(super) process: Option<Process>,
@@ -122,6 +123,7 @@ impl Node {
         Self {
             config,
             role,
+            limits: Limits::default(),
             clock: Arc::new(clock),
             drive,
             process: None,
@@ -160,7 +162,8 @@ impl Node {
         self.drive.do_damage();
         let identity = Identity { volume: config.volume, server };
         let store = Store::open(self.drive.disk.clone(), identity, Options::tiny());
-        let config = sixfold_server::Config { client: config, boot: BootId(rng.u32(..)) };
+        let config =
+            sixfold_server::Config { client: config, boot: BootId(rng.u32(..)), limits: self.limits };
         let (server, combiner) =
             Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
         self.process = Some(Process::Server(Box::new(server), combiner));

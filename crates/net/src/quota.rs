@@ -1,0 +1,96 @@
+//! How many connections, and how many bytes in their buffers, one credential may have at a server.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rustc_hash::FxHashMap;
+use sixfold_proto::CredentialId;
+
+use crate::fault::Fault;
+
+/// A mount has one connection to a server, and for a moment two.
+const CONNECTIONS_MAX: usize = 8192;
+/// Hundreds of mounts that all stream at once have a few MiB under way each.
+const BUFFERED_BYTES_MAX: usize = 4 << 30;
+/// A connection that buffers no more than this is never dropped for the sake of the others.
+const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
+
+/// The bytes that each credential has in buffers. Each of its connections has a reference to that count.
+#[derive(Default)]
+pub(crate) struct Quotas(FxHashMap<CredentialId, Arc<AtomicUsize>>);
+
+impl Quotas {
+    /// The share of one more connection, unless the credential has too many.
+    pub(crate) fn admit(&mut self, credential: CredentialId) -> Result<Share, Fault> {
+        let total = self.0.entry(credential).or_default();
+        if Arc::strong_count(total) > CONNECTIONS_MAX {
+            return Err(Fault::Refused(format!("its credential has {CONNECTIONS_MAX} connections already")));
+        }
+        Ok(Share { total: total.clone(), received: 0, unsent: 0 })
+    }
+}
+
+/// What one connection has in its buffers.
+pub(crate) struct Share {
+    total: Arc<AtomicUsize>,
+    received: usize,
+    unsent: usize,
+}
+
+impl Share {
+    pub(crate) fn set_received(&mut self, bytes: usize) -> Result<(), Fault> {
+        let before = std::mem::replace(&mut self.received, bytes);
+        self.account_for(before, bytes)
+    }
+
+    pub(crate) fn set_unsent(&mut self, bytes: usize) -> Result<(), Fault> {
+        let before = std::mem::replace(&mut self.unsent, bytes);
+        self.account_for(before, bytes)
+    }
+
+    /// Most calls change nothing, and do not touch the count that the lanes share.
+    fn account_for(&self, before: usize, now: usize) -> Result<(), Fault> {
+        if now < before {
+            self.total.fetch_sub(before - now, Ordering::Relaxed);
+        } else if now > before {
+            let total = self.total.fetch_add(now - before, Ordering::Relaxed) + now - before;
+            if total > BUFFERED_BYTES_MAX && self.received + self.unsent > FAIR_BYTES {
+                return Err(Fault::Refused(
+                    "its credential has too many bytes in this server's buffers".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.received + self.unsent, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_credential_has_only_so_many_connections_and_keeps_no_other_out() {
+        let mut quotas = Quotas::default();
+        let mut shares: Vec<Share> = std::iter::from_fn(|| quotas.admit(CredentialId(1)).ok()).collect();
+        assert_eq!(shares.len(), CONNECTIONS_MAX);
+        assert!(quotas.admit(CredentialId(2)).is_ok());
+        shares.pop();
+        assert!(quotas.admit(CredentialId(1)).is_ok());
+    }
+
+    #[test]
+    fn full_buffers_cost_only_a_credentials_large_connections() {
+        let mut quotas = Quotas::default();
+        let [mut hog, mut small, mut large] = [(); 3].map(|()| quotas.admit(CredentialId(1)).unwrap());
+        hog.set_received(BUFFERED_BYTES_MAX).unwrap();
+        assert!(small.set_unsent(FAIR_BYTES).is_ok() && large.set_unsent(FAIR_BYTES + 1).is_err());
+        drop(hog);
+        assert!(large.set_unsent(100 * FAIR_BYTES).is_ok());
+    }
+}

@@ -158,9 +158,8 @@ pub enum Edit {
     OwnerRequired,
     /// Changes nothing, but requires that this directory hands this group down to a new inode, or none.
     RequireInheritedGroup(Option<u32>),
-    /// Marks an intent that was checked against permissions which have been changed since. That change must
-    /// seem to come after the transaction, so nothing is shown or decided by the new permissions until then.
-    HidePermissions,
+    /// Changes nothing, but keeps new edits of names out of this directory, so that a `chmod` gets its turn.
+    PauseNames,
     /// Changes nothing, but holds a place in the queue for this name.
     Bid(Name),
     /// Changes nothing, but counts as outdated while there is a bid for this name.

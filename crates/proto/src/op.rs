@@ -197,6 +197,8 @@ pub enum Outcome {
     Outdated,
     /// Nothing was done, because the inode's [fence](crate::head::Head::fence) has risen to this.
     Fenced(u64),
+    /// Nothing was done, because transactions that the present permissions have let through are under way.
+    Busy,
     /// Nothing was done, because this many permits have been given, and some may still stand.
     Permits(u64),
     /// Nothing was done, because this intent has been in the way for too long, or in the way of a vote.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_client::{Client, NewInode, Rename};
 use sixfold_proto::head::{Attrs, Edit, Kind};
+use sixfold_proto::identity::{Identity, Privileges};
 use sixfold_proto::item::Entry;
 use sixfold_proto::op::{Allocate, SetAttrs, Update};
 use sixfold_proto::{Error, InodeId, Result};
@@ -69,8 +70,18 @@ impl fmt::Debug for Place {
     }
 }
 
+/// An ordinary user, with one group.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct User {
+    pub(crate) uid: Tag,
+    pub(crate) gid: u32,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Call {
+    /// A call on names, or a change of mode, by somebody other than root.
+    As(User, Box<Call>),
+    SetMode(Handle, u16),
     Stat(Handle),
     Read(Handle, Range<u64>),
     Write(Handle, u64, Ink),
@@ -124,7 +135,8 @@ impl Call {
     pub(crate) fn subject(&self) -> Handle {
         match self {
             Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
-            Self::Glance(it) | Self::SetGroup(it, _) => *it,
+            Self::As(_, call) => call.subject(),
+            Self::Glance(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) => *it,
             Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
             Self::Prune(it) | Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
             Self::Lookup(at) | Self::Create(at, ..) | Self::Unlink(at) | Self::Rmdir(at) => at.dir,
@@ -132,9 +144,14 @@ impl Call {
         }
     }
 
+    /// What is called, whoever calls it.
+    pub(crate) fn bare(&self) -> &Self {
+        if let Self::As(_, call) = self { call } else { self }
+    }
+
     /// Every inode that the caller names.
     pub(crate) fn handles(&self) -> [Handle; 2] {
-        match self {
+        match self.bare() {
             Self::Link(_, to) | Self::Rename(_, to, _) => [self.subject(), to.dir],
             _ => [self.subject(); 2],
         }
@@ -142,7 +159,7 @@ impl Call {
 
     pub(crate) fn is_look(&self) -> bool {
         matches!(
-            self,
+            self.bare(),
             Self::Stat(_)
                 | Self::Glance(_)
                 | Self::Read(..)
@@ -155,13 +172,14 @@ impl Call {
     /// Whether this is the update with which the call takes effect. Intents alone change nothing.
     pub(crate) fn is_decided_by(&self, inode: InodeId, update: &Update) -> bool {
         let commits = |places: &[&Place]| places.iter().all(|place| place.is_committed_by(inode, update));
-        let fits = match (self, update) {
+        let fits = match (self.bare(), update) {
             (Self::Write(_, at, ink), Update::Write { offset, data, .. }) => {
                 *offset == Some(*at) && data == ink.as_slice()
             }
             (Self::Append(_, ink), Update::Write { offset: None, data, .. }) => data == ink.as_slice(),
             (Self::Truncate(_, size), Update::SetAttrs(set)) => set.size == Some(*size),
             (Self::SetGroup(_, group), Update::SetAttrs(set)) => set.gid == Some(*group),
+            (Self::SetMode(_, mode), Update::SetAttrs(set)) => set.mode == Some(*mode),
             (Self::Punch(_, bytes), Update::Allocate(allocate)) => allocate.bytes == *bytes,
             (Self::SetXattr(_, ink), Update::SetXattr { value: Some(value), .. }) => value == ink.as_slice(),
             (Self::Create(at, ..) | Self::Link(_, at) | Self::Unlink(at) | Self::Rmdir(at), _) => {
@@ -175,7 +193,7 @@ impl Call {
 
     /// Whether it is a rename, and the votes of its two directories make this very change.
     pub(crate) fn is_voted_for<'a>(&self, vote_of: impl Fn(InodeId) -> &'a [Edit]) -> bool {
-        let Self::Rename(from, to, how) = self else { return false };
+        let Self::Rename(from, to, how) = self.bare() else { return false };
         let changes = [from, to].map(|place| place.change_by(vote_of(place.dir.inode)));
         let [Some((moved, left_behind)), Some((replaced, arrived))] = changes else { return false };
         let leaves = replaced.filter(|_| *how == Rename::Exchange);
@@ -188,6 +206,17 @@ impl Call {
         let inode = self.subject().inode;
         let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
         match self {
+            Self::As(User { uid, gid }, call) => {
+                let user = client.acting_as(Identity {
+                    uid,
+                    gid,
+                    privileges: Privileges::Known(Default::default()),
+                });
+                return Box::pin(call.make(&user, foresee)).await;
+            }
+            Self::SetMode(_, mode) => {
+                client.set_attrs(inode, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await?;
+            }
             Self::Stat(_) => {
                 let Attrs { size, links, .. } = client.stat(inode).await?;
                 return Ok(Output::Stat { size, links });

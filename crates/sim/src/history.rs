@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use sixfold_proto::Error;
 use sixfold_proto::op::Update;
 
 use crate::call::{Call, Ending, Handle, Observed};
@@ -102,6 +103,11 @@ impl History {
         }
         world.note(format_args!("node {} ends {observed}", running.caller.node));
         world.tally.add(observed.ending.name(), 1);
+        if let (Call::As(..), Ending::Refused(Error::Denied | Error::NotPermitted)) =
+            (&observed.call, &observed.ending)
+        {
+            world.tally.add("calls.denied", 1);
+        }
         check::quorum_answered(&observed, &world.heard(observed.call.subject().inode.set()))?;
         self.ended.push(observed);
         Ok(self.ended.last().map(|observed| (task, observed)))

@@ -103,6 +103,13 @@ impl Plan {
         plan
     }
 
+    /// The same faults, while ordinary users change names and root changes who may.
+    pub(crate) fn with_users(mut self) -> Self {
+        let of_root = [Move::Create, Move::Create, Move::Mkdir, Move::Lookup, Move::List];
+        self.moves = [&of_root[..], &[Move::SetMode; 3], &[Move::AsUser; 12]].concat();
+        self
+    }
+
     fn draw_plain(rng: &mut Rng) -> Self {
         let mut baits: Vec<Bait> = (0..rng.scale(1..8)).map(|_| rng.pick(Bait::ALL)).collect();
         let scenario = match rng.u32(..24) {

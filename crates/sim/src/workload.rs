@@ -7,7 +7,7 @@ use sixfold_client::Rename;
 use sixfold_proto::head::Kind;
 use sixfold_proto::{IO_BYTES_MAX, STRIPE};
 
-use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag};
+use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag, User};
 use crate::dice::Dice;
 use crate::ink::Ink;
 
@@ -37,6 +37,10 @@ pub(crate) enum Move {
     Stat,
     Glance,
     SetGroup,
+    /// Opens a directory to some users, or closes it.
+    SetMode,
+    /// A call on names by a user who may own one of the inodes, and may be in their group.
+    AsUser,
     /// A retry may then find no receipt and fail, so only storms have it.
     Prune,
     Create,
@@ -145,6 +149,8 @@ impl Workload {
             Move::Stat => Call::Stat(file),
             Move::Glance => Call::Glance(Handle::ROOT),
             Move::SetGroup => Call::SetGroup(Handle::ROOT, self.tag()),
+            Move::SetMode => self.set_mode(),
+            Move::AsUser => self.as_user(),
             Move::Prune => Call::Prune(file),
             Move::Create => Call::Create(self.place(), self.tag(), Kind::File),
             Move::Mkdir => Call::Create(self.place(), self.tag(), Kind::Directory),
@@ -225,6 +231,28 @@ impl Workload {
         let [from, to] = [from, (from + self.rng.usize(1..others.len())) % others.len()];
         let [from, to] = [from, to].map(|index| Place { dir: others[index], letter });
         Call::Rename(from, to, Rename::NoReplace)
+    }
+
+    fn set_mode(&mut self) -> Call {
+        let mode = self.rng.pick(&[0o777, 0o777, 0o777, 0o1777, 0o1777, 0o775, 0o555, 0o707, 0]);
+        Call::SetMode(self.likely(true), mode)
+    }
+
+    fn as_user(&mut self) -> Call {
+        let owns_directory = self.rng.bool();
+        let user = User { uid: self.likely(owns_directory).tag, gid: self.rng.u32(..2) };
+        let call = match self.rng.u32(..12) {
+            0 => self.set_mode(),
+            1 | 2 => Call::Create(self.place(), self.tag(), self.rng.pick(&[Kind::File, Kind::Directory])),
+            3 | 4 => Call::Lookup(self.place()),
+            5 => Call::Link(self.likely(false), self.place()),
+            6 => Call::Unlink(self.place()),
+            7 => Call::Rmdir(self.place()),
+            _ => {
+                Call::Rename(self.place(), self.place(), self.rng.pick(&[Rename::Replace, Rename::Exchange]))
+            }
+        };
+        Call::As(user, call.into())
     }
 
     fn any_use(&mut self, file: Handle) -> Call {

@@ -17,6 +17,7 @@ const REGRESSIONS: &[&[u64]] = &[
 const RARE_PATHS: &[&str] = &[
     "calls.crashed",
     "calls.crashed_with_a_relay",
+    "calls.denied",
     "calls.unknown",
     "client.barriers_adopted",
     "client.bids",

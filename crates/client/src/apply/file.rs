@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use sixfold_proto::head::{Attrs, Edit, Kind};
-use sixfold_proto::identity::Permissions;
 use sixfold_proto::message::Want;
 use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, SetTime};
 use sixfold_proto::runs::stripes_of;
@@ -41,13 +40,16 @@ impl View<'_> {
     }
 
     pub(super) fn set_attrs(&mut self, set: &SetAttrs) -> Step<Outcome> {
+        // The check comes first, so that a stranger can neither end permits nor pause a directory.
+        let mode = self.permission()?.set_attrs(set)?;
+        if set.changes_permissions()
+            && let Some(obstacle) = self.obstacle_to_new_permissions(set)?
+        {
+            return Ok(obstacle);
+        }
         // The answer shows the link count, which an intent may be about to change.
         self.wait_for_intents(None, |edit| names::hides(edit, &Look::Stat))?;
         let mut attrs = self.attrs()?;
-        let (before, mode) = (Permissions::of(self.inode, &attrs), self.permission()?.set_attrs(set)?);
-        if set.changes_permissions() && self.cache.head.permits != set.permits_ended {
-            return Ok(Outcome::Permits(self.cache.head.permits));
-        }
         if let Some(size) = set.size {
             self.file()?;
             attrs = self.zero(checked_size(size)?..u64::MAX, attrs)?;
@@ -62,28 +64,29 @@ impl View<'_> {
             mtime: set.mtime.map_or(attrs.mtime, time),
             ..attrs
         });
-        if Permissions::of(self.inode, &attrs) != before {
-            self.hide_new_permissions();
+        if set.changes_permissions() {
+            self.cache.permissions_changed_after = Some(self.cache.stamp);
         }
         Ok(Outcome::Attrs(shown(attrs)))
     }
 
-    /// A rename that this directory has let through may not have committed yet, and a `chmod` must not seem to
-    /// come before it. If the `chmod` waited for a moment without intents, a busy directory would starve it. So
-    /// it is made at once, and hidden until the intents that it has overtaken are resolved.
-    fn hide_new_permissions(&mut self) {
-        self.cache.permissions_changed_after = Some(self.cache.stamp);
-        for intent in &mut self.head_mut().intents {
-            if intent.edits.iter().any(|edit| matches!(edit, Edit::Name { .. }))
-                && !intent.edits.contains(&Edit::HidePermissions)
-            {
-                intent.edits.push(Edit::HidePermissions);
-            }
+    /// What holds up a change of permissions, if anything does that its caller must deal with.
+    ///
+    /// A rename that this directory has let through may not have committed yet, and must not do so after a `chmod`
+    /// that forbids it. So the `chmod` waits for it, but only once no others can begin, or it might wait for ever.
+    fn obstacle_to_new_permissions(&self, set: &SetAttrs) -> Step<Option<Outcome>> {
+        let head = &self.cache.head;
+        if head.permits != set.permits_ended {
+            return Ok(Some(Outcome::Permits(head.permits)));
+        }
+        let is_paused = head.intents.iter().any(|intent| intent.edits.contains(&Edit::PauseNames));
+        match self.wait_for_intents(None, |edit| matches!(edit, Edit::Name { .. })) {
+            Err(_) if !is_paused => Ok(Some(Outcome::Busy)),
+            waited => waited.map(|()| None),
         }
     }
 
     pub(super) fn permit(&mut self) -> Step<Outcome> {
-        self.wait_for_shown_permissions()?;
         let attrs = self.attrs()?;
         self.head_mut().permits = self.cache.head.permits.wrapping_add(1);
         Ok(Outcome::Attrs(shown(attrs)))

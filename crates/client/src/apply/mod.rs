@@ -198,12 +198,7 @@ impl View<'_> {
 
     /// The caller and this inode's permissions, ready to be checked.
     fn permission(&self) -> Step<Check<'_>> {
-        self.wait_for_shown_permissions()?;
         Ok(Check { caller: &self.identity, file: Permissions::of(self.inode, &self.attrs()?) })
-    }
-
-    fn wait_for_shown_permissions(&self) -> Step<()> {
-        self.wait_for_intents(None, |edit| *edit == Edit::HidePermissions)
     }
 
     fn check_room(&self) -> Step<()> {
@@ -294,9 +289,7 @@ pub(crate) fn lookup(
     key: &Key,
 ) -> Option<Option<Entry>> {
     let mut edits = cache.head.intents.iter().flat_map(|intent| &intent.edits);
-    let hidden = edits.any(|edit| {
-        *edit == Edit::HidePermissions || matches!(edit, Edit::Name { name: edited, .. } if edited == name)
-    });
+    let hidden = edits.any(|edit| matches!(edit, Edit::Name { name: edited, .. } if edited == name));
     let Life::Alive(attrs @ Attrs { kind: Kind::Directory, .. }) = &cache.head.life else { return None };
     let plain = Check { caller, file: Permissions::of(dir, attrs) }.access(Rights::EXECUTE).is_ok()
         && name.len() <= NAME_BYTES_MAX;

@@ -29,8 +29,10 @@ pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
     }
 }
 
+/// Whether the edit `b` must wait for the edit `a`, which has been laid.
 fn conflict(a: &Edit, b: &Edit) -> bool {
     match (a, b) {
+        (Edit::PauseNames, Edit::Name { .. }) => true,
         (Edit::Name { name: a, .. }, Edit::Name { name: b, .. }) => a == b,
         _ if changes_nothing(a) || changes_nothing(b) => false,
         (Edit::Name { .. }, Edit::Parent(_)) | (Edit::Parent(_), Edit::Name { .. }) => false,
@@ -46,6 +48,7 @@ fn changes_nothing(edit: &Edit) -> bool {
             | Edit::HeedBids(_)
             | Edit::Vote { .. }
             | Edit::OwnerRequired
+            | Edit::PauseNames
             | Edit::RequireInheritedGroup(_)
     )
 }
@@ -219,6 +222,7 @@ impl View<'_> {
             let attrs = self.attrs()?;
             let is_directory = attrs.kind == Kind::Directory;
             match edit {
+                Edit::PauseNames => {}
                 _ if attrs.links == 0 => return Err(Error::NotFound.into()),
                 Edit::Name { name, from, .. } if self.search(name)? != *from => return Ok(false),
                 Edit::HeedBids(name) if self.has_bid(name) => return Ok(false),
@@ -300,8 +304,7 @@ impl View<'_> {
             }
             (Edit::Vote { peg, commit }, _) => self.hang(*peg, commit),
             (Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_), _) => {}
-            (Edit::Bid(_) | Edit::HeedBids(_) | Edit::HidePermissions, _)
-            | (_, Life::Unborn | Life::Gone) => {}
+            (Edit::Bid(_) | Edit::HeedBids(_) | Edit::PauseNames, _) | (_, Life::Unborn | Life::Gone) => {}
         }
     }
 }

@@ -109,9 +109,11 @@ impl View<'_> {
         caller: Caller,
         result: &Result<Outcome>,
     ) {
-        use Outcome::{Blocked, Conflict, Fenced, Outdated, Permits};
-        let refused =
-            matches!(result, Err(_) | Ok(Blocked(_) | Conflict(_) | Fenced(_) | Outdated | Permits(_)));
+        use Outcome::{Blocked, Busy, Conflict, Fenced, Outdated, Permits};
+        let refused = matches!(
+            result,
+            Err(_) | Ok(Blocked(_) | Busy | Conflict(_) | Fenced(_) | Outdated | Permits(_))
+        );
         // A refusal is worth a record only if a stray copy of the update might yet succeed.
         if refused && !call.in_doubt {
             return;

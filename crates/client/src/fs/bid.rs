@@ -22,15 +22,20 @@ impl Client {
     /// Joins the queue for a name, and waits for its turn.
     pub(super) async fn bid(&self, dir: InodeId, name: Name, bid: OpId) -> Result<()> {
         self.engine().shared.stats.bids += 1;
-        // A bid never commits, so whoever aborts it need not fence off anything newer than the start of the log.
-        let begun = Begun { tx: bid, deciders: vec![Decider { inode: dir, seen: 0 }] };
-        let intent = self.intent(&begun, vec![Edit::Bid(name)]);
-        self.update(dir, Update::Intend(intent)).await.map_err(nothing_changed).map_err(not_found_if_gone)?;
+        self.claim(dir, Edit::Bid(name), bid).await.map_err(not_found_if_gone)?;
         self.look(dir, Look::Turn(bid)).await.map(drop).map_err(not_found_if_gone)
     }
 
-    pub(super) fn withdraw_bid(&self, dir: InodeId, bid: OpId) {
+    /// Lays an intent that never commits, and only makes others wait until it is withdrawn.
+    pub(super) async fn claim(&self, dir: InodeId, edit: Edit, tx: OpId) -> Result<()> {
+        // It never commits, so whoever aborts it need not fence off anything newer than the start of the log.
+        let begun = Begun { tx, deciders: vec![Decider { inode: dir, seen: 0 }] };
+        let intent = self.intent(&begun, vec![edit]);
+        self.update(dir, Update::Intend(intent)).await.map(drop).map_err(nothing_changed)
+    }
+
+    pub(super) fn withdraw_claim(&self, dir: InodeId, tx: OpId) {
         let client = self.clone();
-        self.spawn(async move { _ = client.update(dir, Update::Resolve(bid, false)).await });
+        self.spawn(async move { _ = client.update(dir, Update::Resolve(tx, false)).await });
     }
 }

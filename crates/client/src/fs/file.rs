@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use sixfold_proto::head::Attrs;
+use sixfold_proto::head::{Attrs, Edit};
 use sixfold_proto::identity::Permissions;
 use sixfold_proto::item::Name;
 use sixfold_proto::message::{Capacity, Space};
 use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, Update};
 use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::{DATA_CELLS, Error, IO_BYTES_MAX, InodeId, Result, SetId};
+use sixfold_proto::{DATA_CELLS, Error, IO_BYTES_MAX, InodeId, OpId, Result, SetId};
 
 use super::names::nothing_changed;
 use super::take;
@@ -94,21 +94,30 @@ impl Client {
 
     /// Changes attributes, the size among them, and returns them all.
     pub async fn set_attrs(&self, inode: InodeId, set: SetAttrs) -> Result<Attrs> {
-        let mut permits_ended = 0;
+        let mut pause = None;
+        let result = self.set_attrs_past_obstacles(inode, set, &mut pause).await;
+        pause.into_iter().for_each(|pause| self.withdraw_claim(inode, pause));
+        result
+    }
+
+    async fn set_attrs_past_obstacles(
+        &self,
+        inode: InodeId,
+        mut set: SetAttrs,
+        pause: &mut Option<OpId>,
+    ) -> Result<Attrs> {
         loop {
-            let update = Update::SetAttrs(SetAttrs { permits_ended, ..set });
-            match self.update_under_file_locks(inode, update).await? {
-                Outcome::Permits(given) => permits_ended = given,
-                outcome => {
-                    if inode.is_directory() && set.changes_permissions() {
-                        // This waits for the transactions that the old permissions let through. If it fails, the
-                        // change has still been made, and stays hidden until they are resolved.
-                        _ = self.stat(inode).await;
-                    }
-                    return take!(outcome, Attrs);
+            match self.update_under_file_locks(inode, Update::SetAttrs(set)).await? {
+                Outcome::Permits(given) => {
+                    set.permits_ended = given;
+                    self.clear_side_lock(inode).await.map_err(nothing_changed)?;
                 }
+                // If there was a pause before, somebody has taken it for abandoned and cleared it away.
+                Outcome::Busy => {
+                    self.claim(inode, Edit::PauseNames, *pause.insert(self.new_transaction_id())).await?
+                }
+                outcome => return take!(outcome, Attrs),
             }
-            self.clear_side_lock(inode).await.map_err(nothing_changed)?;
         }
     }
 

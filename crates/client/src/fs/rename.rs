@@ -48,7 +48,7 @@ impl Client {
         let to = Side { dir: to_dir, name: to_name, entry: None };
         let mut bid = None;
         let result = self.rename_until_decided((from, to), how, &mut bid).await;
-        bid.into_iter().for_each(|bid| self.withdraw_bid(to_dir, bid));
+        bid.into_iter().for_each(|bid| self.withdraw_claim(to_dir, bid));
         result
     }
 

@@ -179,9 +179,7 @@ pub fn commit(Commit { tx: _, others }: &Commit) -> Checked {
 }
 
 fn edits(tx: OpId, edits: &[Edit]) -> Checked {
-    // A holder may add this mark to an intent that it finds.
-    let marks = usize::from(edits.contains(&Edit::HidePermissions));
-    count("the number of edits of one inode", edits.len() - marks, PARTS_MAX)?;
+    count("the number of edits of one inode", edits.len(), PARTS_MAX)?;
     edits.iter().try_for_each(|edit| match edit {
         Edit::Name { name: edited, from, to } => {
             for Entry { inode: _, kind: _ } in [from, to].into_iter().flatten() {}
@@ -192,7 +190,7 @@ fn edits(tx: OpId, edits: &[Edit]) -> Checked {
             attrs(first)
         }
         Edit::Link | Edit::Unlink | Edit::Parent(_) => Ok(()),
-        Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_) | Edit::HidePermissions => {
+        Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_) | Edit::PauseNames => {
             Ok(())
         }
         Edit::Bid(wanted) | Edit::HeedBids(wanted) => name(wanted),

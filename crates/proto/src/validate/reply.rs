@@ -69,7 +69,11 @@ fn relayed(relayed: &Relayed) -> Checked {
 pub fn outcome(outcome: &Outcome) -> Checked {
     match outcome {
         Outcome::Done | Outcome::Number(_) | Outcome::Entry(_) | Outcome::Parent(_) => Ok(()),
-        Outcome::Committed(_) | Outcome::Outdated | Outcome::Fenced(_) | Outcome::Permits(_) => Ok(()),
+        Outcome::Committed(_)
+        | Outcome::Outdated
+        | Outcome::Busy
+        | Outcome::Fenced(_)
+        | Outcome::Permits(_) => Ok(()),
         Outcome::Bytes(_) | Outcome::Names(_) => Ok(()),
         Outcome::Entries(lines) => {
             lines.iter().try_for_each(|Listed { position: _, name: _, entry: _ }| Ok(()))

@@ -2,6 +2,8 @@
 //!
 //! Where a call has several things wrong with it, POSIX allows any of their errors, and so does this.
 
+mod rights;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -26,6 +28,14 @@ struct Inode {
     contents: Contents,
     xattr: Option<Ink>,
     group: u32,
+    /// Set once the mode has been changed.
+    new_mode: Option<u16>,
+}
+
+impl Inode {
+    fn mode(&self) -> u16 {
+        self.new_mode.unwrap_or(0o755)
+    }
 }
 
 impl Reference {
@@ -45,7 +55,11 @@ impl Reference {
             let kept_open = *pinned && deleted == call.subject();
             return (self.links(deleted.tag) == 0 && !kept_open).then_some(next);
         }
-        let refusals = self.refusals(call);
+        let mut refusals = self.refusals(call.bare());
+        if let Call::As(user, call) = call {
+            refusals.extend(self.denials(*user, call));
+        }
+        let call = call.bare();
         let exists = call.handles().iter().all(|handle| self.inodes.contains_key(&handle.tag));
         let possible = match ending {
             // Until it is deleted, a directory that has been removed may also be listed as empty.
@@ -129,7 +143,7 @@ impl Reference {
     /// Whether `call`, which is not refused, gives `output`.
     fn gives(&self, call: &Call, output: &Output) -> bool {
         let tag = call.subject().tag;
-        let Inode { directory, contents, xattr, group } = &*self.inodes[&tag];
+        let Inode { directory, contents, xattr, group, .. } = &*self.inodes[&tag];
         match (call, output) {
             (Call::Stat(_), Output::Stat { size, links }) => {
                 (*directory || *size == contents.size) && *links == self.links(tag)
@@ -156,6 +170,8 @@ impl Reference {
             }
             Call::Truncate(file, size) => self.inode_mut(file).contents.truncate(*size),
             Call::Punch(file, bytes) => self.inode_mut(file).contents.punch(bytes.clone()),
+            Call::As(_, call) => return self.changed_by(call),
+            Call::SetMode(it, mode) => self.inode_mut(it).new_mode = Some(*mode),
             Call::SetGroup(it, group) => self.inode_mut(it).group = *group,
             Call::SetXattr(it, ink) => self.inode_mut(it).xattr = Some(*ink),
             Call::Create(at, tag, kind) => {

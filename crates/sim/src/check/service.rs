@@ -57,7 +57,8 @@ impl Service {
 /// Checks an acknowledgement against when anyone last heard from each server of the subject's set.
 pub(crate) fn quorum_answered(observed: &Observed, heard: &[Duration]) -> Result<(), String> {
     // A prune may find nothing to do, and so may a rename between two names of one file.
-    let changed = !observed.call.is_look() && !matches!(observed.call, Call::Prune(_) | Call::Rename(..));
+    let changed =
+        !observed.call.is_look() && !matches!(observed.call.bare(), Call::Prune(_) | Call::Rename(..));
     let answered = heard.iter().filter(|time| **time > observed.start).count();
     if changed && matches!(observed.ending, Ending::Ok(_)) && answered < WRITE_QUORUM {
         return Err(format!("acknowledged with only {answered} servers: {observed}"));

@@ -51,7 +51,7 @@ struct Run {
     steps: u64,
 }
 
-/// Runs a seed's plan, and then any short run that it draws, unless something has failed.
+/// Runs a seed's plan, and then any short run that it draws and any run with ordinary users, unless something has failed.
 pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
     let mut report = run_plan(seed, detail);
     // These have dice of their own, so that no seed's plan depends on them.
@@ -62,6 +62,13 @@ pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
         short.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
         report.fingerprint ^= short.fingerprint.rotate_left(2);
         report.verdict = short.verdict;
+    }
+    if seed % 8 == 3 && report.verdict.is_ok() {
+        let mut rng = Rng::with_seed(seed.rotate_left(32)).fork();
+        let with_users = Run::new(Plan::draw(&mut rng).with_users(), rng, detail).finish();
+        with_users.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
+        report.fingerprint ^= with_users.fingerprint.rotate_left(5);
+        report.verdict = with_users.verdict;
     }
     report
 }

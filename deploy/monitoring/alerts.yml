@@ -10,11 +10,14 @@ groups:
           summary: "The server at {{ $labels.instance }} is down. One more failure in its set would stop writes."
           runbook: A dead server
       - alert: SixfoldSetCannotWrite
-        expr: count by (set) (sixfold_server_info) < 5
+        # A set with no server up has no series to count. It shows as six targets more than the other sets explain.
+        expr: |
+          count by (set) (sixfold_server_info) < 5
+          or 0 * (count(up{job="sixfold-server"}) / 6 - (count(count by (set) (sixfold_server_info)) or vector(0)) >= 1)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Set {{ $labels.set }} has {{ $value }} servers up. Writes need 5, and reads 4."
+          summary: "{{ with $labels.set }}Set {{ . }}{{ else }}A set{{ end }} has {{ $value }} servers up. Writes need 5, and reads 4."
           runbook: A dead server
       - alert: SixfoldHealingIsSlow
         expr: sixfold_server_level == 0

@@ -3,22 +3,41 @@
 //! Every count in the `Stats` of the client, the server and the store is published under its own name, so a
 //! new one needs nothing here.
 
-use std::fmt::Display;
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::thread;
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, thread};
 
 use anyhow::{Context, Result};
+use hyper::header::CONTENT_TYPE;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::{Metric, Registry};
 use serde::Serialize;
 use serde_json::Value;
 use sixfold_fuse::Totals;
 use sixfold_proto::ServerId;
 use sixfold_proto::histogram::Histogram;
 use sixfold_proto::query::Health;
+use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
 
-const REQUEST_BYTES_MAX: u64 = 8192;
-const PATIENCE: Duration = Duration::from_secs(2);
+/// Connections at once. Anybody may connect, and must not be able to use up the node's descriptors.
+const CONNECTIONS_MAX: usize = 64;
+/// How long a connection may last, and how much of a request is buffered.
+const PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_BYTES_MAX: usize = 8192;
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(20);
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Histograms count times in microseconds, and Prometheus in seconds.
 const MICROS: f64 = 1e6;
 
@@ -31,59 +50,87 @@ pub(crate) struct Args {
 }
 
 /// Where to serve metrics, if anywhere.
-pub(crate) struct Endpoint(Option<TcpListener>);
+pub(crate) struct Endpoint(Option<(Runtime, tokio::net::TcpListener)>);
 
 impl Args {
     pub(crate) fn listen(&self) -> Result<Endpoint> {
-        let bind =
-            |at: &String| TcpListener::bind(at).with_context(|| format!("cannot serve metrics on {at}"));
+        let bind = |at: &String| bind(at).with_context(|| format!("cannot serve metrics on {at}"));
         Ok(Endpoint(self.metrics.as_ref().map(bind).transpose()?))
     }
 }
 
+fn bind(at: &str) -> Result<(Runtime, tokio::net::TcpListener)> {
+    let (runtime, listener) =
+        (tokio::runtime::Builder::new_current_thread().enable_all().build()?, TcpListener::bind(at)?);
+    listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    Ok((runtime, listener))
+}
+
 impl Endpoint {
-    /// One thread answers one caller at a time, so callers can starve each other, but not the node.
-    pub(crate) fn serve(self, page: impl Fn() -> Option<Page> + Send + 'static) {
-        let Some(listener) = self.0 else { return };
-        thread::spawn(move || {
-            for stream in listener.incoming() {
-                if let Err(error) = stream.and_then(|stream| answer(stream, &page)) {
-                    tracing::debug!(%error, "a request for metrics failed");
-                    thread::sleep(PATIENCE / 100);
-                }
-            }
-        });
+    /// One thread serves all callers side by side, so a slow one delays no other, and none starves the node.
+    pub(crate) fn serve(self, page: impl Fn() -> Option<Page> + Send + Sync + 'static) {
+        let Some((runtime, listener)) = self.0 else { return };
+        thread::spawn(move || runtime.block_on(accept_for_ever(listener, Arc::new(page))));
     }
 }
 
-fn answer(mut stream: TcpStream, page: impl Fn() -> Option<Page>) -> io::Result<()> {
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
-    // There is only one page, so what is asked for does not matter.
-    let mut request = BufReader::new((&stream).take(REQUEST_BYTES_MAX)).lines();
-    while request.next().transpose()?.is_some_and(|line| !line.is_empty()) {}
-    let (status, body) = page().map_or(("503 Service Unavailable", String::new()), |page| ("200 OK", page.0));
-    let headers = format!("Content-Type: text/plain; version=0.0.4\r\nContent-Length: {}", body.len());
-    stream.write_all(format!("HTTP/1.0 {status}\r\n{headers}\r\n\r\n{body}").as_bytes())
+async fn accept_for_ever(
+    listener: tokio::net::TcpListener,
+    page: Arc<dyn Fn() -> Option<Page> + Send + Sync>,
+) {
+    let mut connections = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_AGAIN_AFTER).await;
+            continue;
+        };
+        connections.retain(|connection| !connection.is_finished());
+        // The oldest makes way. If the newest were refused, enough idle sockets would keep Prometheus out.
+        if connections.len() >= CONNECTIONS_MAX {
+            connections.pop_front().inspect(|oldest| oldest.abort());
+        }
+        let page = page.clone();
+        // There is only one page, so what is asked for does not matter.
+        let service = service_fn(move |_| std::future::ready(Ok::<_, Infallible>(respond(page()))));
+        let mut http = http1::Builder::new();
+        let serving = http
+            .keep_alive(false)
+            .max_buf_size(REQUEST_BYTES_MAX)
+            .serve_connection(TokioIo::new(stream), service);
+        connections.push_back(tokio::spawn(tokio::time::timeout(PATIENCE, serving)));
+        // A request that has arrived is answered before a flood of later connections can push it out.
+        tokio::task::yield_now().await;
+    }
 }
 
-/// Metrics in Prometheus's text format.
-#[derive(Default)]
-pub(crate) struct Page(String);
+fn respond(page: Option<Page>) -> Response<String> {
+    let mut response = Response::new(String::new());
+    match page.map(|page| text::encode(response.body_mut(), &page.0)) {
+        Some(Ok(())) => {
+            _ = response.headers_mut().insert(CONTENT_TYPE, OPEN_METRICS.parse().expect("it is ASCII"))
+        }
+        _ => *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE,
+    }
+    response
+}
+
+/// A node's metrics at one moment.
+pub(crate) struct Page(Registry);
 
 impl Page {
     pub(crate) fn of_server(server: ServerId, stats: &sixfold_server::Stats, health: &Health) -> Self {
         let mut page = Self::of_client(&stats.client);
-        page.family("server_info", "gauge");
-        page.line(format_args!("server_info{{server=\"{server}\",set=\"{}\"}}", server.set()), 1);
-        page.single("server_level", "gauge", u8::from(health.is_level()));
-        page.single("server_behind_inodes", "gauge", health.behind);
-        page.single("server_inodes", "gauge", health.inodes);
-        page.single("server_sessions", "gauge", health.sessions);
-        page.single("server_disk_bytes", "gauge", health.space.total_bytes);
-        page.single("server_free_bytes", "gauge", health.space.free_bytes);
-        page.histogram("server_lock_wait_seconds", &stats.lock_waits, MICROS);
-        page.histogram("server_flush_seconds", &stats.flushes, MICROS);
+        page.add("server", Info::new([("server", server.0), ("set", server.set().0)]));
+        page.gauge("server_level", health.is_level().into());
+        page.gauge("server_behind_inodes", health.behind);
+        page.gauge("server_inodes", health.inodes);
+        page.gauge("server_tombstones", stats.store.held.tombstones);
+        page.gauge("server_sessions", health.sessions);
+        page.gauge("server_disk_bytes", health.space.total_bytes);
+        page.gauge("server_free_bytes", health.space.free_bytes);
+        page.add("server_lock_wait_seconds", Buckets(stats.lock_waits.clone(), MICROS));
+        page.add("server_flush_seconds", Buckets(stats.flushes.clone(), MICROS));
         page.counters("server", stats);
         page.counters("store", &stats.store);
         page
@@ -91,54 +138,74 @@ impl Page {
 
     pub(crate) fn of_mount(totals: &Totals, stats: &sixfold_client::Stats) -> Self {
         let mut page = Self::of_client(stats);
-        page.family("mount_call_seconds", "summary");
-        for (call, (count, time)) in &totals.calls {
-            page.line(format_args!("mount_call_seconds_count{{call=\"{call}\"}}"), count);
-            page.line(format_args!("mount_call_seconds_sum{{call=\"{call}\"}}"), time.as_secs_f64());
-        }
-        page.histogram("mount_latency_seconds", &totals.latency, MICROS);
-        page.single("mount_failures_total", "counter", totals.failures);
-        page.single("mount_read_bytes_total", "counter", totals.read_bytes);
-        page.single("mount_written_bytes_total", "counter", totals.written_bytes);
+        let calls = totals.calls.iter().map(|(call, &(count, time))| (call.to_string(), count, time));
+        page.add("mount_call_seconds", Calls(calls.collect()));
+        page.add("mount_latency_seconds", Buckets(totals.latency.clone(), MICROS));
+        page.add("mount_failures", ConstCounter::new(totals.failures));
+        page.add("mount_read_bytes", ConstCounter::new(totals.read_bytes));
+        page.add("mount_written_bytes", ConstCounter::new(totals.written_bytes));
         page
     }
 
     fn of_client(stats: &sixfold_client::Stats) -> Self {
-        let mut page = Self::default();
+        let mut page = Self(Registry::with_prefix("sixfold"));
         page.counters("client", stats);
-        page.histogram("client_batch_operations", &stats.batches, 1.0);
+        page.add("client_batch_operations", Buckets(stats.batches.clone(), 1.0));
         page
     }
 
     fn counters(&mut self, part: &str, stats: &impl Serialize) {
         let Ok(Value::Object(fields)) = serde_json::to_value(stats) else { return };
-        for (name, count) in fields.into_iter().filter(|(_, count)| count.is_number()) {
-            self.single(&format!("{part}_{name}_total"), "counter", count);
+        for (name, count) in fields.into_iter().filter_map(|(name, count)| Some((name, count.as_u64()?))) {
+            self.add(&format!("{part}_{name}"), ConstCounter::new(count));
         }
     }
 
-    fn histogram(&mut self, name: &str, histogram: &Histogram, unit: f64) {
-        self.family(name, "histogram");
-        let ([bounded @ .., _], mut count) = (histogram.buckets, 0);
-        for (bucket, more) in bounded.into_iter().enumerate() {
-            count += more;
-            self.line(format_args!("{name}_bucket{{le=\"{}\"}}", f64::from(1 << bucket) / unit), count);
-        }
-        self.line(format_args!("{name}_bucket{{le=\"+Inf\"}}"), histogram.count());
-        self.line(format_args!("{name}_count"), histogram.count());
-        self.line(format_args!("{name}_sum"), histogram.sum as f64 / unit);
+    fn gauge(&mut self, name: &str, value: u64) {
+        self.add(name, ConstGauge::new(value as f64));
     }
 
-    fn single(&mut self, name: &str, kind: &str, value: impl Display) {
-        self.family(name, kind);
-        self.line(name, value);
+    /// The library ends the name of a counter with `_total`, and that of an [`Info`] with `_info`.
+    fn add(&mut self, name: &str, metric: impl Metric) {
+        self.0.register(name, "See docs/MONITORING.md", metric);
+    }
+}
+
+/// A histogram, and how many of its units make one of Prometheus's.
+#[derive(Debug)]
+struct Buckets(Histogram, f64);
+
+impl EncodeMetric for Buckets {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let Self(histogram, unit) = self;
+        let limits = (0..histogram.buckets.len() - 1).map(|bucket| f64::from(1 << bucket) / unit);
+        let buckets: Vec<_> = limits.chain([f64::INFINITY]).zip(histogram.buckets).collect();
+        encoder.encode_histogram::<NoLabelSet>(histogram.sum as f64 / unit, histogram.count(), &buckets, None)
     }
 
-    fn family(&mut self, name: &str, kind: &str) {
-        self.0 += &format!("# TYPE sixfold_{name} {kind}\n");
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
+/// For each kind of call, how many there were and how long they took: a histogram with one bucket.
+#[derive(Debug)]
+struct Calls(Vec<(String, u64, Duration)>);
+
+impl EncodeMetric for Calls {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(call, count, time)| {
+            let (labels, buckets) = ([("call", call.as_str())], [(f64::INFINITY, *count)]);
+            encoder.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                time.as_secs_f64(),
+                *count,
+                &buckets,
+                None,
+            )
+        })
     }
 
-    fn line(&mut self, series: impl Display, value: impl Display) {
-        self.0 += &format!("sixfold_{series} {value}\n");
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }

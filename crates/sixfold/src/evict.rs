@@ -4,15 +4,16 @@ use std::fmt;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use sixfold_proto::activity::Caller;
 use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{READ_QUORUM, SET_SIZE, ServerId};
 
 use crate::callers::Callers;
 use crate::process::{self, Progress};
-use crate::survey::{POLL_EVERY, Survey};
+use crate::survey::{Heard, POLL_EVERY, Survey};
 use crate::words::name_servers;
 
 /// Far longer than the leases that have to run out.
@@ -37,15 +38,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let access = args.inquiry.access.as_admin()?;
     let (survey, servers) = (Survey::start(&access)?, access.volume().servers().collect::<Vec<_>>());
     let Caller { client, name, .. } = choose(Callers::new(&survey.activity()), &args.client)?;
+    // A client that only some servers have turned out is hurt, and may still hold all that it held.
+    let healths = survey.health_within(2 * LEASE_MAX);
+    check_enough_answer(&servers, &healths).context("nothing has been changed")?;
     let told = survey
         .ask_patiently(&servers, &Query::Evict(client), |answer| (answer == Answer::Done).then_some(()));
-    let untold: Vec<_> =
-        servers.into_iter().zip(told).filter(|(_, told)| told.is_err()).map(|(id, _)| id).collect();
-    ensure!(
-        untold.chunk_by(|a, b| a.set() == b.set()).all(|untold| untold.len() < READ_QUORUM),
-        "{} could not be told, and the client needs only {READ_QUORUM} of a set's {SET_SIZE}; try again",
-        name_servers(untold)
-    );
+    let untold = check_enough_answer(&servers, &told)?;
 
     let (started, mut progress) = (Instant::now(), Progress::start());
     while Callers::new(&survey.activity()).0.contains_key(&client) {
@@ -54,6 +52,18 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         thread::sleep(POLL_EVERY);
     }
     process::report(&Report { client: client.to_string(), name, silent_servers: untold }, args.inquiry.json)
+}
+
+/// Returns the servers that have not answered, provided that the client could not do with those alone.
+fn check_enough_answer<T>(servers: &[ServerId], answers: &[Heard<T>]) -> Result<Vec<ServerId>> {
+    let silent = servers.iter().zip(answers).filter(|(_, answer)| answer.is_err()).map(|(id, _)| *id);
+    let silent: Vec<ServerId> = silent.collect();
+    ensure!(
+        silent.chunk_by(|a, b| a.set() == b.set()).all(|silent| silent.len() < READ_QUORUM),
+        "{} cannot be told, and the client needs only {READ_QUORUM} of a set's {SET_SIZE}; try again",
+        name_servers(silent)
+    );
+    Ok(silent)
 }
 
 fn choose(callers: Callers, wanted: &str) -> Result<Caller> {

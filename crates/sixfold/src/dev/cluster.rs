@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rustix::process::{getegid, geteuid};
 use sixfold_client::Locking;
-use sixfold_net::{Access, Connection, Options, Volume, random};
+use sixfold_net::{Access, Connection, Options, Volume, random, replace_file};
 use sixfold_proto::access::Role;
 use sixfold_proto::head::Attrs;
 use sixfold_proto::op::SetAttrs;
@@ -100,8 +100,9 @@ impl Cluster {
 
     /// Starts whatever is not running, and gives the mount points once writes work.
     pub(crate) fn up(&self, shape: &Shape) -> Result<Vec<PathBuf>> {
-        let was_running = self.servers().iter().chain(&self.clients()).any(Node::is_running);
-        self.settle(shape, was_running)?;
+        let running = self.servers().into_iter().chain(self.clients()).filter(Node::is_running);
+        let running: Vec<PathBuf> = running.map(|node| node.folder).collect();
+        self.settle(shape, !running.is_empty())?;
         let access = Access::load(&self.volume_file(), Role::Admin)?;
         let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
         let clients: Vec<_> = (0..count).map(|index| self.client(index)).collect();
@@ -112,8 +113,10 @@ impl Cluster {
             self.mount(0, &clients)
         };
         let started = start();
-        if started.is_err() && !was_running {
-            self.down()?;
+        if started.is_err()
+            && let Err(error) = self.stop(|node| !running.contains(&node.folder))
+        {
+            eprintln!("sixfold: warning: while stopping what had been started: {error:#}");
         }
         started.map(|()| clients.into_iter().map(|client| client.subject).collect())
     }
@@ -142,12 +145,17 @@ impl Cluster {
         Ok(self.client(index).subject)
     }
 
-    /// Clients go first, while there are servers to say goodbye to.
     pub(crate) fn down(&self) -> Result<()> {
-        let clients = self.clients();
+        self.stop(|_| true)
+    }
+
+    /// Clients go first, while there are servers to say goodbye to.
+    fn stop(&self, chosen: impl Fn(&Node) -> bool) -> Result<()> {
+        let [clients, servers] =
+            [self.clients(), self.servers()].map(|nodes| Vec::from_iter(nodes.into_iter().filter(&chosen)));
         let unmounted = node::stop_all(&clients)
             .and_then(|()| clients.iter().try_for_each(|client| clear_dead_mount(&client.subject)));
-        unmounted.and(node::stop_all(&self.servers()))
+        unmounted.and(node::stop_all(&servers))
     }
 
     /// `first` is the index of the first of `clients`.
@@ -187,12 +195,13 @@ impl Cluster {
             volume.save(&self.volume_file())?;
         }
         if locking != self.locking() {
-            fs::write(self.dir.join("locking"), locking.to_string())
+            replace_file(&self.dir.join("locking"), &locking.to_string(), 0o644)
                 .context("cannot save the locking mode")?;
         }
         if let Some(port) = shape.metrics_port {
             let first = SocketAddr::new(first_address(Some(&self.volume()?)).ip(), port);
-            fs::write(self.dir.join("metrics"), first.to_string()).context("cannot save the metrics port")?;
+            replace_file(&self.dir.join("metrics"), &first.to_string(), 0o644)
+                .context("cannot save the metrics port")?;
         }
         Ok(())
     }

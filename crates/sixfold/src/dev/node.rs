@@ -4,7 +4,7 @@
 //! only through a pidfd, and only if its command line shows that it is this node.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
@@ -98,10 +98,12 @@ impl Node {
         let log = File::options().create(true).append(true).open(self.folder.join("log"))?;
         // In a group of its own it does not hear the terminal's Ctrl-C.
         command.arg(&self.subject).current_dir("/").process_group(0);
-        let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?;
-        fs::write(self.folder.join("pid"), format!("{}\n", child.id()))
-            .inspect_err(|_| drop(child.kill()))?;
-        Ok(child)
+        // The child writes its own pid. If this process did, being killed just before would leave a node that holds
+        // its port and that no command can find. Until the child has run the program it shares the cluster's lock.
+        let pid_file = File::create(self.folder.join("pid"))?;
+        // SAFETY: formatting a number into a file neither allocates nor locks.
+        unsafe { command.pre_exec(move || writeln!(&pid_file, "{}", std::process::id())) };
+        Ok(command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?)
     }
 
     /// A node prints one line when it is ready, and nothing if it fails.

@@ -1,8 +1,10 @@
 //! `sixfold credential`: who may use a volume.
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
+use sixfold_net::credential_path;
 use sixfold_proto::access::Role;
 
+use super::risk::{self, Consent};
 use super::{Args, Office};
 use crate::process::say;
 
@@ -20,6 +22,8 @@ pub(crate) enum Command {
     Revoke {
         /// What it is called.
         name: String,
+        #[command(flatten)]
+        consent: Consent,
     },
     /// List the credentials that have been issued.
     List,
@@ -28,13 +32,16 @@ pub(crate) enum Command {
 pub(crate) fn run(args: Args<Command>) -> Result<()> {
     let mut office = Office::open(&args.volume)?;
     match args.command {
-        Command::Issue { name, role } => say(format_args!("Wrote {}.", office.issue(&name, role)?.display())),
-        Command::Revoke { name } => {
-            let credential = office.badge(&name)?.credential;
-            office.synchronize()?;
-            office.adopt(office.volume.with_revoked(credential))?;
-            office.publish()?;
+        Command::Issue { name, role } => {
+            let path = credential_path(&args.volume, &name);
+            match issue(&office, &name, role)? {
+                true => say(format_args!("Wrote {}.", path.display())),
+                false => {
+                    say(format_args!("Kept {}, which is a good {role} credential already.", path.display()))
+                }
+            }
         }
+        Command::Revoke { name, consent } => revoke(&mut office, &name, consent)?,
         Command::List => {
             for name in office.names()? {
                 let badge = office.badge(&name)?;
@@ -42,6 +49,38 @@ pub(crate) fn run(args: Args<Command>) -> Result<()> {
                 say(format_args!("{}  {:10} {name}{note}", badge.credential, badge.role.to_string()));
             }
         }
+    }
+    Ok(())
+}
+
+fn issue(office: &Office, name: &str, role: Role) -> Result<bool> {
+    if let Role::Server(server) = role {
+        ensure!(office.volume.address(server).is_some(), "the volume has no server {server}");
+        // Two processes that both passed for one server could each grant the same lock.
+        if let Some((other, _)) = office.good_credentials(role)?.iter().find(|(other, _)| other != name) {
+            bail!(
+                "server {server} has the credential {other}; use `sixfold volume replace` to give it another"
+            );
+        }
+    }
+    office.issue(name, role)
+}
+
+fn revoke(office: &mut Office, name: &str, consent: Consent) -> Result<()> {
+    let (badge, held) = (office.badge(name)?, office.synchronize()?);
+    // A server's credential is of use only in its own set.
+    let server = if let Role::Server(server) = badge.role { Some(server) } else { None };
+    let server = server.filter(|&server| office.volume.address(server).is_some());
+    let mut sets = office.open_sets();
+    sets.retain(|&set| server.is_none_or(|server| server.set() == set));
+    if !office.volume.has_revoked(badge.credential) {
+        let loss = server.map(|server| risk::of_losing(office, server)).transpose()?.flatten();
+        consent.ask(risk::of_going_unheard(&held, &sets, server).into_iter().chain(loss))?;
+        office.adopt(office.volume.with_revoked(badge.credential))?;
+    }
+    office.publish(&sets)?;
+    if let Some(server) = server {
+        say(format_args!("Server {server} is shut out. Next: `sixfold volume replace {server} HOST`."));
     }
     Ok(())
 }

@@ -1,7 +1,10 @@
 //! `sixfold volume` and `sixfold credential`: making a volume, and changing it while it runs.
+//!
+//! Every command checks first, and asks if it finds a `risk`. If it then fails or is killed, running it again finishes it.
 
 pub(crate) mod credential;
 mod office;
+mod risk;
 pub(crate) mod volume;
 
 use std::path::PathBuf;

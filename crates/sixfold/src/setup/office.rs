@@ -5,19 +5,23 @@
 //! credentials/authority.pem   the key that signs credentials
 //! credentials/NAME.pem        each credential that has been issued
 //! ```
+//!
+//! A command may be killed between any two writes, so each step is either skipped or harmless when it is run again.
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use sixfold_net::{Access, Authority, Credential, Volume, credential_path, replace_file};
 use sixfold_proto::access::{Badge, Role};
-use sixfold_proto::{READ_QUORUM, SET_SIZE};
+use sixfold_proto::{READ_QUORUM, ServerId, SetId};
 
 use crate::process::say;
 
 const AUTHORITY: &str = "authority";
+/// The description of a volume that is being made. While it is among the credentials, nobody can have used those.
+const UNFINISHED: &str = "unfinished-volume.toml";
 
 /// The description that each server holds, or why it did not say.
 pub(crate) type Held = Vec<Result<Volume, String>>;
@@ -31,22 +35,31 @@ pub(crate) struct Office {
 }
 
 impl Office {
-    /// Makes the credentials of a new volume, and last of all its file.
+    /// Makes the credentials of a new volume, and last of all its file. What an interrupted try left is replaced.
     pub(crate) fn create(file: &Path, volume: Volume) -> Result<Self> {
-        let (key, authority) = (credential_path(file, AUTHORITY), Authority::generate(volume.id()));
-        for taken in [file, &key] {
-            ensure!(!taken.exists(), "{} exists already; a new volume needs its own folder", taken.display());
-        }
-        let folder = folder(file);
+        let refuse =
+            |taken: &Path| anyhow!("{} exists already; a new volume needs its own folder", taken.display());
+        let check_file = || if file.exists() { Err(refuse(file)) } else { Ok(()) };
+        let (folder, authority) = (folder(file), Authority::generate(volume.id()));
+        check_file()?;
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
         made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
-        write_secret(&key, &authority.key())?;
         let office = Self { file: file.into(), volume, authority, _lock: lock(file)? };
+        // Another command may have made a volume while this one waited for the lock.
+        check_file()?;
+        let unfinished = folder.join(UNFINISHED);
+        for old in files_ending_in("pem", &folder)? {
+            ensure!(unfinished.exists(), refuse(&old));
+            fs::remove_file(old)?;
+        }
+        office.volume.save(&unfinished)?;
+        write_secret(&credential_path(file, AUTHORITY), &office.authority.key())?;
         let servers = office.volume.servers().map(Role::Server);
         for role in [Role::Admin, Role::Client, Role::ReadOnly].into_iter().chain(servers) {
             office.issue(&role.to_string(), role)?;
         }
-        office.volume.save(file)?;
+        let moved = fs::rename(&unfinished, file).and_then(|()| File::open(folder.join(".."))?.sync_all());
+        moved.with_context(|| format!("cannot write {}", file.display()))?;
         Ok(office)
     }
 
@@ -56,18 +69,40 @@ impl Office {
         Ok(Self { file: file.into(), volume, authority, _lock })
     }
 
-    /// Writes a new credential. It may take the name of one that is revoked.
-    pub(crate) fn issue(&self, name: &str, role: Role) -> Result<PathBuf> {
+    /// Writes a new credential, which may take the name of one that is revoked. Returns false, and keeps the old one,
+    /// if that is still good and has this role.
+    pub(crate) fn issue(&self, name: &str, role: Role) -> Result<bool> {
+        if self.can_keep(name, role)? {
+            return Ok(false);
+        }
+        write_secret(&credential_path(&self.file, name), &self.authority.issue(role)).map(|()| true)
+    }
+
+    /// Whether there is a good credential of this name and role. It is an error if a new one could not be issued.
+    pub(crate) fn can_keep(&self, name: &str, role: Role) -> Result<bool> {
         let is_plain = |letter: char| letter.is_alphanumeric() || "-_.".contains(letter);
-        ensure!(name.chars().all(is_plain), "a name is made of letters, digits, and the marks - _ .");
-        let path = credential_path(&self.file, name);
         ensure!(
-            !path.exists() || self.badge(name).is_ok_and(|old| self.volume.has_revoked(old.credential)),
-            "{} exists already; revoke it first, or choose another name",
-            path.display()
+            !name.is_empty() && name.chars().all(is_plain),
+            "a name is made of letters, digits, and the marks - _ ."
         );
-        write_secret(&path, &self.authority.issue(role))?;
-        Ok(path)
+        let path = credential_path(&self.file, name);
+        match self.badge(name) {
+            Ok(old) if self.volume.has_revoked(old.credential) => Ok(false),
+            Ok(old) if old.role == role => Ok(true),
+            _ if path.exists() => {
+                bail!("{} exists already; revoke it first, or choose another name", path.display())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// The credentials with this role that have not been revoked, by name.
+    pub(crate) fn good_credentials(&self, role: Role) -> Result<Vec<(String, Badge)>> {
+        let badges =
+            self.names()?.into_iter().filter_map(|name| self.badge(&name).ok().map(|badge| (name, badge)));
+        Ok(badges
+            .filter(|(_, badge)| badge.role == role && !self.volume.has_revoked(badge.credential))
+            .collect())
     }
 
     pub(crate) fn badge(&self, name: &str) -> Result<Badge> {
@@ -76,18 +111,25 @@ impl Office {
 
     /// The names of the credentials, in order.
     pub(crate) fn names(&self) -> Result<Vec<String>> {
-        let files = fs::read_dir(folder(&self.file))?.flatten();
-        let names =
-            files.filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".pem")?.to_owned()));
+        let files = files_ending_in("pem", &folder(&self.file))?;
+        let names = files.iter().filter_map(|file| Some(file.file_stem()?.to_str()?.to_owned()));
         let mut names: Vec<_> = names.filter(|name| name != AUTHORITY).collect();
         names.sort();
         Ok(names)
     }
 
+    /// A credential for the occasion, so that any kept one can be revoked.
+    pub(crate) fn access(&self) -> Result<Access> {
+        Ok(Access::new(self.volume.clone(), self.authority.issue_in_memory(Role::Admin))?)
+    }
+
+    pub(crate) fn open_sets(&self) -> Vec<SetId> {
+        (0..self.volume.open_sets() as u16).map(SetId).collect()
+    }
+
     /// Brings the file and the servers to the newest description that any of them has.
     pub(crate) fn synchronize(&mut self) -> Result<Held> {
-        // A credential for the occasion, so that any kept one can be revoked.
-        let held = Access::new(self.volume.clone(), self.authority.issue_in_memory(Role::Admin))?.publish();
+        let held = self.access()?.publish();
         if let Some(newer) = held.iter().flatten().find(|theirs| theirs.supersedes(&self.volume)) {
             self.adopt(newer.clone())?;
             return self.synchronize();
@@ -102,21 +144,28 @@ impl Office {
         Ok(())
     }
 
-    /// Succeeds once four servers of each open set have the description. Nobody can then gather a quorum
+    /// Succeeds once four servers of each of `sets` have the description. Nobody can then gather a quorum
     /// without meeting one of them.
-    pub(crate) fn publish(&mut self) -> Result<()> {
+    pub(crate) fn publish(&mut self, sets: &[SetId]) -> Result<()> {
         let (held, version) = (self.synchronize()?, self.volume.version());
-        let informed = |held: &[_]| held.iter().filter(|theirs| **theirs == Ok(self.volume.clone())).count();
-        say(format_args!("Version {version} is on {} of {} servers.", informed(&held), held.len()));
-        for (set, held) in held.chunks(SET_SIZE).take(self.volume.open_sets()).enumerate() {
+        let is_informed = |server: &ServerId| held[usize::from(server.0)].as_ref() == Ok(&self.volume);
+        let informed = self.volume.servers().filter(is_informed).count();
+        say(format_args!("Version {version} is on {informed} of {} servers.", held.len()));
+        for set in sets {
             ensure!(
-                informed(held) >= READ_QUORUM,
+                set.servers().filter(is_informed).count() >= READ_QUORUM,
                 "too few servers of set {set} have version {version}. It will spread to them when they are \
                  back; `sixfold volume show` says who has it"
             );
         }
         Ok(())
     }
+}
+
+fn files_ending_in(extension: &str, folder: &Path) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))?;
+    let paths = files.flatten().map(|file| file.path());
+    Ok(paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect())
 }
 
 fn folder(file: &Path) -> PathBuf {
@@ -126,7 +175,10 @@ fn folder(file: &Path) -> PathBuf {
 fn lock(file: &Path) -> Result<File> {
     let folder = folder(file);
     let locked = File::open(&folder).and_then(|opened| opened.lock().map(|()| opened));
-    locked.with_context(|| format!("cannot lock {}", folder.display()))
+    let locked = locked.with_context(|| format!("cannot lock {}", folder.display()))?;
+    // A command that was killed may have left a working credential that nothing lists, and so nobody can revoke.
+    files_ending_in("draft", &folder)?.into_iter().try_for_each(fs::remove_file)?;
+    Ok(locked)
 }
 
 fn write_secret(path: &Path, text: &str) -> Result<()> {

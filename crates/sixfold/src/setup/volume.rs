@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use sixfold_net::{Volume, credential_path, random};
 use sixfold_proto::access::Role;
-use sixfold_proto::{SET_SIZE, ServerId, VolumeId};
+use sixfold_proto::{SET_SIZE, ServerId, SetId, VolumeId};
 
+use super::risk::{self, Consent};
 use super::{Args, Office};
 use crate::access::address;
 use crate::process::say;
@@ -36,24 +37,31 @@ pub(crate) enum Command {
         /// Where the new one will listen.
         #[arg(value_name = "HOST[:PORT]", value_parser = address)]
         address: String,
+        #[command(flatten)]
+        consent: Consent,
     },
     /// Add six servers. They take no files until `sixfold volume open`.
     AddSet {
         /// Where they will listen.
         #[arg(value_name = "HOST[:PORT]", required = true, num_args = SET_SIZE, value_parser = address)]
         addresses: Vec<String>,
+        #[command(flatten)]
+        consent: Consent,
     },
     /// Let new files go to the sets that have been added, now that their servers are running.
-    Open,
+    Open {
+        #[command(flatten)]
+        consent: Consent,
+    },
 }
 
 pub(crate) fn run(Args { volume: file, command }: Args<Command>) -> Result<()> {
     match command {
         Command::Create { addresses } => create(&file, &addresses),
         Command::Show => show(Office::open(&file)?),
-        Command::Replace { server, address } => replace(&file, ServerId(server), address),
-        Command::AddSet { addresses } => add_set(&file, &addresses),
-        Command::Open => open(Office::open(&file)?),
+        Command::Replace { server, address, consent } => replace(&file, ServerId(server), address, consent),
+        Command::AddSet { addresses, consent } => add_set(&file, &addresses, consent),
+        Command::Open { consent } => open(Office::open(&file)?, consent),
     }
 }
 
@@ -77,49 +85,71 @@ fn show(mut office: Office) -> Result<()> {
     Ok(())
 }
 
-fn replace(file: &Path, server: ServerId, address: String) -> Result<()> {
+fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> Result<()> {
     let (mut office, index, role) = (Office::open(file)?, usize::from(server.0), Role::Server(server));
     let held = office.synchronize()?;
     let old = held.get(index).with_context(|| format!("the volume has no server {server}"))?;
     ensure!(old.is_err(), "server {server} is still running; stop it first");
     let mut addresses = office.volume.addresses().to_vec();
     addresses[index] = address;
-    let credential = office.badge(&role.to_string())?.credential;
-    office.adopt(office.volume.with_addresses(&addresses)?.with_revoked(credential))?;
-    // The old server must be shut out before there can be a new one.
-    office.publish().context("the new server has no credential yet; run this command again")?;
+    let revoked = office.good_credentials(role)?.into_iter().map(|(_, badge)| badge.credential);
+    let next = revoked.fold(office.volume.with_addresses(&addresses)?, |next, old| next.with_revoked(old));
+    // The old server can be shut out only by its credential, which is known from this file alone.
+    office.badge(&role.to_string())?;
+    office.can_keep(&role.to_string(), role)?;
+
+    // The old server must be shut out of its set before there can be a new one, unless the operator vouches for that.
+    let sets = Vec::from_iter(office.open_sets().into_iter().filter(|&set| set == server.set()));
+    let unheard = risk::of_going_unheard(&held, &sets, Some(server));
+    let must_hear = if unheard.is_empty() { &sets[..] } else { &[] };
+    consent.ask(unheard.into_iter().chain(risk::of_losing(&office, server)?))?;
+    office.adopt(next)?;
+    office.publish(must_hear).context("the new server has no credential yet; run this command again")?;
     office.issue(&role.to_string(), role)?;
     introduce(file, &office.volume, [server]);
     say("It fills itself from the others; `sixfold heal` shows how far it is.");
     Ok(())
 }
 
-fn add_set(file: &Path, addresses: &[String]) -> Result<()> {
+fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
     let mut office = Office::open(file)?;
-    office.synchronize()?;
-    let grown = office.volume.with_addresses(&[office.volume.addresses(), addresses].concat())?;
-    let added: Vec<_> = grown.servers().skip(office.volume.addresses().len()).collect();
-    office.adopt(grown)?;
-    for role in added.iter().copied().map(Role::Server) {
+    let (held, sets) = (office.synchronize()?, office.open_sets());
+    // An earlier try may have added the set, and stopped before it had made the credentials.
+    let mut waiting = office.volume.addresses().chunks(SET_SIZE).enumerate().skip(sets.len());
+    let begun = waiting.find(|(_, theirs)| *theirs == addresses).map(|(set, _)| set);
+    let added = SetId(begun.unwrap_or(office.volume.sets()) as u16);
+    if begun.is_none() {
+        let grown = office.volume.with_addresses(&[office.volume.addresses(), addresses].concat())?;
+        for role in added.servers().map(Role::Server) {
+            office.can_keep(&role.to_string(), role)?;
+        }
+        consent.ask(risk::of_going_unheard(&held, &sets, None))?;
+        office.adopt(grown)?;
+    }
+    for role in added.servers().map(Role::Server) {
         office.issue(&role.to_string(), role)?;
     }
-    introduce(file, &office.volume, added);
+    introduce(file, &office.volume, added.servers());
     say("Then run `sixfold volume open`.");
-    office.publish()
+    office.publish(&sets)
 }
 
-fn open(mut office: Office) -> Result<()> {
+fn open(mut office: Office, consent: Consent) -> Result<()> {
     let started = Instant::now();
-    loop {
+    let held = loop {
         let (held, volume) = (office.synchronize()?, &office.volume);
-        ensure!(volume.open_sets() < volume.sets(), "every set is open already");
-        let mut waiting = volume.servers().zip(held).skip(volume.open_sets() * SET_SIZE);
-        let Some((server, Err(cause))) = waiting.find(|(_, held)| held.is_err()) else { break };
+        let mut waiting = volume.servers().zip(&held).skip(volume.open_sets() * SET_SIZE);
+        let Some((server, Err(cause))) = waiting.find(|(_, held)| held.is_err()) else { break held };
         ensure!(started.elapsed() < START_PATIENCE, "server {server} is not ready: {cause}");
         thread::sleep(POLL_EVERY);
+    };
+    if office.volume.open_sets() < office.volume.sets() {
+        consent.ask(risk::of_going_unheard(&held, &office.open_sets(), None))?;
+        office.adopt(office.volume.with_sets_open())?;
     }
-    office.adopt(office.volume.with_sets_open())?;
-    office.publish()
+    office.publish(&office.open_sets())?;
+    say("Every set is open.");
+    Ok(())
 }
 
 /// Says what new servers need, and warns if the loss of one host would cost a set several servers.

@@ -1,7 +1,9 @@
 //! A volume is set up as the guide says, and changes while it is in use.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use sixfold_net::Volume;
 use sixfold_proto::access::Role;
@@ -44,7 +46,11 @@ fn a_set_that_was_away_hears_of_a_change_and_remembers_it() {
     let cluster = Cluster::up("--sets 2 --mounts 0");
     let old = fs::read(cluster.volume_file()).unwrap();
     cluster.kill((6..12).map(Node::Server));
-    cluster.tool("credential revoke client").failed_with(&["too few servers of set 1"]);
+    cluster.tool("credential revoke client").failed_with(&["too few servers of set 1", "--force"]);
+    assert_eq!(fs::read(cluster.volume_file()).unwrap(), old);
+    cluster
+        .tool("credential revoke client --force")
+        .failed_with(&["too few servers of set 1 have version 2"]);
     fs::write(cluster.volume_file(), old).unwrap();
     cluster.dev("start --servers").succeeded();
     let kept = |server| Volume::load(&cluster.data(server).join("sixfold-volume.toml"));
@@ -57,4 +63,76 @@ fn a_set_that_was_away_hears_of_a_change_and_remembers_it() {
         cluster.access(Role::Admin).volume().addresses()[7]
     );
     sixfold(&line, &[&cluster.credential("client")]).failed_with(&["is revoked"]);
+}
+
+/// The volume file and every credential.
+fn papers(cluster: &Cluster) -> BTreeMap<PathBuf, Vec<u8>> {
+    let credentials = fs::read_dir(cluster.dir.join("credentials")).unwrap().map(|file| file.unwrap().path());
+    credentials.chain([cluster.volume_file()]).map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[test]
+fn a_replacement_that_cannot_finish_changes_nothing_and_can_be_forced() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    fs::write(cluster.path(0, "file"), "kept").unwrap();
+    cluster.kill((0..3).map(Node::Server));
+    let (before, addresses) = (papers(&cluster), cluster.access(Role::Admin).volume().addresses().to_vec());
+    let replace =
+        |server: usize, flag| cluster.tool(&format!("volume replace {server} {} {flag}", addresses[server]));
+    replace(0, "").failed_with(&[
+        "unable to read or write",
+        "servers 1, 2",
+        "nothing has been changed",
+        "--force",
+    ]);
+    cluster.tool("volume add-set a b c d e f").failed_with(&["nothing has been changed"]);
+    assert!(papers(&cluster) == before);
+
+    // Three machines have died, and their disks have been put into new ones.
+    (0..3).for_each(|server| drop(replace(server, "--force").succeeded()));
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.crash_and_remount(0);
+    assert_eq!(fs::read_to_string(cluster.path(0, "file")).unwrap(), "kept");
+}
+
+#[test]
+fn revoking_a_server_that_a_set_needs_for_writing_is_asked_about_first() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    cluster.kill([Node::Server(0)]);
+    let before = papers(&cluster);
+    cluster.tool("credential revoke server-1").failed_with(&["unable to write", "not server 0", "--force"]);
+    cluster.tool("credential issue twin --role server-1").failed_with(&["has the credential server-1"]);
+    let on_a_terminal = |answer: &str| {
+        let script = r#"echo "$2" | script --quiet --return --command "$0 credential revoke server-1 --volume $1" /dev/null"#;
+        Ran::new(Command::new("sh").args(["-c", script, PROGRAM]).arg(cluster.volume_file()).arg(answer))
+    };
+    on_a_terminal("").failed_with(&["unable to write", "[y/N]"]);
+    assert!(papers(&cluster) == before);
+    fs::write(cluster.path(0, "file"), "still writable").unwrap();
+
+    assert!(on_a_terminal("y").succeeded().contains("Server 1 is shut out"));
+    assert!(cluster.tool("credential list").succeeded().contains("server-1 (revoked)"));
+}
+
+#[test]
+fn an_eviction_that_cannot_reach_enough_servers_leaves_the_client_alone() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    fs::write(cluster.path(0, "file"), "kept").unwrap();
+    cluster.kill((0..4).map(Node::Server));
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let client = format!("{host}:{}", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
+    cluster.tool(&format!("evict {client}")).failed_with(&["servers 0, 1, 2, 3"]);
+    cluster.dev("start --servers").succeeded();
+    eventually("the client writes again", || fs::write(cluster.path(0, "file"), "again").is_ok());
+}
+
+#[test]
+fn a_start_that_fails_stops_what_it_started_and_nothing_else() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    cluster.kill([Node::Server(0)]);
+    fs::write(cluster.dir.join("mnt/1"), "a file is in the way").unwrap();
+    cluster.dev("up --mounts 2").failed_with(&["mnt/1"]);
+    assert!(cluster.pid(Node::Server(0)).is_none());
+    fs::write(cluster.path(0, "file"), "the rest still runs").unwrap();
 }

@@ -9,6 +9,7 @@ mod errors;
 mod faults;
 mod fsck;
 mod hostile;
+mod interruptions;
 mod monitoring;
 mod mount_options;
 mod posix;

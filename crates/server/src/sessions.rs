@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use sixfold_proto::activity::Usage;
-use sixfold_proto::head::FileLockId;
+use sixfold_proto::head::{FileLock, FileLockId};
 use sixfold_proto::machine::{Action, LinkId};
 use sixfold_proto::message::{HeldFileLocks, Hello, Lease, Reply};
 use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
@@ -50,6 +50,8 @@ pub(crate) struct Session {
     pub(crate) pinned: FxHashSet<InodeId>,
     /// Those of its pins whose end the chores wait for.
     awaited: BTreeSet<InodeId>,
+    /// For those among them on which it holds file locks, the locks' serials.
+    awaited_locks: BTreeMap<InodeId, BTreeSet<u64>>,
     file_locks: HeldFileLocks,
     /// Its last report, and when that came.
     pub(crate) usage: Option<(Instant, Box<Usage>)>,
@@ -102,6 +104,7 @@ impl Sessions {
         for inode in remove {
             session.pinned.remove(&inode);
             self.unpinned.extend(session.awaited.take(&inode));
+            session.awaited_locks.remove(&inode);
             self.pins.remove(&(inode, link));
         }
     }
@@ -111,24 +114,30 @@ impl Sessions {
         links.any(|(_, link)| now - self.by_link[link].pinged_at < PIN_LEASE)
     }
 
-    /// If the inode is open, and by each of `lockers` at least, has it put in `unpinned` when a client closes it or
-    /// falls silent. Otherwise nothing would tell when its chores fall due, and this returns false.
-    pub(crate) fn await_close(&mut self, inode: InodeId, lockers: &BTreeSet<ClientId>, now: Instant) -> bool {
+    /// If the inode is open, and by the client of each of `locks` at least, has it put in `unpinned` when a client
+    /// closes it, gives one of the locks up or falls silent. Otherwise nothing would tell when its chores fall due,
+    /// and this returns false.
+    pub(crate) fn await_close(&mut self, inode: InodeId, locks: &[FileLock], now: Instant) -> bool {
         let links = self.pins.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX))).map(|(_, link)| *link);
         let links: Vec<LinkId> =
             links.filter(|link| now - self.by_link[link].pinged_at < PIN_LEASE).collect();
         let openers: BTreeSet<ClientId> = links.iter().map(|link| self.by_link[link].hello.client).collect();
-        let is_open = !openers.is_empty() && lockers.is_subset(&openers);
+        let is_open = !openers.is_empty() && locks.iter().all(|lock| openers.contains(&lock.owner.client));
         for link in links.into_iter().filter(|_| is_open) {
-            self.by_link.entry(link).and_modify(|session| _ = session.awaited.insert(inode));
+            let Some(session) = self.by_link.get_mut(&link) else { continue };
+            let own = locks.iter().filter(|lock| lock.owner.client == session.hello.client);
+            let serials: BTreeSet<u64> = own.map(|lock| lock.serial).collect();
+            session.awaited.insert(inode);
+            session.awaited_locks.extend((!serials.is_empty()).then_some((inode, serials)));
         }
         is_open
     }
 
     /// Has the chores look again at every inode that was waiting for this session to close it.
     fn report_awaited(&mut self, link: LinkId) {
-        let awaited = self.by_link.get_mut(&link).map(|session| std::mem::take(&mut session.awaited));
-        self.unpinned.extend(awaited.unwrap_or_default());
+        let Some(session) = self.by_link.get_mut(&link) else { return };
+        session.awaited_locks.clear();
+        self.unpinned.extend(std::mem::take(&mut session.awaited));
     }
 
     pub(crate) fn is_present(&self, client: ClientId, now: Instant) -> bool {
@@ -138,9 +147,13 @@ impl Sessions {
     }
 
     pub(crate) fn hold_file_locks(&mut self, link: LinkId, held: HeldFileLocks) {
-        self.by_link.entry(link).and_modify(|session| session.file_locks = held);
+        let Some(session) = self.by_link.get_mut(&link) else { return };
         // The client may have given up a lock on a file that it keeps open.
-        self.report_awaited(link);
+        let given_up = session
+            .awaited_locks
+            .extract_if(.., |_, serials| serials.iter().any(|&it| held.has_given_up(it)));
+        self.unpinned.extend(given_up.filter_map(|(inode, _)| session.awaited.take(&inode)));
+        session.file_locks = held;
     }
 
     pub(crate) fn has_given_up(&self, lock: FileLockId) -> bool {
@@ -169,7 +182,7 @@ impl Core {
         if !self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
             return;
         }
-        let (inodes, pinned, awaited, usage) = Default::default();
+        let (inodes, pinned, awaited, awaited_locks, usage) = Default::default();
         self.sessions.by_link.insert(
             link,
             Session {
@@ -180,6 +193,7 @@ impl Core {
                 inodes,
                 pinned,
                 awaited,
+                awaited_locks,
                 file_locks: HeldFileLocks::default(),
                 usage,
             },

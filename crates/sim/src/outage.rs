@@ -88,15 +88,16 @@ impl Outage {
         (0..AWAY).map(|server| self.world.drive(server).disk.rows_read()).sum()
     }
 
-    /// The inodes that the five servers look at and ask about in a minute.
+    /// The inodes that the five servers have looked at and asked about.
+    fn looks(&self) -> u64 {
+        let own = (0..AWAY).map(|server| self.world.server(server).stats().chore_looks);
+        self.world.inspected as u64 + own.sum::<u64>()
+    }
+
     fn looks_in_a_minute(&mut self) -> u64 {
-        let looks = |world: &World| {
-            world.inspected as u64
-                + (0..AWAY).map(|server| world.server(server).stats().chore_looks).sum::<u64>()
-        };
-        let before = looks(&self.world);
+        let before = self.looks();
         self.pass(60 * SECOND);
-        looks(&self.world) - before
+        self.looks() - before
     }
 
     fn heap_bytes(&mut self) -> u64 {
@@ -193,6 +194,18 @@ fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes
         outage.pass(20 * SECOND);
         assert_eq!(outage.looks_in_a_minute(), 0);
     }
+
+    // Each new lock makes the client send its list of locks, which must not wake all that it has open.
+    let looks = outage.looks();
+    for number in 0..10 {
+        outage.call(holder, async move |client| {
+            let (file, open) = create_and_open(&client, &format!("new {number}").into()).await;
+            assert!(try_to_lock(&client, file).await);
+            std::mem::forget(open);
+        });
+        outage.pass(SECOND);
+    }
+    assert!(outage.looks() - looks < 5 * 100, "{} looks for ten locks", outage.looks() - looks);
 
     files.iter_mut().skip(1).step_by(3).for_each(|(_, open)| *open = None);
     outage.pass(5 * SECOND);

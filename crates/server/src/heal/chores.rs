@@ -102,9 +102,8 @@ impl Queue {
         core.stats.chore_looks += 1;
         let now = core.inspect(inode)?;
         let due = is_abandoned(&then, &now).then(|| (inode, then.clone(), now.clone()));
-        let lockers = now.head.file_locks.iter().map(|lock| lock.owner.client).collect();
         let is_at_rest = due.is_none() && then.standing == now.standing;
-        if !(is_at_rest && core.sessions.await_close(inode, &lockers, core.now)) {
+        if !(is_at_rest && core.sessions.await_close(inode, &now.head.file_locks, core.now)) {
             self.insert(core, inode, core.now, now);
         }
         Ok(due)

@@ -12,6 +12,8 @@ use sixfold_proto::item::Entry;
 use sixfold_proto::op::{Allocate, SetAttrs, Update};
 use sixfold_proto::{Error, InodeId, Result};
 
+use crate::check::LockContext;
+use crate::file_lock::{Conflict, LockCall, Verb};
 use crate::ink::Ink;
 
 const XATTR: Bytes = Bytes::from_static(b"user.note");
@@ -95,6 +97,7 @@ pub(crate) enum Call {
     SetXattr(Handle, Ink),
     /// What a holder does by itself once in thousands of records, but to every receipt. Nothing may show for it.
     Prune(Handle),
+    FileLock(Handle, LockCall),
     Lookup(Place),
     List(Handle),
     Create(Place, Tag, Kind),
@@ -111,15 +114,23 @@ pub(crate) enum Output {
     Offset(u64),
     Group(u32),
     Bytes(Bytes),
-    Stat { size: u64, links: u32 },
+    Stat {
+        size: u64,
+        links: u32,
+    },
     Found(Handle),
     Letters(Vec<u8>),
+    Conflict(Conflict),
+    /// An unlock has found that its program had lost its locks.
+    LockWasLost,
 }
 
 impl fmt::Debug for Output {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Done => write!(f, "done"),
+            Self::Conflict(conflict) => write!(f, "{conflict:?}"),
+            Self::LockWasLost => write!(f, "the lock was lost"),
             Self::Offset(offset) => write!(f, "at {offset}"),
             Self::Group(group) => write!(f, "group {group}"),
             Self::Bytes(bytes) => write!(f, "{} bytes", bytes.len()),
@@ -136,7 +147,7 @@ impl Call {
         match self {
             Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
             Self::As(_, call) => call.subject(),
-            Self::Glance(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) => *it,
+            Self::Glance(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) | Self::FileLock(it, _) => *it,
             Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
             Self::Prune(it) | Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
             Self::Lookup(at) | Self::Create(at, ..) | Self::Unlink(at) | Self::Rmdir(at) => at.dir,
@@ -166,7 +177,14 @@ impl Call {
                 | Self::Xattr(_)
                 | Self::Lookup(_)
                 | Self::List(_)
+                | Self::FileLock(_, LockCall { verb: Verb::Test, .. })
         )
+    }
+
+    /// Whether a machine that has lost a file lock on the subject must be refused this call.
+    pub(crate) fn is_fenced(&self) -> bool {
+        use Call::{Append, Punch, SetGroup, SetXattr, Truncate, Write};
+        matches!(self, Write(..) | Append(..) | Truncate(..) | Punch(..) | SetGroup(..) | SetXattr(..))
     }
 
     /// Whether this is the update with which the call takes effect. Intents alone change nothing.
@@ -180,6 +198,12 @@ impl Call {
             (Self::Truncate(_, size), Update::SetAttrs(set)) => set.size == Some(*size),
             (Self::SetGroup(_, group), Update::SetAttrs(set)) => set.gid == Some(*group),
             (Self::SetMode(_, mode), Update::SetAttrs(set)) => set.mode == Some(*mode),
+            (Self::FileLock(_, call), Update::TakeFileLock(lock)) => {
+                call.verb == Verb::Take && call.bytes == lock.bytes
+            }
+            (Self::FileLock(_, call), Update::FreeFileLock { bytes, .. }) => {
+                call.verb == Verb::Free && call.bytes == *bytes
+            }
             (Self::Punch(_, bytes), Update::Allocate(allocate)) => allocate.bytes == *bytes,
             (Self::SetXattr(_, ink), Update::SetXattr { value: Some(value), .. }) => value == ink.as_slice(),
             (Self::Create(at, ..) | Self::Link(_, at) | Self::Unlink(at) | Self::Rmdir(at), _) => {
@@ -225,6 +249,7 @@ impl Call {
                 let length = (bytes.end - bytes.start) as usize;
                 return client.read(inode, bytes.start, length).await.map(Output::Bytes);
             }
+            Self::FileLock(_, call) => return call.make(client, inode).await,
             Self::Glance(_) => return Ok(Output::Group(client.glance(inode).await?.gid)),
             Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
             Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
@@ -321,6 +346,7 @@ pub(crate) struct Observed {
     pub(crate) end: Duration,
     /// The caller has the subject open and has never been out of touch, so it cannot be deleted.
     pub(crate) pinned: bool,
+    pub(crate) locks: LockContext,
 }
 
 impl fmt::Display for Observed {

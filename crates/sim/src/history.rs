@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use sixfold_proto::Error;
 use sixfold_proto::op::Update;
+use sixfold_proto::{ClientId, Error};
 
-use crate::call::{Call, Ending, Handle, Observed};
-use crate::check::{self, Service};
+use crate::call::{Call, Ending, Handle, Observed, Output};
+use crate::check::{self, LockContext, Service};
 use crate::world::{NodeId, World};
 
 /// The promised bound on how late a dead client's change may land, whatever deadline the client gave it.
@@ -29,6 +29,7 @@ pub(crate) struct Caller {
 
 struct Running {
     caller: Caller,
+    client: ClientId,
     call: Call,
     start: Duration,
     paused_before: Duration,
@@ -37,6 +38,10 @@ struct Running {
 pub(crate) struct History {
     ended: Vec<Observed>,
     running: BTreeMap<TaskId, Running>,
+    /// The client that last made a call on each node.
+    clients: BTreeMap<NodeId, ClientId>,
+    /// When a client was first stopped or excused.
+    struck: BTreeMap<ClientId, Duration>,
     reporter: Sender<(TaskId, Ending)>,
     endings: Receiver<(TaskId, Ending)>,
 }
@@ -44,7 +49,14 @@ pub(crate) struct History {
 impl History {
     pub(crate) fn new() -> Self {
         let (reporter, endings) = channel();
-        Self { ended: Vec::new(), running: BTreeMap::new(), reporter, endings }
+        Self {
+            ended: Vec::new(),
+            running: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            struck: BTreeMap::new(),
+            reporter,
+            endings,
+        }
     }
 
     pub(crate) fn is_running(&self, task: TaskId) -> bool {
@@ -59,10 +71,11 @@ impl History {
     pub(crate) fn begin(&mut self, world: &mut World, caller: Caller, call: Call) {
         let Caller { task, node, .. } = caller;
         world.note(format_args!("node {node} calls {call:?}"));
-        let running =
-            Running { caller, call: call.clone(), start: world.now(), paused_before: world.paused(node) };
-        self.running.insert(task, running);
         let (client, reporter) = (world.client(node).expect("the client is running"), self.reporter.clone());
+        let (start, paused_before) = (world.now(), world.paused(node));
+        self.running
+            .insert(task, Running { caller, client: client.id(), call: call.clone(), start, paused_before });
+        self.clients.insert(node, client.id());
         let foresee = world.guesses_always(node);
         client
             .clone()
@@ -73,6 +86,13 @@ impl History {
     pub(crate) fn excuse(&mut self, node: NodeId) {
         for running in self.running.values_mut().filter(|running| running.caller.node == node) {
             (running.caller.service, running.caller.pinned) = (Service::BOUNDED, false);
+        }
+    }
+
+    /// From now on the client on `node` may lose its file locks.
+    pub(crate) fn note_struck(&mut self, node: NodeId, now: Duration) {
+        if let Some(client) = self.clients.get(&node) {
+            self.struck.entry(*client).or_insert(now);
         }
     }
 
@@ -103,10 +123,14 @@ impl History {
         }
         world.note(format_args!("node {} ends {observed}", running.caller.node));
         world.tally.add(observed.ending.name(), 1);
-        if let (Call::As(..), Ending::Refused(Error::Denied | Error::NotPermitted)) =
-            (&observed.call, &observed.ending)
-        {
-            world.tally.add("calls.denied", 1);
+        match observed.ending {
+            Ending::Refused(Error::FileLockLost(_)) => world.tally.add("calls.fenced", 1),
+            Ending::Ok(Output::LockWasLost) => world.tally.add("calls.unlocked_after_loss", 1),
+            Ending::Unknown(_) if matches!(observed.call, Call::FileLock(..)) => {
+                world.tally.add("calls.locks_unknown", 1)
+            }
+            Ending::Refused(Error::Denied | Error::NotPermitted) if matches!(observed.call, Call::As(..)) => world.tally.add("calls.denied", 1),
+            _ => {}
         }
         check::quorum_answered(&observed, &world.heard(observed.call.subject().inode.set()))?;
         self.ended.push(observed);
@@ -118,20 +142,35 @@ impl History {
         self.running.values().try_for_each(|running| running.end(Ending::Pending, world).map(drop))
     }
 
-    /// Checks each of the `shared` files by itself, and then everything else together.
-    pub(crate) fn check_order(&self, shared: &[Handle]) -> Result<(), String> {
+    /// Checks each of the `shared` files by itself, and then everything else together. Unless clients
+    /// `stay_in_touch`, any of them may lose its file locks at any time.
+    pub(crate) fn check_order(&self, shared: &[Handle], stay_in_touch: bool) -> Result<(), String> {
         let pending = self.running.values().map(|running| running.observed(Ending::Pending, Duration::MAX));
         let calls: Vec<Observed> = pending.chain(self.ended.iter().cloned()).collect();
         let top = |call: &Call| Some(call.subject()).filter(|it| shared.contains(it)).unwrap_or(Handle::ROOT);
+        let struck = |client| match stay_in_touch {
+            true => self.struck.get(&client).copied().unwrap_or(Duration::MAX),
+            false => Duration::ZERO,
+        };
         shared.iter().chain([&Handle::ROOT]).try_for_each(|part| {
-            check::linearizable(*part, calls.iter().filter(|observed| top(&observed.call) == *part))
+            let mut calls: Vec<_> =
+                calls.iter().filter(|observed| top(&observed.call) == *part).cloned().collect();
+            check::note_excuses(&mut calls, struck);
+            check::linearizable(*part, &calls)
         })
     }
 }
 
 impl Running {
     fn observed(&self, ending: Ending, end: Duration) -> Observed {
-        Observed { call: self.call.clone(), ending, start: self.start, end, pinned: self.caller.pinned }
+        Observed {
+            call: self.call.clone(),
+            ending,
+            start: self.start,
+            end,
+            pinned: self.caller.pinned,
+            locks: LockContext::of(self.client),
+        }
     }
 
     fn end(&self, ending: Ending, world: &World) -> Result<Observed, String> {

@@ -11,6 +11,7 @@ mod check;
 mod crowd;
 mod dice;
 mod fault;
+mod file_lock;
 mod history;
 mod ink;
 #[cfg(test)]

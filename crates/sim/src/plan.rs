@@ -110,6 +110,34 @@ impl Plan {
         self
     }
 
+    /// The plan of one more run, in which programs also take file locks on the shared files. It is a run of its own,
+    /// so that it takes no seed away from the others.
+    pub(crate) fn with_file_locks(&self, rng: &mut Rng) -> Option<Self> {
+        rng.one_in(6).then_some(())?;
+        let mut moves = vec![Move::Overwrite, Move::ReadAll, Move::SetXattr];
+        moves.extend((0..3).map(|_| rng.pick(Move::ON_FILES)));
+        moves.extend(vec![Move::FileLock; rng.usize(3..12)]);
+        // A lock is lost only by a client that lives through a long fault, which few storms have.
+        let scenario = match rng.u32(..4) {
+            0 => Scenario::Storm(vec![Fault::Pause, Fault::Isolate, Fault::PatchyNetwork]),
+            1 => Scenario::Storm(vec![Fault::TwoDown, Fault::BreakConnections]),
+            _ => self.scenario.clone(),
+        };
+        Some(Self {
+            scenario,
+            sequel: None,
+            moves,
+            sole_writer: false,
+            clears: false,
+            shared_files: 1,
+            ..self.clone()
+        })
+    }
+
+    pub(crate) fn has_file_locks(&self) -> bool {
+        self.moves.contains(&Move::FileLock)
+    }
+
     fn draw_plain(rng: &mut Rng) -> Self {
         let mut baits: Vec<Bait> = (0..rng.scale(1..8)).map(|_| rng.pick(Bait::ALL)).collect();
         let scenario = match rng.u32(..24) {

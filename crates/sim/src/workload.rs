@@ -9,6 +9,7 @@ use sixfold_proto::{IO_BYTES_MAX, STRIPE};
 
 use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag, User};
 use crate::dice::Dice;
+use crate::file_lock::LockCall;
 use crate::ink::Ink;
 
 const STRIPE_BYTES: u64 = STRIPE as u64;
@@ -43,6 +44,8 @@ pub(crate) enum Move {
     AsUser,
     /// A retry may then find no receipt and fail, so only storms have it.
     Prune,
+    FileLock,
+    SetXattr,
     Create,
     Lookup,
     Mkdir,
@@ -152,6 +155,8 @@ impl Workload {
             Move::SetMode => self.set_mode(),
             Move::AsUser => self.as_user(),
             Move::Prune => Call::Prune(file),
+            Move::FileLock => Call::FileLock(file, LockCall::draw(&mut self.rng)),
+            Move::SetXattr => Call::SetXattr(file, self.ink(8..100)),
             Move::Create => Call::Create(self.place(), self.tag(), Kind::File),
             Move::Mkdir => Call::Create(self.place(), self.tag(), Kind::Directory),
             Move::Lookup => Call::Lookup(self.place()),

@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::reference::Reference;
-use crate::call::{Ending, Handle, Observed};
+use crate::call::{Ending, Handle, Observed, Output};
 
 /// Giving up counts as a failure, so that no history passes unchecked.
 const STATES_MAX: usize = 2_000_000;
@@ -120,7 +120,7 @@ fn changes_nothing(observed: &Observed) -> bool {
     match &observed.ending {
         // After this the inode has to stay deleted.
         Ending::Refused(sixfold_proto::Error::Gone(_)) => false,
-        Ending::Refused(_) => true,
+        Ending::Refused(_) | Ending::Ok(Output::Conflict(_)) => true,
         _ => observed.call.is_look(),
     }
 }
@@ -134,7 +134,7 @@ mod tests {
     use sixfold_proto::{Error, InodeId, SetId};
 
     use super::*;
-    use crate::call::{Call, Output, Place};
+    use crate::call::{Call, Place};
     use crate::ink::Ink;
 
     const FILE: Handle = Handle { tag: 1, inode: InodeId(2) };
@@ -170,7 +170,14 @@ mod tests {
         for (round, steps) in (0..).zip([first].iter().chain(rounds)) {
             history.extend(steps.iter().cloned().map(|(call, ending)| {
                 let start = Duration::from_secs(2 * round);
-                Observed { call, ending, start, end: start + Duration::from_secs(1), pinned: true }
+                Observed {
+                    call,
+                    ending,
+                    start,
+                    end: start + Duration::from_secs(1),
+                    pinned: true,
+                    locks: Default::default(),
+                }
             }));
         }
         linearizable(Handle::ROOT, &history).is_ok()

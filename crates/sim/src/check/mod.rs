@@ -2,10 +2,12 @@
 
 mod census;
 mod contents;
+mod file_locks;
 mod linearizable;
 mod reference;
 mod service;
 
 pub(crate) use census::Census;
+pub(crate) use file_locks::{LockContext, note_excuses};
 pub(crate) use linearizable::linearizable;
 pub(crate) use service::{Service, quorum_answered, shares_are_fair};

@@ -12,6 +12,7 @@ use sixfold_proto::Error;
 use sixfold_proto::head::Kind;
 
 use super::contents::Contents;
+use super::file_locks::FileLocks;
 use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag};
 use crate::ink::Ink;
 
@@ -28,6 +29,7 @@ struct Inode {
     contents: Contents,
     xattr: Option<Ink>,
     group: u32,
+    locks: FileLocks,
     /// Set once the mode has been changed.
     new_mode: Option<u16>,
 }
@@ -54,6 +56,16 @@ impl Reference {
             next.inodes.remove(&deleted.tag);
             let kept_open = *pinned && deleted == call.subject();
             return (self.links(deleted.tag) == 0 && !kept_open).then_some(next);
+        }
+        let locks = self.inodes.get(&call.subject().tag).map(|inode| &inode.locks);
+        if let Call::FileLock(file, call) = call {
+            let mut next = self.clone();
+            next.inode_mut(file).locks = locks?.after(call, observed)?;
+            return Some(next);
+        } else if let Ending::Refused(Error::FileLockLost(_)) = ending {
+            return (call.is_fenced() && locks?.may_refuse(observed)).then(|| self.clone());
+        } else if call.is_fenced() && locks.is_some_and(|locks| locks.fences(observed)) {
+            return None;
         }
         let mut refusals = self.refusals(call.bare());
         if let Call::As(user, call) = call {
@@ -189,7 +201,7 @@ impl Reference {
                 }
             }
             Call::Stat(_) | Call::Read(..) | Call::Xattr(_) | Call::Lookup(_) | Call::List(_) => {}
-            Call::Glance(_) | Call::Prune(_) => {}
+            Call::Glance(_) | Call::Prune(_) | Call::FileLock(..) => {}
         }
         self
     }

@@ -56,9 +56,10 @@ impl Service {
 
 /// Checks an acknowledgement against when anyone last heard from each server of the subject's set.
 pub(crate) fn quorum_answered(observed: &Observed, heard: &[Duration]) -> Result<(), String> {
-    // A prune may find nothing to do, and so may a rename between two names of one file.
-    let changed =
-        !observed.call.is_look() && !matches!(observed.call.bare(), Call::Prune(_) | Call::Rename(..));
+    // A prune may find nothing to do, and so may an unlock, a lock that is in somebody's way, or a rename between two
+    // names of one file.
+    let changed = !observed.call.is_look()
+        && !matches!(observed.call.bare(), Call::Prune(_) | Call::FileLock(..) | Call::Rename(..));
     let answered = heard.iter().filter(|time| **time > observed.start).count();
     if changed && matches!(observed.ending, Ending::Ok(_)) && answered < WRITE_QUORUM {
         return Err(format!("acknowledged with only {answered} servers: {observed}"));
@@ -89,7 +90,14 @@ mod tests {
 
     fn update(ending: Ending, seconds: u32) -> Observed {
         let call = Call::Truncate(Handle::ROOT, 0);
-        Observed { call, ending, start: SECOND, end: SECOND * (1 + seconds), pinned: false }
+        Observed {
+            call,
+            ending,
+            start: SECOND,
+            end: SECOND * (1 + seconds),
+            pinned: false,
+            locks: Default::default(),
+        }
     }
 
     #[test]

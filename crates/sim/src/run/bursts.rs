@@ -60,6 +60,8 @@ impl Run {
             self.plan_faults(burst == eventful);
             let gap =
                 if self.rng.one_in(4) { self.rng.millis(1_000..5_000) } else { self.rng.millis(5..1_000) };
+            // A file lock takes longer to lose than a lease.
+            let gap = if self.plan.has_file_locks() { 2 * gap } else { gap };
             self.plan_peeks(gap);
             self.pass(gap)?;
         }
@@ -195,7 +197,7 @@ impl Run {
             return self.outage = Some((node, fault.strike(node, &mut self.world, &mut self.rng)));
         }
         let mut time = self.world.now() + Remedy::delay(&mut self.rng);
-        if self.plan.scenario == Scenario::LostHolder {
+        if self.plan.scenario == Scenario::LostHolder || self.plan.has_file_locks() {
             // Long enough that the others cannot just wait for it to come back.
             time += Service::DELAYED.wait_max * u32::from(self.rng.bool());
         }
@@ -224,12 +226,14 @@ impl Run {
             _ => {
                 self.lost = Some(node);
                 self.history.excuse(node);
+                self.history.note_struck(node, self.world.now());
             }
         }
     }
 
     pub(super) fn handle_stopped(&mut self, node: NodeId) {
         self.history.handle_stopped(node);
+        self.history.note_struck(node, self.world.now());
         self.tasks.iter_mut().filter(|task| task.node == node).for_each(|task| task.file = None);
     }
 

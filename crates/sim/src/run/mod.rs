@@ -81,16 +81,20 @@ fn check_calm_runs(seeds: u64, script: impl Fn(&mut Run) -> Verdict) {
     assert!(failures.is_empty(), "{} of {seeds} failed: {failures:#?}", failures.len());
 }
 
-/// Runs a seed's plan, and then its sequel if it has one and nothing has failed.
+/// Runs a seed's plan, and then its sequel and its run with file locks if it has them, until one fails.
 fn run_plan(seed: u64, detail: Detail) -> Report {
     let mut rng = Rng::with_seed(seed).fork();
     let mut plan = Plan::draw(&mut rng);
-    let first = Run::new(plan.clone(), rng.clone(), detail).finish();
-    let Some(scenario) = plan.sequel.take().filter(|_| first.verdict.is_ok()) else { return first };
-    let mut both = Run::new(Plan { scenario, ..plan }, rng, detail).finish();
-    first.tally.counts().for_each(|(name, count)| both.tally.add(name, count));
-    both.fingerprint ^= first.fingerprint.rotate_left(1);
-    both
+    let mut report = Run::new(plan.clone(), rng.clone(), detail).finish();
+    let sequel = plan.sequel.take().map(|scenario| Plan { scenario, ..plan.clone() });
+    for plan in sequel.into_iter().chain(plan.with_file_locks(&mut rng.clone().fork())) {
+        if report.verdict.is_ok() {
+            let earlier = std::mem::replace(&mut report, Run::new(plan, rng.clone(), detail).finish());
+            earlier.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
+            report.fingerprint ^= earlier.fingerprint.rotate_left(1);
+        }
+    }
+    report
 }
 
 impl Run {
@@ -126,7 +130,7 @@ impl Run {
     fn follow_script(mut self, script: impl FnOnce(&mut Self) -> Verdict) -> Report {
         let served = script(&mut self);
         // A wrong answer comes first, since it may well be the cause of any other failure.
-        let verdict = self.history.check_order(&self.workload.shared);
+        let verdict = self.history.check_order(&self.workload.shared, self.plan.scenario.keeps_pins());
         (0..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));
         self.world.tally.add("world.steps", self.steps);
         self.world.tally.add("world.seconds", self.world.now().as_secs());
@@ -140,6 +144,7 @@ impl Run {
     fn play(&mut self) -> Verdict {
         self.set_up()?;
         self.run_bursts()?;
+        self.check_file_locks_are_freed()?;
         self.check_progress()?;
         self.check_long_outage()?;
         self.check_healing()?;

@@ -15,12 +15,15 @@ use crate::call::{Call, Ending, Handle, Output, Place};
 use crate::check::{Census, Service};
 use crate::dice::Dice;
 use crate::fault::{Fault, some_of_set};
+use crate::file_lock::{LockCall, PROGRAMS, Verb};
 
 use crate::workload::WHOLE_FILE;
 use crate::world::{Damage, NodeId, Stop};
 
 /// Time for stalled connections to clear, and for dead ones to be noticed and replaced.
 const RECONNECTION: Duration = Duration::from_secs(5);
+/// The longest that a lock may outlast its client, or an unlock that could not be saved.
+const KEPT_OUT_MAX: Duration = Duration::from_secs(10);
 /// Time for servers to catch up and to tidy away all that dead clients left.
 const HEALING_MAX: Duration = Duration::from_secs(90);
 /// Time for chores that had begun when all was found tidy.
@@ -31,6 +34,32 @@ const LONG_OUTAGE: Duration = Duration::from_secs(120);
 const SCRUB: Duration = Duration::from_secs(15);
 
 impl Run {
+    /// Each client unlocks what its programs still hold, or dies. Soon no lock is left, not even one whose unlock
+    /// had failed in a client that lives on.
+    pub(super) fn check_file_locks_are_freed(&mut self) -> Verdict {
+        if !self.plan.has_file_locks() {
+            return Ok(());
+        }
+        self.pass(RECONNECTION)?;
+        let (clients, file) = (self.world.servers()..self.world.nodes(), self.workload.shared[0]);
+        let on_all_bytes =
+            |verb| PROGRAMS.map(move |program| Call::FileLock(file, LockCall::on_all_bytes(verb, program)));
+        let (dying, living): (Vec<_>, Vec<_>) = clients.partition(|_| self.rng.one_in(3));
+        for node in living {
+            on_all_bytes(Verb::Free)
+                .try_for_each(|call| self.errand(node, call, Service::DELAYED).map(drop))?;
+        }
+        dying.iter().for_each(|&node| self.world.stop(node, self.rng.pick(&[Stop::Crash, Stop::PowerCut])));
+        self.pass(KEPT_OUT_MAX)?;
+        dying.into_iter().for_each(|node| self.world.start(node));
+        // A client clears its own lost locks out of its way, so only a newcomer can tell.
+        let newcomer = self.world.add_node(None, Locking::Eager);
+        on_all_bytes(Verb::Test).try_for_each(|call| match self.errand(newcomer, call, Service::DELAYED)? {
+            Ending::Ok(Output::Done) => Ok(()),
+            other => Err(format!("a file lock was not freed within {KEPT_OUT_MAX:?}: {other:?}")),
+        })
+    }
+
     /// Every client can write again, and then leaves or dies.
     ///
     /// Some runs leave the files alone, so that the servers must settle them with no client's help.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
 use futures::future::join_all;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_client::Unlocked;
 use sixfold_proto::head::{FileLock, FileLockOwner};
 use sixfold_proto::{Error, InodeId};
@@ -28,8 +28,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(32);
 /// Who on this machine may hold a lock, and who waits for one.
 #[derive(Default)]
 pub(crate) struct FileLocks {
-    /// Each owner, and the open file through which it last took a lock.
-    owners: FxHashMap<InodeId, Vec<(FileLockOwner, FileHandle)>>,
+    /// Each owner, and the open files through which it has asked for a lock.
+    owners: FxHashMap<InodeId, FxHashMap<FileLockOwner, FxHashSet<FileHandle>>>,
     /// Each request that may wait, and whether a signal has interrupted it.
     waits: FxHashMap<RequestId, bool>,
 }
@@ -40,19 +40,17 @@ impl FileLocks {
     }
 
     fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) {
-        let owners = self.owners.entry(inode).or_default();
-        owners.retain(|(other, _)| *other != owner);
-        owners.push((owner, handle));
+        self.owners.entry(inode).or_default().entry(owner).or_default().insert(handle);
     }
 
+    /// Strikes off the owners that `has_closed` picks, and returns them.
     fn extract(
         &mut self,
         inode: InodeId,
-        chosen: impl Fn(FileLockOwner, FileHandle) -> bool,
+        has_closed: impl FnMut(&FileLockOwner, &mut FxHashSet<FileHandle>) -> bool,
     ) -> Vec<FileLockOwner> {
         let Some(owners) = self.owners.get_mut(&inode) else { return Vec::new() };
-        let extracted = owners.extract_if(.., |(owner, handle)| chosen(*owner, *handle));
-        let extracted = extracted.map(|(owner, _)| owner).collect();
+        let extracted = owners.extract_if(has_closed).map(|(owner, _)| owner).collect();
         if owners.is_empty() {
             self.owners.remove(&inode);
         }
@@ -105,12 +103,14 @@ impl Mount {
     }
 
     pub(crate) async fn flush(self: Arc<Self>, inode: InodeId, process: FileLockOwner) -> Result<()> {
-        let owners = self.file_locks.lock().extract(inode, |owner, _| owner == process);
+        let owners = self.file_locks.lock().extract(inode, |owner, _| *owner == process);
         self.free_all(inode, owners).await
     }
 
     pub(crate) async fn free_locks_taken_through(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
-        let owners = self.file_locks.lock().extract(inode, |_, through| through == handle);
+        // A release can come long after its `close`, when the process has locked again through another descriptor.
+        let owners =
+            self.file_locks.lock().extract(inode, |_, handles| handles.remove(&handle) && handles.is_empty());
         self.free_all(inode, owners).await
     }
 
@@ -128,11 +128,12 @@ impl Mount {
                 self.file_locks.lock().note(inode, owner, handle);
                 return Ok(attempt.map(drop)?);
             }
-            let wait = wait.ok_or(Errno::EAGAIN)?;
             if owner.flock {
-                // As on a local disk, so that two readers who both want to write do not wait for ever.
+                // As on a local disk, a conversion that meets a conflict gives up the old lock, even if it does not
+                // wait. Otherwise two readers who both want to write would keep each other out for ever.
                 self.free(inode, owner, WHOLE_FILE).await?;
             }
+            let wait = wait.ok_or(Errno::EAGAIN)?;
             self.wait_until_free(inode, &lock, wait).await?;
         }
     }

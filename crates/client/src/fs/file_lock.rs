@@ -23,6 +23,7 @@ use sixfold_proto::head::{FileLock, FileLockOwner};
 use sixfold_proto::op::{Look, Op, Outcome, Update};
 use sixfold_proto::{Error, InodeId, Result};
 
+use super::names::nothing_changed;
 use crate::{Client, Timeout};
 
 /// An unlock that has not been saved after this long is left to the servers. The call itself may go on
@@ -199,6 +200,14 @@ impl Client {
             }
         }
         Err(Error::FileLockLost(inode))
+    }
+
+    /// Fences a change that leaves no intent on the file, as moving it does. Without file locks it costs nothing.
+    pub(super) async fn check_file_locks_stand(&self, inode: InodeId) -> Result<()> {
+        if self.lock_state(inode, LockState::holds_any).is_some() {
+            Box::pin(self.update_under_file_locks(inode, Update::Hold)).await.map_err(nothing_changed)?;
+        }
+        Ok(())
     }
 
     async fn take_file_lock(&self, inode: InodeId, lock: &FileLock) -> Result<Option<FileLock>> {

@@ -77,7 +77,7 @@ impl Client {
             Entry::Occupied(_) => return,
         };
         self.spawn(async move {
-            let is_laid = client.update(file, intend).await == Ok(Outcome::Done);
+            let is_laid = client.update_under_file_locks(file, intend).await == Ok(Outcome::Done);
             if let Some(say_laid) = is_laid.then_some(say_laid) {
                 _ = say_laid.send(());
                 client.sleep(UNUSED_MAX).await;

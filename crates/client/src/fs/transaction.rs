@@ -287,7 +287,7 @@ impl Client {
                 continue;
             }
             let intend = Update::Intend(self.intent(begun, edits.to_vec()));
-            let outcome = self.update(inode, intend).await.map_err(nothing_changed)?;
+            let outcome = self.update_under_file_locks(inode, intend).await.map_err(nothing_changed)?;
             if outcome != Outcome::Done {
                 others.pop();
                 return Ok(Attempt::Ended(outcome));

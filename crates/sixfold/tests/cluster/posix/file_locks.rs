@@ -184,6 +184,11 @@ fn a_machine_that_lost_its_locks_cannot_change_the_file_while_it_unlocks_some() 
     assert_eq!(fsetxattr(&ours, "user.note", b"ours", XattrFlags::empty()), Err(Errno::IO));
     assert_eq!(rustix::fs::copy_file_range(&ours, Some(&mut 4), &ours, Some(&mut 0), 2), Err(Errno::IO));
     shell(&cluster.path(0, ""), "if echo ours >> file || : > file; then exit 1; fi");
+    let [file, other] = ["file", "other"].map(|name| cluster.path(0, name));
+    assert_eq!(errno(fs::remove_file(&file)), Errno::IO);
+    assert_eq!(errno(fs::rename(&file, &other)), Errno::IO);
+    assert_eq!(errno(fs::hard_link(&file, &other)), Errno::IO);
+    assert_eq!(errno(fs::write(&other, "ours").and_then(|()| fs::rename(&other, &file))), Errno::IO);
     assert_eq!(fs::read(cluster.path(1, "file")).unwrap(), b"theirs");
 
     // Once it has unlocked its last range, the program no longer believes that it holds anything.
@@ -231,6 +236,14 @@ fn a_close_frees_the_locks_of_its_process_while_a_child_shares_the_open_file() {
         eventually("the child's exit frees the flock", || flock(&theirs, TRY).is_ok());
         BOTH_KINDS.iter().for_each(|lock| lock(&theirs, FlockOperation::Unlock).unwrap());
     }
+}
+
+#[test]
+fn a_flock_that_cannot_be_converted_is_given_up_as_on_a_local_disk() {
+    let cluster = Cluster::up("--sets 1");
+    let readers = [open(&cluster, 0), open(&cluster, 1)];
+    readers.iter().for_each(|file| flock(file, FlockOperation::LockShared).unwrap());
+    assert_eq!(readers.each_ref().map(|file| flock(file, TRY)), [Err(Errno::AGAIN), Ok(())]);
 }
 
 #[test]

@@ -118,9 +118,9 @@ impl Plan {
         moves.extend((0..3).map(|_| rng.pick(Move::ON_FILES)));
         moves.extend(vec![Move::FileLock; rng.usize(3..12)]);
         // A lock is lost only by a client that lives through a long fault, which few storms have.
-        let scenario = match rng.u32(..4) {
-            0 => Scenario::Storm(vec![Fault::Pause, Fault::Isolate, Fault::PatchyNetwork]),
-            1 => Scenario::Storm(vec![Fault::TwoDown, Fault::BreakConnections]),
+        let scenario = match rng.u32(..6) {
+            0 | 1 => Scenario::Storm(vec![Fault::Pause, Fault::Isolate, Fault::PatchyNetwork]),
+            2 => Scenario::Storm(vec![Fault::TwoDown, Fault::BreakConnections]),
             _ => self.scenario.clone(),
         };
         Some(Self {
@@ -130,6 +130,7 @@ impl Plan {
             sole_writer: false,
             clears: false,
             shared_files: 1,
+            tasks_per_client: 3,
             ..self.clone()
         })
     }

@@ -46,6 +46,7 @@ pub(super) enum Cue {
     Turn(TaskId),
     /// A client looks at something, in the gap between two bursts.
     Peek(NodeId),
+    Hurry(NodeId),
     Strike(Fault, NodeId),
     Remedy(Remedy),
     Nothing,
@@ -135,7 +136,7 @@ impl Run {
             }
             Scenario::Storm(faults) => {
                 for _ in 0..self.rng.pick(&[0, 0, 1, 1, 2]) {
-                    let node = if self.rng.one_in(3) {
+                    let node = if self.rng.one_in(3) || self.plan.has_file_locks() && self.rng.bool() {
                         self.any_client()
                     } else {
                         self.rng.usize(..self.world.nodes())
@@ -179,6 +180,7 @@ impl Run {
         match cue {
             Cue::Turn(task) => self.take_turn(task),
             Cue::Peek(node) => self.peek(node),
+            Cue::Hurry(node) => self.hurry(node),
             Cue::Strike(fault, node) => self.strike(fault, node),
             Cue::Remedy(remedy) => {
                 self.world.note(format_args!("remedy: {remedy:?}"));
@@ -188,6 +190,15 @@ impl Run {
                 resumed.into_iter().for_each(|node| self.peek(node));
             }
             Cue::Nothing => {}
+        }
+    }
+
+    /// Has all the tasks of a client that has been away make a few calls at once, so that its changes race with the
+    /// unlocks of any file locks that it has lost.
+    fn hurry(&mut self, node: NodeId) {
+        for (id, task) in self.tasks.iter_mut().enumerate().filter(|(_, task)| task.node == node) {
+            (task.credit, task.looks_only) = (4, false);
+            self.cues.book(self.world.now() + self.rng.micros(1..300), Cue::Turn(id));
         }
     }
 
@@ -205,6 +216,9 @@ impl Run {
             self.world.note(format_args!("until {:.6}: {remedy:?}", time.as_secs_f64()));
             self.cues.book(time, Cue::Remedy(remedy));
             time += self.rng.millis(1..2_000);
+        }
+        if self.plan.has_file_locks() {
+            self.cues.book(time, Cue::Hurry(node));
         }
     }
 

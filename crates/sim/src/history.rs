@@ -129,7 +129,9 @@ impl History {
             Ending::Unknown(_) if matches!(observed.call, Call::FileLock(..)) => {
                 world.tally.add("calls.locks_unknown", 1)
             }
-            Ending::Refused(Error::Denied | Error::NotPermitted) if matches!(observed.call, Call::As(..)) => world.tally.add("calls.denied", 1),
+            Ending::Refused(Error::Denied | Error::NotPermitted) if matches!(observed.call, Call::As(..)) => {
+                world.tally.add("calls.denied", 1)
+            }
             _ => {}
         }
         check::quorum_answered(&observed, &world.heard(observed.call.subject().inode.set()))?;

@@ -115,9 +115,16 @@ impl Mount {
         Ok(self.client.space().await?)
     }
 
-    /// Checks that the caller may open a file or directory. Later reads and writes rest on this.
-    pub(crate) async fn check_open(&self, caller: Caller, inode: InodeId, flags: OpenFlags) -> Result<()> {
-        Ok(self.act(caller, async |client| client.check_access(inode, rights_to_open(flags)).await).await?)
+    /// Checks that the caller may open a file or directory, and gives its size. Later reads and writes rest on this.
+    pub(crate) async fn check_open(&self, caller: Caller, inode: InodeId, flags: OpenFlags) -> Result<u64> {
+        let attrs = match self.client.glance(inode).await {
+            // It has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
+            // kernel's one retry.
+            Err(Error::Gone(_)) => return Ok(0),
+            attrs => attrs?,
+        };
+        self.act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags))).await?;
+        Ok(attrs.size)
     }
 
     /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's copy of the size, and
@@ -127,18 +134,14 @@ impl Mount {
         inode: InodeId,
         node: INodeNo,
         flags: OpenFlags,
+        caller: Caller,
     ) -> Result<Opened> {
-        if flags.acc_mode() != OpenAccMode::O_WRONLY {
-            let _turn = self.sizes.share_turn(node).await;
-            let size = match self.client.stat(inode).await {
-                // It has been replaced since the lookup. `ESTALE` would use up the kernel's one retry.
-                Err(Error::Gone(_)) => 0,
-                attrs => attrs?.size,
-            };
-            if self.sizes.may_be_below(node, size) {
-                self.with_bounds(node, |bounds| bounds.note_growth(size));
-                self.sizes.raise(node, size, Answers::Void, &self.client).await;
-            }
+        let may_read = flags.acc_mode() != OpenAccMode::O_WRONLY;
+        let _turn = if may_read { self.sizes.share_turn(node).await } else { None };
+        let size = self.check_open(caller, inode, flags).await?;
+        if may_read && self.sizes.may_be_below(node, size) {
+            self.with_bounds(node, |bounds| bounds.note_growth(size));
+            self.sizes.raise(node, size, Answers::Void, &self.client).await;
         }
         Ok(self.opened(inode, node, flags))
     }

@@ -63,7 +63,8 @@ impl Mount {
             // The kernel checks nothing on a file that it takes to be new. ESTALE makes it start again
             // and check, but only once, so that is kept for when our own check does not pass.
             let opener = self.client.acting_as(caller.identity_without_kernel());
-            if attrs.kind != Kind::File || opener.check_access(inode, rights_to_open(flags)).await.is_err() {
+            if attrs.kind != Kind::File || opener.check_access(inode, &attrs, rights_to_open(flags)).is_err()
+            {
                 return Err(Errno::ESTALE.into());
             }
             if flags.0 & libc::O_TRUNC != 0 {

@@ -171,11 +171,7 @@ impl Filesystem for Dispatcher {
     // Files.
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let caller = Caller::of(request);
-        self.on_inode("open", ino, reply, async move |mount, inode| {
-            mount.check_open(caller, inode, flags).await?;
-            mount.open(inode, ino, flags).await
-        });
+        self.on_inode("open", ino, reply, |mount, inode| mount.open(inode, ino, flags, Caller::of(request)));
     }
 
     fn read(

@@ -61,11 +61,10 @@ impl Client {
             .map(|attrs| attrs.size)
     }
 
-    /// Whether the caller has these rights to an inode now, as `open` must know. It changes nothing, so the
-    /// rule can be applied here to the permissions that the holder of the lock has just given.
-    pub async fn check_access(&self, inode: InodeId, rights: Rights) -> Result<()> {
-        let file = Permissions::of(inode, &self.glance(inode).await?);
-        Check { caller: self.identity(), file }.access(rights)
+    /// Whether the caller has these rights to an inode, as `open` must know. An `open` changes nothing, so it
+    /// takes effect at the [`stat`](Self::stat) that gave `attrs`, and needs no operation of its own.
+    pub fn check_access(&self, inode: InodeId, attrs: &Attrs, rights: Rights) -> Result<()> {
+        Check { caller: self.identity(), file: Permissions::of(inode, attrs) }.access(rights)
     }
 
     /// Up to [`IO_BYTES_MAX`] bytes of one version of a file. Fewer than `length` means that it ends there.

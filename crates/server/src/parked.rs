@@ -111,6 +111,6 @@ impl Parked {
 /// Roughly the memory that a record takes.
 pub(crate) fn weight(record: &Record) -> usize {
     let Change { head, items, holes, runs } = &record.change;
-    let parts = items.len() + holes.len() + runs.spans().count() + head.intents.len() + head.commits.len();
+    let parts = items.len() + holes.len() + runs.iter().count() + head.intents.len() + head.commits.len();
     size_of::<Record>() + wire::size(record) + (parts + head.file_locks.len()) * PART_BYTES
 }

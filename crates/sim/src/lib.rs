@@ -13,6 +13,7 @@ mod dice;
 mod fault;
 mod file_lock;
 mod history;
+pub mod hostile;
 mod ink;
 #[cfg(test)]
 mod outage;

@@ -5,6 +5,8 @@
 
 use fastrand::Rng;
 use sixfold_client::{Locking, Rename};
+use sixfold_proto::ServerId;
+use sixfold_proto::access::Role;
 
 use crate::check::Service;
 use crate::dice::Dice;
@@ -57,6 +59,8 @@ pub(crate) enum Scenario {
     LostHolder,
     /// Two servers of a set are lost in the middle of a write, and perhaps the writer too.
     LostPair,
+    /// No faults, but the holder of a credential with this role does its worst.
+    Attack(Role),
     /// These faults, again and again.
     Storm(Vec<Fault>),
 }
@@ -73,6 +77,10 @@ impl Plan {
         }
         if plan.scenario == Scenario::LostServer && plan.sequel.is_none() && dice.fork().bool() {
             plan.sequel = Some(Scenario::LongOutage);
+        }
+        if matches!(plan.scenario, Scenario::Calm | Scenario::LostHolder | Scenario::LostPair) {
+            let roles = [Role::ReadOnly, Role::Client, Role::Client, Role::Admin, Role::Server(ServerId(0))];
+            plan.sequel.get_or_insert(Scenario::Attack(dice.fork().pick(&roles)));
         }
         if nests {
             plan.shared_files = plan.shared_files.max(2);
@@ -220,7 +228,7 @@ impl Scenario {
         match self {
             Self::Sequential | Self::Calm | Self::LostServer | Self::LongOutage => Service::PROMPT,
             Self::LostServerAndConnection => Service::REDIALLED,
-            Self::LostHolder => Service::DELAYED,
+            Self::LostHolder | Self::Attack(_) => Service::DELAYED,
             Self::LostPair => Service::READ_ONLY,
             Self::Storm(_) => Service::BOUNDED,
         }

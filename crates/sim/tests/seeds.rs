@@ -15,6 +15,9 @@ const REGRESSIONS: &[&[u64]] = &[
 
 /// A batch that stopped reaching one of these would pass for the wrong reason.
 const RARE_PATHS: &[&str] = &[
+    "attack.allowed",
+    "attack.ignored",
+    "attack.refused",
     "calls.crashed",
     "calls.crashed_with_a_relay",
     "calls.denied",

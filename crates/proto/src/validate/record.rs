@@ -30,7 +30,7 @@ pub(super) fn is_within_bounds(record: &Record) -> bool {
     };
     // A floor or a fence ahead of the log would refuse every later update or transaction.
     let marks = change.head.floor.max(change.head.fence) <= stamp.seq;
-    let parts = change.items.len() + change.holes.len() + change.runs.spans().count();
+    let parts = change.items.len() + change.holes.len() + change.runs.iter().count();
     follows
         && marks
         && parts <= PARTS_MAX

@@ -2,6 +2,7 @@
 
 mod eviction;
 mod gathering;
+mod hostile;
 mod locks;
 mod queries;
 mod reads;

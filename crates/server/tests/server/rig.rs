@@ -36,12 +36,19 @@ impl Rig {
     }
 
     pub(crate) fn with_starting_peer(starting: Option<ServerId>) -> Self {
+        Self::start(starting, Limits::default())
+    }
+
+    pub(crate) fn with_limits(limits: Limits) -> Self {
+        Self::start(None, limits)
+    }
+
+    fn start(starting: Option<ServerId>, limits: Limits) -> Self {
         let store = Store::open(MemoryDisk::default(), SERVER, Options::default()).unwrap();
         let mut client = sixfold_client::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
-        let (server, _) =
-            Server::new(Config { client, boot: BootId(1), limits: Limits::default() }, store, clock.clone());
+        let (server, _) = Server::new(Config { client, boot: BootId(1), limits }, store, clock.clone());
         let mut rig = Self { server, clock, starting, asked: Vec::new() };
         rig.pass(2 * LEASE_MAX);
         rig

@@ -20,19 +20,21 @@ pub(crate) struct Census {
 impl Census {
     /// Asks about `inodes`, which are all that any server was ever sent. It takes no lock until the
     /// servers are level, so that it cannot do their healing for them. The set of a server that is `away` must
-    /// keep its tombstones, so they are left out.
+    /// keep its tombstones, so they are left out. If a hostile writer `may_have_ruined` inodes of its own, the
+    /// servers may be behind on those for good, and only the copies of `inodes` must be level.
     pub(crate) async fn take(
         client: &Client,
         sets: usize,
         inodes: &[InodeId],
         away: Option<ServerId>,
+        may_have_ruined: bool,
     ) -> Result<Self, String> {
         let mut census = Self::default();
         for server in
             (0..sets as u16).flat_map(|set| SetId(set).servers()).filter(|&server| Some(server) != away)
         {
             match client.ask(server, Query::Health).await {
-                Ok(Answer::Health(health)) if health.is_level() => {}
+                Ok(Answer::Health(health)) if health.is_level() || may_have_ruined => {}
                 other => return Err(format!("server {server} has not healed: {other:?}")),
             }
             let own: Vec<InodeId> =

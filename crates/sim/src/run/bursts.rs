@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use sixfold_client::Open;
+use sixfold_proto::access::Role;
 
 use super::Run;
 use crate::Verdict;
@@ -16,6 +17,9 @@ use crate::fault::{Fault, Remedy};
 use crate::history::{Caller, TaskId};
 use crate::plan::Scenario;
 use crate::world::{Bait, Damage, NodeId, Trap};
+
+/// How many moves an attacker makes in a run.
+const ATTACKS: u32 = 300;
 
 /// A thread of a program on one client.
 pub(super) struct Task {
@@ -49,6 +53,7 @@ pub(super) enum Cue {
     Hurry(NodeId),
     Strike(Fault, NodeId),
     Remedy(Remedy),
+    Attack(Role),
     Nothing,
 }
 
@@ -69,6 +74,7 @@ impl Run {
         self.world.trap = None;
         self.run_until(|run| (run.cues.next_time() == Duration::MAX && run.history.is_idle()).then_some(()))?;
         self.tasks.iter_mut().for_each(|task| task.file = None);
+        self.world.end_attack();
         Ok(())
     }
 
@@ -134,6 +140,15 @@ impl Run {
                 let fault = self.rng.pick(Fault::LOSSES);
                 self.set_trap(Bait::Record, fault);
             }
+            Scenario::Attack(role) => {
+                let span = 20 * self.plan.burst_calls as u64 * self.plan.network_micros;
+                for _ in 0..ATTACKS / self.plan.bursts {
+                    self.cues.book(
+                        self.world.now() + Duration::from_micros(self.rng.u64(..span)),
+                        Cue::Attack(role),
+                    );
+                }
+            }
             Scenario::Storm(faults) => {
                 for _ in 0..self.rng.pick(&[0, 0, 1, 1, 2]) {
                     let node = if self.rng.one_in(3) || self.plan.has_file_locks() && self.rng.bool() {
@@ -189,6 +204,7 @@ impl Run {
                 // A client that wakes must not answer from what it knew before.
                 resumed.into_iter().for_each(|node| self.peek(node));
             }
+            Cue::Attack(role) => self.world.attack(role),
             Cue::Nothing => {}
         }
     }

@@ -6,6 +6,7 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use sixfold_client::Locking;
+use sixfold_proto::access::Role;
 use sixfold_proto::head::Kind;
 use sixfold_proto::{InodeId, SET_SIZE, ServerId};
 
@@ -17,6 +18,7 @@ use crate::dice::Dice;
 use crate::fault::{Fault, some_of_set};
 use crate::file_lock::{LockCall, PROGRAMS, Verb};
 
+use crate::plan::Scenario;
 use crate::workload::WHOLE_FILE;
 use crate::world::{Damage, NodeId, Stop};
 
@@ -142,10 +144,11 @@ impl Run {
     ) -> Result<Result<Census, String>, String> {
         let client = self.world.client(node).expect("the faults have stopped");
         let (sets, inodes) = (self.plan.sets, self.world.inodes.iter().copied().collect::<Vec<InodeId>>());
+        let may_have_ruined = matches!(self.plan.scenario, Scenario::Attack(role) if role != Role::ReadOnly);
         let (sender, taken) = channel();
-        client
-            .clone()
-            .spawn(async move { drop(sender.send(Census::take(&client, sets, &inodes, away).await)) });
+        client.clone().spawn(async move {
+            drop(sender.send(Census::take(&client, sets, &inodes, away, may_have_ruined).await))
+        });
         self.run_until(|_| taken.try_recv().ok())
     }
 

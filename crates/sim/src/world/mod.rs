@@ -2,6 +2,7 @@
 //!
 //! One thing happens at a time, and every choice comes from the seed.
 
+mod attack;
 mod clock;
 mod drive;
 mod network;
@@ -19,9 +20,9 @@ use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event};
 use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::query::Query;
-use sixfold_proto::validate::Verdict;
 use sixfold_proto::{ClientId, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId};
 
+use self::attack::ATTACKER;
 use self::clock::{MachineClock, TrueTime};
 pub(crate) use self::drive::Damage;
 use self::drive::Drive;
@@ -32,7 +33,8 @@ pub(crate) use self::trap::{Bait, Trap};
 use self::votes::Votes;
 use crate::dice::Dice;
 use crate::fault::Fault;
-use crate::plan::Plan;
+use crate::hostile::Attacker;
+use crate::plan::{Plan, Scenario};
 use crate::tally::Tally;
 use crate::trace::Trace;
 
@@ -61,6 +63,7 @@ pub(crate) struct World {
     nodes: Vec<Node>,
     /// By set, the server that has lost synced data, and how.
     forgetful: Vec<Option<(NodeId, Damage)>>,
+    attacker: Option<Attacker>,
     pub(crate) network: Network,
     pub(crate) trap: Option<Trap>,
     pub(crate) news: Vec<News>,
@@ -83,6 +86,7 @@ impl World {
             plan: plan.clone(),
             nodes: Vec::new(),
             forgetful: vec![None; plan.sets],
+            attacker: None,
             trap: None,
             news: Vec::new(),
             inodes: BTreeSet::from([InodeId::VOLUME, InodeId::ROOT]),
@@ -118,6 +122,9 @@ impl World {
         let works = self.nodes() < self.servers() + self.plan.lockings.len();
         let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
         self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
+        if let (Scenario::Attack(_), Some(node)) = (&self.plan.scenario, self.nodes.last_mut()) {
+            node.limits = sixfold_server::Limits::tiny();
+        }
         self.start(self.nodes() - 1);
         self.nodes() - 1
     }
@@ -180,6 +187,10 @@ impl World {
         } else if next == wake {
             self.run(node);
         } else if let Some((socket, node)) = self.network.pop_arrival() {
+            if node == ATTACKER {
+                self.deliver_to_attacker(socket);
+                return true;
+            }
             // A process takes a moment to wake, so that some events come in batches.
             let wake = self.now() + self.rng.micros(1..30);
             let node = &mut self.nodes[node];
@@ -292,9 +303,10 @@ impl World {
             while let Some((from, event)) = self.network.receive(socket) {
                 received += 1;
                 self.trace.event(now, from, id, &event);
-                if let Event::Request(link, request) = &event {
-                    let verdict = self.network.judge(*link, request);
-                    assert_eq!(verdict, Verdict::Allow, "node {from} is honest, and sent {request:?}");
+                if let Event::Request(link, request) = &event
+                    && !self.admit(from, id, *link, request)
+                {
+                    continue;
                 }
                 if from != id && matches!(event, Event::Reply(..)) {
                     self.nodes[from].heard = now;
@@ -306,6 +318,7 @@ impl World {
                 self.nodes[id].process.as_mut().expect("checked above").handle(event);
             }
         }
+        self.check_footprint(id);
         let node = &mut self.nodes[id];
         match node.run(now) {
             Ok(()) if node.message_time.is_zero() => self.send(id),
@@ -330,6 +343,9 @@ impl World {
             }
             self.watch(id, &action);
             match action {
+                // An attacker can name inodes of a set that does not exist.
+                Action::Connect(server) | Action::Doubt { server, .. }
+                    if node_of(server) >= self.servers() => {}
                 Action::Connect(server) => {
                     let Node { process, stop, .. } = &self.nodes[node_of(server)];
                     let refusal = process.is_none().then(|| stop.notice());
@@ -353,6 +369,10 @@ impl World {
             self.inspected += inodes.len();
         }
         let Action::Send(server, Request::Inode(inode, request)) = action else { return };
+        if Attacker::owns(*inode) {
+            return;
+        }
+        self.attacker.iter_mut().for_each(|attacker| attacker.overhear(*inode, request));
         self.inodes.insert(*inode);
         self.nodes[id].votes.note_sent(*inode, request);
         if let InodeRequest::Relay(relay) = request {

@@ -5,8 +5,10 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use sixfold_proto::item::Key;
+use sixfold_proto::record::Change;
 use sixfold_proto::{InodeId, Instant, ServerId, Stamp, VolumeId};
-use sixfold_store::{Entry, FolderDisk, Identity, Options, Store, StoreError};
+use sixfold_store::{Entry, FolderDisk, Identity, MemoryDisk, Options, Store, StoreError};
 use tempfile::{TempDir, tempdir};
 
 use crate::support::*;
@@ -127,4 +129,19 @@ fn a_file_that_spans_segments_reads_back_and_its_space_returns_to_the_host() {
     rest(&mut store, &mut now);
     assert!(heap_bytes(&folder) <= 4096);
     assert!(!folder.path().join("sixfold-store/cells-00000000").exists());
+}
+
+#[test]
+fn a_key_that_the_table_cannot_hold_is_an_error_in_a_folder_and_in_memory_alike() {
+    let folder = tempdir().unwrap();
+    let in_memory = Store::open(MemoryDisk::new(), IDENTITY, Options::tiny()).unwrap();
+    for mut store in [open(&folder), in_memory] {
+        let long = Key(vec![1; 70_000].into());
+        let listed = store.items(FILE, Stamp::ZERO, long.clone()..Key::all().end);
+        assert!(matches!(listed, Err(StoreError::KeyTooLong(_))), "{listed:?}");
+        let change = Change { head: alive(), items: [(long, None)].into(), ..Change::default() };
+        assert!(matches!(store.log(FILE, Entry::Learn(record(1, change))), Err(StoreError::KeyTooLong(_))));
+        rest(&mut store, &mut Instant(0));
+        assert_eq!(saved(&mut store, FILE), Stamp::ZERO);
+    }
 }

@@ -1,29 +1,30 @@
-//! Whatever has become of its log, a store opens or gives an error, and can then be read.
-//!
-//! The input is a row of bytes to overwrite in a real log. Checksums would stop nearly all of that at the
-//! first step, so the first byte can ask for them to be put right.
+//! A store that opens a log which somebody has edited.
 
-#![no_main]
-
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
 use sixfold_proto::head::Head;
 use sixfold_proto::item::Key;
 use sixfold_proto::record::{Change, Record, Spare};
 use sixfold_proto::{CELL, InodeId, ServerId, Stamp, VolumeId};
-use sixfold_store::{Cache, Disk, Entry, FileName, Identity, MemoryDisk, Options, Store};
+use sixfold_store::{Entry, FileName, FolderDisk, Identity, Options, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const IDENTITY: Identity = Identity { volume: VolumeId(1), server: ServerId(0) };
 const INODES: [InodeId; 2] = [InodeId::ROOT, InodeId(4096)];
 const BLOCK: usize = 4096;
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+/// Whatever has become of its log, a store opens or gives an error, and can then be read.
+///
+/// The input is a row of bytes to overwrite in a real log. Checksums would stop nearly all of that at the
+/// first step, so the first byte can ask for them to be put right.
+pub fn log(bytes: &[u8]) {
     let Some((mend_checksums, edits)) = bytes.split_first() else { return };
-    let disk = written_disk();
-    for file in [false, true].map(FileName::Log) {
-        let mut log = vec![0; disk.length(file).unwrap() as usize];
-        disk.read(file, 0, &mut log, Cache::Use).unwrap();
+    let folder = crate::scratch_folder();
+    write_log(folder.path());
+    for file in [false, true].map(|file| folder.path().join(FileName::Log(file).to_string())) {
+        let Ok(mut log) = fs::read(&file) else { continue };
         for &[block, offset, byte] in edits.as_chunks().0 {
             log.get_mut(usize::from(block % 8) * BLOCK + usize::from(offset))
                 .into_iter()
@@ -32,20 +33,20 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         if mend_checksums & 1 == 1 {
             (0..log.len()).step_by(BLOCK).for_each(|offset| mend_checksum(&mut log[offset..], offset));
         }
-        disk.write(file, 0, &log).unwrap();
+        fs::write(file, log).unwrap();
     }
+    let disk = FolderDisk::open(folder.path()).unwrap();
     let Ok(mut store) = Store::open(disk, IDENTITY, Options::tiny()) else { return };
     for inode in INODES {
         let Ok(at) = store.replica(inode).map(|replica| replica.standing.last) else { return };
         let _ = (store.items(inode, at, Key::all()), store.extents(inode, at, 0));
         let _ = store.cells(inode, at, 0..16).map(|read| read.map(|read| read.load()));
     }
-});
+}
 
-/// A log with a frame for each of several kinds of entry.
-fn written_disk() -> MemoryDisk {
-    let disk = MemoryDisk::new();
-    let mut store = Store::open(disk.clone(), IDENTITY, Options::tiny()).unwrap();
+/// Leaves a log with a frame for each of several kinds of entry.
+fn write_log(folder: &Path) {
+    let mut store = Store::open(FolderDisk::open(folder).unwrap(), IDENTITY, Options::tiny()).unwrap();
     let stamp = |seq| Stamp { seq, ..Stamp::ZERO };
     let record = |seq: u64, cells: usize| {
         let mut change = Change::default();
@@ -75,7 +76,6 @@ fn written_disk() -> MemoryDisk {
             store.handle_done(job.run()).unwrap();
         }
     }
-    disk
 }
 
 /// A frame begins with four words: a seed, a checksum of all after it, a number, and a length.

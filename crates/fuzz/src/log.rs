@@ -23,8 +23,11 @@ pub fn log(bytes: &[u8]) {
     let Some((mend_checksums, edits)) = bytes.split_first() else { return };
     let folder = crate::scratch_folder();
     write_log(folder.path());
-    for file in [false, true].map(|file| folder.path().join(FileName::Log(file).to_string())) {
-        let Ok(mut log) = fs::read(&file) else { continue };
+    let files =
+        [false, true].map(|file| folder.path().join("sixfold-store").join(FileName::Log(file).to_string()));
+    assert!(files.iter().any(|file| file.exists()), "the log has moved, so the edits would miss it");
+    for file in files.into_iter().filter(|file| file.exists()) {
+        let mut log = fs::read(&file).unwrap();
         for &[block, offset, byte] in edits.as_chunks().0 {
             log.get_mut(usize::from(block % 8) * BLOCK + usize::from(offset))
                 .into_iter()

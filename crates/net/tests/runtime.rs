@@ -12,6 +12,7 @@ use sixfold_proto::access::Role;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeRequest, Reply, Request};
 use sixfold_proto::query::Query;
+use sixfold_proto::wire::READ_ONLY_BYTES_MAX;
 use sixfold_proto::{ClientId, Clock, InodeId, Instant, ServerId, Stamp, VolumeId};
 use socket2::{SockFilter, SockRef};
 
@@ -290,6 +291,18 @@ fn a_request_beyond_the_callers_badge_never_reaches_the_server() {
     let news = Request::Inode(InodeId::ROOT, InodeRequest::Saved(Stamp::ZERO));
     reader.act([news, Request::Goodbye].map(|request| Action::Send(SERVER, request)));
     assert_eq!(server.next_caller(), link);
+}
+
+#[test]
+fn a_large_request_from_a_read_only_client_is_not_even_decoded() {
+    let (server, address) = Node::server();
+    let reader = Node::caller(&access(volume(&address), Role::ReadOnly));
+    let link = server.next_caller();
+    let pin = Request::Pin { add: vec![InodeId(0); READ_ONLY_BYTES_MAX], remove: Vec::new() };
+    reader.act([Action::Send(SERVER, pin)]);
+    assert!(matches!(server.next(), Event::Closed(closed) if closed == link));
+    // The validator would have given its reason first.
+    assert!(matches!(reader.next(), Event::Lost(SERVER)));
 }
 
 #[test]

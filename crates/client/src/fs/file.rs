@@ -172,14 +172,15 @@ impl Client {
                 _ => None,
             });
             let disks = healths.clone().map(|health| health.space);
-            let least =
-                |bytes: fn(Space) -> u64| disks.clone().map(bytes).min().unwrap_or(0) * DATA_CELLS as u64;
-            volume.total_bytes += least(|disk| disk.total_bytes);
-            volume.free_bytes += least(|disk| disk.free_bytes);
+            let least = |bytes: fn(Space) -> u64| {
+                disks.clone().map(bytes).min().unwrap_or(0).saturating_mul(DATA_CELLS as u64)
+            };
+            volume.total_bytes = volume.total_bytes.saturating_add(least(|disk| disk.total_bytes));
+            volume.free_bytes = volume.free_bytes.saturating_add(least(|disk| disk.free_bytes));
             // A server that is catching up may count too few files or too many, so the median is taken.
             let mut counts: Vec<u64> = healths.map(|health| health.files).collect();
             counts.sort_unstable();
-            volume.files += counts.get(counts.len() / 2).unwrap_or(&0);
+            volume.files = volume.files.saturating_add(*counts.get(counts.len() / 2).unwrap_or(&0));
         }
         Ok(volume)
     }

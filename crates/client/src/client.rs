@@ -120,7 +120,7 @@ impl Client {
     pub fn down(&self, set: SetId) -> Vec<ServerId> {
         let shared = &mut self.engine().shared;
         shared.sessions.need(set, shared.clock.now());
-        shared.sessions.down(set)
+        set.servers().filter(|&server| !shared.sessions[server].is_reachable()).collect()
     }
 
     /// Asks one server a question.

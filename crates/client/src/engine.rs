@@ -222,6 +222,7 @@ impl Engine {
                 cx.sessions.note_sync_age(server, sync_age);
                 cx.sessions.handle_pong(server, lease, clock, disk_time, cx.now)
             }
+            Reply::Participation(part) => cx.sessions.handle_participation(server, part, cx.now),
             Reply::Space(space) => cx.sessions.handle_space(server, space),
             Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),
             Reply::Inode(id, reply) => {

@@ -53,13 +53,13 @@ impl Queries {
     pub(crate) fn run(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
         let failed = self.waiting.extract_if(.., |&serial, waiting| {
             let server = waiting.server;
-            if let Some(query) = waiting.query.take_if(|_| sessions[server].is_answering()) {
+            if let Some(query) = waiting.query.take_if(|_| sessions[server].is_reachable()) {
                 waiting.session = sessions[server].serial();
                 sessions.send(server, Request::Query(serial, query));
             }
             let hopeful = match waiting.query {
                 Some(_) => sessions[server].is_opening(),
-                None => sessions[server].is_answering() && sessions[server].serial() == waiting.session,
+                None => sessions[server].is_reachable() && sessions[server].serial() == waiting.session,
             };
             !hopeful || now >= waiting.deadline
         });

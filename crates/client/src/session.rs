@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sixfold_proto::machine::Action;
-use sixfold_proto::message::{Hello, InodeRequest, Lease, Mode, Request, Space};
+use sixfold_proto::message::{Hello, InodeRequest, Lease, Mode, Participation, Request, Space};
 use sixfold_proto::validate::Invalid;
 use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM};
 
@@ -68,6 +68,7 @@ pub(crate) struct Session {
     /// When the oldest ping went out that nothing has followed.
     unanswered_since: Option<Instant>,
     suspect: bool,
+    participation: Participation,
     /// Since when its connection has been in doubt.
     doubted_at: Option<Instant>,
     pub(crate) rejected: Option<String>,
@@ -80,8 +81,14 @@ impl Session {
         (self.state == State::Open).then_some(self.serial)
     }
 
-    pub(crate) fn is_answering(&self) -> bool {
+    /// Whether the server can be asked a question, even if it takes no part in quorums.
+    pub(crate) fn is_reachable(&self) -> bool {
         self.state == State::Open && !self.suspect
+    }
+
+    /// Whether the server can be counted on for a quorum.
+    pub(crate) fn is_answering(&self) -> bool {
+        self.is_reachable() && self.participation == Participation::Voting
     }
 
     pub(crate) fn is_opening(&self) -> bool {
@@ -192,9 +199,16 @@ impl Sessions {
         let starting =
             set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);
         let hopeless = SET_SIZE - down.len() + starting.count() < QUORUMS[mode as usize];
-        (hopeless && now - since >= OUTAGE_GRACE).then(|| match SET_SIZE - down.len() {
-            READ_QUORUM => Error::ReadOnly { set, down },
-            _ => Error::Unreachable { set, down },
+        (hopeless && now - since >= OUTAGE_GRACE).then(|| {
+            let is_readable = SET_SIZE - down.len() == READ_QUORUM;
+            let has_lost_data = |&server: &ServerId| {
+                self[server].is_reachable() && self[server].participation == Participation::LostData
+            };
+            match Vec::from_iter(set.servers().filter(has_lost_data)) {
+                servers if !servers.is_empty() => Error::LostData { set, servers, is_readable },
+                _ if is_readable => Error::ReadOnly { set, down },
+                _ => Error::Unreachable { set, down },
+            }
         })
     }
 
@@ -311,6 +325,16 @@ impl Sessions {
         let answering = set.servers().filter(|&server| self[server].is_answering());
         let readings = answering.filter_map(|server| self[server].ticket_clock);
         readings.map(|(ticket, at)| ticket + (now - at)).max().unwrap_or_default()
+    }
+
+    pub(crate) fn handle_participation(
+        &mut self,
+        server: ServerId,
+        participation: Participation,
+        now: Instant,
+    ) {
+        self.get(server).participation = participation;
+        self.note_change(server.set(), now);
     }
 
     pub(crate) fn handle_space(&mut self, server: ServerId, space: Space) {

@@ -60,9 +60,10 @@ fn errno(error: &Error) -> Errno {
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::GroupChanged => Errno::ESTALE,
         Error::Full(_) | Error::Reclaiming(_) => Errno::ENOSPC,
-        Error::ReadOnly { .. } => Errno::EROFS,
+        Error::ReadOnly { .. } | Error::LostData { is_readable: true, .. } => Errno::EROFS,
         Error::FileLockLost(_)
         | Error::Unreachable { .. }
+        | Error::LostData { is_readable: false, .. }
         | Error::Undecided { .. }
         | Error::Stalled(_)
         | Error::Unknown { .. }

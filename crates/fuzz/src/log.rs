@@ -49,7 +49,13 @@ pub fn log(bytes: &[u8]) {
 
 /// Leaves a log with a frame for each of several kinds of entry.
 fn write_log(folder: &Path) {
-    let mut store = Store::open(FolderDisk::open(folder).unwrap(), IDENTITY, Options::tiny()).unwrap();
+    let mut store = Store::open_or_format(
+        FolderDisk::open(folder).unwrap(),
+        IDENTITY,
+        Options::tiny(),
+        sixfold_store::Format::New,
+    )
+    .unwrap();
     let stamp = |seq| Stamp { seq, ..Stamp::ZERO };
     let record = |seq: u64, cells: usize| {
         let mut change = Change::default();

@@ -88,7 +88,13 @@ impl Set {
         let (clock, folder) = (Arc::<ManualClock>::default(), crate::scratch_folder());
         let servers = SetId(0).servers().map(|server| {
             let disk = FolderDisk::open(folder.path().join(server.to_string())).unwrap();
-            let store = Store::open(disk, Identity { volume: VOLUME, server }, Options::tiny()).unwrap();
+            let store = Store::open_or_format(
+                disk,
+                Identity { volume: VOLUME, server },
+                Options::tiny(),
+                sixfold_store::Format::New,
+            )
+            .unwrap();
             let id = badge(server.slot(), Role::Server(server)).client_id(0);
             let client =
                 sixfold_client::Config { host: Some(server), ..sixfold_client::Config::new(VOLUME, 1, id) };

@@ -17,7 +17,7 @@ use sixfold_proto::message::{InodeReply, Reply, Request};
 use sixfold_proto::query::Health;
 use sixfold_proto::{BootId, Clock, Instant, ServerId};
 use sixfold_server::{Config, Done, Job, Limits, Server, Stats};
-use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError};
+use sixfold_store::{FolderDisk, Format, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
 use crate::pool::Pool;
@@ -46,7 +46,8 @@ pub enum ServeError {
     Failed(String),
 }
 
-/// Runs one server of a volume on its data folder, and calls `ready` once it is answering.
+/// Runs one server of a volume on its data folder, and calls `ready` once it is answering. An empty folder is
+/// refused, unless `format` says what to make of it.
 ///
 /// A store that turns out to be damaged is opened again, and the server starts afresh as if its process
 /// had. Any other failure of the disk ends it.
@@ -55,6 +56,7 @@ pub fn serve(
     server: ServerId,
     listener: &TcpListener,
     folder: &Path,
+    mut format: Option<Format>,
     ready: impl FnOnce(Probe),
 ) -> Result<Infallible, ServeError> {
     let (mut ready, probe) = (Some(ready), Probe::default());
@@ -63,7 +65,12 @@ pub fn serve(
         let access = &with_kept_volume(access, folder);
         let volume = access.volume();
         let identity = Identity { volume: volume.id(), server };
-        let store = Store::open(FolderDisk::open(folder)?, identity, Options::default())?;
+        let store = match format.take() {
+            Some(format) => {
+                Store::open_or_format(FolderDisk::open(folder)?, identity, Options::default(), format)?
+            }
+            None => Store::open(FolderDisk::open_formatted(folder)?, identity, Options::default())?,
+        };
         let mut config = Config {
             client: client_config(access, &format!("server {server}")),
             boot: BootId(random() as u32),

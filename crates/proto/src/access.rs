@@ -49,7 +49,9 @@ impl Query {
     pub fn role(&self) -> Role {
         match self {
             Self::Health | Self::Report(_) => Role::ReadOnly,
+            Self::Greet(_) => Role::Server(ServerId(0)),
             Self::Sweep
+            | Self::Salvage(_)
             | Self::Compare(_)
             | Self::Inventory(_)
             | Self::Inspect(_)

@@ -61,6 +61,8 @@ pub enum Error {
     ReadOnly { set: SetId, down: Vec<ServerId> },
     #[error("set {set} is out of reach: a read needs 4 of its 6 servers, and {down:?} do not answer")]
     Unreachable { set: SetId, down: Vec<ServerId> },
+    #[error("set {set} has stopped, because {servers:?} have lost data; see `sixfold status`")]
+    LostData { set: SetId, servers: Vec<ServerId>, is_readable: bool },
     #[error("too few servers agree on inode {inode} ({}); see `sixfold status`", silent(.down))]
     Undecided { inode: InodeId, down: Vec<ServerId> },
     #[error(

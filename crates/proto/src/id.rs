@@ -175,6 +175,12 @@ pub struct Stamp {
 impl Stamp {
     /// The version of an inode that has no records.
     pub const ZERO: Self = Self { epoch: 0, seq: 0, tenure: TenureId(0) };
+
+    /// The version of each stripe that the record writes. Old data folders that were started without the
+    /// newer ones use the same `seq` for other bytes, so the tenure keeps their cells from being decoded together.
+    pub fn stripe_version(self) -> u64 {
+        self.tenure.0.wrapping_add(self.seq)
+    }
 }
 
 impl fmt::Debug for Stamp {

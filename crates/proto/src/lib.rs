@@ -7,6 +7,7 @@ pub mod access;
 pub mod activity;
 pub mod code;
 pub mod error;
+pub mod generation;
 pub mod head;
 pub mod histogram;
 pub mod id;

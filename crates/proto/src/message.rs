@@ -119,7 +119,7 @@ pub enum InodeRequest {
     },
     /// Tells of a saved stamp when there is no record to carry the news.
     Saved(Stamp),
-    /// Tells a laggard to repair at once, because a barrier that is decided on four others needs a fifth.
+    /// Tells a laggard to compare the inode with its peers and repair it at once, because a quorum needs it.
     CatchUp,
     /// Asks the server's combiner to run an operation.
     Relay(Box<Relay>),
@@ -248,7 +248,8 @@ pub enum Data {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     /// The session is open. A server that has just started holds this back for a lease, until no
-    /// client can still trust a grant that the server has forgotten.
+    /// client can still trust a grant that the server has forgotten. It welcomes other servers at once, as they
+    /// must greet it, and grants them nothing for as long.
     Welcome,
     /// The session is refused, for this reason.
     Rejected(String),
@@ -269,10 +270,25 @@ pub enum Reply {
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),
+    /// Whether the server takes part in quorums. Sent before the welcome, and again when it has changed.
+    Participation(Participation),
     /// Concerns one inode's lock or records.
     Inode(InodeId, InodeReply),
     /// Answers the query with this number.
     Answer(u64, Answer),
+}
+
+/// Whether a server grants locks and accepts records. One that does not still answers queries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Participation {
+    /// It does.
+    #[default]
+    Voting,
+    /// It has started, and waits for three intact peers to show that its store is not an old one.
+    Starting,
+    /// Its store has lost data, and too few of its peers are intact for it to vote before it has caught up.
+    LostData,
 }
 
 /// The room on one server's disk.

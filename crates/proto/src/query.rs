@@ -5,10 +5,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{Activity, Claim, Usage};
+use crate::generation::{Greeting, Loss};
 use crate::head::{FileLockId, Head};
-use crate::message::{Data, Space, Want};
+use crate::message::{Data, Participation, Space, Want};
 use crate::record::{Record, Standing};
-use crate::{ClientId, InodeId, Stamp};
+use crate::{BootId, ClientId, InodeId, Stamp};
 
 /// Inodes fall into this many buckets, so that two servers can find where they differ.
 pub const BUCKETS: usize = 4096;
@@ -26,6 +27,10 @@ pub fn bucket_of(inode: InodeId) -> u16 {
 pub enum Query {
     /// How is it?
     Health,
+    /// From a peer: this is my history, and what I remember of yours.
+    Greet(Box<Greeting>),
+    /// Take this step towards making one state of the set from whatever its stores still hold.
+    Salvage(Salvage),
     /// Start to compare everything with the other servers. Gives the number of that sweep.
     Sweep,
     /// The buckets in which its digests differ from these.
@@ -48,11 +53,22 @@ pub enum Query {
     Evict(ClientId),
 }
 
+/// The steps of a salvage. Every server of the set must have taken the first before any takes the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Salvage {
+    /// Show the peers all that the store holds, and bring back what is in quarantine.
+    Prepare,
+    /// Take the newest version of each inode from any peer, even if some of its stripes can no longer be decoded.
+    Run,
+}
+
 /// The answer to a [`Query`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     /// To [`Query::Health`].
     Health(Health),
+    /// To [`Query::Greet`].
+    Greeting(Box<Greeting>),
     /// To [`Query::Sweep`].
     Sweep(u64),
     /// To [`Query::Compare`]: the buckets that differ.
@@ -69,7 +85,7 @@ pub enum Answer {
     Activity(Box<Activity>),
     /// To [`Query::Claims`]: the holders, then the waiters in order.
     Claims(Vec<Claim>),
-    /// To [`Query::Report`] and [`Query::Evict`].
+    /// To [`Query::Report`], [`Query::Evict`] and [`Query::Salvage`].
     Done,
     /// The server cannot answer that now.
     Unable,
@@ -80,6 +96,8 @@ pub enum Answer {
 pub struct Inspected {
     /// The state of its copy. All zeros if it has none.
     pub standing: Standing,
+    /// The run of the server, if it votes on this inode. If it does not, its copy or its lack of one proves nothing.
+    pub voter: Option<BootId>,
     /// The head at `standing.saved`.
     pub head: Head,
     /// The head at `standing.last`, if that is a barrier.
@@ -95,11 +113,21 @@ pub struct Inspected {
 /// How one server is.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Health {
+    /// Whether it takes part in quorums.
+    pub participation: Participation,
+    /// Why its store lacks data, until it has caught up.
+    pub loss: Option<Loss>,
     /// The number of the last sweep that it finished since it started; 0 if none. It then held
     /// everything that was acknowledged before that sweep began.
     pub swept: u64,
     /// Inodes on which it knows that it is behind or damaged.
     pub behind: u64,
+    /// Those of them with stripes that cannot be rebuilt, although all its peers answer.
+    pub unrepairable: u64,
+    /// Those of them of which it has newer versions than its peers can have lost, and which it leaves alone.
+    pub disputed: u64,
+    /// Inodes that its peers have forgotten, and that it keeps aside before it erases them.
+    pub quarantined: u64,
     /// Inodes that it has repaired since it started.
     pub repaired_inodes: u64,
     /// Bytes that it has copied for them.
@@ -117,6 +145,9 @@ pub struct Health {
 impl Health {
     /// Whether the server has caught up, as far as it knows.
     pub fn is_level(&self) -> bool {
-        self.swept > 0 && self.behind == 0
+        self.participation == Participation::Voting
+            && self.loss.is_none()
+            && self.swept > 0
+            && self.behind == 0
     }
 }

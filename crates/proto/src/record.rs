@@ -59,7 +59,7 @@ pub type Draft = Change<STRIPE>;
 /// One server's share of a change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// The version that it makes. Its `seq` becomes the version of each stripe that it writes.
+    /// The version that it makes.
     pub stamp: Stamp,
     /// The version that it builds on.
     pub prev: Stamp,
@@ -101,7 +101,8 @@ pub struct Standing {
     pub barrier: bool,
     /// It accepts nothing from an epoch before this one.
     pub promised: u64,
-    /// Repair has begun to overwrite this copy and has not finished, so it is no version at all.
+    /// The copy counts for nothing. Repair has begun to overwrite it, it is in quarantine, or its store has lost
+    /// data and has not compared this inode with its peers.
     pub partial: bool,
 }
 
@@ -110,7 +111,7 @@ pub struct Standing {
 pub struct Extent {
     /// The stripes.
     pub stripes: Range<u64>,
-    /// The `seq` of the record.
+    /// The [`stripe_version`](Stamp::stripe_version) of the record. Versions are compared only for equality.
     pub version: u64,
 }
 

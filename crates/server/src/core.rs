@@ -16,6 +16,7 @@ use crate::heal::Backlog;
 use crate::jobs::Job;
 use crate::locks::Queue;
 use crate::parked::Parked;
+use crate::peering::Peering;
 use crate::queries::HeldAnswer;
 use crate::quota::{Accounts, Limits, Resource};
 use crate::reads::Asker;
@@ -41,6 +42,7 @@ pub(crate) struct Core {
     /// What the ticket clock showed, and when.
     pub(crate) ticket_clock: (Ticket, Instant),
     pub(crate) store: Store,
+    pub(crate) peering: Peering,
     pub(crate) sessions: Sessions,
     pub(crate) limits: Limits,
     pub(crate) accounts: Accounts,
@@ -73,16 +75,17 @@ pub(crate) struct Core {
 
 impl Core {
     pub(crate) fn new(config: &Config, store: Store, clock: Arc<dyn Clock>) -> Self {
-        let now = clock.now();
+        let (now, id) = (clock.now(), config.client.host.expect("a server's client names its host"));
         Self {
             volume: config.client.volume,
-            id: config.client.host.expect("a server's client names its host"),
+            id,
             boot: config.boot,
             clock,
             now,
             started_at: now,
             ticked_at: now,
             ticket_clock: (Ticket(0), now),
+            peering: Peering::new(id, config.boot, store.superblock().clone()),
             store,
             sessions: Sessions::default(),
             limits: config.limits,
@@ -144,6 +147,8 @@ impl Core {
                 }
             }
             InodeRequest::Prepare { grant, epoch } => self.handle_prepare(link, inode, grant, epoch)?,
+            // If the other five are old copies, what a writer has saved on them must not overwrite this store.
+            InodeRequest::Append { .. } | InodeRequest::Saved(_) if !self.peering.is_vouched_for() => {}
             InodeRequest::Append { record, saved } => self.handle_append(link, inode, record, saved)?,
             InodeRequest::Relay(_) => self.reject(link, "a server's own clients do not relay".into()),
             InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
@@ -160,6 +165,7 @@ impl Core {
         if self.now >= self.next_tick() {
             self.ticked_at = self.now;
             self.store.tick(self.now);
+            self.tick_peering();
             self.tick_sessions();
             self.tick_parked();
             self.touched.extend(&self.contended);

@@ -3,7 +3,8 @@
 //! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the records
 //! of whoever holds a lock (`records`), has them synced (`jobs`), and reads them back (`reads`). Beside
 //! that run two ordinary clients. One runs the operations that others relay to it (`combiner`). Through
-//! the other the server catches up, and tidies after clients that died (`heal`).
+//! the other the server catches up, and tidies after clients that died (`heal`). It takes part in none of this
+//! until its peers have shown that its store has lost nothing (`peering`).
 //!
 //! Whoever drives a server must pass every request through a
 //! [`Validator`](sixfold_proto::validate::Validator) first. The code here relies on what that checks.
@@ -16,6 +17,7 @@ mod jobs;
 mod locks;
 mod operator;
 mod parked;
+mod peering;
 mod queries;
 mod quota;
 mod reads;
@@ -23,6 +25,7 @@ mod records;
 mod room;
 mod sessions;
 mod sync_point;
+mod voting;
 
 use std::sync::Arc;
 
@@ -79,8 +82,10 @@ pub struct Stats {
     pub barriers_learned: u64,
     /// Damaged cells replaced.
     pub mended_cells: u64,
-    /// Old copies of deleted inodes thrown away.
-    pub ghosts_erased: u64,
+    /// Inodes on which a store that had lost data began to vote before it had caught up on all.
+    pub confirmed_inodes: u64,
+    /// Copies of inodes that the peers have forgotten, put in quarantine.
+    pub quarantines: u64,
     /// Things done on behalf of clients that had gone.
     pub chores: u64,
     /// Times that an inode was looked at for a chore, or a tombstone to be erased.
@@ -205,7 +210,7 @@ impl Machine for Server {
         if self.try_core(|core| core.run(actions)).is_none() {
             return Instant(u64::MAX);
         }
-        self.healer.start_repairs();
+        self.healer.start_tasks();
         let client_due = self.healer_client.run(actions);
         // The healer runs among the client's tasks, and may have moved inodes on.
         self.try_core(|core| core.run(actions)).map_or(Instant(u64::MAX), |due| due.min(client_due))

@@ -233,7 +233,7 @@ impl Core {
                 self.send_grants(inode, &mut lock, &mut granted)?;
                 self.revoke_expired(inode, &mut lock);
             }
-            if !(synced && lock.admits(mode)) {
+            if !(synced && self.peering.votes() && lock.admits(mode)) {
                 break;
             }
             let Some(((_, link), mut asked)) = lock.waiters.pop_first() else { break };
@@ -258,7 +258,9 @@ impl Core {
             self.locks.insert(inode, lock);
         }
         for link in deaf {
-            self.reject(link, format!("it has ignored a recall of inode {inode}"));
+            // A rejection would fail the client's calls at once, and it may only have been unable to hear.
+            tracing::warn!(%inode, "ending the session of a client that has ignored a recall");
+            self.close(link);
         }
         Ok(())
     }
@@ -326,8 +328,8 @@ impl Core {
     }
 
     fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<Waiter>) -> Result<Box<Grant>> {
-        let replica = self.store.replica(inode)?;
+        let (standing, replica) = (self.standing(inode)?, self.store.replica(inode)?);
         let head = replica.pending.last().map_or(&replica.head, |record| &record.change.head).clone();
-        Ok(Box::new(Grant { id, standing: replica.standing, head, waiter, rush: 0, cells: None }))
+        Ok(Box::new(Grant { id, standing, head, waiter, rush: 0, cells: None }))
     }
 }

@@ -56,6 +56,14 @@ impl Core {
         };
         let answer = match query {
             Query::Health => Answer::Health(self.health()),
+            Query::Greet(greeting) => self.handle_greet(link, &greeting),
+            Query::Salvage(step) => self.handle_salvage(step),
+            // What a store lacks after a loss says nothing about what exists.
+            Query::Compare(_) | Query::Inventory(_)
+                if self.peering.loss().is_some() && self.peering.salvage.is_none() =>
+            {
+                Answer::Unable
+            }
             Query::Sweep => Answer::Sweep(self.backlog.request_sweep()),
             Query::Compare(theirs) => {
                 let ours = self.store.digests();
@@ -82,7 +90,9 @@ impl Core {
                 failure.map(|()| Answer::Inspected(copies))?
             }
             Query::Copy(inode, oldest, want) => {
-                let at = oldest.max(self.store.replica(inode)?.standing.saved);
+                // A later version is of use only if it surely follows from the one that is asked for.
+                let standing = self.standing(inode)?;
+                let at = if standing.partial { oldest } else { oldest.max(standing.saved) };
                 return self.read(link, Asker::Copy { inode, serial, at }, inode, at, want);
             }
             Query::Barrier(inode) => {
@@ -125,6 +135,7 @@ impl Core {
         let ids = replica.head.file_locks.iter().map(FileLock::id);
         Ok(Inspected {
             standing: replica.standing,
+            voter: self.peering.votes_on(inode).then_some(self.boot),
             head: replica.head.clone(),
             barrier_head: replica.barrier().map(|barrier| barrier.change.head.clone()),
             pinned: !knows_all || self.sessions.is_pinned(inode, self.now),
@@ -137,8 +148,13 @@ impl Core {
 
     pub(crate) fn health(&self) -> Health {
         Health {
+            participation: self.peering.participation(),
+            loss: self.peering.loss(),
             swept: self.backlog.swept(),
             behind: self.backlog.size(),
+            unrepairable: self.backlog.count_unrepairable(),
+            disputed: self.backlog.disputed,
+            quarantined: self.store.stats().held.quarantined,
             repaired_inodes: self.stats.repaired_inodes,
             repaired_bytes: self.stats.repaired_bytes,
             inodes: self.store.stats().held.inodes,

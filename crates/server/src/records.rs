@@ -83,7 +83,7 @@ impl Core {
         grant: GrantId,
         epoch: u64,
     ) -> Result<()> {
-        let standing = self.store.replica(inode)?.standing;
+        let standing = self.standing(inode)?;
         let is_entitled = self.writer(inode, Some(grant)) == Some(link) && epoch > standing.promised;
         let is_backed_up = self.unsynced.get(&inode).is_some_and(|unsynced| unsynced.len() >= UNSYNCED_MAX);
         if !is_entitled || is_backed_up || standing.partial {
@@ -182,14 +182,14 @@ impl Core {
 
     /// Moves the saved stamp on by one step, if it can.
     fn apply_saved(&mut self, inode: InodeId, parked: &Parked) -> Result<bool> {
-        let has_room = self.store.has_room();
+        let (has_room, is_confirmed) = (self.store.has_room(), self.peering.votes_on(inode));
         let replica = self.store.replica(inode)?;
         let before = replica.standing;
         let Some(oldest) = parked.saved().next().filter(|_| !before.partial) else { return Ok(false) };
         let newest_held = parked.saved().take(PENDING_MAX).filter(|stamp| replica.holds(*stamp)).last();
         let entry = match (newest_held, parked.get(oldest)) {
             (Some(stamp), _) => Entry::Saved(stamp),
-            (None, Some(record)) if builds_on(record, before) && has_room => {
+            (None, Some(record)) if builds_on(record, before, is_confirmed) && has_room => {
                 self.stats.records_learned += 1;
                 Entry::Learn(record.clone())
             }
@@ -205,8 +205,8 @@ impl Core {
 
     /// Accepts one record, if there is one whose grant stands and that builds on what is here.
     fn accept_next(&mut self, inode: InodeId, parked: &mut Parked) -> Result<bool> {
-        let replica = self.store.replica(inode)?;
-        let (standing, full) = (replica.standing, replica.pending.len() >= PENDING_MAX);
+        let (standing, replica) = (self.standing(inode)?, self.store.replica(inode)?);
+        let full = replica.pending.len() >= PENDING_MAX;
         let (pending, shelved) = (&replica.pending, &replica.shelved);
         if parked.unsaved().next().is_none() {
             return Ok(false);
@@ -215,7 +215,7 @@ impl Core {
         let shelved_bytes: usize = shelved.iter().map(|record| weight(record).max(SHELVED_BYTES_MIN)).sum();
         let acceptable = |record: &Arc<Record>| {
             let fits = if record.is_barrier() {
-                builds_on(record, standing)
+                builds_on(record, standing, !standing.partial)
                     && record.stamp > standing.last
                     && shelved_bytes < SHELVED_BYTES_MAX
             } else {
@@ -279,12 +279,15 @@ impl Core {
 
 /// Whether a record can be applied to a copy's saved version. A barrier repeats all that has happened since
 /// its `prev`, so any version from there on will do, but it may not leap towards the last epoch or `seq`.
-fn builds_on(record: &Record, Standing { saved, promised, .. }: Standing) -> bool {
+///
+/// A store that has lost data may hold a version that was written to old folders, and is on another chain. So until
+/// its copy `is_confirmed`, that must be exactly the record's `prev`.
+fn builds_on(record: &Record, Standing { saved, promised, .. }: Standing, is_confirmed: bool) -> bool {
     if !record.is_barrier() {
         return record.prev == saved;
     }
     let is_near = record.prev.seq <= saved.seq && record.stamp.epoch <= promised.saturating_add(STEP_MAX);
-    record.prev <= saved && saved < record.stamp && is_near
+    (record.prev == saved || is_confirmed && record.prev < saved) && saved < record.stamp && is_near
 }
 
 /// At least what a record adds to a promise, and to the barrier that would stand in for it.

@@ -86,6 +86,10 @@ impl Sessions {
         self.pins.len()
     }
 
+    pub(crate) fn open_links(&self) -> Vec<LinkId> {
+        self.links(|session| session.state == State::Open)
+    }
+
     pub(crate) fn count_open(&self) -> usize {
         self.by_link.values().filter(|session| session.state == State::Open).count()
     }
@@ -219,16 +223,22 @@ impl Core {
     }
 
     /// A restart forgets the lock table, so nothing is granted until every forgotten lease has ended.
+    pub(crate) fn has_outlasted_old_leases(&self) -> bool {
+        self.now - self.started_at >= outlasting(LEASE_MAX)
+    }
+
     fn welcome_if_ready(&mut self, link: LinkId) {
         // What the newcomer is told must be `told`, or it might miss the next change.
         self.tell_if_room_changed();
-        if self.now - self.started_at >= outlasting(LEASE_MAX)
-            && let Some(session) = self.sessions.get_mut(link)
+        let has_waited = self.has_outlasted_old_leases();
+        if let Some(session) = self.sessions.get_mut(link)
+            && (has_waited || session.hello.host.is_some())
         {
             session.state = State::Open;
             let client = session.hello.client;
             self.sessions.guests.lock().insert(link, client);
             self.tell_space(link);
+            self.reply(link, Reply::Participation(self.peering.participation()));
             self.reply(link, Reply::Welcome);
         }
     }
@@ -294,7 +304,7 @@ impl Core {
         if std::mem::replace(&mut self.sessions.told, news) == news {
             return;
         }
-        for link in self.sessions.links(|session| session.state == State::Open) {
+        for link in self.sessions.open_links() {
             self.tell_space(link);
         }
     }

@@ -328,7 +328,10 @@ impl From<Result<Output>> for Ending {
             Ok(output) => Self::Ok(output),
             Err(error) => match error {
                 Error::Unknown { .. } => Self::Unknown(error),
-                Error::Full(_) | Error::ReadOnly { .. } | Error::Unreachable { .. } => Self::Failed(error),
+                Error::Full(_)
+                | Error::ReadOnly { .. }
+                | Error::Unreachable { .. }
+                | Error::LostData { .. } => Self::Failed(error),
                 Error::Undecided { .. } | Error::Stalled(_) | Error::Silent(_) => Self::Failed(error),
                 Error::Interrupted { .. } => Self::Failed(error),
                 _ => Self::Refused(error),

@@ -281,6 +281,25 @@ fn a_call_ends_even_if_its_servers_answer_and_their_disks_hang() {
 #[test]
 fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
     let (mut crowd, laggard) = (Crowd::new(1, &[Chore::Append]), 0);
+    let to_laggard = Vec::from_iter((1..crowd.world.nodes()).map(|node| (node, laggard)));
+    crowd.world.network.block(&to_laggard);
+    crowd.work(SECOND / 10);
+    crowd.finish();
+    // The connections end, and with them all that was still on its way to the laggard.
+    crowd.rest();
+    crowd.rest();
+    crowd.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
+    crowd.world.network.unblock(&to_laggard);
+    crowd.world.stop(1, Stop::Crash);
+    crowd.rest();
+    let (error, took) = crowd.fail_to_append();
+    assert!(matches!(error, Error::Undecided { .. }), "{error}");
+    assert!(took < 21 * SECOND, "{took:?}");
+}
+
+#[test]
+fn a_server_that_restarts_out_of_reach_of_its_peers_counts_as_down() {
+    let (mut crowd, laggard) = (Crowd::new(1, &[Chore::Append]), 0);
     crowd.world.stop(laggard, Stop::Crash);
     crowd.work(SECOND / 10);
     crowd.finish();
@@ -289,7 +308,7 @@ fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
     crowd.world.stop(1, Stop::Crash);
     crowd.rest();
     let (error, took) = crowd.fail_to_append();
-    assert!(matches!(error, Error::Undecided { .. }), "{error}");
+    assert!(matches!(error, Error::ReadOnly { .. }), "{error}");
     assert!(took < 21 * SECOND, "{took:?}");
 }
 

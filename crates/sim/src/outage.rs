@@ -48,7 +48,9 @@ impl Outage {
     fn bury(&mut self, server: NodeId, tombstones: u64) {
         let identity = Identity { volume: VolumeId(1), server: ServerId(server as u16) };
         let disk = self.world.drive(server).disk.clone();
-        let mut store = Store::open(disk.clone(), identity, Options::default()).unwrap();
+        let mut store =
+            Store::open_or_format(disk.clone(), identity, Options::default(), sixfold_store::Format::New)
+                .unwrap();
         let stamp = Stamp { epoch: 0, seq: 3, tenure: TenureId(1) };
         for inode in (1..=tombstones).map(|number| InodeId::new(number, SetId(0), false)) {
             store.log(inode, Entry::Whole(stamp, Head { life: Life::Gone, ..Head::default() })).unwrap();

@@ -61,6 +61,8 @@ pub(crate) enum Scenario {
     LostPair,
     /// No faults, but the holder of a credential with this role does its worst.
     Attack(Role),
+    /// Several servers of a set run on empty or old data folders. The script says when.
+    WrongFolders,
     /// These faults, again and again.
     Storm(Vec<Fault>),
 }
@@ -230,12 +232,13 @@ impl Scenario {
             Self::LostServerAndConnection => Service::REDIALLED,
             Self::LostHolder | Self::Attack(_) => Service::DELAYED,
             Self::LostPair => Service::READ_ONLY,
-            Self::Storm(_) => Service::BOUNDED,
+            Self::WrongFolders | Self::Storm(_) => Service::BOUNDED,
         }
     }
 
     /// Whether such a client stays in touch, and so keeps the unlinked files that it has open.
     pub(crate) fn keeps_pins(&self) -> bool {
-        !matches!(self, Self::Storm(faults) if faults.iter().any(|fault| fault.silences_clients()))
+        *self != Self::WrongFolders
+            && !matches!(self, Self::Storm(faults) if faults.iter().any(|fault| fault.silences_clients()))
     }
 }

@@ -9,14 +9,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_client::{Client, Config, Locking, NewInode, Rename};
+use sixfold_proto::generation::{Greeting, Superblock};
 use sixfold_proto::head::{FileLock, FileLockOwner, Kind};
 use sixfold_proto::item::Family;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{InodeRequest, Relay, Request};
+use sixfold_proto::message::{Hello, InodeRequest, Relay, Request};
 use sixfold_proto::op::{Op, Update};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
-use sixfold_proto::{BootId, ClientId, Clock, Error, InodeId, OpId, SET_SIZE, STRIPE, ServerId, VolumeId};
+use sixfold_proto::{
+    BootId, ClientId, Clock, Error, InodeId, OpId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId,
+};
 use sixfold_server::Server;
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
@@ -50,7 +53,13 @@ impl Lockstep {
         let config = |id| Config { locking, ..Config::new(VOLUME, 1, ClientId(id)) };
         let server = |server: ServerId| {
             let identity = Identity { volume: VOLUME, server };
-            let store = Store::open(MemoryDisk::new(), identity, Options::default()).unwrap();
+            let store = Store::open_or_format(
+                MemoryDisk::new(),
+                identity,
+                Options::default(),
+                sixfold_store::Format::New,
+            )
+            .unwrap();
             let client = Config { host: Some(server), ..config(100 + u64::from(server.0)) };
             Server::new(
                 sixfold_server::Config { client, boot: BootId(1), limits: Default::default() },
@@ -73,11 +82,33 @@ impl Lockstep {
             spoiled: None,
         };
         world.pass(2 * LEASE_MAX);
+        world.introduce_servers();
         world.file = world.create(NAME);
         world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
         world.write(0, 0, 3 * STRIPE);
         world.pass(UNTIL_CHECKPOINT);
         world
+    }
+
+    /// Has each server greeted by its peers, without which it would not vote. They never speak again.
+    fn introduce_servers(&mut self) {
+        for (server, machine) in SetId(0).servers().zip(&mut self.servers) {
+            for peer in SetId(0).servers().filter(|peer| *peer != server) {
+                let (link, client) =
+                    (LinkId(u64::MAX - u64::from(peer.0)), ClientId(100 + u64::from(peer.0)));
+                let hello = Hello {
+                    volume: VOLUME,
+                    server,
+                    client,
+                    serial: 1,
+                    host: Some(peer),
+                    name: String::new(),
+                };
+                let greeting = Greeting { boot: BootId(1), votes: true, superblock: Superblock::default() };
+                machine.handle(Event::Request(link, Request::Hello(hello)));
+                machine.handle(Event::Request(link, Request::Query(0, Query::Greet(greeting.into()))));
+            }
+        }
     }
 
     fn pass(&mut self, time: Duration) {

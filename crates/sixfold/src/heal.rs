@@ -2,17 +2,17 @@
 //!
 //! Servers heal by themselves. This asks each for a fresh sweep, and watches for that sweep's end.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use sixfold_proto::ServerId;
-use sixfold_proto::query::Health;
+use sixfold_proto::message::Participation;
+use sixfold_proto::query::{Answer, Health, Query, Salvage};
+use sixfold_proto::{ServerId, SetId};
 
 use crate::process::{Progress, say};
-use crate::survey::{Heard, POLL_EVERY, Survey};
+use crate::survey::{Heard, POLL_EVERY, Survey, Sweeps};
 use crate::words::{name_servers, size};
 
 #[derive(clap::Args)]
@@ -22,48 +22,78 @@ pub(crate) struct Args {
     /// Give up after this long. The servers carry on healing.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u64,
+    /// Bring back a set that has stopped because several of its servers have lost data, from what its folders hold now.
+    ///
+    /// Every file gets the newest version that any of the six has. Parts of it that are on fewer than four are lost for
+    /// good, and reading them fails. So first put back the newest folders that you can find.
+    #[arg(long, value_name = "SET")]
+    salvage: Option<u16>,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let access = args.inquiry.access.as_admin()?;
-    let volume = access.volume();
     let (survey, started) = (Survey::start(&access)?, Instant::now());
-    let mut progress = Progress::start();
-    let mut goals = BTreeMap::<ServerId, u64>::new();
-    let mut unasked: BTreeSet<_> = volume.servers().collect();
+    let deadline = started + Duration::from_secs(args.wait.min(u32::MAX.into()));
+    if let Some(set) = args.salvage {
+        ensure!(usize::from(set) < access.volume().sets(), "the volume has no set {set}");
+        begin_salvage(&survey, SetId(set), deadline)?;
+    }
+    let (mut progress, mut sweeps) = (Progress::start(), Sweeps::request(&survey));
     loop {
-        let asked: Vec<_> = unasked.iter().copied().collect();
-        for (server, sweep) in asked.iter().zip(survey.sweep(&asked)) {
-            // Any sweep that began after the call will do, so the lower number stands.
-            let Ok(sweep) = sweep else { continue };
-            goals.entry(*server).and_modify(|goal| *goal = sweep.min(*goal)).or_insert(sweep);
-            unasked.remove(server);
-        }
-
-        let (health, mut waiting) = (survey.health(), Vec::new());
-        for (server, health) in volume.servers().zip(&health) {
-            if health.is_err() {
-                // It may be restarting, and will then count its sweeps afresh.
-                unasked.insert(server);
-            }
-            if health.as_ref().ok().zip(goals.get(&server)).is_none_or(|(health, &goal)| health.swept < goal)
-            {
-                waiting.push(server);
-            }
-        }
-        let (healed, seconds) = (waiting.is_empty(), started.elapsed().as_secs_f64());
-        if healed || seconds >= args.wait as f64 {
+        let health = sweeps.poll();
+        let (waiting, seconds) = (sweeps.unfinished(), started.elapsed().as_secs_f64());
+        let healed = waiting.is_empty();
+        if healed || Instant::now() >= deadline {
             if args.inquiry.json {
                 say(json!({ "healed": healed, "seconds": seconds, "waiting_for": waiting }));
             } else if healed {
-                say(format_args!("Healed in {seconds:.1} s: every server holds everything."));
+                say(format_args!(
+                    "Healed in {seconds:.1} s: every server holds everything{}.",
+                    describe_rest(&health)
+                ));
             }
-            ensure!(healed, "not healed after {} s: {}", args.wait, describe_wait(&waiting, &health));
+            ensure!(healed, "not healed after {} s: {}", args.wait, describe_wait(waiting, &health));
             return Ok(());
         }
-        progress.tell(|| describe_wait(&waiting, &health));
+        progress.tell(|| describe_wait(waiting, &health));
         thread::sleep(POLL_EVERY);
     }
+}
+
+/// Either step can be taken again, so a salvage that is cut short only has to be run once more.
+fn begin_salvage(survey: &Survey, set: SetId, deadline: Instant) -> Result<()> {
+    let servers = Vec::from_iter(set.servers());
+    let needed = |server| format!("a salvage needs all six servers of set {set}, but server {server}");
+    let health = || -> Result<Vec<Health>> {
+        let answers = survey.ask_patiently(&servers, &Query::Health, |answer| match answer {
+            Answer::Health(health) => Some(health),
+            _ => None,
+        });
+        servers.iter().zip(answers).map(|(server, health)| health.with_context(|| needed(server))).collect()
+    };
+    let take = |step| {
+        let answers =
+            survey.ask_patiently(&servers, &Query::Salvage(step), |it| (it == Answer::Done).then_some(()));
+        servers.iter().zip(answers).try_for_each(|(server, answer)| answer.with_context(|| needed(server)))
+    };
+    if !health()?.iter().any(|health| health.loss.is_some() || health.disputed > 0) {
+        eprintln!("No server of set {set} has lost data, so there is nothing to salvage.");
+        return Ok(());
+    }
+    take(Salvage::Prepare)?;
+    while health()?.iter().any(|health| health.quarantined > 0) {
+        ensure!(
+            Instant::now() < deadline,
+            "set {set} is still restoring copies from quarantine; run this again"
+        );
+        thread::sleep(POLL_EVERY);
+    }
+    take(Salvage::Run)
+}
+
+fn describe_rest(health: &[Heard<Health>]) -> &'static str {
+    let is_damaged = health.iter().flatten().any(|health| health.unrepairable > 0);
+    if is_damaged { " that is left. Some files cannot be rebuilt; see `sixfold status`" } else { "" }
 }
 
 fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
@@ -79,6 +109,13 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
         waiting.iter().copied().filter(|server| health[usize::from(server.0)].is_err()).collect();
     if !down.is_empty() {
         line += &format!("; no answer from {}", name_servers(down));
+    }
+    if health
+        .iter()
+        .flatten()
+        .any(|health| health.participation == Participation::LostData || health.disputed > 0)
+    {
+        line += "; several servers have lost data, so see `sixfold status`";
     }
     line
 }

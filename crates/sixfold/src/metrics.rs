@@ -123,6 +123,8 @@ impl Page {
         let mut page = Self::of_client(&stats.client);
         page.add("server", Info::new([("server", server.0), ("set", server.set().0)]));
         page.gauge("server_level", health.is_level().into());
+        page.gauge("server_lost_data", health.loss.is_some().into());
+        page.gauge("server_quarantined_inodes", health.quarantined);
         page.gauge("server_behind_inodes", health.behind);
         page.gauge("server_inodes", health.inodes);
         page.gauge("server_tombstones", stats.store.held.tombstones);

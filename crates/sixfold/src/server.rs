@@ -5,10 +5,11 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use sixfold_net::{Access, Credential, Probe, Volume, credential_path, with_kept_volume};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use sixfold_net::{Access, Credential, Probe, ServeError, Volume, credential_path, with_kept_volume};
 use sixfold_proto::ServerId;
 use sixfold_proto::access::{Badge, Role};
+use sixfold_store::{Format, StoreError};
 
 use crate::allocator;
 use crate::metrics::{self, Page};
@@ -28,15 +29,30 @@ pub(crate) struct Args {
     /// Use this server's credential from the folder `credentials` beside the volume file.
     #[arg(long, conflicts_with = "credential")]
     id: Option<u16>,
-    /// The folder for all that this server stores. An empty one is filled from the other servers.
+    /// The folder for all that this server stores.
     #[arg(long, value_name = "FOLDER")]
     data: PathBuf,
+    /// Make a store if the folder is empty. Without this an empty folder is refused, since it may be a mount point
+    /// whose disk is not mounted. Give it for one start only.
+    #[arg(long, value_name = "AS", num_args = 0..=1, default_missing_value = "replacement")]
+    format: Option<FormatAs>,
     /// Listen here, and not at this server's address in the volume file.
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     #[command(flatten)]
     metrics: metrics::Args,
 }
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum FormatAs {
+    /// The server's old store is lost. The new one is filled from the other five.
+    Replacement,
+    /// The server's whole set is new, and has never held a file.
+    New,
+}
+
+const UNFORMATTED: &str = "Is its disk mounted? If the disk replaces one that is lost, start the server once with \
+                           --format. If the whole set is new, use --format=new";
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     allocator::suit_a_server();
@@ -66,8 +82,16 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         metrics.serve(move || probe.read().map(|(stats, health)| Page::of_server(server, &stats, &health)));
         say(format_args!("Server {server} is listening on {address}."));
     };
-    let Err(error) = sixfold_net::serve(&access, server, &listener, &args.data, ready);
-    Err(error).with_context(|| format!("server {server} cannot run on {}", args.data.display()))
+    let format = args.format.map(|format| match format {
+        FormatAs::Replacement => Format::Replacement,
+        FormatAs::New => Format::New,
+    });
+    let Err(error) = sixfold_net::serve(&access, server, &listener, &args.data, format, ready);
+    let error = match error {
+        ServeError::Open(StoreError::Unformatted) => anyhow!("{error}. {UNFORMATTED}"),
+        error => error.into(),
+    };
+    Err(error.context(format!("server {server} cannot run on {}", args.data.display())))
 }
 
 /// All that has been acknowledged is synced already. Only the news that it is saved may not be.

@@ -1,23 +1,41 @@
 //! `sixfold status`: whether the data is safe, what is degraded, and what to do next.
 
-use std::fmt;
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use sixfold_net::Volume;
+use sixfold_proto::message::Participation;
 use sixfold_proto::query::Health;
 use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{DATA_CELLS, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_proto::{DATA_CELLS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use crate::access::Inquiry;
 use crate::process;
-use crate::survey::{Absence, Heard, Survey};
+use crate::survey::{Absence, Heard, POLL_EVERY, Survey, Sweeps};
 use crate::words::{name_servers, size};
+
+/// How long servers get to show that they are level.
+const PATIENCE: Duration = LEASE_MAX.saturating_mul(2);
 
 pub(crate) fn run(args: &Inquiry) -> Result<()> {
     let access = args.access.as_admin()?;
-    let volume = access.volume();
-    let report = Report::new(volume, Survey::start(&access)?.health_within(2 * LEASE_MAX));
+    let (volume, survey) = (access.volume(), Survey::start(&access)?);
+    let mut report = Report::new(volume, survey.health_within(PATIENCE));
+    // A server that has been paused or cut off takes itself for level until its next sweep.
+    if report.condition == Condition::Healthy {
+        let mut sweeps = Sweeps::request(&survey);
+        let (started, mut health) = (Instant::now(), sweeps.poll());
+        while !sweeps.unfinished().is_empty() && started.elapsed() < PATIENCE {
+            thread::sleep(POLL_EVERY);
+            health = sweeps.poll();
+        }
+        for server in sweeps.unfinished() {
+            health[usize::from(server.0)].iter_mut().for_each(|health| health.swept = 0);
+        }
+        report = Report::new(volume, health);
+    }
     process::report(&report, args.json)?;
     ensure!(
         report.sets.iter().all(|set| set.condition == Condition::Healthy),
@@ -33,8 +51,10 @@ enum Condition {
     Healthy,
     Healing,
     Degraded,
+    Damaged,
     ReadOnly,
     Unavailable,
+    Stopped,
 }
 
 impl Condition {
@@ -46,12 +66,19 @@ impl Condition {
                 ("healing", "Reads and writes work. Until it ends, some files have less to spare.")
             }
             Self::Degraded => ("degraded", "Reads and writes work, but one more failure would stop writes."),
+            Self::Damaged => {
+                ("damaged", "Some files cannot be read in full, or the servers disagree about them.")
+            }
             Self::ReadOnly => {
                 ("read-only", "Writes to some files are refused, and their data has no spare copy.")
             }
             Self::Unavailable => {
                 ("unavailable", "Some files cannot be read until more of their servers return.")
             }
+            Self::Stopped => (
+                "stopped",
+                "Too many servers of one set have lost data. Its files cannot be used, and are left as they are.",
+            ),
         }
     }
 }
@@ -103,28 +130,75 @@ impl Report {
 impl Set {
     fn new(id: SetId, servers: Vec<Server>) -> Self {
         let up = || servers.iter().filter_map(|server| server.health.as_ref());
-        let condition = match up().count() {
-            SET_SIZE if servers.iter().all(|server| server.level) => Condition::Healthy,
-            SET_SIZE => Condition::Healing,
-            WRITE_QUORUM => Condition::Degraded,
+        let voters = up().filter(|health| health.participation == Participation::Voting).count();
+        let condition = match voters {
+            _ if up().filter(|health| health.loss.is_some()).count() > SET_SIZE - READ_QUORUM => {
+                Condition::Stopped
+            }
+            ..READ_QUORUM => Condition::Unavailable,
             READ_QUORUM => Condition::ReadOnly,
-            _ => Condition::Unavailable,
+            _ if up().any(|health| health.unrepairable + health.disputed > 0) => Condition::Damaged,
+            WRITE_QUORUM => Condition::Degraded,
+            _ if servers.iter().all(|server| server.level) => Condition::Healthy,
+            _ => Condition::Healing,
         };
         let free_bytes = up().map(|health| health.space.free_bytes.saturating_mul(DATA_CELLS as u64)).min();
         Self { id, condition, free_bytes, servers }
+    }
+
+    fn servers_that(&self, fit: impl Fn(&Health) -> bool) -> Vec<ServerId> {
+        let fitting = self.servers.iter().filter(|server| server.health.as_ref().is_some_and(&fit));
+        fitting.map(|server| server.id).collect()
+    }
+
+    /// What to do about faults beyond the budget, if there are any.
+    fn advice_on_losses(&self) -> Vec<String> {
+        let (mut advice, id) = (Vec::new(), self.id);
+        let lost = self.servers_that(|health| health.loss.is_some());
+        let disputing = self.servers_that(|health| health.disputed > 0);
+        if lost.len() > FORGETFUL_MAX {
+            let by_itself =
+                if self.condition == Condition::Stopped { "" } else { ", unless they catch up first" };
+            advice.push(format!(
+                "stop {}, put their newest data folders back, and start them again{by_itself}. Are their disks mounted?",
+                name_servers(lost.clone())
+            ));
+        }
+        if !disputing.is_empty() {
+            advice.push(format!(
+                "find the newest data folders of set {id}: its other servers lack files or writes that are on {}. If \
+                 the others' folders are right, give that server an empty one, and start it with --format.",
+                name_servers(disputing.clone())
+            ));
+        }
+        if !advice.is_empty() {
+            advice.push(format!(
+                "if these are the newest folders that are left, run `sixfold heal --salvage {id}`. It keeps the newest \
+                 version of every file. Parts that are on fewer than four servers are then lost for good."
+            ));
+        }
+        let unrepairable = self.servers_that(|health| health.unrepairable > 0);
+        if !unrepairable.is_empty() {
+            advice.push(format!(
+                "restore or delete the files that cannot be rebuilt. Their inode numbers are in the log of {}.",
+                name_servers(unrepairable)
+            ));
+        }
+        advice
     }
 }
 
 fn advice(sets: &[Set]) -> Vec<String> {
     let servers = || sets.iter().flat_map(|set| &set.servers);
     let down: Vec<_> = servers().filter(|server| server.health.is_none()).map(|server| server.id).collect();
-    let mut advice = Vec::new();
+    let mut advice: Vec<_> = sets.iter().flat_map(Set::advice_on_losses).collect();
+    let needs_operator = !advice.is_empty();
     if !down.is_empty() {
         let down = name_servers(down);
         advice.push(format!("start {down}, or mend the network. Keep each data folder if you can."));
         advice.push("if a machine is gone for good, use `sixfold volume replace`.".into());
     }
-    if servers().any(|server| server.health.is_some() && !server.level) {
+    if !needs_operator && servers().any(|server| server.health.is_some() && !server.level) {
         advice.push("let the servers catch up; `sixfold heal` shows their progress.".into());
     }
     for set in sets.iter().filter(|set| set.free_bytes == Some(0)) {
@@ -153,9 +227,23 @@ impl fmt::Display for Set {
             write!(f, "\n    server {} at {}: ", server.id, server.address)?;
             match &server.health {
                 None => write!(f, "down: {}", server.fault.as_deref().unwrap_or_default())?,
+                Some(Health { loss: Some(loss), participation: Participation::Voting, behind, .. }) => {
+                    write!(f, "rebuilding, because {loss}; behind on at least {behind} inodes")?
+                }
+                Some(Health { loss: Some(loss), .. }) => write!(f, "takes no part, because {loss}")?,
+                Some(Health { participation: Participation::Starting, .. }) => {
+                    write!(f, "intact, and waiting for three intact peers")?
+                }
+                Some(Health { disputed: count @ 1.., .. }) => {
+                    write!(f, "ahead of its peers on {count} inodes")?
+                }
+                Some(Health { unrepairable: count @ 1.., .. }) => write!(f, "cannot rebuild {count} inodes")?,
                 Some(Health { behind: 0, .. }) => write!(f, "comparing its disk with the others")?,
                 Some(Health { behind, .. }) => write!(f, "behind on {behind} inodes")?,
             }
+        }
+        for server in self.servers_that(|health| health.quarantined > 0) {
+            write!(f, "\n    server {server} keeps old copies of deleted files in quarantine for a day")?;
         }
         Ok(())
     }
@@ -181,6 +269,31 @@ mod tests {
             let mut health = vec![Ok(Health { swept: 1, behind, ..Health::default() }); 2 * SET_SIZE];
             down.iter().for_each(|&server: &usize| health[server] = Err(Absence::Silent));
             assert_eq!(Report::new(&volume, health).condition, expected, "{down:?}");
+        }
+    }
+
+    #[test]
+    fn a_set_whose_servers_have_lost_data_is_never_called_safe() {
+        let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let volume = Volume::new(VolumeId(1), &addresses).unwrap();
+        let level = Health { swept: 1, ..Health::default() };
+        let rebuilding = Health { loss: Some(sixfold_proto::generation::Loss::Old), ..level.clone() };
+        let abstaining = Health { participation: Participation::LostData, ..rebuilding.clone() };
+        for (count, odd, expected, names_salvage) in [
+            (1, &rebuilding, Condition::Healing, false),
+            (2, &abstaining, Condition::ReadOnly, true),
+            (3, &abstaining, Condition::Stopped, true),
+            (6, &abstaining, Condition::Stopped, true),
+            (1, &Health { disputed: 1, behind: 1, ..level.clone() }, Condition::Damaged, true),
+            (1, &Health { unrepairable: 1, behind: 1, ..level.clone() }, Condition::Damaged, false),
+        ] {
+            let mut health = vec![Ok(odd.clone()); count];
+            health.resize(SET_SIZE, Ok(level.clone()));
+            let report = Report::new(&volume, health);
+            assert_eq!(
+                (report.condition, report.to_string().contains("--salvage 0")),
+                (expected, names_salvage)
+            );
         }
     }
 

@@ -1,5 +1,6 @@
 //! Puts questions to servers, for the commands that look at a volume.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use anyhow::Result;
 use sixfold_client::Client;
 use sixfold_net::{Access, Connection, Options};
 use sixfold_proto::activity::Activity;
+use sixfold_proto::message::Participation;
 use sixfold_proto::query::{Answer, Health, Query};
 use sixfold_proto::time::LEASE_MAX;
 use sixfold_proto::{Error, SET_SIZE, ServerId, SetId};
@@ -59,14 +61,6 @@ impl Survey {
         })
     }
 
-    /// Starts a sweep on each of `servers`, and gives its number.
-    pub(crate) fn sweep(&self, servers: &[ServerId]) -> Vec<Heard<u64>> {
-        self.ask(servers, &Query::Sweep, |answer| match answer {
-            Answer::Sweep(number) => Some(number),
-            _ => None,
-        })
-    }
-
     pub(crate) fn sets(&self) -> impl Iterator<Item = SetId> {
         self.servers.iter().step_by(SET_SIZE).map(|server| server.set())
     }
@@ -111,6 +105,55 @@ impl Survey {
             }
         });
         outcomes.collect()
+    }
+}
+
+/// A fresh sweep on every server. When one has ended, its server holds all that was acknowledged before the request.
+pub(crate) struct Sweeps<'a> {
+    survey: &'a Survey,
+    /// By server, the number of the sweep to wait for.
+    goals: BTreeMap<ServerId, u64>,
+    unasked: BTreeSet<ServerId>,
+    unfinished: Vec<ServerId>,
+}
+
+impl<'a> Sweeps<'a> {
+    pub(crate) fn request(survey: &'a Survey) -> Self {
+        let unasked = survey.servers.iter().copied().collect();
+        Self { survey, goals: BTreeMap::new(), unasked, unfinished: survey.servers.clone() }
+    }
+
+    /// Finds out how far they have got, and gives the health of every server.
+    pub(crate) fn poll(&mut self) -> Vec<Heard<Health>> {
+        let asked = Vec::from_iter(self.unasked.iter().copied());
+        let numbers = self.survey.ask(&asked, &Query::Sweep, |answer| match answer {
+            Answer::Sweep(number) => Some(number),
+            _ => None,
+        });
+        for (server, number) in asked.into_iter().zip(numbers) {
+            // Any sweep that began after the request will do, so the lower number stands.
+            let Ok(number) = number else { continue };
+            self.goals.entry(server).and_modify(|goal| *goal = number.min(*goal)).or_insert(number);
+            self.unasked.remove(&server);
+        }
+        let health = self.survey.health();
+        self.unfinished.clear();
+        for (&server, health) in self.survey.servers.iter().zip(&health) {
+            // A silent server may be restarting, and will then count its sweeps afresh.
+            self.unasked.extend(health.is_err().then_some(server));
+            let has_ended = |(health, &goal): (&Health, &u64)| {
+                health.swept >= goal && health.loss.is_none() && health.participation == Participation::Voting
+            };
+            if !health.as_ref().ok().zip(self.goals.get(&server)).is_some_and(has_ended) {
+                self.unfinished.push(server);
+            }
+        }
+        health
+    }
+
+    /// The servers whose sweeps had not ended at the last [`poll`](Self::poll).
+    pub(crate) fn unfinished(&self) -> &[ServerId] {
+        &self.unfinished
     }
 }
 

@@ -165,7 +165,13 @@ impl Driver {
         let (volume, server) = (setting("VOLUME", 16).unwrap_or(1), setting("SERVER", 10).unwrap_or(0));
         let identity = Identity { volume: VolumeId(volume), server: ServerId(server as u16) };
         let born = Instant::now();
-        let store = Store::open(FolderDisk::open(folder).unwrap(), identity, Options::default()).unwrap();
+        let store = Store::open_or_format(
+            FolderDisk::open(folder).unwrap(),
+            identity,
+            Options::default(),
+            sixfold_store::Format::New,
+        )
+        .unwrap();
         let ((jobs, queue), (finish, done)) = (mpsc::channel::<Job>(), mpsc::channel());
         let queue = Arc::new(Mutex::new(queue));
         for (queue, finish) in std::iter::repeat_n((queue, finish), 8) {

@@ -122,6 +122,7 @@ impl Writes<'_> {
         for (key, had, has) in [
             (row::unsettled(inode), filed.unsettled, filing.unsettled),
             (row::bulk(inode), filed.bulk, filing.bulk),
+            (row::quarantined(inode), filed.quarantined, filing.quarantined),
         ] {
             if had != has {
                 self.set(key, has.then_some(inode));

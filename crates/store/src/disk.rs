@@ -23,6 +23,8 @@ pub(crate) const BLOCK: u64 = 4096;
 pub enum FileName {
     /// Whose store this is.
     Identity,
+    /// The store's generations and its peers', and whether it has lost data.
+    Superblock,
     /// Exists if the table was found damaged.
     Damaged,
     /// One of the log's two files.
@@ -37,6 +39,7 @@ impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
             Self::Identity => write!(f, "identity"),
+            Self::Superblock => write!(f, "superblock"),
             Self::Damaged => write!(f, "damaged"),
             Self::Log(file) => write!(f, "log-{}", u8::from(file)),
             Self::DamagedLog(file) => write!(f, "damaged-log-{}", u8::from(file)),
@@ -74,9 +77,9 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, file: FileName) -> io::Result<()>;
     /// Opens the table, or makes an empty one.
     fn open_table(&self) -> Result<Box<dyn Table>>;
-    /// Moves all files and the closed table out of the way in one step, in place of any set aside before.
+    /// Moves all files and the closed table out of the way in one step, beside any that were set aside before.
     fn set_aside(&self) -> io::Result<()>;
-    /// Deletes what was set aside.
+    /// Deletes all that was set aside.
     fn discard_aside(&self) -> io::Result<()>;
     /// The size of the disk, and all that is free on it.
     fn space(&self) -> io::Result<Space>;

@@ -35,6 +35,10 @@ pub enum Entry {
     Patch(Patch),
     /// Repair ends: the copy is this saved version.
     Whole(Stamp, Head),
+    /// Keeps the copy aside: it shows as partial and sweeps pass it over, but all that it holds stays.
+    Quarantine,
+    /// Ends the quarantine.
+    Restore,
     /// Leaves no trace of the inode, not even its promise.
     Erase,
 }
@@ -62,6 +66,8 @@ pub struct Replica {
     /// Records that the pending barrier has superseded, in order. They count for nothing in a takeover.
     /// But one may be saved without this server knowing it, and then its cells are still needed.
     pub shelved: Vec<Arc<Record>>,
+    /// While the copy is in quarantine, the standing that it had before.
+    pub quarantined: Option<Standing>,
 }
 
 impl Replica {
@@ -173,7 +179,11 @@ impl Entry {
 }
 
 pub(crate) fn record_spans(record: &Record) -> impl Iterator<Item = Span> {
-    record.change.runs.iter().map(|(first, cells)| Span::in_memory(first, record.stamp.seq, cells.clone()))
+    record
+        .change
+        .runs
+        .iter()
+        .map(|(first, cells)| Span::in_memory(first, record.stamp.stripe_version(), cells.clone()))
 }
 
 pub(crate) fn fragment_spans(fragment: &Fragment) -> impl Iterator<Item = Span> {

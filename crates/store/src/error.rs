@@ -16,6 +16,9 @@ pub enum StoreError {
     /// The folder holds this file, which no store made.
     #[error("{0} is not Sixfold's; a server needs an empty data folder, or its own")]
     Unrelated(PathBuf),
+    /// The folder holds no store.
+    #[error("the data folder holds no store")]
+    Unformatted,
     /// The folder is another server's.
     #[error("the data folder belongs to {found}, not to {expected}")]
     Foreign {

@@ -12,7 +12,7 @@ use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
 
 /// The version of all that a store writes, including the types of `sixfold_proto` that it keeps.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"sixfold\0");
 const SECTOR: usize = 512;
@@ -87,7 +87,7 @@ mod tests {
     fn another_format_is_refused_and_left_alone() {
         let (disk, identity) = (MemoryDisk::new(), Identity { volume: VolumeId(1), server: ServerId(2) });
         disk.write(FileName::Identity, 0, &identity.block(FORMAT + 1)).unwrap();
-        let opened = Store::open(disk.clone(), identity, Options::tiny());
+        let opened = Store::open_or_format(disk.clone(), identity, Options::tiny(), crate::Format::New);
         assert!(matches!(opened, Err(StoreError::Format(found)) if found == FORMAT + 1));
         assert_eq!(disk.files().unwrap(), [FileName::Identity]);
         assert_eq!(*Blocks::read(&disk, FileName::Identity, BLOCK).unwrap(), *identity.block(FORMAT + 1));

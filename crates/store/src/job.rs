@@ -10,6 +10,7 @@ use crate::layer::Layer;
 use crate::reclaim::Punch;
 use crate::scrub::Step;
 use crate::storage::Storage;
+use crate::superblock::Numbered;
 
 /// Blocking work for a store. Several may run at once and finish in any order.
 ///
@@ -33,6 +34,7 @@ pub(crate) enum Work {
     Compact(Option<Arc<Layer>>),
     Punch(Punch),
     Scrub(Step),
+    Superblock(Box<Numbered>),
     /// Deletes the files that were set aside, because the store needs their room.
     Discard,
 }
@@ -67,6 +69,7 @@ impl Work {
             }
             Self::Punch(punch) => Ok(punch.run(&*storage.disk)?),
             Self::Scrub(step) => step.run(storage),
+            Self::Superblock(superblock) => superblock.write(storage),
             Self::Discard => Ok(storage.disk.discard_aside()?),
         }
     }

@@ -28,6 +28,7 @@ mod span;
 mod state;
 mod storage;
 mod store;
+mod superblock;
 mod tombstones;
 mod view;
 
@@ -39,6 +40,7 @@ pub use job::{Done, Job};
 pub use log::Position;
 pub use options::Options;
 pub use read::Read;
+pub use recover::Format;
 pub use replicas::Counts;
 pub use store::{Stats, Store};
 pub use tombstones::TombstoneBatch;

@@ -25,6 +25,8 @@ pub struct Options {
     pub scrub_bytes_per_second: u64,
     /// The pause between two passes of the scrub.
     pub scrub_rest: Duration,
+    /// How long the server keeps a copy in quarantine, unless it runs out of room.
+    pub quarantine: Duration,
 }
 
 impl Default for Options {
@@ -40,6 +42,7 @@ impl Default for Options {
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
             scrub_rest: Duration::from_secs(600),
+            quarantine: Duration::from_hours(24),
         }
     }
 }
@@ -58,6 +61,7 @@ impl Options {
             reserve_bytes: 1 << 20,
             scrub_bytes_per_second: 256 << 10,
             scrub_rest: Duration::from_secs(5),
+            quarantine: Duration::from_secs(20),
         }
     }
 }

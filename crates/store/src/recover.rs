@@ -1,13 +1,16 @@
 //! Opening a store: the table, then the log over it, then a checkpoint so that the log can start afresh.
 //!
-//! Damage never keeps a store from opening. The protocol allows for a server with an old or empty disk,
-//! so a damaged log ends where the damage is, and a damaged table means starting empty.
+//! Damage never keeps a store from opening. A damaged log ends where the damage is, and a damaged table means
+//! starting empty. Either way the superblock then says that the store has lost data.
+//!
+//! An empty disk is formatted only on request, since it is just as likely to be a mount point with nothing mounted.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use sixfold_proto::InodeId;
+use sixfold_proto::generation::{Loss, Superblock};
 
 use crate::checkpoint::Mark;
 use crate::disk::{Cache, Disk, FileName};
@@ -20,6 +23,7 @@ use crate::replicas::Replicas;
 use crate::span::{Span, gaps, merged};
 use crate::state::State;
 use crate::storage::Storage;
+use crate::superblock::Numbered;
 use crate::{Identity, Options, Store, read, row};
 
 /// How far beyond the heap's files the log may point, as it does when the last of them have been lost.
@@ -28,6 +32,7 @@ const LOST_HEAP_BYTES_MAX: u64 = 1 << 36;
 /// A store's state as of the last good entry in its log.
 pub(crate) struct Recovered {
     pub storage: Arc<Storage>,
+    pub superblock: Numbered,
     pub replicas: Replicas,
     /// What the log adds to the table.
     pub layer: Layer,
@@ -38,16 +43,45 @@ pub(crate) struct Recovered {
     pub heap_end: u64,
 }
 
+/// What an empty disk is formatted as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// One of the six stores of a set that has never held anything. It lacks nothing.
+    New,
+    /// The successor of a store that has been lost. It must catch up with its peers.
+    Replacement,
+}
+
 impl Store {
-    /// Opens the store on `disk`, or makes one if the disk is empty. This alone blocks on writes.
+    /// Opens the store on `disk`, and refuses an empty disk. Opening alone blocks on writes.
     pub fn open(disk: impl Disk, identity: Identity, options: Options) -> Result<Self> {
-        let disk: Arc<dyn Disk> = Arc::new(disk);
-        let open = || Self::resume(Recovered::from(disk.clone(), identity, &options)?, options);
-        match open() {
+        Self::open_as(Arc::new(disk), identity, options, None)
+    }
+
+    /// Opens the store on `disk`, or makes one if the disk is empty.
+    pub fn open_or_format(
+        disk: impl Disk,
+        identity: Identity,
+        options: Options,
+        format: Format,
+    ) -> Result<Self> {
+        let loss = (format == Format::Replacement).then_some(Loss::Empty);
+        Self::open_as(Arc::new(disk), identity, options, Some(Superblock { loss, ..Superblock::default() }))
+    }
+
+    /// `first` is the superblock that an empty disk gets.
+    fn open_as(
+        disk: Arc<dyn Disk>,
+        identity: Identity,
+        options: Options,
+        first: Option<Superblock>,
+    ) -> Result<Self> {
+        let open = |first| Self::resume(Recovered::from(disk.clone(), identity, &options, first)?, options);
+        match open(first) {
             Err(StoreError::Damaged(why)) => {
                 tracing::error!(why, "the store is damaged; setting its files aside and starting empty");
                 disk.set_aside()?;
-                open()
+                open(Some(Superblock { loss: Some(Loss::Damaged), ..Superblock::default() }))
             }
             opened => opened,
         }
@@ -55,11 +89,17 @@ impl Store {
 }
 
 impl Recovered {
-    fn from(disk: Arc<dyn Disk>, identity: Identity, options: &Options) -> Result<Self> {
+    fn from(
+        disk: Arc<dyn Disk>,
+        identity: Identity,
+        options: &Options,
+        first: Option<Superblock>,
+    ) -> Result<Self> {
         let files = disk.files()?;
         let is_new = files.iter().all(|&file| file == FileName::Identity);
         let damaged = |why: &str| Err(StoreError::Damaged(why.into()));
         match identity.is_on(&*disk)? {
+            false if is_new && first.is_none() => return Err(StoreError::Unformatted),
             false if is_new => identity.write(&*disk)?,
             false => return damaged("its identity cannot be read"),
             true if files.contains(&FileName::Damaged) => return damaged("found so while it last ran"),
@@ -71,10 +111,19 @@ impl Recovered {
             None if is_new => Mark::default(),
             None => return damaged("the table is empty, and the log is not"),
         };
+        let mut superblock = Numbered::read(&storage)?.unwrap_or_else(|| {
+            let is_blank = is_new && mark.counts.inodes == 0;
+            let unknown = Superblock { loss: Some(Loss::Damaged), ..Superblock::default() };
+            Numbered { number: 0, superblock: first.filter(|_| is_blank).unwrap_or(unknown) }
+        });
 
         let found = Found::read(&storage)?;
         let replay = found.replay(mark.start)?;
         if replay.cut_short {
+            // Once the log has started afresh, nothing else would show the loss.
+            superblock =
+                superblock.next(Superblock { loss: Some(Loss::Damaged), ..superblock.superblock.clone() });
+            superblock.write(&storage)?;
             tracing::error!("the log is damaged; going back to the last entry before the damage");
             if let Err(error) = found.copy_aside(&*storage.disk) {
                 tracing::error!(%error, "cannot keep a copy of the damaged log");
@@ -91,6 +140,7 @@ impl Recovered {
             log_start: replay.next,
             log_lengths: found.lengths(),
             storage,
+            superblock,
             mark,
         };
         let with_bulk = recovered.storage.values::<InodeId>(row::all(row::Kind::Bulk));

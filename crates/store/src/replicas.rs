@@ -47,16 +47,21 @@ pub struct Counts {
     pub files: u64,
     /// Those that are deleted, and not yet erased.
     pub tombstones: u64,
+    /// Those that are in quarantine.
+    pub quarantined: u64,
 }
 
 impl Counts {
     fn of(inode: InodeId, state: &State) -> Self {
+        let is_quarantined = state.replica.quarantined.is_some();
         let is_file = matches!(state.replica.head.life, Life::Alive(_))
+            && !is_quarantined
             && ![InodeId::ROOT, InodeId::VOLUME].contains(&inode);
         Self {
             inodes: state.exists.into(),
             files: is_file.into(),
             tombstones: state.replica.is_tombstone().into(),
+            quarantined: is_quarantined.into(),
         }
     }
 
@@ -64,6 +69,7 @@ impl Counts {
         self.inodes = self.inodes + new.inodes - old.inodes;
         self.files = self.files + new.files - old.files;
         self.tombstones = self.tombstones + new.tombstones - old.tombstones;
+        self.quarantined = self.quarantined + new.quarantined - old.quarantined;
     }
 }
 

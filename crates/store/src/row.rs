@@ -30,6 +30,8 @@ pub(crate) enum Kind {
     Tombstone,
     /// A place in the [queue of tombstones](crate::tombstones): some inodes.
     QueuedTombstones,
+    /// An inode in quarantine: the inode.
+    Quarantined,
 }
 
 /// The bytes before an item's key or a span's end.
@@ -57,6 +59,10 @@ pub(crate) fn unsettled(inode: InodeId) -> Vec<u8> {
 
 pub(crate) fn bulk(inode: InodeId) -> Vec<u8> {
     key(Kind::Bulk, &inode.0.to_be_bytes(), &[])
+}
+
+pub(crate) fn quarantined(inode: InodeId) -> Vec<u8> {
+    key(Kind::Quarantined, &inode.0.to_be_bytes(), &[])
 }
 
 pub(crate) fn tombstone(inode: InodeId) -> Vec<u8> {

@@ -30,12 +30,13 @@ pub(crate) struct Filing {
     pub tombstone: bool,
     pub unsettled: bool,
     pub bulk: bool,
+    pub quarantined: bool,
 }
 
 impl State {
     pub(crate) fn absent(inode: InodeId) -> Self {
         let (standing, head) = (Standing::default(), Head::initial(inode));
-        let replica = Replica { standing, head, pending: Vec::new(), shelved: Vec::new() };
+        let replica = Replica { standing, head, pending: Vec::new(), shelved: Vec::new(), quarantined: None };
         Self { replica, bulk: Vec::new(), exists: false }
     }
 
@@ -70,6 +71,14 @@ impl State {
                 self.replica.standing = Standing { saved: stamp, partial: false, ..self.replica.standing };
                 self.replica.head = head;
                 self.drop_passed(dead);
+            }
+            Entry::Quarantine => {
+                self.replica.quarantined.get_or_insert(self.replica.standing);
+                self.replica.standing.partial = true;
+            }
+            Entry::Restore => {
+                let Replica { standing, quarantined, .. } = &mut self.replica;
+                standing.partial = quarantined.take().unwrap_or(*standing).partial;
             }
             Entry::Erase => {
                 self.retain(dead, |_| false);
@@ -133,8 +142,8 @@ impl State {
 
     /// Whether sweeps compare this inode.
     pub(crate) fn is_listed(&self) -> bool {
-        let Replica { standing, head, .. } = &self.replica;
-        (standing.last != Stamp::ZERO || standing.partial) && head.life != Life::Gone
+        let Replica { standing, head, quarantined, .. } = &self.replica;
+        (standing.last != Stamp::ZERO || standing.partial) && head.life != Life::Gone && quarantined.is_none()
     }
 
     /// What the inode adds to its bucket's digest.
@@ -148,7 +157,8 @@ impl State {
     pub(crate) fn is_unsettled(&self) -> bool {
         let Replica { standing, head, pending, .. } = &self.replica;
         let undecided = !pending.is_empty() || standing.promised > standing.last.epoch;
-        self.exists && !self.replica.is_tombstone() && (undecided || standing.partial || head.has_chores())
+        let is_set_apart = self.replica.is_tombstone() || self.replica.quarantined.is_some();
+        self.exists && !is_set_apart && (undecided || standing.partial || head.has_chores())
     }
 
     /// Which rows of the table the state takes.
@@ -159,6 +169,7 @@ impl State {
             tombstone,
             unsettled: self.is_unsettled(),
             bulk: self.has_bulk(),
+            quarantined: self.replica.quarantined.is_some(),
         }
     }
 

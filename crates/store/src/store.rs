@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use sixfold_proto::generation::Superblock;
 use sixfold_proto::item::{Key, Page};
 use sixfold_proto::message::Space;
 use sixfold_proto::record::{Extent, Standing};
@@ -23,6 +24,7 @@ use crate::recover::Recovered;
 use crate::replicas::Replicas;
 use crate::scrub::{Repacker, Scrubber};
 use crate::storage::{Storage, check_key};
+use crate::superblock::Numbered;
 use crate::view::View;
 use crate::{Counts, Entry, Options, Position, Read, Replica, TombstoneBatch, read, row};
 
@@ -40,6 +42,8 @@ const LAG_MAX: u64 = 16;
 pub struct Store {
     storage: Arc<Storage>,
     options: Options,
+    /// The last that was synced.
+    superblock: Numbered,
     replicas: Replicas,
     /// The changes since the last checkpoint began.
     active: Layer,
@@ -81,11 +85,13 @@ pub struct Stats {
 
 impl Store {
     pub(crate) fn resume(recovered: Recovered, options: Options) -> Result<Self> {
-        let Recovered { storage, replicas, layer, mark, log_start, log_lengths, heap_end } = recovered;
+        let Recovered { storage, superblock, replicas, layer, mark, log_start, log_lengths, heap_end } =
+            recovered;
         let mut store = Self {
             space: storage.disk.space()?,
             storage,
             options,
+            superblock,
             replicas,
             active: layer,
             frozen: None,
@@ -100,8 +106,24 @@ impl Store {
         };
         store.reclaimer.handle_checkpoint(mark.freed, mark.heap_end);
         store.checkpoint_now()?;
+        // A superblock shows that the table has had a checkpoint. Both its blocks get their room now, so that a
+        // full disk cannot keep the store from noting that it has lost data.
+        for _ in 0..2 {
+            store.superblock = store.superblock.next(store.superblock.superblock.clone());
+            store.superblock.write(&store.storage)?;
+        }
         store.stats = Stats::default();
         Ok(store)
+    }
+
+    /// The settings with which it was opened.
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
+    /// The last superblock that was synced.
+    pub fn superblock(&self) -> &Superblock {
+        &self.superblock.superblock
     }
 
     /// This server's copy of an inode, with all that has been logged, synced or not.
@@ -194,6 +216,14 @@ impl Store {
     /// [`poll_unsettled`](Self::poll_unsettled), one pass through these after opening finds every unsettled inode.
     pub fn unsettled_in_table(&self, from: InodeId, limit: usize) -> Result<Vec<InodeId>> {
         self.storage.values(row::unsettled(from)..row::all(row::Kind::Unsettled).end).take(limit).collect()
+    }
+
+    /// In order, the first inodes from `from` on that were in quarantine at the last checkpoint.
+    pub fn quarantined_in_table(&self, from: InodeId, limit: usize) -> Result<Vec<InodeId>> {
+        self.storage
+            .values(row::quarantined(from)..row::all(row::Kind::Quarantined).end)
+            .take(limit)
+            .collect()
     }
 
     /// About `count` of the tombstones that have waited longest. A tombstone joins the queue at a checkpoint.

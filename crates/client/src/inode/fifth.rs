@@ -42,6 +42,9 @@ impl Inode {
                 self.trouble.note_setback(cx.now);
                 tenure.seats[slot].prompt_at = cx.now + cx.sessions.allow(PROMPT_EVERY, tenure.set, cx.now);
                 cx.sessions.send_about(self.id, slot, news.clone());
+                if news != InodeRequest::CatchUp && tenure.is_partial(slot) {
+                    cx.sessions.send_about(self.id, slot, InodeRequest::CatchUp);
+                }
             }
         }
     }

@@ -27,6 +27,9 @@ impl Inode {
             asked[slot] = Some(held.id);
         }
         if asked.iter().flatten().count() < READ_QUORUM {
+            for slot in (0..SET_SIZE).filter(|&slot| tenure.is_partial(slot)) {
+                cx.sessions.send_about(self.id, slot, InodeRequest::CatchUp);
+            }
             return self.give_up_try(cx);
         }
         for (slot, grant) in asked.iter().enumerate().filter_map(|(slot, grant)| Some((slot, (*grant)?))) {

@@ -152,6 +152,11 @@ impl Tenure {
         })
     }
 
+    /// Whether a server's copy counts for nothing. It may be up to date, and only wait to be told to check that.
+    pub(super) fn is_partial(&self, slot: usize) -> bool {
+        self.seats[slot].held.as_ref().is_some_and(|held| held.standing.partial)
+    }
+
     pub(super) fn count_in_step(&self) -> usize {
         (0..SET_SIZE).filter(|&slot| self.is_in_step(slot)).count()
     }

@@ -6,7 +6,7 @@
 
 use super::op::{attrs, file_lock, intent};
 use super::record::{extents, fragment, head, item_key, key, record, stripes};
-use super::request::{buckets, lease, usage};
+use super::request::{buckets, greeting, lease, usage};
 use super::{Checked, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
@@ -20,6 +20,7 @@ pub fn reply(set: SetId, reply: &Reply) -> Checked {
     match reply {
         Reply::Welcome
         | Reply::Evicted
+        | Reply::Participation(_)
         | Reply::Space(Space { total_bytes: _, free_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
         Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _ } => lease(given),
@@ -98,6 +99,7 @@ fn data(data: &Data) -> Checked {
 fn answer(set: SetId, answer: &Answer) -> Checked {
     match answer {
         Answer::Health(_) | Answer::Sweep(_) | Answer::Done | Answer::Unable => Ok(()),
+        Answer::Greeting(said) => greeting(said),
         Answer::Buckets(differing) => buckets(differing),
         Answer::Inventory(inodes) => inodes.iter().try_for_each(|(inode, _)| in_set(set, *inode)),
         Answer::Inspected(copies) => {
@@ -117,7 +119,7 @@ fn answer(set: SetId, answer: &Answer) -> Checked {
 }
 
 fn inspected(
-    Inspected { standing: _, head: saved, barrier_head, pinned: _, absent: _, given_up: _ }: &Inspected,
+    Inspected { standing: _, voter: _, head: saved, barrier_head, pinned: _, absent: _, given_up: _ }: &Inspected,
 ) -> Checked {
     barrier_head.iter().chain([saved]).try_for_each(head)
 }

@@ -5,6 +5,7 @@ use super::record::{is_within_bounds, key, record, stripes};
 use super::{Checked, Invalid, PINS_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range};
 use crate::access::{Badge, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
+use crate::generation::{Greeting, History, Superblock};
 use crate::message::{HeldFileLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Relay, Request, Want};
 use crate::query::{BUCKETS, INSPECT_MAX, Query};
 use crate::time::LEASE_MAX;
@@ -138,7 +139,8 @@ fn want(want: &Want) -> Checked {
 
 fn query(set: SetId, query: &Query) -> Checked {
     match query {
-        Query::Health | Query::Sweep | Query::Activity | Query::Evict(_) => Ok(()),
+        Query::Health | Query::Sweep | Query::Activity | Query::Evict(_) | Query::Salvage(_) => Ok(()),
+        Query::Greet(said) => greeting(said),
         Query::Compare(digests) => {
             ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")
         }
@@ -151,6 +153,12 @@ fn query(set: SetId, query: &Query) -> Checked {
         Query::Barrier(inode) | Query::Claims(inode) => in_set(set, *inode),
         Query::Report(report) => usage(report),
     }
+}
+
+/// A server is believed about generations: it can make its peers take themselves for old, and so stop its set.
+pub(super) fn greeting(Greeting { boot: _, votes: _, superblock }: &Greeting) -> Checked {
+    let Superblock { loss: _, history: History { runs, unlisted_through: _ }, peers: _ } = superblock;
+    count("the number of runs in a history", runs.len(), History::RUNS_MAX)
 }
 
 pub(super) fn buckets(buckets: &[u16]) -> Checked {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use sixfold_proto::InodeId;
+use sixfold_proto::{InodeId, Instant};
 use sixfold_store::Store;
 
 use crate::sync_point::SyncPoint;
@@ -24,6 +24,12 @@ pub(crate) struct Backlog {
     /// One for each that is whole again, but would not be after a power cut.
     syncing: Vec<SyncPoint>,
     pub(super) damaged: BTreeMap<InodeId, RangeSet<u64>>,
+    /// Those of the damaged that all five peers together could not rebuild. They get one more try after each sweep.
+    unrepairable: BTreeSet<InodeId>,
+    /// How many copies the last sweep left alone, although the peers show that they should not be here.
+    pub(crate) disputed: u64,
+    /// When a copy was last put in quarantine.
+    pub(super) quarantined_at: Instant,
     /// Buckets that a sweep which has had to repair something has still to go through.
     pub(super) buckets_left: usize,
     /// The numbers of the last sweep that was asked for, that began, and that finished.
@@ -61,6 +67,22 @@ impl Backlog {
         }
     }
 
+    pub(super) fn note_mended(&mut self, inode: InodeId, stripes: Range<u64>) {
+        let damaged = self.damaged.entry(inode).or_default();
+        damaged.remove(stripes);
+        if damaged.is_empty() {
+            self.damaged.remove(&inode);
+        }
+    }
+
+    pub(super) fn note_repairable(&mut self, inode: InodeId, is_repairable: bool) {
+        if is_repairable {
+            self.unrepairable.remove(&inode);
+        } else if self.unrepairable.insert(inode) {
+            tracing::error!(%inode, "too few cells are left to rebuild some stripes of this file, and reading them fails");
+        }
+    }
+
     /// Whether the inode's parked records may yet be of use to a repair.
     pub(crate) fn is_repairing(&self, inode: InodeId) -> bool {
         self.behind.contains(&inode) && self.repairing.contains(&inode)
@@ -82,7 +104,8 @@ impl Backlog {
     /// An inode that is still not whole waits for another try.
     pub(super) fn unclaim(&mut self, inode: InodeId) {
         self.repairing.remove(&inode);
-        if self.behind.contains(&inode) || self.damaged.contains_key(&inode) {
+        let is_repairable = self.damaged.contains_key(&inode) && !self.unrepairable.contains(&inode);
+        if self.behind.contains(&inode) || is_repairable {
             self.want(inode, false);
         }
     }
@@ -107,8 +130,17 @@ impl Backlog {
         self.finished
     }
 
+    pub(super) fn retry_unrepairable(&mut self) {
+        self.unrepairable.clone().into_iter().for_each(|inode| self.want(inode, false));
+    }
+
+    pub(crate) fn count_unrepairable(&self) -> u64 {
+        self.unrepairable.len() as u64
+    }
+
     /// At least this many inodes are behind or damaged.
     pub(crate) fn size(&self) -> u64 {
         (self.behind.len() + self.syncing.len() + self.damaged.len() + self.buckets_left) as u64
+            + self.disputed
     }
 }

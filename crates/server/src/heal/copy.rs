@@ -14,7 +14,6 @@ use sixfold_store::{Entry, Patch};
 
 use super::{Healer, Result, Setback};
 use crate::core::{self, Core};
-use crate::sync_point::SyncPoint;
 
 /// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
 const STEP: u64 = 128;
@@ -26,6 +25,8 @@ pub(super) struct Pass<'a> {
     sources: Vec<ServerId>,
     /// The newest version that any source has read from.
     horizon: Stamp,
+    /// The sources that answer are all that there will ever be.
+    is_salvage: bool,
 }
 
 impl<'a> Pass<'a> {
@@ -33,7 +34,11 @@ impl<'a> Pass<'a> {
         // Listings come from the first source, which should not be the same for every inode.
         let first = inode.scatter() as usize % sources.len();
         sources.rotate_left(first);
-        Self { healer, inode, target, sources, horizon: target }
+        Self { healer, inode, target, sources, horizon: target, is_salvage: false }
+    }
+
+    pub(super) fn salvaging(self, is_salvage: bool) -> Self {
+        Self { is_salvage, ..self }
     }
 
     /// Returns the horizon. The copy then equals the target in all that no record up to there has touched.
@@ -53,8 +58,10 @@ impl<'a> Pass<'a> {
     pub(super) async fn mend(mut self, stripes: Range<u64>) -> Result<()> {
         let inode = self.inode;
         let ours = self.healer.with_core(|core| core.versions(inode, stripes.clone()))?;
+        let mut is_whole = true;
         for step in steps(&ours.iter().map(|(stripes, _)| stripes.clone()).collect()) {
             let mut fragment = self.rebuild(step.clone()).await?.fragment;
+            is_whole &= lost_stripes(&fragment).is_empty();
             self.healer.with_core(|core| {
                 let ours = core.versions(inode, step.clone())?;
                 let has_moved_on = |stripe: &u64| ours.get(stripe).copied() != fragment.version(*stripe);
@@ -70,7 +77,7 @@ impl<'a> Pass<'a> {
             })?;
             self.pace().await?;
         }
-        Ok(())
+        is_whole.then_some(()).ok_or(Setback::Unrepairable)
     }
 
     /// Copies the first page of `keys`, and returns where it ended.
@@ -116,7 +123,9 @@ impl<'a> Pass<'a> {
         self.apply(Patch { holes, ..Patch::default() }).await?;
         for step in steps(&wanted) {
             let patch = self.rebuild(step).await?;
+            let lost = lost_stripes(&patch.fragment);
             self.apply(patch).await?;
+            lost.into_iter().for_each(|lost| self.healer.core.lock().backlog.note_damage(self.inode, lost));
         }
         Ok(end)
     }
@@ -134,10 +143,12 @@ impl<'a> Pass<'a> {
         fragments
     }
 
-    /// Works this server's cells out from the others'.
+    /// Works this server's cells out from the others'. A stripe of which too few cells are left gets its version and
+    /// no cell, so that reading it is an error, and the rest of the file and of the store can still be repaired.
     async fn rebuild(&mut self, stripes: Range<u64>) -> Result<Patch> {
         let fragments = self.gather(stripes.clone()).await;
         let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
+        let has_heard_all = self.is_salvage || fragments.iter().flatten().count() == SET_SIZE - 1;
         let mut run = Vec::new();
         let mut run_start = stripes.start;
         for stripe in stripes.clone() {
@@ -153,7 +164,10 @@ impl<'a> Pass<'a> {
                 Some(None) => patch.holes.push(stripe..stripe + 1),
                 // The sources disagree, so a record after the target has touched it, and will again here.
                 _ if seen.iter().any(|version| *version != seen[0]) => {}
-                _ => return Err(Setback::TooFewSources),
+                _ => match seen.first().filter(|_| has_heard_all).ok_or(Setback::TooFewSources)? {
+                    Some(version) => versions.insert(stripe..stripe + 1, *version),
+                    None => patch.holes.push(stripe..stripe + 1),
+                },
             }
             whole.insert(std::mem::replace(&mut run_start, stripe + 1), std::mem::take(&mut run).into());
         }
@@ -178,7 +192,7 @@ impl<'a> Pass<'a> {
     }
 
     async fn apply(&self, patch: Patch) -> Result<()> {
-        if patch.items.is_empty() && patch.holes.is_empty() && patch.fragment.cells.is_empty() {
+        if patch.items.is_empty() && patch.holes.is_empty() && patch.fragment.extents.is_empty() {
             return Ok(());
         }
         self.pace().await?;
@@ -195,8 +209,7 @@ impl<'a> Pass<'a> {
 
     /// Waits for the step before to be synced, so that repair never runs ahead of the disk.
     async fn pace(&self) -> Result<()> {
-        let point = self.healer.with_core(|core| Ok(SyncPoint::of(&core.store, &[self.inode])))?;
-        self.healer.wait_until_synced(point).await?;
+        self.healer.wait_until_all_is_synced(&[self.inode]).await?;
         self.healer.check_room()
     }
 }
@@ -215,6 +228,13 @@ impl Core {
         }
         Ok(versions)
     }
+}
+
+/// The stripes to which a fragment gives a version and no cell.
+fn lost_stripes(fragment: &Fragment) -> RangeSet<u64> {
+    let mut lost: RangeSet<u64> = fragment.extents.iter().map(|extent| extent.stripes.clone()).collect();
+    fragment.cells.spans().for_each(|span| lost.remove(span));
+    lost
 }
 
 /// The cells of one version of a stripe, from the fragments that have it.

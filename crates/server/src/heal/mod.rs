@@ -1,12 +1,13 @@
 //! Healing: everything that a server does of its own accord.
 //!
 //! `sweep` finds the inodes on which this server is behind, `repair` copies what it missed,
-//! `chores` finishes what dead clients began, and `tombstones` erases what is left of deleted inodes. All are async
-//! tasks of a client in the server.
+//! `chores` finishes what dead clients began, and `tombstones` erases what is left of deleted inodes.
+//! `quarantine` keeps aside what the peers have forgotten. All are async tasks of a client in the server.
 
 mod backlog;
 mod chores;
 mod copy;
+mod quarantine;
 mod repair;
 mod sweep;
 mod tombstones;
@@ -19,6 +20,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sixfold_client::Client;
+use sixfold_proto::generation::Greeting;
 use sixfold_proto::query::{Answer, Inspected, Query};
 use sixfold_proto::{InodeId, ServerId};
 use sixfold_store::StoreError;
@@ -39,6 +41,10 @@ enum Setback {
     TooFewSources,
     #[error("the inode has moved on, or will not keep still")]
     Moved,
+    #[error("too few cells are left to rebuild a stripe")]
+    Unrepairable,
+    #[error("this server has more than its peers, and leaves that alone")]
+    Disputed,
     #[error("this server's disk is full")]
     Full,
     #[error("this server's disk has failed")]
@@ -61,14 +67,30 @@ impl Healer {
         healer.client.spawn(healer.clone().sweep_for_ever());
         healer.client.spawn(healer.clone().do_chores_for_ever());
         healer.client.spawn(healer.clone().erase_tombstones_for_ever());
+        healer.client.spawn(healer.clone().end_quarantines_for_ever());
         healer
     }
 
-    /// Starts a task for each inode that needs repair, as far as the limits allow.
-    pub(crate) fn start_repairs(&self) {
+    /// Starts a task for each peer that is due a greeting, and for each inode that needs repair, as far as the
+    /// limits allow.
+    pub(crate) fn start_tasks(&self) {
         let core = &mut *self.core.lock();
-        while let Some(inode) = core.backlog.start_next() {
+        while let Some(peer) = core.peering.poll_greeting(core.now) {
+            self.client.spawn(self.clone().greet(peer, core.peering.greeting()));
+        }
+        while core.peering.may_heal()
+            && let Some(inode) = core.backlog.start_next()
+        {
             self.client.spawn(self.clone().repair_wanted(inode));
+        }
+    }
+
+    async fn greet(self, peer: ServerId, greeting: Greeting) {
+        let answer = self.client.ask(peer, Query::Greet(Box::new(greeting))).await;
+        let core = &mut *self.core.lock();
+        core.peering.note_greeted(peer, matches!(answer, Ok(Answer::Greeting(_))), core.now);
+        if let Ok(Answer::Greeting(theirs)) = answer {
+            core.handle_greeting(peer, &theirs);
         }
     }
 
@@ -94,12 +116,17 @@ impl Healer {
         Ok(())
     }
 
+    async fn wait_until_all_is_synced(&self, inodes: &[InodeId]) -> Result<()> {
+        let point = self.with_core(|core| Ok(SyncPoint::of(&core.store, inodes)))?;
+        self.wait_until_synced(point).await
+    }
+
     fn peers(&self) -> Vec<ServerId> {
         self.id.set().servers().filter(|&server| server != self.id).collect()
     }
 
-    /// A server that has restarted answers only pings for a lease. If all the others are there, they can
-    /// do without it, and writers may be waiting for this one to be their fifth.
+    /// A call to a server that is down may take a while to fail. If all the others are there, they can
+    /// do without that server, and writers may be waiting for this one to be their fifth.
     async fn ask(&self, server: ServerId, query: Query) -> Option<(ServerId, Answer)> {
         if self.client.down(self.id.set()).into_iter().filter(|down| *down != self.id).eq([server]) {
             return None;
@@ -115,6 +142,8 @@ impl Healer {
 
     /// For each inode, what the other servers that answer know of it. Those that are slow are not
     /// waited for once the rest have said `enough` of every inode.
+    ///
+    /// The copy of a peer that does not vote on the inode shows as partial, and so is evidence of nothing.
     async fn inspect(&self, inodes: &[InodeId], enough: fn(&[View]) -> bool) -> Vec<Vec<View>> {
         let mut all = vec![Vec::new(); inodes.len()];
         let ask = |server| self.ask(server, Query::Inspect(inodes.to_vec()));
@@ -122,8 +151,11 @@ impl Healer {
         while !all.iter().all(|views| enough(views))
             && let Some(answer) = answers.next().await
         {
-            if let Some((server, Answer::Inspected(inspected))) = answer {
-                all.iter_mut().zip(inspected).for_each(|(views, view)| views.push((server, view)));
+            let Some((server, Answer::Inspected(inspected))) = answer else { continue };
+            let peering = &self.core.lock().peering;
+            for (views, mut view) in all.iter_mut().zip(inspected) {
+                view.standing.partial |= !view.voter.is_some_and(|boot| peering.believes(server, boot));
+                views.push((server, view));
             }
         }
         all

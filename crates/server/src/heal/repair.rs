@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_proto::head::{Head, Life};
-use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::query::{Answer, Query, Salvage};
 use sixfold_proto::record::{Record, Spare, Standing};
 use sixfold_proto::{
     DATA_CELLS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Stamp, WRITE_QUORUM, code,
@@ -18,6 +18,7 @@ use sixfold_store::Entry;
 use super::copy::Pass;
 use super::{Healer, Result, Setback, View};
 use crate::core::{self, Core};
+use crate::peering::WITNESSES_MIN;
 
 /// Passes before a repair gives other inodes a turn.
 const PASSES_MAX: usize = 8;
@@ -41,6 +42,13 @@ pub(super) fn has_no_trace(standing: &Standing) -> bool {
 /// Whether too many of the others have no trace of an inode for it to be saved and not deleted.
 pub(super) fn is_forgotten(views: &[View]) -> bool {
     views.iter().filter(|(_, view)| has_no_trace(&view.standing)).count() > LACKING_MAX
+}
+
+/// What the peers show of one inode.
+struct Evidence {
+    views: Vec<View>,
+    is_forgotten: bool,
+    is_salvage: bool,
 }
 
 impl Healer {
@@ -74,39 +82,94 @@ impl Healer {
 
     async fn repair_once(&self, inode: InodeId) -> Result<Found> {
         // Read before the others are asked: what was saved here by now had reached five by now.
-        let (ours, heard_of) = self.with_core(|core| {
+        let (ours, heard_of, salvage) = self.with_core(|core| {
             let heard_of = core.parked.get(&inode).is_some_and(|parked| parked.saved().next().is_some());
-            Ok((core.store.replica(inode)?.standing, heard_of))
+            Ok((core.store.replica(inode)?.standing, heard_of, core.peering.salvage))
         })?;
-        let views = self.inspect(&[inode], four_agree).await.concat();
-        let (target, head) = decided_version(&views).ok_or(Setback::TooFewSources)?;
+        let evidence = if salvage == Some(Salvage::Run) {
+            self.inspect_for_salvage(inode).await?
+        } else {
+            let views = self.inspect(&[inode], four_agree).await.concat();
+            Evidence { is_forgotten: is_forgotten(&views), views, is_salvage: false }
+        };
+        if !self.core.lock().peering.may_heal() {
+            return Err(Setback::TooFewSources);
+        }
+        let found = self.follow(inode, ours, heard_of, &evidence).await?;
+        if !evidence.is_salvage {
+            self.with_core(|core| core.confirm(inode, &evidence.views))?;
+        }
+        Ok(found)
+    }
 
+    /// Every copy counts, for the newest may be on a store that has lost others. Only an intact store's lack of
+    /// an inode still means something: a saved inode can have missed one such store, but not two.
+    async fn inspect_for_salvage(&self, inode: InodeId) -> Result<Evidence> {
+        let answers = self.ask_each(&self.peers(), Query::Inspect(vec![inode])).await;
+        let view = |(peer, answer)| match answer {
+            Answer::Inspected(mut copies) => Some((peer, copies.pop()?)),
+            _ => None,
+        };
+        let views: Vec<View> = answers.into_iter().filter_map(view).collect();
+        if views.len() < SET_SIZE - 1 {
+            return Err(Setback::TooFewSources);
+        }
+        self.with_core(|core| {
+            let lacks = |(peer, view): &&View| core.peering.is_intact(*peer) && has_no_trace(&view.standing);
+            let lacking = views.iter().filter(lacks).count();
+            let lacks_too =
+                core.peering.loss().is_none() && has_no_trace(&core.store.replica(inode)?.standing);
+            let is_forgotten = lacking + usize::from(lacks_too) > SET_SIZE - WRITE_QUORUM;
+            Ok(Evidence { views, is_forgotten, is_salvage: true })
+        })
+    }
+
+    /// Brings the copy, which stood at `ours` before the peers were asked, to what they show.
+    async fn follow(
+        &self,
+        inode: InodeId,
+        ours: Standing,
+        heard_of: bool,
+        evidence: &Evidence,
+    ) -> Result<Found> {
+        let Evidence { views, is_forgotten, is_salvage } = evidence;
+        let (target, head) = decided_version(views).ok_or(Setback::TooFewSources)?;
         // A partial copy is no version at all, so it cannot be the fifth.
-        let saved = views.iter().any(|(_, view)| !view.standing.partial && view.standing.saved == target);
+        let saved = whole(views).any(|(_, view)| view.standing.saved == target);
         if head.life == Life::Gone {
             return self.with_core(|core| core.adopt_tombstone(inode, target, head, saved));
         }
-        if is_forgotten(&views) {
+        if *is_forgotten {
             let once_saved = ours.saved != Stamp::ZERO || ours.partial || heard_of;
-            return self.with_core(|core| core.erase_ghost(inode, once_saved, target));
+            return self
+                .with_core(|core| core.set_forgotten_aside(inode, once_saved, target))?
+                .ok_or(Setback::Disputed);
         }
-        let sources =
-            views.iter().filter(|(_, view)| !view.standing.partial && view.standing.last.seq >= target.seq);
-        let sources: Vec<ServerId> = sources.map(|(server, _)| *server).collect();
+        if target != Stamp::ZERO {
+            self.with_core(|core| core.restore(inode))?;
+        }
+        // What was saved on this store and is on none of three intact ones was written to other folders than theirs.
+        let lacking = whole(views).filter(|(_, view)| view.standing.last < ours.saved).count();
+        if lacking > LACKING_MAX && !is_salvage {
+            return Err(Setback::Disputed);
+        }
         if !self.with_core(|core| core.is_behind(inode, target))? {
             return Ok(Found::Level);
         }
         self.core.lock().backlog.behind.insert(inode);
+        let sources = whole(views).filter(|(_, view)| view.standing.last.seq >= target.seq);
+        let sources: Vec<ServerId> = sources.map(|(server, _)| *server).collect();
         if !saved && self.learn_barrier(inode, target, &sources).await? {
             return Ok(Found::Level);
         }
-        if sources.len() < DATA_CELLS {
+        if sources.len() < DATA_CELLS && !is_salvage {
             return Err(Setback::TooFewSources);
         }
         if !self.with_core(|core| core.begin_repair(inode, target))? {
             return Ok(Found::Level);
         }
-        let horizon = Pass::new(self, inode, target, sources).all_that_differs().await?;
+        let horizon =
+            Pass::new(self, inode, target, sources).salvaging(*is_salvage).all_that_differs().await?;
         self.with_core(|core| core.finish_repair(inode, target, head, horizon))?
             .then_some(Found::Level)
             .ok_or(Setback::Moved)
@@ -129,33 +192,41 @@ impl Healer {
 
     /// Rebuilds the cells of a whole copy that have failed their checksums.
     async fn mend(&self, inode: InodeId) -> Result<()> {
-        while let Some(stripes) =
-            self.with_core(|core| Ok(core.backlog.damaged.get(&inode).and_then(|set| set.first().cloned())))?
-        {
+        let Some(damaged) = self.core.lock().backlog.damaged.get(&inode).cloned() else { return Ok(()) };
+        let mut is_unrepairable = false;
+        for stripes in damaged {
             let saved = self.with_core(|core| Ok(core.store.replica(inode)?.standing.saved))?;
             if saved != Stamp::ZERO {
-                Pass::new(self, inode, saved, self.peers()).mend(stripes.clone()).await?;
+                match Pass::new(self, inode, saved, self.peers()).mend(stripes.clone()).await {
+                    Err(Setback::Unrepairable) => {
+                        is_unrepairable = true;
+                        continue;
+                    }
+                    mended => mended?,
+                }
             }
-            let damaged = &mut self.core.lock().backlog.damaged;
-            damaged.entry(inode).or_default().remove(stripes);
-            if damaged[&inode].is_empty() {
-                damaged.remove(&inode);
-            }
+            self.core.lock().backlog.note_mended(inode, stripes);
         }
+        self.core.lock().backlog.note_repairable(inode, !is_unrepairable);
         Ok(())
     }
+}
+
+/// The views of whole copies, and of no copy at all.
+fn whole(views: &[View]) -> impl Iterator<Item = &View> + Clone {
+    views.iter().filter(|(_, view)| !view.standing.partial)
 }
 
 /// Whether four whole copies end at one stamp. They can supply all that is decided, so the fifth is
 /// not needed.
 fn four_agree(views: &[View]) -> bool {
-    let ends = || views.iter().filter(|(_, view)| !view.standing.partial).map(|(_, view)| view.standing.last);
+    let ends = || whole(views).map(|(_, view)| view.standing.last);
     ends().any(|end| ends().filter(|other| *other == end).count() >= READ_QUORUM)
 }
 
 /// The newest version that the others show to be final: a saved one, or a barrier on four of them.
 fn decided_version(views: &[View]) -> Option<(Stamp, Head)> {
-    let whole = || views.iter().map(|(_, view)| view).filter(|view| !view.standing.partial);
+    let whole = || whole(views).map(|(_, view)| view);
     let saved = whole().map(|view| (view.standing.saved, &view.head));
     // Deletion is final, and nobody will ever save a barrier that follows it.
     let tombstone = saved.clone().filter(|(_, head)| head.life == Life::Gone).max_by_key(|(stamp, _)| *stamp);
@@ -180,7 +251,8 @@ impl Core {
     fn learn_barrier(&mut self, inode: InodeId, barrier: Record) -> core::Result<bool> {
         self.handle_saved(inode, barrier.prev)?;
         let Standing { saved, partial, .. } = self.store.replica(inode)?.standing;
-        if partial || saved < barrier.prev {
+        let may_be_on_another_chain = saved > barrier.prev && !self.peering.votes_on(inode);
+        if partial || saved < barrier.prev || may_be_on_another_chain {
             return Ok(false);
         }
         if self.is_behind(inode, barrier.stamp)? {
@@ -238,6 +310,7 @@ impl Core {
         head: Head,
         saved: bool,
     ) -> core::Result<Found> {
+        self.restore(inode)?;
         let ours = self.store.replica(inode)?.standing;
         let lacks = if saved {
             !has_no_trace(&ours) && (ours.partial || ours.saved < stamp)
@@ -252,13 +325,42 @@ impl Core {
     }
 
     /// Most servers have no trace of the inode. If it was ever saved, it has been deleted and forgotten.
-    fn erase_ghost(&mut self, inode: InodeId, once_saved: bool, target: Stamp) -> core::Result<Found> {
+    /// Returns `None` if the copy may not be put in quarantine.
+    fn set_forgotten_aside(
+        &mut self,
+        inode: InodeId,
+        once_saved: bool,
+        target: Stamp,
+    ) -> core::Result<Option<Found>> {
         if once_saved {
-            self.stats.ghosts_erased += u64::from(!has_no_trace(&self.store.replica(inode)?.standing));
             self.parked.remove(&inode);
-            self.store.log(inode, Entry::Erase)?;
+            if !self.quarantine(inode)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(if once_saved || target != Stamp::ZERO { Found::Deleted } else { Found::Level }))
+    }
+
+    /// Lets a store that has lost data vote on an inode that it has just repaired.
+    ///
+    /// With four intact peers it is the one forgetful server that a takeover allows for, and the takeover may need
+    /// its answer. With three it may be one of several, so it must also have every pending record and promise that
+    /// they have. Whatever it has lost that a quorum relied on is then back, or superseded.
+    fn confirm(&mut self, inode: InodeId, views: &[View]) -> core::Result<()> {
+        let witnesses = whole(views).count();
+        if self.peering.votes_on(inode) || witnesses < WITNESSES_MIN {
+            return Ok(());
+        }
+        let promised = self.store.replica(inode)?.standing.promised;
+        for (_, view) in whole(views).filter(|_| witnesses < READ_QUORUM) {
+            if view.standing.promised > promised || self.is_behind(inode, view.standing.last)? {
+                return Ok(());
+            }
+        }
+        if self.peering.confirm(inode, |other| self.locks.contains_key(&other)) {
+            self.stats.confirmed_inodes += 1;
             self.note_caught_up(inode);
         }
-        Ok(if once_saved || target != Stamp::ZERO { Found::Deleted } else { Found::Level })
+        Ok(())
     }
 }

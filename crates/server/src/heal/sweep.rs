@@ -2,83 +2,138 @@
 //!
 //! It compares a digest of each bucket of inodes with the other servers, lists the buckets that
 //! differ, and repairs each inode on which somebody is ahead. When a sweep has finished, the server
-//! has synced everything that was acknowledged before the sweep began.
+//! has synced everything that was acknowledged before the sweep began. That is how a store that has lost data
+//! becomes intact again.
+//!
+//! It goes by intact peers only, except in a salvage, which needs all five.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use sixfold_proto::query::{Answer, Query};
+use sixfold_proto::query::{Answer, Query, Salvage};
 use sixfold_proto::record::Standing;
-use sixfold_proto::{InodeId, ServerId, Stamp};
+use sixfold_proto::{InodeId, SET_SIZE, ServerId, Stamp};
 
 use super::backlog::REPAIRS_MAX;
 use super::repair::Found;
 use super::{Healer, Result, Setback};
+use crate::core::Core;
+use crate::peering::WITNESSES_MIN;
 use crate::sync_point::SyncPoint;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
-/// What this server lacks of the acknowledged is on four others, so this many cannot all miss it.
-const PEERS_MIN: usize = 3;
 /// Inventories are asked for in pieces of about this many inodes.
 const PIECE: usize = 2000;
 /// How many polls a pending record may take to be saved or dropped. That outlasts a dead holder.
 const SETTLE_POLLS: usize = 100;
 
+/// By peer, the buckets in which it differs from this server.
+type Differing = BTreeMap<ServerId, BTreeSet<u16>>;
+
+/// How things stood when a sweep began.
+#[derive(Clone, Copy, PartialEq)]
+struct Occasion {
+    has_lost_data: bool,
+    is_salvage: bool,
+}
+
+impl Core {
+    fn occasion(&self) -> Occasion {
+        Occasion {
+            has_lost_data: self.peering.loss().is_some(),
+            is_salvage: self.peering.salvage == Some(Salvage::Run),
+        }
+    }
+
+    /// Keeps the answers of the peers that a sweep may go by, provided that they are enough.
+    fn witnesses<T>(&self, occasion: Occasion, answers: &mut BTreeMap<ServerId, T>) -> Result<()> {
+        answers.retain(|&peer, _| occasion.is_salvage || self.peering.is_intact(peer));
+        let needed = if occasion.is_salvage { SET_SIZE - 1 } else { WITNESSES_MIN };
+        let goes_on = answers.len() >= needed && self.peering.may_heal() && self.occasion() == occasion;
+        goes_on.then_some(()).ok_or(Setback::TooFewSources)
+    }
+
+    fn finish_sweep(&mut self, number: u64, occasion: Occasion) {
+        self.backlog.finished = number;
+        if occasion.is_salvage {
+            self.peering.salvage = None;
+        }
+        if occasion.has_lost_data {
+            self.peering.note_caught_up();
+            self.review_voting();
+            Vec::from_iter(self.locks.keys().copied())
+                .into_iter()
+                .for_each(|inode| self.note_caught_up(inode));
+        }
+    }
+}
+
 impl Healer {
     pub(super) async fn sweep_for_ever(self) {
         loop {
-            let number = {
-                let backlog = &mut self.core.lock().backlog;
-                backlog.begun += 1;
-                backlog.begun
+            let (number, occasion) = {
+                let core = &mut *self.core.lock();
+                core.backlog.begun += 1;
+                (core.backlog.begun, core.occasion())
             };
-            let result = self.sweep().await;
-            self.core.lock().backlog.buckets_left = 0;
-            let rest = match result {
-                Ok(()) => {
-                    self.core.lock().backlog.finished = number;
-                    SWEEP_EVERY
+            let result = self.sweep(occasion).await;
+            let rest = {
+                let core = &mut *self.core.lock();
+                core.backlog.buckets_left = 0;
+                core.backlog.retry_unrepairable();
+                match result {
+                    Ok(()) => core.finish_sweep(number, occasion),
+                    Err(ref setback) => tracing::debug!(%setback, "a sweep did not finish"),
                 }
-                Err(setback) => {
-                    tracing::debug!(%setback, "a sweep did not finish");
-                    5 * POLL
-                }
+                if matches!(result, Ok(()) | Err(Setback::Disputed)) { SWEEP_EVERY } else { 5 * POLL }
             };
             for _ in 0..rest.div_duration_f32(POLL) as u32 {
                 self.client.sleep(POLL).await;
-                if self.core.lock().backlog.requested > number {
+                let core = self.core.lock();
+                if core.backlog.requested > number || core.occasion() != occasion {
                     break;
                 }
             }
         }
     }
 
-    async fn sweep(&self) -> Result<()> {
+    async fn sweep(&self, occasion: Occasion) -> Result<()> {
         // A bucket that is equal at any moment needs no more. Those that differ only because a write
         // is on its way are mostly equal a moment later.
-        let mut differing = self.compare(self.peers()).await?;
+        let mut differing = self.compare(self.peers(), occasion).await?;
         if differing.values().any(|buckets| !buckets.is_empty()) {
             self.client.sleep(POLL).await;
-            let again = self.compare(differing.keys().copied().collect()).await?;
+            let again = self.compare(differing.keys().copied().collect(), occasion).await?;
             differing.retain(|peer, _| again.contains_key(peer));
             for (peer, buckets) in &mut differing {
                 buckets.retain(|bucket| again[peer].contains(bucket));
             }
         }
+        self.repair_buckets(&differing, occasion).await?;
+        // It has compared and repaired what was logged, and that is not yet what is on the disk.
+        let point = SyncPoint::all(&self.core.lock().store);
+        self.wait_until_synced(point).await?;
+        // The peers that it went by may have turned out to be old meanwhile.
+        self.core.lock().witnesses(occasion, &mut differing)
+    }
+
+    async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {
         let mut buckets: Vec<u16> =
             differing.values().flatten().copied().collect::<BTreeSet<_>>().into_iter().collect();
-        let (mut width, mut result) = (1, Ok(()));
+        let (mut width, mut result, mut disputed) = (1, Ok(()), 0);
         let repaired_before = self.core.lock().stats.repaired_inodes;
         while !buckets.is_empty() {
             let piece = buckets.split_off(buckets.len().saturating_sub(width));
-            let (targets, listed) = self.targets(&piece, &differing).await?;
+            let (targets, listed) = self.targets(&piece, differing, occasion).await?;
             width = if listed < PIECE { width * 2 } else { width.div_ceil(2) };
+            // With too few voters no takeover can settle a pending record, so a salvage leaves those for later.
             let mut repairs = stream::iter(targets)
-                .map(|(inode, target)| self.reach(inode, target))
+                .map(|(inode, target)| self.reach(inode, target.filter(|_| !occasion.is_salvage)))
                 .buffer_unordered(REPAIRS_MAX);
             while let Some(repair) = repairs.next().await {
+                disputed += u64::from(matches!(repair, Err(Setback::Disputed)));
                 // One inode that cannot be repaired must not keep the rest from it.
                 result = result.and(repair);
                 let core = &mut *self.core.lock();
@@ -86,14 +141,16 @@ impl Healer {
                     if core.stats.repaired_inodes > repaired_before { buckets.len() } else { 0 };
             }
         }
-        result?;
-        // It has compared and repaired what was logged, and that is not yet what is on the disk.
-        let point = SyncPoint::all(&self.core.lock().store);
-        self.wait_until_synced(point).await
+        if disputed > std::mem::replace(&mut self.core.lock().backlog.disputed, disputed) {
+            tracing::error!(
+                inodes = disputed,
+                "this store has more than its peers can have lost, and keeps it; see `sixfold status`"
+            );
+        }
+        result
     }
 
-    /// By peer, the buckets in which it differs from this server.
-    async fn compare(&self, peers: Vec<ServerId>) -> Result<BTreeMap<ServerId, BTreeSet<u16>>> {
+    async fn compare(&self, peers: Vec<ServerId>, occasion: Occasion) -> Result<Differing> {
         let digests = self.core.lock().store.digests().to_vec();
         let mut differing = BTreeMap::new();
         for (peer, answer) in self.ask_each(&peers, Query::Compare(digests)).await {
@@ -101,46 +158,49 @@ impl Healer {
                 differing.insert(peer, buckets.into_iter().collect());
             }
         }
-        if differing.len() >= PEERS_MIN { Ok(differing) } else { Err(Setback::TooFewSources) }
+        self.core.lock().witnesses(occasion, &mut differing)?;
+        Ok(differing)
     }
 
     /// The inodes of these buckets that need a look, each with the newest stamp that a peer has. `None`
-    /// means that a peer lacks it altogether. Also says how long the longest inventory was.
+    /// means that no peer is ahead. Also says how long the longest inventory was.
     async fn targets(
         &self,
         buckets: &[u16],
-        differing: &BTreeMap<ServerId, BTreeSet<u16>>,
+        differing: &Differing,
+        occasion: Occasion,
     ) -> Result<(BTreeMap<InodeId, Option<Stamp>>, usize)> {
         let mut ours = BTreeMap::new();
         for &bucket in buckets {
             ours.extend(self.with_core(|core| core.store.inventory(bucket))?);
         }
         let peers: Vec<ServerId> = differing.keys().copied().collect();
-        let answers = self.ask_each(&peers, Query::Inventory(buckets.to_vec())).await;
-        let inventories: Vec<BTreeMap<_, _>> = answers
-            .into_iter()
-            .filter_map(|(_, answer)| {
-                if let Answer::Inventory(list) = answer { Some(list.into_iter().collect()) } else { None }
-            })
-            .collect();
-        if inventories.len() < PEERS_MIN {
-            return Err(Setback::TooFewSources);
+        let mut inventories: BTreeMap<ServerId, BTreeMap<InodeId, Standing>> = BTreeMap::new();
+        for (peer, answer) in self.ask_each(&peers, Query::Inventory(buckets.to_vec())).await {
+            if let Answer::Inventory(list) = answer {
+                inventories.insert(peer, list.into_iter().collect());
+            }
         }
+        self.core.lock().witnesses(occasion, &mut inventories)?;
         let mut targets: BTreeMap<InodeId, Option<Stamp>> = BTreeMap::new();
-        for (&inode, theirs) in inventories.iter().flatten() {
+        for (&inode, theirs) in inventories.values().flatten() {
             let lags = |ours: &Standing| ours.partial || ours.last != theirs.last && ours.saved < theirs.last;
             if ours.get(&inode).is_none_or(lags) {
                 let target = targets.entry(inode).or_default();
                 *target = Some(theirs.last).max(*target);
             }
         }
-        // Perhaps it was deleted while this server was away. That one peer lacks it means nothing.
+        // Perhaps it was deleted while this server was away. That one peer lacks it means nothing, unless
+        // so many have lost data that the one may hold the only tombstone.
+        let lacking_max = if occasion.is_salvage { 0 } else { 1 };
         for (&inode, ours) in &ours {
-            if ours.partial || inventories.iter().filter(|theirs| !theirs.contains_key(&inode)).count() > 1 {
+            let lacks =
+                |theirs: &&BTreeMap<_, Standing>| theirs.get(&inode).is_none_or(|it| it.last < ours.saved);
+            if ours.partial || inventories.values().filter(lacks).count() > lacking_max {
                 targets.entry(inode).or_default();
             }
         }
-        Ok((targets, inventories.iter().map(BTreeMap::len).max().unwrap_or(0)))
+        Ok((targets, inventories.values().map(BTreeMap::len).max().unwrap_or(0)))
     }
 
     /// Repairs an inode until it has `target`, or something saved that supersedes it.

@@ -8,7 +8,7 @@ use sixfold_proto::query::{Answer, Inspected, Query};
 use sixfold_proto::record::Standing;
 use sixfold_proto::{ServerId, Stamp, TenureId};
 
-use crate::rig::{INODE, Rig, answers, barrier};
+use crate::rig::{INODE, PEERS_BOOT, Rig, answers, barrier};
 
 const HOLDER: u64 = 1;
 const MISSED: Stamp = Stamp { epoch: 0, seq: 1, tenure: TenureId(1) };
@@ -29,6 +29,7 @@ fn prompt(rig: &mut Rig, peers: &[(u16, Standing)]) {
         let head = Head::initial(INODE);
         let barrier_head = standing.barrier.then(|| head.clone());
         let copy = Inspected {
+            voter: Some(PEERS_BOOT),
             standing,
             head,
             barrier_head,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sixfold_proto::generation::{Greeting, Superblock};
 use sixfold_proto::head::Head;
 use sixfold_proto::machine::{Action, Event, LinkId, Machine};
 use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
@@ -18,6 +19,9 @@ use sixfold_store::{Identity, MemoryDisk, Options, Store};
 const SERVER: Identity = Identity { volume: VolumeId(1), server: ServerId(0) };
 /// What every test is about.
 pub(crate) const INODE: InodeId = InodeId::ROOT;
+
+/// The run in which every peer is.
+pub(crate) const PEERS_BOOT: BootId = BootId(2);
 
 pub(crate) type Replies = Vec<(LinkId, Reply)>;
 
@@ -44,7 +48,13 @@ impl Rig {
     }
 
     fn start(starting: Option<ServerId>, limits: Limits) -> Self {
-        let store = Store::open(MemoryDisk::default(), SERVER, Options::default()).unwrap();
+        let store = Store::open_or_format(
+            MemoryDisk::default(),
+            SERVER,
+            Options::default(),
+            sixfold_store::Format::New,
+        )
+        .unwrap();
         let mut client = sixfold_client::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
@@ -84,6 +94,10 @@ impl Rig {
             Request::Ping(lease) => {
                 let (disk_time, sync_age) = Default::default();
                 Reply::Pong { lease, clock: lease.from, ticket: Ticket(0), disk_time, sync_age }
+            }
+            Request::Query(serial, Query::Greet(_)) => {
+                let greeting = Greeting { boot: PEERS_BOOT, votes: true, superblock: Superblock::default() };
+                Reply::Answer(serial, Answer::Greeting(greeting.into()))
             }
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
             _ => return,

@@ -128,6 +128,7 @@ mod tests {
             let head = Head { life: Life::Alive(attrs), ..Head::default() };
             let copy = Inspected {
                 standing: Standing::default(),
+                voter: None,
                 head,
                 barrier_head: None,
                 pinned: false,

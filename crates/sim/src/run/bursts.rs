@@ -78,7 +78,7 @@ impl Run {
         Ok(())
     }
 
-    fn hand_out_calls(&mut self) {
+    pub(super) fn hand_out_calls(&mut self) {
         let takers = match self.plan.scenario {
             Scenario::Sequential => 1,
             _ => self.rng.usize(1..=2 * self.tasks.len()),

@@ -2,12 +2,13 @@
 //!
 //! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
 //! the load and the faults in it, and [`recovery`] has what must hold afterwards. Some seeds add a short run
-//! with a script of its own: a [`contest`], or a [`brief_cut`].
+//! with a script of its own: a [`contest`], a [`brief_cut`], or [`wrong_folders`].
 
 mod brief_cut;
 mod bursts;
 mod contest;
 mod recovery;
+mod wrong_folders;
 
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ const STEPS_MAX: u64 = 20_000_000;
 /// The task of the calls that set up and look back.
 const ERRAND: TaskId = TaskId::MAX;
 
+type Script = fn(&mut Run) -> Verdict;
+
 struct Run {
     plan: Plan,
     rng: Rng,
@@ -56,12 +59,17 @@ pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
     let mut report = run_plan(seed, detail);
     // These have dice of their own, so that no seed's plan depends on them.
     let mut rng = Rng::with_seed(!seed).fork();
-    let script = rng.pick(&[Run::play_contest, Run::play_brief_cut]);
-    if rng.one_in(4) && report.verdict.is_ok() {
-        let short = Run::calm(rng, detail).follow_script(script);
-        short.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
-        report.fingerprint ^= short.fingerprint.rotate_left(2);
-        report.verdict = short.verdict;
+    let script: Script = rng.pick(&[Run::play_contest, Run::play_brief_cut]);
+    let mut scripts = Vec::from_iter(rng.one_in(4).then_some((rng, script)));
+    let mut rng = Rng::with_seed(seed.rotate_left(32)).fork().fork();
+    scripts.extend(rng.one_in(8).then_some((rng, Run::play_wrong_folders as Script)));
+    for (rng, script) in scripts {
+        if report.verdict.is_ok() {
+            let short = Run::calm(rng, detail).follow_script(script);
+            short.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
+            report.fingerprint ^= short.fingerprint.rotate_left(2);
+            report.verdict = short.verdict;
+        }
     }
     if seed % 8 == 3 && report.verdict.is_ok() {
         let mut rng = Rng::with_seed(seed.rotate_left(32)).fork();

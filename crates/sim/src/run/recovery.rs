@@ -153,7 +153,7 @@ impl Run {
     }
 
     /// The calls only go into the history, where the search for an order will judge them.
-    fn read_everything(&mut self, node: NodeId) -> Verdict {
+    pub(super) fn read_everything(&mut self, node: NodeId) -> Verdict {
         let look = |run: &mut Self, call| run.errand(node, call, Service::DELAYED);
         for file in self.workload.shared.clone() {
             look(self, Call::Read(file, WHOLE_FILE))?;

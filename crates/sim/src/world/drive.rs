@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_server::{Done, Job};
-use sixfold_store::{MemoryDisk, Snapshot};
+use sixfold_store::{Format, MemoryDisk, Snapshot};
 
 use super::Stop;
 use crate::agenda::Agenda;
@@ -29,6 +29,8 @@ enum Stage {
 
 pub(crate) struct Drive {
     pub(crate) disk: MemoryDisk,
+    /// What the server is told to make of it, if it is empty at the next start.
+    pub(super) format: Format,
     rng: Rng,
     /// A job usually takes less than this.
     micros: u64,
@@ -48,6 +50,7 @@ impl Drive {
     pub(super) fn new(rng: Rng, micros: u64, lies: bool) -> Self {
         Self {
             disk: MemoryDisk::new(),
+            format: Format::New,
             rng,
             micros,
             slowness: Duration::ZERO,

@@ -252,7 +252,6 @@ impl World {
     }
 
     /// The server on `node`, which must be running.
-    #[cfg(test)]
     pub(crate) fn server(&self, node: NodeId) -> &sixfold_server::Server {
         let Some(Process::Server(server, _)) = &self.nodes[node].process else { panic!("{node} is down") };
         server

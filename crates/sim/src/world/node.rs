@@ -10,7 +10,7 @@ use sixfold_proto::access::{Badge, Role};
 use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::{BootId, ClientId, CredentialId, Instant, ServerId, Ticket};
 use sixfold_server::{Combiner, Limits, Server};
-use sixfold_store::{Identity, Options, Store};
+use sixfold_store::{Format, Identity, Options, Store};
 
 use super::clock::MachineClock;
 use super::drive::Drive;
@@ -161,7 +161,8 @@ impl Node {
         };
         self.drive.do_damage();
         let identity = Identity { volume: config.volume, server };
-        let store = Store::open(self.drive.disk.clone(), identity, Options::tiny());
+        let format = std::mem::replace(&mut self.drive.format, Format::Replacement);
+        let store = Store::open_or_format(self.drive.disk.clone(), identity, Options::tiny(), format);
         let config =
             sixfold_server::Config { client: config, boot: BootId(rng.u32(..)), limits: self.limits };
         let (server, combiner) =

@@ -4,6 +4,7 @@
 //! volume.toml               the volume
 //! credentials/              one for each role and server
 //! locking                   the mode in which it is mounted
+//! new                       exists until the servers of a new volume have all been formatted
 //! metrics                   the first address for metrics, if they are wanted
 //! server/I/{pid,log,data}   server I
 //! client/I/{pid,log}        the process that mounts mnt/I
@@ -94,6 +95,10 @@ impl Cluster {
         self.dir.join("volume.toml")
     }
 
+    fn new_file(&self) -> PathBuf {
+        self.dir.join("new")
+    }
+
     pub(crate) fn volume(&self) -> Result<Volume> {
         Ok(Volume::load(&self.volume_file())?)
     }
@@ -129,14 +134,19 @@ impl Cluster {
     fn start_servers_for(&self, mounts: usize) -> Result<usize> {
         let crowding = Crowding::of(mounts);
         let servers: Vec<_> = self.volume()?.servers().map(|server| self.server(server.0.into())).collect();
-        node::start_all(&servers, |index, command| {
+        let format = if self.new_file().exists() { "--format=new" } else { "--format=replacement" };
+        let started = node::start_all(&servers, |index, command| {
             command
-                .args(["server", "--id", &index.to_string(), "--volume"])
+                .args(["server", format, "--id", &index.to_string(), "--volume"])
                 .arg(self.volume_file())
                 .args(self.metrics_flag(index))
                 .arg("--data");
             crowding.iter().for_each(|crowding| crowding.place_server(index, servers.len(), command));
-        })
+        })?;
+        if self.new_file().exists() {
+            fs::remove_file(self.new_file()).context("cannot note that the servers have been formatted")?;
+        }
+        Ok(started)
     }
 
     /// Starts a client unless it is running, and gives its mount point.
@@ -190,6 +200,7 @@ impl Cluster {
             self.dir.display()
         );
         if old.is_none() {
+            fs::write(self.new_file(), "").context("cannot note that the volume is new")?;
             Office::create(&self.volume_file(), volume)?;
         } else if old.as_ref() != Some(&volume) {
             volume.save(&self.volume_file())?;
@@ -274,7 +285,7 @@ fn first_address(volume: Option<&Volume>) -> SocketAddr {
     volume.and_then(|volume| volume.address(ServerId(0))?.parse().ok()).unwrap_or(FIRST_ADDRESS)
 }
 
-/// A server that has just started is silent for a lease. Once it answers, it takes writes.
+/// A server that has just started is silent for a lease. Once it answers, it takes writes, if its peers let it.
 fn await_answers(access: &Access) -> Result<()> {
     for (server, health) in
         access.volume().servers().zip(Survey::start(access)?.health_within(START_PATIENCE))

@@ -26,6 +26,9 @@ systemctl() {
     flock /run/server.lock true
   fi
   export "$(sed -n 's/^Environment=//p' "$unit")"
+  for file in $(sed -n 's/^EnvironmentFile=-//p' "$unit"); do
+    if [ -e "$file" ]; then export "$(<"$file")"; fi
+  done
   flock /run/server.lock sh -c "echo \$\$ >/run/server.pid; exec $(sed -n 's|%d|/etc/sixfold|; s/^ExecStart=//p' "$unit")" \
     &>>/var/log/server.log &
 }

@@ -36,6 +36,12 @@ pub struct FolderDisk {
 }
 
 impl FolderDisk {
+    /// Like [`open`](Self::open), but leaves a folder that holds no store exactly as it is.
+    pub fn open_formatted(path: impl AsRef<Path>) -> Result<Self> {
+        let live = path.as_ref().join(LIVE);
+        if live.try_exists().map_err(about(&live))? { Self::open(path) } else { Err(StoreError::Unformatted) }
+    }
+
     /// Locks a folder, which is made if need be. It must hold a store or nothing.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref().to_owned();
@@ -106,12 +112,13 @@ impl Drop for FolderDisk {
 
 impl Disk for FolderDisk {
     fn files(&self) -> io::Result<Vec<FileName>> {
-        use FileName::{Damaged, DamagedLog, Identity, Log, Segment};
+        use FileName::{Damaged, DamagedLog, Identity, Log, Segment, Superblock};
         let mut files = Vec::new();
         for entry in fs::read_dir(self.live())? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             let number = name.rsplit('-').next().and_then(|digits| digits.parse().ok()).unwrap_or(0);
-            let candidates = [Segment(number), Identity, Damaged, Log(number == 1), DamagedLog(number == 1)];
+            let candidates =
+                [Segment(number), Identity, Superblock, Damaged, Log(number == 1), DamagedLog(number == 1)];
             files.extend(candidates.into_iter().find(|file| file.to_string() == name));
         }
         Ok(files)
@@ -194,17 +201,20 @@ impl Disk for FolderDisk {
     }
 
     fn set_aside(&self) -> io::Result<()> {
-        self.discard_aside()?;
-        fs::rename(self.live(), self.path.join(ASIDE))?;
+        let mut names = (1..).map(|number| self.path.join(format!("{ASIDE}.{number}")));
+        fs::rename(self.live(), names.find(|name| !name.exists()).expect("some number is free"))?;
         self.named.lock().clear();
         *self.open_log.lock() = None;
         self.make_live()
     }
 
     fn discard_aside(&self) -> io::Result<()> {
-        let aside = self.path.join(ASIDE);
-        if if_found(fs::remove_dir_all(&aside))?.is_some() {
-            tracing::warn!(folder = %aside.display(), "deleted the damaged files that had been set aside");
+        for entry in fs::read_dir(&self.path)? {
+            let aside = entry?.path();
+            if aside.file_stem().is_some_and(|stem| stem == ASIDE) {
+                fs::remove_dir_all(&aside)?;
+                tracing::warn!(folder = %aside.display(), "deleted the damaged files that had been set aside");
+            }
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sixfold_proto::generation::Superblock;
 use sixfold_proto::record::Fragment;
 use sixfold_proto::{InodeId, Instant};
 
@@ -36,6 +37,7 @@ pub(super) struct Schedule {
     retry_at: Instant,
     /// Whether files that were set aside have been given up for room.
     discarded: bool,
+    writing_superblock: bool,
 }
 
 impl Store {
@@ -94,11 +96,23 @@ impl Store {
         if now >= self.schedule.retry_at && self.space.free_bytes > self.floor_bytes() {
             self.ready.extend(self.schedule.stalled.drain(..));
         }
-        if self.free_bytes() == 0 && !std::mem::replace(&mut self.schedule.discarded, true) {
-            self.ready.push_back(Work::Discard);
-        }
         self.ready
             .extend(self.scrubber.poll_step(now, self.reclaimer.guard(), &self.options).map(Work::Scrub));
+    }
+
+    /// Begins to write a superblock, unless the disk has it already or another is on its way there.
+    pub fn write_superblock(&mut self, superblock: &Superblock) {
+        if *superblock != self.superblock.superblock && !self.schedule.writing_superblock {
+            self.schedule.writing_superblock = true;
+            self.ready.push_back(Work::Superblock(Box::new(self.superblock.next(superblock.clone()))));
+        }
+    }
+
+    /// Deletes the damaged files that were set aside, for the sake of their room.
+    pub fn discard_aside(&mut self) {
+        if !std::mem::replace(&mut self.schedule.discarded, true) {
+            self.ready.push_back(Work::Discard);
+        }
     }
 
     /// Checkpoints on this thread, with no jobs out.
@@ -185,6 +199,9 @@ impl Store {
                 for (inode, fragment) in stragglers {
                     self.rewrite(inode, fragment)?;
                 }
+            }
+            Work::Superblock(written) => {
+                (self.superblock, self.schedule.writing_superblock) = (*written, false)
             }
             Work::Discard => {}
         }

@@ -13,7 +13,13 @@ use crate::model::stripes_of;
 use crate::support::*;
 
 fn open(disk: &MemoryDisk) -> Store {
-    Store::open(disk.clone(), IDENTITY, Options { log_bytes: 1 << 20, ..Options::tiny() }).unwrap()
+    Store::open_or_format(
+        disk.clone(),
+        IDENTITY,
+        Options { log_bytes: 1 << 20, ..Options::tiny() },
+        sixfold_store::Format::New,
+    )
+    .unwrap()
 }
 
 fn new() -> (MemoryDisk, Store, Instant) {
@@ -122,7 +128,9 @@ fn unsynced_cells_that_a_restart_has_shown_survive_a_power_cut() {
 
 #[test]
 fn the_log_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
-    let mut store = Store::open(MemoryDisk::new(), IDENTITY, Options::tiny()).unwrap();
+    let mut store =
+        Store::open_or_format(MemoryDisk::new(), IDENTITY, Options::tiny(), sixfold_store::Format::New)
+            .unwrap();
     let (mut slow, mut seq) = (Vec::new(), 0);
     while store.has_room() {
         seq += 1;
@@ -169,7 +177,8 @@ fn entries_after_damage_to_the_log_never_come_back() {
 #[test]
 fn frames_in_the_other_log_file_never_continue_a_later_run() {
     let disk = MemoryDisk::new();
-    let mut store = Store::open(disk.clone(), IDENTITY, Options::tiny()).unwrap();
+    let mut store =
+        Store::open_or_format(disk.clone(), IDENTITY, Options::tiny(), sixfold_store::Format::New).unwrap();
     // No checkpoint runs, so both files have frames that replay needs.
     for seq in 1..20 {
         store.log(FILE, Entry::Learn(write(seq, 0..1))).unwrap();
@@ -264,7 +273,8 @@ fn thinned() -> (MemoryDisk, Store, Instant) {
     sync(&mut store, FILE, Entry::Learn(record(2, Change { head: alive(), holes, ..Change::default() })));
     drop(store);
     let options = Options { scrub_bytes_per_second: 1 << 30, ..Options::tiny() };
-    let mut store = Store::open(disk.clone(), IDENTITY, options).unwrap();
+    let mut store =
+        Store::open_or_format(disk.clone(), IDENTITY, options, sixfold_store::Format::New).unwrap();
     run_jobs(&mut store);
     (disk, store, now)
 }
@@ -396,7 +406,7 @@ fn write_while_there_is_room(count: u64, mut stripes: impl FnMut(u64) -> Range<u
     let (disk, mut now) = (MemoryDisk::new(), Instant(0));
     disk.set_capacity(32 << 20);
     let options = Options { log_bytes: 1 << 20, log_growth_bytes: 8 << 10, ..Options::default() };
-    let mut store = Store::open(disk, IDENTITY, options).unwrap();
+    let mut store = Store::open_or_format(disk, IDENTITY, options, sixfold_store::Format::New).unwrap();
     for seq in 1..=count {
         for waited in 0.. {
             assert!(waited < 1000, "the store says that it is reclaiming, and no room comes");

@@ -14,7 +14,7 @@ use tempfile::{TempDir, tempdir};
 use crate::support::*;
 
 fn open_as(folder: &TempDir, identity: Identity) -> Result<Store, StoreError> {
-    Store::open(FolderDisk::open(folder)?, identity, Options::default())
+    Store::open_or_format(FolderDisk::open(folder)?, identity, Options::default(), sixfold_store::Format::New)
 }
 
 fn open(folder: &TempDir) -> Store {
@@ -134,7 +134,9 @@ fn a_file_that_spans_segments_reads_back_and_its_space_returns_to_the_host() {
 #[test]
 fn a_key_that_the_table_cannot_hold_is_an_error_in_a_folder_and_in_memory_alike() {
     let folder = tempdir().unwrap();
-    let in_memory = Store::open(MemoryDisk::new(), IDENTITY, Options::tiny()).unwrap();
+    let in_memory =
+        Store::open_or_format(MemoryDisk::new(), IDENTITY, Options::tiny(), sixfold_store::Format::New)
+            .unwrap();
     for mut store in [open(&folder), in_memory] {
         let long = Key(vec![1; 70_000].into());
         let listed = store.items(FILE, Stamp::ZERO, long.clone()..Key::all().end);

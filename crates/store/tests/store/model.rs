@@ -20,6 +20,7 @@ pub(crate) struct Model {
     pub saved: Stamp,
     pub promised: u64,
     pub partial: bool,
+    pub quarantined: Option<Standing>,
     pub head: Head,
     /// The shelved records, then the pending ones.
     pub records: Vec<Arc<Record>>,
@@ -48,17 +49,22 @@ impl Model {
         let shelved = self.records[..self.records.len() - pending.len()].to_vec();
         let barrier = pending.iter().any(|record| record.is_barrier());
         let standing = Standing { saved, last: self.last(), barrier, promised, partial };
-        Replica { standing, head: self.head.clone(), pending, shelved }
+        Replica { standing, head: self.head.clone(), pending, shelved, quarantined: self.quarantined }
     }
 
     pub(crate) fn is_listed(&self) -> bool {
-        (self.last() != Stamp::ZERO || self.partial) && self.head.life != Life::Gone
+        (self.last() != Stamp::ZERO || self.partial)
+            && self.head.life != Life::Gone
+            && self.quarantined.is_none()
     }
 
     pub(crate) fn is_unsettled(&self) -> bool {
         let undecided = !self.records.is_empty() || self.promised > self.last().epoch;
         let is_tombstone = self.head.life == Life::Gone && !self.partial;
-        self.exists && !is_tombstone && (undecided || self.partial || self.head.has_chores())
+        self.exists
+            && !is_tombstone
+            && self.quarantined.is_none()
+            && (undecided || self.partial || self.head.has_chores())
     }
 
     pub(crate) fn after(mut self, inode: InodeId, entry: &Entry) -> Self {
@@ -78,6 +84,8 @@ impl Model {
                 self.partial = false;
                 self.set_head(*stamp, head);
             }
+            Entry::Quarantine => (self.quarantined, self.partial) = (Some(self.replica().standing), true),
+            Entry::Restore => self.partial = self.quarantined.take().unwrap().partial,
             Entry::Erase => return Self::new(inode),
         }
         let ahead = |record: &&Arc<Record>| record.stamp > self.saved && self.way_to(record.stamp).is_some();
@@ -105,7 +113,7 @@ impl Model {
         self.write(
             &change.items,
             &change.holes,
-            cells.map(|(at, cell)| (at, (record.stamp.seq, Some(cell)))).collect(),
+            cells.map(|(at, cell)| (at, (record.stamp.stripe_version(), Some(cell)))).collect(),
         );
         self.set_head(record.stamp, &change.head);
     }

@@ -41,7 +41,7 @@ fn seeds(default: u64) -> impl Iterator<Item = u64> {
 }
 
 fn open(disk: &MemoryDisk) -> Store {
-    Store::open(disk.clone(), IDENTITY, Options::tiny()).unwrap()
+    Store::open_or_format(disk.clone(), IDENTITY, Options::tiny(), sixfold_store::Format::New).unwrap()
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn what_was_synced_survives_power_cuts_and_all_space_comes_back() {
             disk.power_cut(run.rng.u64(..));
             // The power may fail again during recovery.
             disk.fail_syncs_after(run.rng.u32(..3));
-            drop(Store::open(disk.clone(), IDENTITY, Options::tiny()));
+            drop(Store::open_or_format(disk.clone(), IDENTITY, Options::tiny(), sixfold_store::Format::New));
             disk.power_cut(run.rng.u64(..));
             run = run.restart(|| open(&disk));
         }
@@ -69,7 +69,15 @@ fn what_was_synced_survives_power_cuts_and_all_space_comes_back() {
 fn what_was_synced_survives_crashes_in_a_real_folder() {
     for seed in 0..4 {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Store::open(FolderDisk::open(&folder).unwrap(), IDENTITY, Options::tiny()).unwrap();
+        let open = || {
+            Store::open_or_format(
+                FolderDisk::open(&folder).unwrap(),
+                IDENTITY,
+                Options::tiny(),
+                sixfold_store::Format::New,
+            )
+            .unwrap()
+        };
         let mut run = Run::new(seed, open());
         for _ in 0..6 {
             run.work();
@@ -120,6 +128,7 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
         saved: at,
         promised: standing.promised,
         partial: standing.partial,
+        quarantined: replica.quarantined,
         head: replica.head.clone(),
         records: [&replica.shelved[..], &replica.pending].concat(),
         items: store.items(inode, at, Key::all())?.unwrap().items.into_iter().collect(),

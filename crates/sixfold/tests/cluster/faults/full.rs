@@ -13,6 +13,8 @@ const PIECES_PER_FILE: u64 = 16;
 fn cluster_on_small_disks() -> Cluster {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     cluster.kill((0..6).map(Node::Server));
+    // The empty disks are to be the volume's first, and not replacements.
+    fs::write(cluster.dir.join("new"), "").unwrap();
     let mut command = Command::new("unshare");
     if !rustix::process::geteuid().is_root() {
         command.arg("--map-root-user");

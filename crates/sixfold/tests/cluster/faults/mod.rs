@@ -4,6 +4,7 @@
 //! that history at the end.
 
 mod clients;
+mod folders;
 mod full;
 mod healing;
 mod history;

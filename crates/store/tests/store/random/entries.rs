@@ -17,6 +17,9 @@ use crate::support::alive;
 
 pub(super) fn entry(rng: &mut Rng, model: &Model) -> Entry {
     match rng.u8(..100) {
+        0..90 if model.quarantined.is_some() => Entry::Restore,
+        _ if model.quarantined.is_some() => Entry::Erase,
+        99 if model.last() != Stamp::ZERO && model.head.life != Life::Gone => Entry::Quarantine,
         0..35 if !model.partial => Entry::Accept(record(rng, model.last(), model.promised, Spare::None)),
         35..40 if !model.partial => {
             Entry::Accept(record(rng, model.saved, model.promised + 1, Spare::Whole(Stripes::default())))

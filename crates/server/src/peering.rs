@@ -1,0 +1,275 @@
+//! Deciding whether this server may vote, and which of its peers to believe.
+//!
+//! The quorums allow for one store of a set that has lost synced data. Several such stores would outvote the
+//! rest: three empty ones agree that no file exists, and four old ones that nothing has been written since.
+//! So the servers of a set exchange [`Greeting`]s, from which each learns whose store is not intact.
+//!
+//! - A server that has started votes only once three intact peers have seen its history.
+//! - A store that has lost data votes only while it is the only one, and then only on inodes that it has
+//!   **confirmed** with three intact peers.
+//! - Two such stores abstain until they have caught up, and three do not even catch up. The right data
+//!   folders can then be put back, and will have missed nothing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sixfold_proto::generation::{Greeting, History, Loss, Superblock};
+use sixfold_proto::message::Participation;
+use sixfold_proto::query::Salvage;
+use sixfold_proto::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
+
+/// Any quorum that this server was part of has three other members, and so shares one with this many peers.
+pub(crate) const WITNESSES_MIN: usize = 3;
+const _: () = assert!(WITNESSES_MIN + (READ_QUORUM - 1) > SET_SIZE - 1);
+
+/// A copy of a store that is older than about twice this is known for what it is.
+const ADVANCE_EVERY: Duration = Duration::from_millis(250);
+const GREET_EVERY: Duration = Duration::from_secs(2);
+const GREET_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// Beyond this many, confirmations that no lock depends on are forgotten.
+const CONFIRMED_MAX: usize = 1 << 16;
+
+pub(crate) struct Peering {
+    id: ServerId,
+    boot: BootId,
+    /// The superblock as it is to be written next.
+    superblock: Superblock,
+    /// The part of that history that has reached the disk.
+    synced: History,
+    /// The history must count this many rebuilds to supersede all that peers remember of earlier stores.
+    rebuilds: u64,
+    /// When the superblock was last looked at, and how many entries the store had logged at the last advance.
+    saved_at: Instant,
+    entries: u64,
+    is_vouched_for: bool,
+    votes: bool,
+    confirmed: BTreeSet<InodeId>,
+    peers: [Peer; SET_SIZE],
+    /// The step that a salvage has reached here.
+    pub(crate) salvage: Option<Salvage>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The last that it has said.
+    greeting: Option<Greeting>,
+    /// Its history includes all that this server, or any peer in reach, remembers of it.
+    is_current: bool,
+    is_reachable: bool,
+    is_being_greeted: bool,
+    greet_at: Instant,
+}
+
+impl Peer {
+    fn admits_loss(&self) -> bool {
+        self.greeting.as_ref().is_some_and(|greeting| greeting.superblock.loss.is_some())
+    }
+
+    fn is_intact(&self) -> bool {
+        self.is_current && !self.admits_loss()
+    }
+}
+
+impl Peering {
+    pub(crate) fn new(id: ServerId, boot: BootId, superblock: Superblock) -> Self {
+        if let Some(loss) = superblock.loss {
+            tracing::warn!("this store must catch up with its peers, because {loss}");
+        }
+        Self {
+            id,
+            boot,
+            synced: superblock.history.clone(),
+            rebuilds: superblock.history.rebuilds(),
+            superblock,
+            saved_at: Instant(0),
+            entries: 0,
+            is_vouched_for: false,
+            votes: false,
+            confirmed: BTreeSet::new(),
+            peers: Default::default(),
+            salvage: None,
+        }
+    }
+
+    pub(crate) fn loss(&self) -> Option<Loss> {
+        self.superblock.loss
+    }
+
+    pub(crate) fn is_vouched_for(&self) -> bool {
+        self.is_vouched_for
+    }
+
+    pub(crate) fn votes(&self) -> bool {
+        self.votes
+    }
+
+    pub(crate) fn participation(&self) -> Participation {
+        match (self.votes, self.loss()) {
+            (true, _) => Participation::Voting,
+            (false, None) => Participation::Starting,
+            (false, Some(_)) => Participation::LostData,
+        }
+    }
+
+    /// Whether the store's copy of an inode, or its lack of one, may be counted.
+    pub(crate) fn votes_on(&self, inode: InodeId) -> bool {
+        self.votes && (self.loss().is_none() || self.confirmed.contains(&inode))
+    }
+
+    /// Whether what a peer said as a voter, in this run of it, may be counted. A store that this server knows
+    /// to be old may not have heard so yet.
+    pub(crate) fn believes(&self, peer: ServerId, boot: BootId) -> bool {
+        let Peer { greeting, is_current, .. } = &self.peers[peer.slot()];
+        *is_current && greeting.as_ref().is_some_and(|greeting| greeting.boot == boot)
+    }
+
+    pub(crate) fn is_intact(&self, peer: ServerId) -> bool {
+        self.peers[peer.slot()].is_intact()
+    }
+
+    /// Whether all five peers are there and intact, so that nothing that is kept aside here can be needed.
+    pub(crate) fn are_all_peers_intact(&self) -> bool {
+        self.count_intact_in_reach() == SET_SIZE - 1
+    }
+
+    /// Whether healing may change this store. If too few intact stores would be left to read from, the others
+    /// are kept exactly as they were found.
+    pub(crate) fn may_heal(&self) -> bool {
+        let leaves_a_quorum = self.is_vouched_for && self.losses() <= SET_SIZE - READ_QUORUM;
+        self.loss().is_none() || self.salvage == Some(Salvage::Run) || leaves_a_quorum
+    }
+
+    pub(crate) fn greeting(&self) -> Greeting {
+        let superblock = Superblock { history: self.synced.clone(), ..self.superblock.clone() };
+        Greeting { boot: self.boot, votes: self.votes, superblock }
+    }
+
+    /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
+    pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
+        let Superblock { history, peers, .. } = &greeting.superblock;
+        let remembered = &mut self.superblock.peers[peer.slot()];
+        if greeting.votes && remembered.is_none_or(|it| history.includes(it)) {
+            *remembered = history.latest();
+        }
+        let known = &mut self.peers[peer.slot()];
+        let was_intact = known.greeting.is_none() || known.is_intact();
+        (known.greeting, known.is_reachable) = (Some(greeting.clone()), true);
+        self.judge_peers();
+        if was_intact && !self.is_intact(peer) {
+            tracing::warn!(%peer, "a peer's store has lost data, and is no evidence until it has caught up");
+        }
+
+        let lacking = peers[self.id.slot()].filter(|it| !self.superblock.history.includes(*it));
+        let Some(lacking) = lacking else { return false };
+        self.rebuilds = self.rebuilds.max(lacking.rebuilds.saturating_add(1));
+        let is_news = self.loss().is_none();
+        if is_news {
+            tracing::error!(%peer, "this store is older than a peer remembers; it counts for nothing until it has caught up");
+            (self.superblock.loss, self.is_vouched_for) = (Some(Loss::Old), false);
+            self.greet_all();
+        }
+        is_news
+    }
+
+    /// What one peer remembers counts against all the others at once. Otherwise five old stores that met a newer one
+    /// in turn could each catch up from the four that had not yet been found out, or had caught up before it.
+    fn judge_peers(&mut self) {
+        for slot in 0..SET_SIZE {
+            self.peers[slot].is_current = self.is_current(slot);
+        }
+    }
+
+    fn is_current(&self, slot: usize) -> bool {
+        let Some(Greeting { boot, superblock, .. }) = &self.peers[slot].greeting else { return false };
+        let in_reach = self.peers.iter().filter(|peer| peer.is_reachable);
+        let superblocks = in_reach.filter_map(|peer| Some(&peer.greeting.as_ref()?.superblock));
+        let mut remembered = superblocks.chain([&self.superblock]).filter_map(|it| it.peers[slot]);
+        // A later generation of the same run only shows that the peer's last greeting is no longer its newest.
+        remembered.all(|it| superblock.history.includes(it) || it.boot == *boot)
+    }
+
+    /// A peer that is due a greeting. Call [`note_greeted`](Self::note_greeted) when it has answered, or failed to.
+    pub(crate) fn poll_greeting(&mut self, now: Instant) -> Option<ServerId> {
+        let is_due = |peer: &Peer| !peer.is_being_greeted && now >= peer.greet_at;
+        let slot = (0..SET_SIZE).find(|&slot| slot != self.id.slot() && is_due(&self.peers[slot]))?;
+        (self.peers[slot].is_being_greeted, self.peers[slot].greet_at) = (true, now + GREET_EVERY);
+        Some(self.id.set().server(slot))
+    }
+
+    pub(crate) fn note_greeted(&mut self, peer: ServerId, has_answered: bool, now: Instant) {
+        let peer = &mut self.peers[peer.slot()];
+        peer.is_being_greeted = false;
+        if !has_answered {
+            (peer.is_reachable, peer.greet_at) = (false, now + GREET_AGAIN_AFTER);
+            self.judge_peers();
+        }
+    }
+
+    /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
+    /// which has also given every running peer the time to greet it.
+    pub(crate) fn review(&mut self, has_waited: bool) {
+        self.is_vouched_for |= has_waited && self.count_intact_in_reach() >= WITNESSES_MIN;
+        let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
+        if votes != std::mem::replace(&mut self.votes, votes) {
+            self.confirmed.clear();
+            self.greet_all();
+        }
+    }
+
+    /// The superblock to write, if it is time to look. `entries` counts all that the store has logged.
+    ///
+    /// Only a voter's history advances. So a folder that abstains never supersedes the one that it stands in for.
+    pub(crate) fn poll_superblock(&mut self, entries: u64, now: Instant) -> Option<&Superblock> {
+        if now - self.saved_at < ADVANCE_EVERY {
+            return None;
+        }
+        let has_changed = entries != self.entries || self.rebuilds > self.superblock.history.rebuilds();
+        if has_changed && self.votes {
+            self.superblock.history.advance(self.boot, self.rebuilds);
+            self.entries = entries;
+        }
+        self.saved_at = now;
+        Some(&self.superblock)
+    }
+
+    pub(crate) fn note_synced(&mut self, history: &History) {
+        if self.synced != *history {
+            self.synced = history.clone();
+            self.greet_all();
+        }
+    }
+
+    /// Notes that the store has all that three intact peers have of an inode. Returns whether that is news.
+    pub(crate) fn confirm(&mut self, inode: InodeId, is_locked: impl Fn(InodeId) -> bool) -> bool {
+        if self.confirmed.len().is_multiple_of(CONFIRMED_MAX) {
+            self.confirmed.retain(|&other| is_locked(other));
+        }
+        self.loss().is_some() && self.confirmed.insert(inode)
+    }
+
+    /// Notes that the store has synced all that was acknowledged before it lost data.
+    pub(crate) fn note_caught_up(&mut self) {
+        if self.superblock.loss.take().is_some() {
+            tracing::info!("this store has caught up with its peers");
+            // Until its history supersedes what the peers remember, they would take it for old again.
+            self.superblock.history.advance(self.boot, self.rebuilds);
+            self.confirmed.clear();
+            self.greet_all();
+        }
+    }
+
+    /// How many stores of the set are known to have lost data. One that has said so counts while it is out of reach
+    /// too, or several would each take themselves for the only one whenever their connections broke.
+    fn losses(&self) -> usize {
+        let has_lost_data = |peer: &&Peer| peer.admits_loss() || peer.is_reachable && !peer.is_current;
+        usize::from(self.loss().is_some()) + self.peers.iter().filter(has_lost_data).count()
+    }
+
+    fn count_intact_in_reach(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.is_reachable && peer.is_intact()).count()
+    }
+
+    fn greet_all(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.greet_at = Instant(0));
+    }
+}

@@ -73,8 +73,12 @@ A ticket must give one order on six servers, or clients that each hold some gran
 | A shared clock, and servers correct a ticket that is too old | Each would correct it differently, and most of all under overload |
 
 We chose a clock that only servers move, with refusal in place of correction. It needs no new message: servers already ping each other, and a pong now carries
-the reading. A client takes the greatest of six readings, which is the one that travelled fastest. A server refuses a ticket only if it would overtake a waiter
+the reading. A client takes the greatest of six readings, which is the one that travelled fastest. A server refuses a ticket only if it would overtake a waiter or a new holder
 whose ticket is 0.1 s old, so a request that is merely late is accepted when nobody loses by it. The refused client asks all six again.
+
+At first only waiters were protected, and seed 20823 made an honest append wait over 1 s. A combiner had one server's grant and was still gathering the rest. It was no waiter there, so
+a false ticket was accepted, and the combiner yielded to it, again and again. That was one contest in 3,043. We next protected every holder, but then an idle one refused an old ticket for ever,
+and was never recalled. So a holder is protected only for the 0.25 s in which it may be gathering.
 
 A ticket no longer names a client. The server takes that from the session, so `sixfold locks` cannot be made to blame another machine. A recall carries
 no ticket either, only whether the waiter is older.
@@ -88,9 +92,12 @@ We planted six bugs for the new rules, and the seeds caught each within the firs
 a retry that names a newer record, a commit that is younger than its intents, and an intent that fails on a deleted inode. With tickets from the wall clock, the check of fairness
 fails 17 of the 20 contests that have no false tickets.
 
+The check itself was wrong once. In 1 of 4,000 contests two clients had 50 and 30 turns. The trace showed one of them waiting for a late reply, and so not asking for the lock, while the other
+rightly wrote on. Contests of two now last four times as many turns, under the same limit.
+
 ## What is left
 
-- A client with false tickets can delay each of another's turns by 0.1 s, and can still sit on a lock until it counts as deaf.
+- A client with false tickets can go ahead of each of another's requests for 0.1 s, and can still sit on a lock until it counts as deaf.
 - A client that may write can abort transactions or prune receipts again and again. That costs others retries or an unknown outcome, and ends when it stops.
 - Servers are believed. One that lied about the ticket clock could push it to its limit, where all tickets are equal.
 - We have not run real mounts with a wrong wall clock since the change, and have not timed a handoff. The counts of round trips are unchanged.

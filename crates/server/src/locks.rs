@@ -4,7 +4,7 @@
 //! still come to agree. Requests only edit the table; [`Core::review_lock`] then makes it right again.
 //!
 //! A client chooses its own ticket, so a server trusts a ticket only so far: it refuses one that would overtake a
-//! waiter of [`OVERTAKE_FOR`] or longer. The server never changes a ticket, for then the six tables would differ.
+//! request made [`OVERTAKE_FOR`] ago or more. The server never changes a ticket, for then the six tables would differ.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +25,8 @@ const COOL_AFTER: Duration = Duration::from_secs(1);
 /// A request may go ahead of a waiter whose ticket is younger than this, as one that was slower on its way has to.
 /// It is also the most that a false ticket can delay anybody.
 const OVERTAKE_FOR: Duration = Duration::from_millis(100);
+/// A holder may still be gathering its other grants for this long. A client that takes longer, and is recalled, lets go.
+const GATHER_FOR: Duration = Duration::from_millis(250);
 
 /// A request's place in the queue. It is the same on all six servers.
 type Place = (Ticket, ClientId);
@@ -123,10 +125,15 @@ impl Queue {
         self.waiters.keys().next().map(|(place, _)| *place)
     }
 
-    /// Whether a request at `place` would go ahead of one that may no longer be overtaken.
-    fn would_jump(&self, place: Place, now: Ticket) -> bool {
-        let behind = self.waiters.range((place, LinkId(0))..).next();
-        behind.is_some_and(|(_, asked)| asked.request.ticket + OVERTAKE_FOR <= now)
+    /// Whether a request at `place` would go ahead of one that may no longer be overtaken. New holders count too,
+    /// for one that is still gathering its other grants would yield this one to an older ticket.
+    fn would_jump(&self, place: Place, ticket_now: Ticket, now: Instant) -> bool {
+        let is_due = |ticket: Ticket| ticket + OVERTAKE_FOR <= ticket_now;
+        let is_jumped = |asked: &Asked| place < asked.place() && is_due(asked.request.ticket);
+        let next_waiter = self.waiters.range((place, LinkId(0))..).next().map(|(_, asked)| asked);
+        let holders = self.holders.values().map(|holder| &holder.asked);
+        let gathering = holders.filter(|asked| now - asked.since < GATHER_FOR);
+        is_due(place.0) && next_waiter.into_iter().chain(gathering).any(is_jumped)
     }
 }
 
@@ -150,7 +157,7 @@ impl Core {
         }
         let (client, by_server) = (session.hello.client, session.hello.host.is_some());
         let asked = Asked { request, client, by_server, since: self.now, recalled_at: None };
-        if lock.would_jump(asked.place(), ticket_now) {
+        if conflicts && lock.would_jump(asked.place(), ticket_now, self.now) {
             self.stats.tickets_refused += 1;
             return self.reply_about(link, inode, InodeReply::TicketTooOld(asked.request.tenure, ticket_now));
         }

@@ -63,6 +63,20 @@ fn no_ticket_that_a_client_sends_moves_the_ticket_clock() {
 }
 
 #[test]
+fn a_client_that_has_asked_long_ago_is_not_made_to_yield_to_a_false_ticket() {
+    let mut rig = Rig::new();
+    (1..=2).for_each(|client| drop(rig.hello(client, client)));
+    let ticket = ticket_now(&mut rig, 1).unwrap();
+    assert!(granted(&rig.send(1, lock_with(1, ticket))).is_some());
+    rig.pass(Duration::from_millis(100));
+    let replies = rig.send(2, lock_with(2, Ticket(0)));
+    assert!(
+        matches!(replies[..], [(LinkId(2), Reply::Inode(_, InodeReply::TicketTooOld(..)))]),
+        "{replies:?}"
+    );
+}
+
+#[test]
 fn a_holder_that_answers_every_recall_with_a_yield_loses_the_lock() {
     const STEP: Duration = Duration::from_millis(500);
     let mut rig = Rig::new();

@@ -19,6 +19,8 @@ use crate::world::Stop;
 
 /// The contest ends when the clients have had this many turns on average, or else after `CONTEST_MAX`.
 const TURNS: usize = 40;
+/// With only two, one rightly writes on alone whenever a reply to the other is late. That takes longer to even out.
+const TURNS_OF_TWO: usize = 160;
 /// Long enough for a starved call to break the promise of one second.
 const CONTEST_MAX: Duration = Duration::from_millis(1500);
 
@@ -49,7 +51,8 @@ impl Run {
         self.set_clocks_wrong();
 
         let (mut turns, end) = (vec![0; honest], self.world.now() + CONTEST_MAX);
-        while turns.iter().sum::<usize>() < TURNS * honest && self.world.now() < end {
+        let turns_each = if honest == 2 { TURNS_OF_TWO } else { TURNS };
+        while turns.iter().sum::<usize>() < turns_each * honest && self.world.now() < end {
             for task in 0..self.tasks.len() {
                 if self.history.is_running(task) {
                     continue;

@@ -51,7 +51,7 @@ fn is_kept_out(tops: &[File; 2], round: u64) -> bool {
     let [changed, tried] =
         tops.each_ref().map(|top| File::from(openat(top, &name, OFlags::RDONLY, Mode::empty()).unwrap()));
     fchmod(&changed, Mode::empty()).unwrap();
-    // This gets the mount the lock, and so something to lend, but tells its kernel nothing.
+    // This gets the mount the lock, but tells its kernel nothing.
     flistxattr(&tried, &mut [0u8; 64]).unwrap();
     thread::sleep(Duration::from_millis(5));
     thread::scope(|scope| {
@@ -63,7 +63,7 @@ fn is_kept_out(tops: &[File; 2], round: u64) -> bool {
 }
 
 #[test]
-fn a_chmod_binds_a_check_whose_loan_is_called_in() {
+fn a_chmod_binds_a_check_that_wakes_late() {
     let cluster = Cluster::up("--sets 1");
     let tops = [0, 1].map(|mount| File::open(cluster.path(mount, "")).unwrap());
     let count_let_in = move || {

@@ -6,7 +6,6 @@
 //! That costs too much for every write, so it is read only where the offset leaves a doubt that matters.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::INodeNo;
 use sixfold_client::Write;
@@ -15,11 +14,6 @@ use sixfold_proto::InodeId;
 use crate::caller::Caller;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::purpose::{self, Activity};
-
-/// A caller that we have overtaken is waiting for a processor, on which it will fall asleep at once.
-const POLL_EVERY: Duration = Duration::from_millis(1);
-const POLLS_MAX: usize = 1000;
 
 /// A write, as far as the kernel describes it.
 #[derive(Clone, Copy)]
@@ -64,14 +58,7 @@ impl Mount {
 
     /// The flags of the `pwritev2` that a thread is in. Any other call, and one that we cannot see, has none.
     async fn write_flags(&self, thread: u32) -> i32 {
-        for _ in 0..POLLS_MAX {
-            match purpose::activity(thread) {
-                Activity::Waiting(call) => return pwritev2_flags(&call).unwrap_or(0),
-                Activity::Running => self.client.sleep(POLL_EVERY).await,
-                Activity::Hidden => break,
-            }
-        }
-        0
+        self.system_call(thread).await.and_then(|call| pwritev2_flags(&call)).unwrap_or(0)
     }
 }
 

@@ -11,11 +11,10 @@ use sixfold_proto::message::Capacity;
 use sixfold_proto::op::{Allocate, SetAttrs};
 use sixfold_proto::{Error, IO_BYTES_MAX, InodeId};
 
-use crate::bounds::Bounds;
 use crate::caller::Caller;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::raiser::Answers;
+use crate::refresher::Goal;
 use crate::{kernel, purpose};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
@@ -43,7 +42,7 @@ impl Mount {
         thread: u32,
         is_for_open_file: bool,
     ) -> Result<FileAttr> {
-        let began = Instant::now();
+        let (began, size_max) = (Instant::now(), self.size_max(node));
         if is_for_open_file {
             self.sizes.note_change(node);
         }
@@ -54,16 +53,25 @@ impl Mount {
             turn = self.sizes.turn_alone(node).await;
             attrs = self.client.stat(inode).await?;
         }
-        let may_be_above = self.with_bounds(node, |bounds| bounds.size_max() > attrs.size) == Some(true);
         let attr = self.note_answer(node, inode, &attrs, began);
+        let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel drop the answer, and a permission check would then go by an older one.
-        if self.sizes.may_be_below(node, attrs.size) && !purpose::is_permission_check(thread) {
-            // If the file has shrunk, only this answer can bring the kernel's size down for the `lseek`.
-            let answers = if is_for_open_file && may_be_above { Answers::Keep } else { Answers::Void };
-            self.sizes.raise(node, attrs.size, answers, &self.client).await;
+        if self.sizes.may_be_below(node, attrs.size) && !must_lower && !purpose::is_permission_check(thread) {
+            self.sizes.raise(node, attrs.size, &self.client).await;
         }
         drop(turn);
+        if must_lower {
+            self.refresh_size(inode, node, Goal::SizeWhileLocked).await;
+            // This waits until the `lseek` is over, and spares the next one the same work.
+            let mount = self.clone();
+            self.client.spawn(async move { mount.refresh_size(inode, node, Goal::Size).await });
+        }
         Ok(attr)
+    }
+
+    /// The largest size that the kernel can have. A look that begins after this and finds less shows a truncation.
+    fn size_max(&self, node: INodeNo) -> u64 {
+        self.with_bounds(node, |bounds| bounds.size_max()).unwrap_or(0)
     }
 
     async fn look(&self, inode: InodeId, thread: u32) -> Result<Attrs> {
@@ -86,14 +94,11 @@ impl Mount {
     ) -> Result<FileAttr> {
         self.sizes.note_change(node);
         let turns_before = self.sizes.turns_shared(node);
-        self.with_bounds(node, |bounds| bounds.note_setting(true));
-        let changed = if self.is_refresher(caller) {
-            self.client.stat(inode).await
+        let mut attrs = if self.is_refresher(caller) {
+            self.client.stat(inode).await?
         } else {
-            self.act(caller, async |client| client.set_attrs(inode, changes).await).await
+            self.act(caller, async |client| client.set_attrs(inode, changes).await).await?
         };
-        let mut attrs =
-            changed.inspect_err(|_| _ = self.with_bounds(node, |bounds| bounds.note_setting(false)))?;
         let _turn = self.sizes.turn_alone(node).await;
         // A `stat` that has overtaken this answer may yet be shown its size, which must then be as new.
         if self.sizes.turns_shared(node) != turns_before {
@@ -101,7 +106,6 @@ impl Mount {
         }
         self.sizes.note_setter(node, caller.thread);
         self.with_bounds(node, |bounds| {
-            bounds.note_setting(false);
             bounds.note_exact(attrs.links, attrs.size);
         });
         Ok(self.note_answer(node, inode, &attrs, Instant::now()))
@@ -128,7 +132,7 @@ impl Mount {
     }
 
     /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's copy of the size, and
-    /// ask nothing first. The kernel may have discarded what this call's lookup told it, so the size is forced up.
+    /// ask nothing first. The kernel may have discarded what this call's lookup told it, so the copy is mended here.
     pub(crate) async fn open(
         self: Arc<Self>,
         inode: InodeId,
@@ -137,19 +141,21 @@ impl Mount {
         caller: Caller,
     ) -> Result<Opened> {
         let may_read = flags.acc_mode() != OpenAccMode::O_WRONLY;
-        let _turn = if may_read { self.sizes.share_turn(node).await } else { None };
+        let turn = if may_read { self.sizes.shareturn(node).await } else { None };
+        let size_max = self.size_max(node);
         let size = self.check_open(caller, inode, flags).await?;
         if may_read && self.sizes.may_be_below(node, size) {
             self.with_bounds(node, |bounds| bounds.note_growth(size));
-            self.sizes.raise(node, size, Answers::Void, &self.client).await;
+            self.sizes.raise(node, size, &self.client).await;
         }
-        Ok(self.opened(inode, node, flags))
+        drop(turn);
+        if may_read && size_max > size {
+            self.refresh_size(inode, node, Goal::Size).await;
+        }
+        Ok(self.opened(inode))
     }
 
-    pub(crate) fn opened(&self, inode: InodeId, node: INodeNo, flags: OpenFlags) -> Opened {
-        if flags.acc_mode() != OpenAccMode::O_RDONLY {
-            self.with_bounds(node, Bounds::open_for_writing);
-        }
+    pub(crate) fn opened(&self, inode: InodeId) -> Opened {
         Opened { handle: self.make_handle(inode), flags: kernel::OPEN_FLAGS }
     }
 

@@ -19,7 +19,7 @@ use sixfold_proto::identity::Permissions;
 use crate::caller::Caller;
 use crate::failure::Result;
 use crate::mount::Mount;
-use crate::refresher::Refresher;
+use crate::refresher::{Goal, Refresher};
 
 /// A refresh may need a lock of the kernel's that our caller holds. Such a caller keeps writers out by itself.
 const REFRESH_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -144,9 +144,21 @@ impl Mount {
         self.copies.refresher.get().is_some_and(|refresher| refresher.has_thread(caller.thread))
     }
 
+    /// Brings the kernel's size down after another machine's truncation, which no notification can do.
+    pub(crate) async fn refresh_size(&self, inode: InodeId, node: INodeNo, goal: Goal) {
+        /// It needs no lock that our caller holds. The limit is for a pool that is full of jobs which do.
+        const WAIT_MAX: Duration = Duration::from_secs(10);
+        let Some(refresher) = self.copies.refresher.get() else { return };
+        select(
+            pin!(refresher.refresh(inode, node, self.path(inode), goal)),
+            pin!(self.client.sleep(WAIT_MAX)),
+        )
+        .await;
+    }
+
     async fn refresh(&self, inode: InodeId, node: INodeNo, changes: u64) {
         let Some(refresher) = self.copies.refresher.get() else { return };
-        let taken = refresher.refresh(inode, node, self.path(inode)).await;
+        let taken = refresher.refresh(inode, node, self.path(inode), Goal::Permissions).await;
         self.copies
             .with(inode, node, |copy| copy.is_sure |= copy.changes == changes && taken == Some(copy.told));
     }

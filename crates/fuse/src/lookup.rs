@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo};
-use sixfold_proto::head::Attrs;
+use sixfold_proto::head::{Attrs, Kind};
 use sixfold_proto::{Error, InodeId};
 
 use crate::caller::Caller;
@@ -31,9 +31,9 @@ impl Mount {
             return Err(Errno::ENOENT.into());
         }
         let false_ancestor = self.false_ancestor(inode, context.other_dir).await?;
-        self.retire_if_shrunk(inode, attrs.size, began).await;
+        let links_needed = self.links_needed(inode, &attrs, thread).await;
 
-        let found = Found { place: &place, inode, began, context: &context, false_ancestor };
+        let found = Found { place: &place, inode, began, context: &context, false_ancestor, links_needed };
         let (node, is_moving) = self.enter(&found);
         if !inode.is_directory() && self.client.is_hot(inode) {
             self.sights.lock().note(thread, (inode, attrs), &answers);
@@ -50,7 +50,8 @@ impl Mount {
         began: Instant,
     ) -> FileAttr {
         let context = &Context::default();
-        let (node, _) = self.enter(&Found { place, inode, began, context, false_ancestor: None });
+        let (node, _) =
+            self.enter(&Found { place, inode, began, context, false_ancestor: None, links_needed: None });
         self.node_attr(node, inode, attrs, began).await
     }
 
@@ -63,7 +64,7 @@ impl Mount {
     /// Whether the kernel would refuse a rename because of a target that may never have existed at the same time
     /// as its source. It does so for `RENAME_NOREPLACE`, and if just one of the two is a directory.
     async fn would_refuse_wrongly(&self, source: &Step, target: InodeId, thread: u32) -> Result<bool> {
-        let would_refuse = match purpose::rename_flags(thread) {
+        let would_refuse = match self.system_call(thread).await.as_deref().and_then(purpose::rename_flags) {
             Some(0) => source.inode.is_directory() != target.is_directory(),
             flags => flags == Some(libc::RENAME_NOREPLACE),
         };
@@ -91,17 +92,18 @@ impl Mount {
         }
     }
 
-    /// Gives up a file's node if another machine has truncated the file, and writes here may keep the kernel from
-    /// taking the new size.
-    async fn retire_if_shrunk(&self, inode: InodeId, size: u64, began: Instant) {
-        let Some(node) = self.nodes.lock().current(inode) else { return };
-        let at_risk = || self.nodes.lock().bounds(node)?.size_at_risk(began);
-        // The first look may merely be older than a write here. The second begins after that write has ended.
-        if let Some(size_max) = at_risk().filter(|size_max| size < *size_max)
-            && self.client.stat(inode).await.is_ok_and(|attrs| attrs.size < size_max)
-            && at_risk().is_some()
-        {
-            self.nodes.lock().retire(node);
-        }
+    /// The link count that the node must have, if the caller is in `link` and the file's usual node may have less.
+    /// Other callers keep that node, and so share its page cache.
+    async fn links_needed(&self, inode: InodeId, attrs: &Attrs, thread: u32) -> Option<u32> {
+        let node = self.nodes.lock().current(inode)?;
+        self.with_bounds(node, |bounds| bounds.may_undercount(attrs.links))?.then_some(())?;
+        let Some(call) = self.system_call(thread).await else {
+            // Any call may be a `link`. But a FIFO or socket with a new node would be cut off from its users.
+            if attrs.kind == Kind::File && self.with_bounds(node, |bounds| bounds.may_count_none())? {
+                self.nodes.lock().retire(node);
+            }
+            return None;
+        };
+        purpose::is_link(&call).then_some(attrs.links)
     }
 }

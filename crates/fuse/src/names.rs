@@ -5,11 +5,12 @@ use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo, OpenFlags, Owner, RenameFlags};
 use sixfold_client::{Client, NewInode, Rename};
-use sixfold_proto::head::{Attrs, Kind};
+use sixfold_proto::head::Kind;
 use sixfold_proto::item::Name;
 use sixfold_proto::op::{SetAttrs, SetTime};
 use sixfold_proto::{Error, InodeId};
 
+use crate::bounds::Bounds;
 use crate::caller::Caller;
 use crate::failure::Result;
 use crate::files::{Opened, rights_to_open};
@@ -52,7 +53,7 @@ impl Mount {
             let create =
                 async |client: Client| client.create(place.dir, place.name.clone(), new.clone()).await;
             match self.transact(caller, create).await {
-                Ok(made) => return Ok(self.created(&place, made, flags, began).await),
+                Ok(made) => return Ok((self.entry(&place, made, began).await, self.opened(made.0))),
                 Err(Error::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
             }
@@ -72,19 +73,8 @@ impl Mount {
                     SetAttrs { size: Some(0), mtime: Some(SetTime::Now), drop_set_id, ..SetAttrs::default() };
                 attrs = opener.set_attrs(inode, empty).await?;
             }
-            return Ok(self.created(&place, (inode, attrs), flags, began).await);
+            return Ok((self.entry(&place, (inode, attrs), began).await, self.opened(inode)));
         }
-    }
-
-    async fn created(
-        &self,
-        place: &Place,
-        file: (InodeId, Attrs),
-        flags: OpenFlags,
-        began: Instant,
-    ) -> (FileAttr, Opened) {
-        let attr = self.entry(place, file, began).await;
-        (attr, self.opened(file.0, attr.ino, flags))
     }
 
     /// The new name gets the node of the old one.
@@ -107,6 +97,7 @@ impl Mount {
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place, caller: Caller) -> Result<()> {
         let node = self.trails.lock().found_at(caller.thread, &place);
+        node.and_then(|node| self.with_bounds(node, Bounds::begin_unlink));
         self.transact(caller, async |client| client.unlink(place.dir, place.name.clone()).await).await?;
         node.into_iter().for_each(|node| self.nodes.lock().note_removal(node, &place));
         Ok(())
@@ -133,6 +124,9 @@ impl Mount {
             _ => return Err(Errno::EINVAL.into()),
         };
         let [source, target] = [&from, &to].map(|place| self.trails.lock().found_at(caller.thread, place));
+        target
+            .filter(|_| how == Rename::Replace)
+            .and_then(|node| self.with_bounds(node, Bounds::begin_unlink));
         let rename = async |client: Client| {
             client.rename(from.dir, from.name.clone(), to.dir, to.name.clone(), how).await
         };

@@ -5,7 +5,7 @@
 //! where the first would make the kernel give a wrong answer:
 //!
 //! - The first is the source of the rename whose target this is, and the kernel would skip the rename (`trails`).
-//! - The kernel's copy of its attributes is wrong in a way that no answer is sure to mend (`bounds`).
+//! - The first is the source of a `link`, and the kernel's count of its links may be or become zero (`bounds`).
 //! - It is a directory that another machine has given a new parent, and the kernel cannot follow. To do so
 //!   the kernel *tries* for its rename lock, and fails the call with `ESTALE` if any thread holds that.
 //!
@@ -67,6 +67,8 @@ pub(crate) struct Found<'a> {
     pub(crate) context: &'a Context,
     /// A node that the kernel wrongly has above the other directory of this rename.
     pub(crate) false_ancestor: Option<INodeNo>,
+    /// The file's link count, if the caller is in `link` and some node may have a lower one.
+    pub(crate) links_needed: Option<u32>,
 }
 
 impl Nodes {
@@ -101,7 +103,11 @@ impl Nodes {
         chosen.map(|node| node.number)
     }
 
-    fn is_usable(&self, node: &Node, Found { place, began, context, false_ancestor, .. }: &Found) -> bool {
+    fn is_usable(
+        &self,
+        node: &Node,
+        Found { place, began, context, false_ancestor, links_needed, .. }: &Found,
+    ) -> bool {
         let may_be_source = if context.is_hidden {
             node.hidden_at.as_deref().is_some_and(|name| name != *place)
         } else {
@@ -113,7 +119,10 @@ impl Nodes {
         !node.is_retired
             && !may_be_source
             && *false_ancestor != Some(node.number)
-            && node.directory().is_none_or(fits)
+            && match &node.shape {
+                Shape::Directory(dir) => fits(dir),
+                Shape::Other(bounds) => !links_needed.is_some_and(|links| bounds.may_undercount(links)),
+            }
     }
 
     fn add(&mut self, &Found { place, inode, .. }: &Found) -> INodeNo {
@@ -132,7 +141,7 @@ impl Nodes {
                 opens: 0,
             })
         } else {
-            Shape::Other(Bounds::default())
+            Shape::Other(Bounds::new())
         };
         nodes.push(Node { number, lookups: 0, is_retired: false, hidden_at: None, shape });
         number
@@ -180,10 +189,11 @@ impl Nodes {
     pub(crate) fn note_removal(&mut self, number: INodeNo, place: &Place) {
         let Some(node) = self.get_mut(number) else { return };
         node.hidden_at.take_if(|name| **name == *place);
-        node.is_retired |= match &mut node.shape {
-            Shape::Directory(_) => true,
-            Shape::Other(bounds) => bounds.note_unlink(),
-        };
+        match &mut node.shape {
+            // The kernel marks it dead, and looks nothing up in it again.
+            Shape::Directory(_) => node.is_retired = true,
+            Shape::Other(bounds) => bounds.end_unlink(),
+        }
     }
 
     pub(crate) fn retire(&mut self, number: INodeNo) {
@@ -270,7 +280,14 @@ mod tests {
     }
 
     fn enter(nodes: &mut Nodes, place: &Place, inode: InodeId, context: &Context) -> (INodeNo, bool) {
-        nodes.enter(&Found { place, inode, began: Instant::now(), context, false_ancestor: None })
+        nodes.enter(&Found {
+            place,
+            inode,
+            began: Instant::now(),
+            context,
+            false_ancestor: None,
+            links_needed: None,
+        })
     }
 
     fn ordinary() -> Context {

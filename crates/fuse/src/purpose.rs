@@ -6,11 +6,13 @@
 
 use std::io::Read;
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{fs, process, thread};
 
 use libc::c_long;
 
 use crate::kernel;
+use crate::mount::Mount;
 
 /// A caller that we have overtaken needs a moment to fall asleep.
 const TRIES: usize = 3;
@@ -40,7 +42,7 @@ pub(crate) static IS_PROC_OURS: LazyLock<bool> =
 static MAY_LOOK: LazyLock<bool> = LazyLock::new(|| kernel::is_at_least(LINUX_MIN) && *IS_PROC_OURS);
 
 /// What `/proc` shows of a thread that has sent us a request.
-pub(crate) enum Activity {
+enum Activity {
     /// It is in this call: its number, its six arguments, the stack pointer and the program counter.
     Waiting(String),
     /// It has not fallen asleep yet.
@@ -52,10 +54,9 @@ pub(crate) fn is_permission_check(thread: u32) -> bool {
     system_call(thread).is_some_and(|line| shows_no_attrs(&line))
 }
 
-/// The flags of the rename that a thread is in, if `/proc` shows them.
-pub(crate) fn rename_flags(thread: u32) -> Option<u32> {
-    let line = system_call(thread)?;
-    let mut words = line.split(' ');
+/// The flags of a call, if it is a rename.
+pub(crate) fn rename_flags(call: &str) -> Option<u32> {
+    let mut words = call.split(' ');
     match words.next()?.parse().ok()? {
         libc::SYS_renameat2 => Some(u64::from_str_radix(words.nth(4)?.strip_prefix("0x")?, 16).ok()? as u32),
         #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
@@ -63,6 +64,32 @@ pub(crate) fn rename_flags(thread: u32) -> Option<u32> {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_rename => Some(0),
         _ => None,
+    }
+}
+
+pub(crate) fn is_link(call: &str) -> bool {
+    match call.split(' ').next().and_then(|number| number.parse().ok()) {
+        Some(libc::SYS_linkat) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some(libc::SYS_link) => true,
+        _ => false,
+    }
+}
+
+impl Mount {
+    /// The call that a thread is in, unless `/proc` hides it. This waits for the thread to fall asleep.
+    pub(crate) async fn system_call(&self, thread: u32) -> Option<String> {
+        /// A caller that we have overtaken is waiting for a processor, on which it will fall asleep at once.
+        const POLL_EVERY: Duration = Duration::from_millis(1);
+        const POLLS_MAX: usize = 1000;
+        for _ in 0..POLLS_MAX {
+            match activity(thread) {
+                Activity::Waiting(call) => return Some(call),
+                Activity::Running => self.client.sleep(POLL_EVERY).await,
+                Activity::Hidden => break,
+            }
+        }
+        None
     }
 }
 
@@ -117,7 +144,7 @@ pub(crate) fn system_call(thread: u32) -> Option<String> {
     None
 }
 
-pub(crate) fn activity(thread: u32) -> Activity {
+fn activity(thread: u32) -> Activity {
     let read = || {
         let mut line = [0; 256];
         let length = fs::File::open(format!("/proc/{thread}/syscall")).ok()?.read(&mut line).ok()?;

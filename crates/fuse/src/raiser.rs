@@ -13,41 +13,30 @@ const THREADS_MAX: usize = 256;
 /// Its threads do the waiting: a raise waits for any page that is being read, and so for the mount.
 pub(crate) struct Raiser(Mutex<Pool<Raise>>);
 
-/// What becomes of the answers about a file that are on their way to the kernel.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Answers {
-    /// The kernel discards them all, and empties the file's page cache.
-    Void,
-    /// It discards them only if its size really was smaller.
-    Keep,
-}
-
 struct Raise {
     node: INodeNo,
     size: u64,
-    answers: Answers,
     done: oneshot::Sender<()>,
 }
 
 impl Raiser {
     pub(crate) fn new(device: File, notifier: Notifier, connection: Connection) -> Self {
-        Self(Mutex::new(Pool::new("raiser", THREADS_MAX, move |Raise { node, size, answers, done }| {
+        Self(Mutex::new(Pool::new("raiser", THREADS_MAX, move |Raise { node, size, done }| {
             if done.is_canceled() {
                 return;
             }
             store_nothing(&device, node, size);
             // As the kernel does when it sees a new size. It fails only if the node is forgotten.
-            if answers == Answers::Void {
-                _ = notifier.inval_inode(node, 0, 0);
-            }
+            _ = notifier.inval_inode(node, 0, 0);
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = done.send(()) });
         })))
     }
 
-    pub(crate) async fn raise(&self, node: INodeNo, size: u64, answers: Answers) {
+    /// It also makes the kernel drop every answer about the file that is on its way.
+    pub(crate) async fn raise(&self, node: INodeNo, size: u64) {
         let (done, finished) = oneshot::channel();
-        self.0.lock().submit(Raise { node, size, answers, done });
+        self.0.lock().submit(Raise { node, size, done });
         _ = finished.await;
     }
 }

@@ -1,4 +1,4 @@
-//! Makes the kernel take an inode's present permissions, by using the mount as a program would.
+//! Makes the kernel take an inode's present permissions or size, by using the mount as a program would.
 //!
 //! `statx` can ask for fresh attributes, and can also show the kernel's copy without asking. If the copy is still
 //! old, a `chown` that changes nothing follows: the kernel keeps writers out for that, and always takes its answer.
@@ -19,6 +19,17 @@ use sixfold_proto::InodeId;
 use sixfold_proto::identity::Permissions;
 
 const THREADS_MAX: usize = 64;
+/// Each try fails only if yet another answer or write overtakes it.
+const SIZE_TRIES_MAX: usize = 100;
+
+/// What the kernel must have afterwards.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Goal {
+    Permissions,
+    Size,
+    /// The size, for a caller that holds the inode's lock, which a `chown` would wait for.
+    SizeWhileLocked,
+}
 
 pub(crate) struct Refresher {
     pool: Mutex<Pool<Job>>,
@@ -37,6 +48,7 @@ struct Job {
     inode: InodeId,
     node: INodeNo,
     path: Arc<str>,
+    goal: Goal,
     done: oneshot::Sender<Option<Permissions>>,
 }
 
@@ -58,7 +70,7 @@ impl Refresher {
                     .unwrap_or(Err(io::ErrorKind::Other.into()))
             });
             if let Err(error) = &taken {
-                tracing::debug!(%error, path = &*job.path, "cannot refresh the kernel's copy of permissions");
+                tracing::debug!(%error, path = &*job.path, "cannot refresh the kernel's copy of attributes");
             }
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = job.done.send(taken.ok()) });
@@ -67,9 +79,15 @@ impl Refresher {
     }
 
     /// Gives the permissions that the kernel has afterwards.
-    pub(crate) async fn refresh(&self, inode: InodeId, node: INodeNo, path: Arc<str>) -> Option<Permissions> {
+    pub(crate) async fn refresh(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        path: Arc<str>,
+        goal: Goal,
+    ) -> Option<Permissions> {
         let (done, finished) = oneshot::channel();
-        self.pool.lock().submit(Job { inode, node, path, done });
+        self.pool.lock().submit(Job { inode, node, path, goal, done });
         finished.await.ok()?
     }
 
@@ -108,8 +126,20 @@ impl Shared {
         if device(&seen) != self.device || seen.stx_ino != job.inode.0 {
             return Err(io::ErrorKind::NotFound.into());
         }
-        if look(AtFlags::STATX_DONT_SYNC)?.0 != present {
-            chownat(&file, "", None, None, AtFlags::EMPTY_PATH)?;
+        let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
+        if job.goal == Goal::Permissions {
+            if look(AtFlags::STATX_DONT_SYNC)?.0 != present {
+                force()?;
+            }
+        } else if job.goal == Goal::SizeWhileLocked || force().is_err() {
+            // Once the copy matches an answer, every older answer that is still on its way is void.
+            let mut size = seen.stx_size;
+            for _ in 0..SIZE_TRIES_MAX {
+                if look(AtFlags::STATX_DONT_SYNC)?.1.stx_size == size {
+                    break;
+                }
+                size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
+            }
         }
         Ok(look(AtFlags::STATX_DONT_SYNC)?.0)
     }

@@ -13,7 +13,6 @@ use sixfold_client::{NewInode, Write};
 use sixfold_proto::head::{FileLock, Kind};
 
 use crate::appends::Written;
-use crate::bounds::Bounds;
 use crate::caller::Caller;
 use crate::dispatch::{Dispatcher, bytes};
 use crate::file_locks::{SetLock, WHOLE_FILE};
@@ -237,12 +236,9 @@ impl Filesystem for Dispatcher {
     }
 
     fn release(
-        &self, _: &Request, ino: INodeNo, handle: FileHandle, flags: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, _: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        if flags.acc_mode() != OpenAccMode::O_RDONLY {
-            self.mount.with_bounds(ino, Bounds::close_for_writing);
-        }
         self.on_inode("close", ino, reply, |mount, inode| mount.release(inode, handle));
     }
 

@@ -24,7 +24,7 @@ use sixfold_proto::InodeId;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use crate::purpose::{Progress, Waking};
-use crate::raiser::{Answers, Raiser};
+use crate::raiser::Raiser;
 
 /// How long we wait for a thread that should need only microseconds: a setter that `/proc` does not show to be waiting
 /// for a processor, or a raise to take effect.
@@ -114,17 +114,12 @@ impl Sizes {
     }
 
     /// Needs a turn, which keeps further setters away.
-    pub(crate) async fn raise(&self, node: INodeNo, size: u64, answers: Answers, client: &Client) {
+    pub(crate) async fn raise(&self, node: INodeNo, size: u64, client: &Client) {
         let Some(raiser) = self.raiser.get() else { return };
         self.outwait_setter(node, client).await;
         let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
-        if let Either::Left(_) =
-            select(pin!(raiser.raise(node, size, answers)), pin!(client.sleep(PATIENCE))).await
-        {
-            // Unless it is void, an older answer may yet lower the size again.
-            if answers == Answers::Void {
-                self.with(node, |told| told.end_raise(size, lowered_at));
-            }
+        if let Either::Left(_) = select(pin!(raiser.raise(node, size)), pin!(client.sleep(PATIENCE))).await {
+            self.with(node, |told| told.end_raise(size, lowered_at));
         }
     }
 

@@ -10,7 +10,8 @@ use std::{hint, thread};
 
 use memmap2::MmapMut;
 use rustix::fs::{
-    CWD, FlockOperation, Mode, OFlags, RenameFlags, flock, openat, rename, renameat, renameat_with,
+    AtFlags, CWD, FlockOperation, Mode, OFlags, RenameFlags, flock, openat, rename, renameat, renameat_with,
+    statat,
 };
 use rustix::io::Errno;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
@@ -189,12 +190,13 @@ fn a_rename_is_not_taken_for_a_loop_because_of_where_a_directory_used_to_be() {
 /// A thread of the lowest priority wakes long after its lookup was answered, and the kernel files the answer then.
 #[test]
 fn a_thread_that_wakes_late_brings_no_replaced_directory_back() {
-    const ROUNDS: usize = 6;
+    const ROUNDS: usize = 24;
     let cluster =
         cluster(&format!("for round in $(seq {ROUNDS}); do mkdir current-$round next-$round; done"));
     let sees_old = |round: usize| {
-        let path = |mount, name| cluster.path(mount, &format!("{name}-{round}"));
-        let number = || fs::metadata(path(0, "current")).unwrap().ino();
+        let path = |name| cluster.path(1, &format!("{name}-{round}"));
+        let top = File::open(cluster.path(0, "")).unwrap();
+        let number = || statat(&top, format!("current-{round}"), AtFlags::empty()).unwrap().st_ino;
         let (old, done, mut core) = (number(), AtomicBool::new(false), CpuSet::new());
         core.set(sched_getcpu());
         let on_core = |policy, work: &dyn Fn()| {
@@ -206,20 +208,15 @@ fn a_thread_that_wakes_late_brings_no_replaced_directory_back() {
             }
         };
         thread::scope(|scope| {
-            (0..4).for_each(|_| _ = scope.spawn(|| on_core(libc::SCHED_IDLE, &|| _ = number())));
+            scope.spawn(|| on_core(libc::SCHED_IDLE, &|| _ = number()));
             thread::sleep(Duration::from_millis(1300));
             scope.spawn(|| on_core(libc::SCHED_OTHER, &hint::spin_loop));
             thread::sleep(Duration::from_millis(500));
-            let swapped = renameat_with(CWD, path(1, "current"), CWD, path(1, "next"), RenameFlags::EXCHANGE);
-            let began = Instant::now();
-            let mut saw_old = false;
-            while began.elapsed() < Duration::from_secs(1) {
-                saw_old |= number() == old;
-                thread::sleep(Duration::from_millis(20));
-            }
+            let swapped = renameat_with(CWD, path("current"), CWD, path("next"), RenameFlags::EXCHANGE);
             done.store(true, Ordering::Relaxed);
-            swapped.map(|()| saw_old).unwrap()
-        })
+            swapped.unwrap();
+        });
+        number() == old
     };
     assert_eq!(together(ROUNDS, |round| sees_old(round + 1)), [false; ROUNDS]);
 }

@@ -1,4 +1,4 @@
-//! The kernel drops an answer that is called in before its caller wakes, and checks by what it had before.
+//! The kernel drops an answer that is overtaken before its caller wakes, and checks by what it had before.
 
 use std::fs::File;
 use std::os::unix::fs::fchown;

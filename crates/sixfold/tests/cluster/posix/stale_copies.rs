@@ -14,8 +14,13 @@ use crate::support::Cluster;
 
 const ROUNDS: u64 = 200;
 
-/// Counts the rounds that give a wrong answer, while four threads on mount 0 each repeat `disturb` on `file`.
+/// Counts the rounds that give a wrong answer, all in one spell of disturbance.
 fn wrong_rounds(cluster: &Cluster, disturb: fn(&File), is_right: impl Fn(u64) -> bool + Send) -> usize {
+    while_disturbed(cluster, disturb, move || (1..=ROUNDS).filter(|round| !is_right(*round)).count())
+}
+
+/// Runs `work` while four threads on mount 0 each repeat `disturb` on `file`, which they create if need be.
+fn while_disturbed<T: Send>(cluster: &Cluster, disturb: fn(&File), work: impl FnOnce() -> T + Send) -> T {
     let done = AtomicBool::new(false);
     thread::scope(|scope| {
         for file in [0; 4].map(|mount| open(cluster, mount)) {
@@ -26,9 +31,9 @@ fn wrong_rounds(cluster: &Cluster, disturb: fn(&File), is_right: impl Fn(u64) ->
                 }
             });
         }
-        let wrong = scope.spawn(move || (1..=ROUNDS).filter(|round| !is_right(*round)).count()).join();
+        let outcome = scope.spawn(work).join();
         done.store(true, Ordering::Relaxed);
-        wrong.unwrap()
+        outcome.unwrap()
     })
 }
 
@@ -63,24 +68,12 @@ fn sendfile_adds_nothing_to_a_file_that_was_truncated_before_the_open() {
     let cluster = Cluster::up("--sets 1");
     let there = open(&cluster, 1);
     let is_right = |_| {
-        // Each round has writers of its own, since a mount gives up what the last ones had open.
-        let writers = [0; 4].map(|mount| open(&cluster, mount));
-        let done = AtomicBool::new(false);
-        writers[0].set_len(100).unwrap();
-        thread::scope(|scope| {
-            for file in &writers {
-                scope.spawn(|| {
-                    while !done.load(Ordering::Relaxed) {
-                        write(file);
-                    }
-                });
-            }
-            let sent = there.set_len(10).map(|()| bytes_sent(&cluster));
-            done.store(true, Ordering::Relaxed);
-            sent.unwrap() == 10
-        })
+        there.set_len(100).unwrap();
+        let before = bytes_sent(&cluster);
+        there.set_len(10).unwrap();
+        (before, bytes_sent(&cluster)) == (100, 10)
     };
-    assert_eq!((0..ROUNDS).filter(|round| !is_right(*round)).count(), 0);
+    assert_eq!(wrong_rounds(&cluster, write, is_right), 0);
 }
 
 #[test]
@@ -95,55 +88,37 @@ fn a_copy_reaches_the_end_of_what_was_appended_before_the_open() {
 }
 
 #[test]
-fn a_seek_to_the_end_finds_what_was_appended_while_others_stat_the_file() {
+fn a_seek_to_the_end_follows_growth_and_truncation_while_others_stat_the_file() {
     let cluster = Cluster::up("--sets 1");
     let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
     let is_right = |round: u64| {
-        (10 * round..10 * round + 10).all(|end| {
-            there.write_all_at(b"y", end).unwrap();
-            (&here).seek(SeekFrom::End(0)).unwrap() == end + 1
+        [100, 300, 200, 250, 50].map(|size| size + round).into_iter().all(|size| {
+            there.set_len(size).unwrap();
+            (&here).seek(SeekFrom::End(0)).unwrap() == size
         })
     };
     assert_eq!(wrong_rounds(&cluster, stat, is_right), 0);
 }
 
 #[test]
-fn a_seek_to_the_end_follows_a_file_that_grows_and_shrinks() {
-    let cluster = Cluster::up("--sets 1");
-    let [mut here, there] = [0, 1].map(|mount| open(&cluster, mount));
-    for size in [100, 300, 200, 250, 50, 400] {
-        there.set_len(size).unwrap();
-        if size == 300 {
-            // The kernel is told of this one by a lookup, and so may or may not have it.
-            drop(File::options().write(true).open(cluster.path(0, "file")).unwrap());
-        } else {
-            assert_eq!(here.seek(SeekFrom::End(0)).unwrap(), size);
-        }
-    }
-}
-
-#[test]
 fn a_file_can_be_linked_from_a_name_that_another_machine_gave_it() {
     let cluster = Cluster::up("--sets 1");
     let path = |mount, name| cluster.path(mount, name);
-    let is_right = |_| {
-        // Each round has a writer of its own, since a mount gives up what the last one had open.
-        let (writer, done) = (open(&cluster, 0), AtomicBool::new(false));
-        thread::scope(|scope| {
-            for _ in 0..4 {
-                scope.spawn(|| {
-                    while !done.load(Ordering::Relaxed) {
-                        write(&writer);
-                    }
-                });
-            }
-            let linked = fs::hard_link(path(1, "file"), path(1, "other"))
-                .and_then(|()| fs::remove_file(path(0, "file")))
-                .map(|()| fs::hard_link(path(0, "other"), path(0, "file")));
-            done.store(true, Ordering::Relaxed);
-            fs::remove_file(path(0, "other")).unwrap();
-            linked.unwrap().is_ok()
-        })
+    let link_after_unlink = |round: u64| {
+        fs::hard_link(path(1, "file"), path(1, "other"))?;
+        let unlink = || fs::remove_file(path(0, "file")).unwrap();
+        let link = || fs::hard_link(path(0, "other"), path(0, "third"));
+        if round.is_multiple_of(2) {
+            unlink();
+            return link();
+        }
+        // Here the unlink can fall between the link's lookup and its check of the count.
+        thread::scope(|scope| (scope.spawn(unlink), link()).1)
+    };
+    let is_right = |round| {
+        let linked = while_disturbed(&cluster, write, || link_after_unlink(round));
+        ["other", "third"].into_iter().for_each(|name| _ = fs::remove_file(path(1, name)));
+        linked.is_ok()
     };
     assert_eq!((0..ROUNDS).filter(|round| !is_right(*round)).count(), 0);
 }

@@ -104,7 +104,7 @@ impl Mount {
         if self.sizes.turns_shared(node) != turns_before {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
-        self.sizes.note_setter(node, caller.thread);
+        self.sizes.note_setter(node, caller.thread, self.size_max(node) > attrs.size);
         self.with_bounds(node, |bounds| {
             bounds.note_exact(attrs.links, attrs.size);
         });
@@ -141,7 +141,7 @@ impl Mount {
         caller: Caller,
     ) -> Result<Opened> {
         let may_read = flags.acc_mode() != OpenAccMode::O_WRONLY;
-        let turn = if may_read { self.sizes.shareturn(node).await } else { None };
+        let turn = if may_read { self.sizes.share_turn(node).await } else { None };
         let size_max = self.size_max(node);
         let size = self.check_open(caller, inode, flags).await?;
         if may_read && self.sizes.may_be_below(node, size) {
@@ -172,6 +172,17 @@ impl Mount {
             self.sizes.note_end(from.node, from.offset + data.len() as u64);
         }
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
+        Ok(data)
+    }
+
+    /// Reads for the page cache. The kernel fills a short page with zeroes, and `sendfile` sends those as far as
+    /// the kernel's size goes. So that size must be down before a read shows a truncation from this machine.
+    pub(crate) async fn read_pages(self: Arc<Self>, from: Spot, length: u32) -> Result<Bytes> {
+        let node = from.node;
+        let data = self.clone().read(from, length).await?;
+        if data.len() < length as usize {
+            self.sizes.outwait_truncation(node, &self.client).await;
+        }
         Ok(data)
     }
 

@@ -61,6 +61,9 @@ impl Mount {
                 Err(Error::NotFound) => continue,
                 found => found?,
             };
+            if inode.is_directory() {
+                return Err(Errno::EISDIR.into());
+            }
             // The kernel checks nothing on a file that it takes to be new. ESTALE makes it start again
             // and check, but only once, so that is kept for when our own check does not pass.
             let opener = self.client.acting_as(caller.identity_without_kernel());
@@ -105,7 +108,10 @@ impl Mount {
 
     pub(crate) async fn rmdir(self: Arc<Self>, place: Place, caller: Caller) -> Result<()> {
         let node = self.trails.lock().found_at(caller.thread, &place);
-        self.transact(caller, async |client| client.rmdir(place.dir, place.name.clone()).await).await?;
+        let victim = self.expected_victim(node, caller);
+        let rmdir =
+            async |client: Client| client.rmdir_expecting(place.dir, place.name.clone(), victim).await;
+        self.transact(caller, rmdir).await.inspect_err(|error| self.note_refusal(error, caller))?;
         node.into_iter().for_each(|node| self.nodes.lock().note_removal(node, &place));
         Ok(())
     }
@@ -124,13 +130,15 @@ impl Mount {
             _ => return Err(Errno::EINVAL.into()),
         };
         let [source, target] = [&from, &to].map(|place| self.trails.lock().found_at(caller.thread, place));
-        target
-            .filter(|_| how == Rename::Replace)
-            .and_then(|node| self.with_bounds(node, Bounds::begin_unlink));
+        let replaced = target.filter(|_| how == Rename::Replace);
+        replaced.and_then(|node| self.with_bounds(node, Bounds::begin_unlink));
+        let victim = self.expected_victim(replaced, caller);
         let rename = async |client: Client| {
-            client.rename(from.dir, from.name.clone(), to.dir, to.name.clone(), how).await
+            client
+                .rename_expecting((from.dir, from.name.clone()), (to.dir, to.name.clone()), how, victim)
+                .await
         };
-        self.transact(caller, rename).await?;
+        self.transact(caller, rename).await.inspect_err(|error| self.note_refusal(error, caller))?;
         let mut nodes = self.nodes.lock();
         source.into_iter().for_each(|node| nodes.note_rename(node, &from, &to));
         match target {
@@ -139,6 +147,24 @@ impl Mount {
             None => {}
         }
         Ok(())
+    }
+
+    /// The directory that an `rmdir` or a rename must remove, or else fail with `ESTALE`.
+    ///
+    /// After a success the kernel marks the node that it had found as dead, even if another machine has meanwhile
+    /// moved that directory away, and whoever is in it then gets `ENOENT`. The kernel repeats a call only once after
+    /// `ESTALE`. So the repeat removes whatever it meets, unless the node is open.
+    fn expected_victim(&self, node: Option<INodeNo>, caller: Caller) -> Option<InodeId> {
+        let (node, is_repeat) = (node?, self.trails.lock().may_be_repeating(caller.thread));
+        let nodes = self.nodes.lock();
+        (nodes.is_open_directory(node) || nodes.is_shared_directory(node) && !is_repeat)
+            .then(|| nodes.inode(node))
+    }
+
+    fn note_refusal(&self, error: &Error, caller: Caller) {
+        if let Error::Gone(_) = error {
+            self.trails.lock().note_repeat(caller.thread);
+        }
     }
 }
 

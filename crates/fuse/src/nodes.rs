@@ -79,8 +79,12 @@ impl Nodes {
     /// Chooses the node for a name and counts the lookup. Also says whether that asks the kernel to move the
     /// node from another parent, which must then be [confirmed](Self::confirm_move).
     pub(crate) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
-        let number = self.choose(found).unwrap_or_else(|| self.add(found));
+        // Such a rename must reach us. If it succeeds, the kernel takes the target's node for deleted, so no
+        // other thread may ever get that one.
+        let is_onto_itself = found.context.source.as_ref().is_some_and(|source| source.inode == found.inode);
+        let number = self.choose(found).filter(|_| !is_onto_itself).unwrap_or_else(|| self.add(found));
         let node = self.get_mut(number).expect("it was just chosen or added");
+        node.is_retired = is_onto_itself;
         node.lookups += 1;
         if found.context.is_hidden {
             node.hidden_at = Some(Box::new(found.place.clone()));
@@ -108,11 +112,7 @@ impl Nodes {
         node: &Node,
         Found { place, began, context, false_ancestor, links_needed, .. }: &Found,
     ) -> bool {
-        let may_be_source = if context.is_hidden {
-            node.hidden_at.as_deref().is_some_and(|name| name != *place)
-        } else {
-            context.source.as_ref().is_some_and(|source| source.node == node.number)
-        };
+        let may_be_source = context.is_hidden && node.hidden_at.as_deref().is_some_and(|name| name != *place);
         // The kernel refuses to move a node beneath itself, with `ELOOP`.
         let can_move = || context.may_move && self.path_up(place.node).all(|step| step.node != node.number);
         let fits = |dir: &Directory| dir.was_renamed_since(*began) || !dir.needs_move(place) || can_move();
@@ -206,6 +206,15 @@ impl Nodes {
         let may_open = !self.of(self.inode(number)).iter().any(|node| node.number != number && is_open(node));
         self.directory_mut(number).into_iter().for_each(|dir| dir.opens += u32::from(may_open));
         may_open
+    }
+
+    pub(crate) fn is_open_directory(&self, number: INodeNo) -> bool {
+        self.get(number).and_then(Node::directory).is_some_and(|dir| dir.opens > 0)
+    }
+
+    /// Whether this is a directory's node that any lookup may be given.
+    pub(crate) fn is_shared_directory(&self, number: INodeNo) -> bool {
+        self.get(number).is_some_and(|node| node.directory().is_some() && !node.is_retired)
     }
 
     pub(crate) fn close_directory(&mut self, number: INodeNo) {

@@ -101,7 +101,8 @@ pub(crate) struct Waking {
 
 /// How far such a thread has got.
 pub(crate) enum Progress {
-    /// It is gone, or asleep other than on a lock or a disk, or has been back in its own code.
+    /// It is gone, or asleep again, or has been back in its own code. It cannot sleep before it has
+    /// set the size (`fuse_do_setattr`).
     Finished,
     /// It has a processor or is waiting for one.
     Runnable,
@@ -121,7 +122,7 @@ impl Waking {
                 Progress::Finished
             }
             Some(("R", _)) => Progress::Runnable,
-            Some(("D", _)) | None => Progress::Unknown,
+            None => Progress::Unknown,
             Some(_) => Progress::Finished,
         }
     }

@@ -135,9 +135,12 @@ impl Filesystem for Dispatcher {
         drop_set_id: bool, reply: ReplyAttr,
     ) {
         let changes = attrs::set_attrs(changes, drop_set_id, handle.is_some());
-        self.on_inode("setattr", ino, reply, |mount, inode| {
-            let changed = mount.clone().set_attrs(inode, ino, Caller::of(request), changes);
-            changed.inspect_ok(move |attr| mount.note_copy(ino, attr, Answer::Change))
+        let caller = Caller::of(request);
+        self.on_inode("setattr", ino, reply, async move |mount, inode| {
+            mount.sizes.note_setting(ino, true);
+            let changed = mount.clone().set_attrs(inode, ino, caller, changes).await;
+            mount.sizes.note_setting(ino, false);
+            changed.inspect(|attr| mount.note_copy(ino, attr, Answer::Change))
         });
     }
 
@@ -175,9 +178,15 @@ impl Filesystem for Dispatcher {
 
     fn read(
         &self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
-        _: Option<LockOwner>, reply: ReplyData,
+        owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        self.on_inode("read", ino, reply, |mount, inode| mount.read(Spot { inode, node: ino, offset }, length));
+        let from = |inode| Spot { inode, node: ino, offset };
+        // Only a read on behalf of one process names an owner.
+        if owner.is_some() {
+            self.on_inode("read", ino, reply, |mount, inode| mount.read(from(inode), length));
+        } else {
+            self.on_inode("read", ino, reply, |mount, inode| mount.read_pages(from(inode), length));
+        }
     }
 
     fn write(

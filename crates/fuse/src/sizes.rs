@@ -26,8 +26,8 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 use crate::purpose::{Progress, Waking};
 use crate::raiser::Raiser;
 
-/// How long we wait for a thread that should need only microseconds: a setter that `/proc` does not show to be waiting
-/// for a processor, or a raise to take effect.
+/// How long we wait for a thread that should need only microseconds: a setter that `/proc` does not show,
+/// or a raise to take effect.
 /// The rest of a raise may be waiting for a page, and that for a setter which needs our turn.
 const PATIENCE: Duration = Duration::from_millis(400);
 const POLL_EVERY: Duration = Duration::from_millis(1);
@@ -50,6 +50,10 @@ struct Told {
     /// The thread whose `truncate`, `chmod` or the like was answered last, and when. On waking it sets the kernel's
     /// size to that of its answer, whatever has happened since.
     setter: Option<(u32, Instant)>,
+    /// That answer may be below the size that the kernel had.
+    setter_lowers: bool,
+    /// A `SETATTR` has arrived, and has not been answered.
+    is_being_set: bool,
     turns: Arc<RwLock<()>>,
     turns_shared: u64,
 }
@@ -74,9 +78,24 @@ impl Sizes {
         self.with(node, |told| told.note(size));
     }
 
+    /// Brackets a `SETATTR`.
+    pub(crate) fn note_setting(&self, node: INodeNo, is_under_way: bool) {
+        self.with(node, |told| told.is_being_set = is_under_way);
+    }
+
+    /// Waits until the kernel has taken the size from a truncation on this machine, if one is under way.
+    pub(crate) async fn outwait_truncation(&self, node: INodeNo, client: &Client) {
+        while self.with(node, |told| told.is_being_set) == Some(true) {
+            client.sleep(POLL_EVERY).await;
+        }
+        if self.with(node, |told| told.setter_lowers) == Some(true) {
+            self.outwait_setter(node, client).await;
+        }
+    }
+
     /// Must come just before a setter is answered, in a turn alone.
-    pub(crate) fn note_setter(&self, node: INodeNo, thread: u32) {
-        self.with(node, |told| told.setter = Some((thread, Instant::now())));
+    pub(crate) fn note_setter(&self, node: INodeNo, thread: u32, lowers: bool) {
+        self.with(node, |told| (told.setter, told.setter_lowers) = (Some((thread, Instant::now())), lowers));
     }
 
     /// The kernel sends a file's next change only once its setter has finished.

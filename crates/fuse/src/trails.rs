@@ -25,8 +25,9 @@ const HIDDEN: u32 = 0;
 /// A rename has two names. The hidden threads share one trail, so that one keeps more.
 const STEPS_MAX: usize = 2;
 const HIDDEN_STEPS_MAX: usize = 64;
-/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second.
-const NO_MOVES_FOR: Duration = Duration::from_secs(5);
+/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second. Nothing shows when it
+/// has ended, so it is taken to last this long.
+const REPEAT_MAX: Duration = Duration::from_secs(5);
 /// Threads that have ended are cleared out when there are this many trails, or twice as many as last time.
 const PRUNE_AT_MIN: usize = 1024;
 
@@ -67,7 +68,8 @@ struct Trail {
     steps_since_check: usize,
     /// Its newest step asked the kernel to move a node from another parent.
     is_moving: bool,
-    move_failed_at: Option<Instant>,
+    /// When one of its calls last met `ESTALE`, which the kernel answers by repeating the call.
+    repeated_at: Option<Instant>,
 }
 
 impl Trails {
@@ -85,8 +87,7 @@ impl Trails {
         }
         let source = trail.steps.front().filter(|_| trail.steps_since_check > 0);
         let other_dir = source.map(|step| step.place.node).or(trail.checked).filter(|dir| *dir != place.node);
-        let failed_lately = trail.move_failed_at.is_some_and(|at| at.elapsed() < NO_MOVES_FOR);
-        let may_move = source.is_none() && other_dir.is_none() && !failed_lately;
+        let may_move = source.is_none() && other_dir.is_none() && !trail.may_be_repeating();
         Context { source: source.cloned(), other_dir, may_move, is_hidden: false }
     }
 
@@ -105,15 +106,23 @@ impl Trails {
         (trail.checked, trail.steps_since_check) = (Some(node), 0);
         let step = trail.steps.front().filter(|_| std::mem::take(&mut trail.is_moving))?;
         if step.node != node {
-            trail.move_failed_at = Some(Instant::now());
+            trail.repeated_at = Some(Instant::now());
             return None;
         }
         Some(step.clone())
     }
 
+    pub(crate) fn note_repeat(&mut self, thread: u32) {
+        self.trail(thread).repeated_at = Some(Instant::now());
+    }
+
+    pub(crate) fn may_be_repeating(&mut self, thread: u32) -> bool {
+        self.trail(thread).may_be_repeating()
+    }
+
     /// Lets the thread's next lookup ask for a move, although an earlier one has failed.
     pub(crate) fn allow_moves(&mut self, thread: u32) {
-        self.trail(thread).move_failed_at = None;
+        self.trail(thread).repeated_at = None;
     }
 
     /// The node that the kernel has in hand for a name that this thread is removing or renaming.
@@ -127,6 +136,12 @@ impl Trails {
             self.prune_at = 2 * self.by_thread.len();
         }
         self.by_thread.entry(thread).or_default()
+    }
+}
+
+impl Trail {
+    fn may_be_repeating(&self) -> bool {
+        self.repeated_at.is_some_and(|at| at.elapsed() < REPEAT_MAX)
     }
 }
 

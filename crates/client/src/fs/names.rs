@@ -167,18 +167,24 @@ impl Client {
 
     /// Removes a name of anything but a directory.
     pub async fn unlink(&self, dir: InodeId, name: Name) -> Result<()> {
-        self.remove(dir, name, false).await
+        self.remove(dir, name, false, None).await
     }
 
     /// Removes an empty directory.
     pub async fn rmdir(&self, dir: InodeId, name: Name) -> Result<()> {
-        self.remove(dir, name, true).await
+        self.rmdir_expecting(dir, name, None).await
     }
 
-    async fn remove(&self, dir: InodeId, name: Name, directory: bool) -> Result<()> {
+    /// Like [`rmdir`](Self::rmdir), but fails with [`Error::Gone`] if the name leads to another than `victim`.
+    pub async fn rmdir_expecting(&self, dir: InodeId, name: Name, victim: Option<InodeId>) -> Result<()> {
+        self.remove(dir, name, true, victim).await
+    }
+
+    async fn remove(&self, dir: InodeId, name: Name, directory: bool, victim: Option<InodeId>) -> Result<()> {
         loop {
             let entry = self.existing(dir, &name).await?;
             check_kind(entry, directory)?;
+            check_victim(Some(entry), victim)?;
             let mut transaction = Transaction::default();
             transaction.head_start = self.begin_removal(dir, &name, entry.inode).await;
             transaction.edit(entry.inode, Edit::Unlink);
@@ -239,6 +245,13 @@ pub(super) fn check_name(name: &[u8]) -> Result<()> {
         b"." | b".." => Err(Error::Invalid),
         _ if name.len() > sixfold_proto::item::NAME_BYTES_MAX => Err(Error::NameTooLong),
         _ if name.contains(&b'/') || name.contains(&0) => Err(Error::Invalid),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_victim(found: Option<Entry>, expected: Option<InodeId>) -> Result<()> {
+    match expected {
+        Some(victim) if found.is_none_or(|entry| entry.inode != victim) => Err(Error::Gone(victim)),
         _ => Ok(()),
     }
 }

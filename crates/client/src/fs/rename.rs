@@ -6,7 +6,7 @@ use sixfold_proto::item::{Entry, Name};
 use sixfold_proto::op::{Op, SetAttrs, Update};
 use sixfold_proto::{Error, InodeId, OpId, Result};
 
-use super::names::{check_kind, check_name, may_be_outdated, not_found_if_gone};
+use super::names::{check_kind, check_name, check_victim, may_be_outdated, not_found_if_gone};
 use super::transaction::Transaction;
 use crate::Client;
 use crate::call::Way;
@@ -43,23 +43,42 @@ impl Client {
         to_name: Name,
         how: Rename,
     ) -> Result<()> {
+        self.rename_expecting((from_dir, from_name), (to_dir, to_name), how, None).await
+    }
+
+    /// Like [`rename`](Self::rename), but fails with [`Error::Gone`] if the new name no longer leads to `victim`.
+    pub async fn rename_expecting(
+        &self,
+        (from_dir, from_name): (InodeId, Name),
+        (to_dir, to_name): (InodeId, Name),
+        how: Rename,
+        victim: Option<InodeId>,
+    ) -> Result<()> {
         check_name(&from_name).and(check_name(&to_name))?;
         let from = Side { dir: from_dir, name: from_name, entry: None };
         let to = Side { dir: to_dir, name: to_name, entry: None };
         let mut bid = None;
-        let result = self.rename_until_decided((from, to), how, &mut bid).await;
+        let result = self.rename_until_decided((from, to), how, victim, &mut bid).await;
         bid.into_iter().for_each(|bid| self.withdraw_claim(to_dir, bid));
         result
     }
 
-    async fn rename_until_decided(&self, names: Sides, how: Rename, bid: &mut Option<OpId>) -> Result<()> {
+    async fn rename_until_decided(
+        &self,
+        names: Sides,
+        how: Rename,
+        victim: Option<InodeId>,
+        bid: &mut Option<OpId>,
+    ) -> Result<()> {
         let hinted =
             |side: &Side| Some(Side { entry: self.take_hint(side.dir, &side.name)?, ..side.clone() });
-        let (mut sides, mut is_hint) = match hinted(&names.0).zip(hinted(&names.1)) {
-            Some(hints) => (hints, true),
-            None => (self.look_up(&names).await?, false),
-        };
+        let (mut sides, mut is_hint) =
+            match hinted(&names.0).zip(hinted(&names.1)).filter(|_| victim.is_none()) {
+                Some(hints) => (hints, true),
+                None => (self.look_up(&names).await?, false),
+            };
         loop {
+            check_victim(sides.1.entry, victim.filter(|_| sides.0.entry.is_some()))?;
             let refusal = match self.try_rename(&sides, how, bid.is_some()).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => None,

@@ -10,8 +10,8 @@ use std::{hint, thread};
 
 use memmap2::MmapMut;
 use rustix::fs::{
-    AtFlags, CWD, FlockOperation, Mode, OFlags, RenameFlags, flock, openat, rename, renameat, renameat_with,
-    statat,
+    AtFlags, CWD, Dir, FlockOperation, Mode, OFlags, RenameFlags, flock, mkdir, openat, rename, renameat,
+    renameat_with, rmdir, statat,
 };
 use rustix::io::Errno;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
@@ -185,6 +185,33 @@ fn a_rename_is_not_taken_for_a_loop_because_of_where_a_directory_used_to_be() {
     assert_eq!(renameat(&top, "c", &c, "c"), Err(Errno::INVAL));
     let tree = shell(&cluster.path(1, ""), "echo * */*");
     assert_eq!(tree, "b c was-in-a was-in-b c/inner was-in-a/a\n");
+}
+
+/// The kernel takes the directory that it found for the one that was removed.
+#[test]
+fn an_open_directory_outlives_the_removal_of_another_that_took_its_name() {
+    let cluster = cluster("mkdir name; touch name/file");
+    let (held, done) = (File::open(cluster.path(0, "name")).unwrap(), AtomicBool::new(false));
+    together(2, |mount| {
+        let [name, aside, empty] = ["name", "aside", "empty"].map(|name| cluster.path(mount, name));
+        if mount == 1 {
+            let swap_out_and_back = |_| {
+                mkdir(&aside, Mode::RWXU)?;
+                renameat_with(CWD, &aside, CWD, &name, RenameFlags::EXCHANGE)?;
+                rename(&aside, &name)
+            };
+            let swapped = (0..100).try_for_each(swap_out_and_back);
+            done.store(true, Ordering::Relaxed);
+            swapped.unwrap();
+        }
+        while !done.load(Ordering::Relaxed) {
+            _ = rmdir(&name);
+            _ = mkdir(&empty, Mode::RWXU);
+            _ = rename(&empty, &name);
+        }
+    });
+    assert_eq!(statat(&held, "file", AtFlags::empty()).map(drop), Ok(()));
+    assert_eq!(Dir::read_from(&held).unwrap().count(), 3);
 }
 
 /// A thread of the lowest priority wakes long after its lookup was answered, and the kernel files the answer then.

@@ -104,6 +104,24 @@ fn the_losers_of_a_plain_create_open_the_winners_file() {
     }
 }
 
+#[test]
+fn a_create_that_loses_to_a_directory_says_so() {
+    let cluster = cluster();
+    let done = AtomicBool::new(false);
+    let errors = together(MOUNTS, |mount| {
+        let path = cluster.path(mount, "name");
+        while mount > 0 && !done.load(Ordering::Relaxed) {
+            _ = fs::create_dir(&path).and_then(|()| fs::remove_dir(&path));
+        }
+        let create = |_| File::create(&path).and_then(|_| fs::remove_file(&path)).map_err(as_errno).err();
+        let rounds = if mount == 0 { 5 * ROUNDS } else { 0 };
+        let errors: Vec<_> = (0..rounds).filter_map(create).filter(|error| *error != Errno::ISDIR).collect();
+        done.store(true, Ordering::Relaxed);
+        errors
+    });
+    assert_eq!(errors[0], []);
+}
+
 /// Has mount 0 put 300 rising versions in place, while the others read `current/version` without pause.
 fn read_while_replacing(replace: impl Fn(&Cluster) -> Result<(), Errno> + Sync) {
     let cluster = cluster();

@@ -2,7 +2,7 @@
 //! write, or another answer, has overtaken it.
 
 use std::fs::{self, File};
-use std::io::{Seek, SeekFrom};
+use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -45,11 +45,13 @@ fn stat(file: &File) {
     file.metadata().unwrap();
 }
 
-/// How many bytes `sendfile` finds in the file, through a new descriptor on mount 0.
-fn bytes_sent(cluster: &Cluster) -> u64 {
-    let (file, sink) =
-        (File::open(cluster.path(0, "file")).unwrap(), memfd_create("sink", MemfdFlags::CLOEXEC).unwrap());
-    (0..).map(|_| sendfile(&sink, &file, None, 1 << 20).unwrap() as u64).take_while(|sent| *sent > 0).sum()
+/// What `sendfile` finds in the file, through a new descriptor on mount 0.
+fn sent(cluster: &Cluster) -> Vec<u8> {
+    let file = File::open(cluster.path(0, "file")).unwrap();
+    let (mut sink, mut bytes) = (File::from(memfd_create("sink", MemfdFlags::CLOEXEC).unwrap()), Vec::new());
+    while sendfile(&sink, &file, None, 1 << 20).unwrap() > 0 {}
+    sink.rewind().and_then(|()| sink.read_to_end(&mut bytes)).unwrap();
+    bytes
 }
 
 #[test]
@@ -58,7 +60,7 @@ fn sendfile_reaches_the_end_of_what_was_appended_before_the_open() {
     let there = open(&cluster, 1);
     let is_right = |round| {
         there.write_all_at(b"y", round).unwrap();
-        bytes_sent(&cluster) == round + 1
+        sent(&cluster).len() as u64 == round + 1
     };
     assert_eq!(wrong_rounds(&cluster, write, is_right), 0);
 }
@@ -69,11 +71,19 @@ fn sendfile_adds_nothing_to_a_file_that_was_truncated_before_the_open() {
     let there = open(&cluster, 1);
     let is_right = |_| {
         there.set_len(100).unwrap();
-        let before = bytes_sent(&cluster);
+        let before = sent(&cluster).len();
         there.set_len(10).unwrap();
-        (before, bytes_sent(&cluster)) == (100, 10)
+        (before, sent(&cluster).len()) == (100, 10)
     };
     assert_eq!(wrong_rounds(&cluster, write, is_right), 0);
+}
+
+#[test]
+fn sendfile_sends_no_zeroes_while_this_machine_truncates_the_file() {
+    let cluster = Cluster::up("--sets 1");
+    let refill = |file: &File| file.set_len(0).and_then(|()| file.write_all_at(b"xxxx", 0)).unwrap();
+    let is_right = |_| (0..5).all(|_| !sent(&cluster).contains(&0));
+    assert_eq!(wrong_rounds(&cluster, refill, is_right), 0);
 }
 
 #[test]

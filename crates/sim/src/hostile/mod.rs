@@ -288,7 +288,12 @@ impl Attacker {
         SetId(0).servers().for_each(|server| self.send(server, Request::Inode(inode, request.clone())));
     }
 
-    fn send(&mut self, server: ServerId, request: Request) {
+    fn send(&mut self, server: ServerId, mut request: Request) {
+        // One server's word that the others are old must stop a set, or five old folders would outvote the sixth.
+        // So the attacker lies only about the server that it poses as.
+        if let Request::Query(_, Query::Greet(greeting)) = &mut request {
+            greeting.superblock.peers = Default::default();
+        }
         if !std::mem::replace(&mut self.is_connected[server.slot()], true) {
             self.connect(server, self.client);
         }

@@ -29,6 +29,8 @@ pub(crate) struct Layer {
     pub heap_bytes: u64,
     /// Some change hides cells, if the table has any there. Only the checkpoint finds out whether it has.
     pub may_free: bool,
+    /// About this many stripes have been deleted or cut off.
+    pub deleted_stripes: u64,
 }
 
 /// The changes to one inode. A cell that is written again replaces the last, so a hot file stays small.

@@ -2,14 +2,18 @@
 //!
 //! It also finds **stragglers**: small spans that keep a block whose other cells have died. The store
 //! writes those again, close together, so that their blocks can be freed. A pass of the scrub can take weeks, so
-//! a store that runs short of room makes a pass of its own that reads only the stragglers: it **repacks**.
+//! a store that runs short of room makes a pass of its own that reads only what it moves: it **repacks**.
+//!
+//! Repacking also empties whole regions of the heap that have many holes. A hole's two ends each keep part of a block,
+//! so moving only the spans beside it makes the hole larger and frees nothing. The gain comes when two holes meet.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_proto::record::{Extent, Fragment};
 use sixfold_proto::runs::Cells;
-use sixfold_proto::{InodeId, Instant};
+use sixfold_proto::{CELL, InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
@@ -25,6 +29,12 @@ const STRAGGLERS_MIN: usize = 8;
 /// A store repacks only for the sake of one part in this many of its disk.
 const REPACK_SHARE: u64 = 128;
 const REPACK_STEP_BYTES: u64 = 2 << 20;
+/// What looking at a span counts for in that budget.
+const REPACK_ROW_BYTES: u64 = 256;
+/// A region of this many blocks is emptied once more than [`REGION_STRANDED_MAX`] bytes are dead in its partly
+/// dead blocks. So repacking moves at most 16 bytes for each that it frees.
+const REGION_BLOCKS: u64 = 32;
+const REGION_STRANDED_MAX: u64 = 2 * BLOCK;
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -46,6 +56,9 @@ pub(crate) struct Repacker {
     pub stranded_bytes: u64,
     /// The least that those have been since the last pass ended. So much is beside cells that are not worth moving.
     unmovable_bytes: u64,
+    /// What the latest pass has moved, and whether clients have written since it began. Their holes may lie behind it.
+    moved_bytes: u64,
+    pub is_outdated: bool,
 }
 
 pub(crate) struct Step {
@@ -98,11 +111,17 @@ impl Repacker {
 
     /// Whether a pass is under way, or might free enough of a disk of this size to be worth making.
     pub(crate) fn has_work(&self, disk_bytes: u64) -> bool {
-        self.cursor.is_some() || self.stranded_bytes - self.unmovable_bytes > disk_bytes / REPACK_SHARE
+        let worthwhile = disk_bytes / REPACK_SHARE;
+        self.cursor.is_some()
+            || self.stranded_bytes - self.unmovable_bytes > worthwhile
+            || self.is_outdated && self.moved_bytes > worthwhile
     }
 
     pub(crate) fn begin_step(&mut self, guard: ReadGuard) -> Step {
         (self.running, self.overtaken) = (true, false);
+        if self.cursor.is_none() {
+            (self.moved_bytes, self.is_outdated) = (0, false);
+        }
         let cursor = self.cursor.get_or_insert(row::all(row::Kind::Span).start).clone();
         Step { repacks: true, cursor, budget_bytes: REPACK_STEP_BYTES, stragglers: Vec::new(), _guard: guard }
     }
@@ -118,6 +137,8 @@ impl Repacker {
         if self.overtaken {
             return Vec::new();
         }
+        self.moved_bytes +=
+            step.stragglers.iter().map(|(_, it)| (it.cells.count() * CELL) as u64).sum::<u64>();
         self.cursor = Some(step.cursor).filter(|cursor| !cursor.is_empty());
         if self.cursor.is_none() {
             self.unmovable_bytes = self.stranded_bytes;
@@ -129,6 +150,7 @@ impl Repacker {
 impl Step {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let (mut spans, mut bytes, mut next) = (Vec::new(), 0, Vec::new());
+        let mut regions = Regions::default();
         let end = if self.repacks { row::all(row::Kind::Span).end } else { vec![u8::MAX] };
         for row in storage.scan(self.cursor.clone()..end) {
             let (key, value) = row?;
@@ -139,7 +161,8 @@ impl Step {
             bytes += (key.len() + value.len()) as u64;
             if let Some(inode) = row::span_owner(&key) {
                 let span: Span = storage.decode(&value)?;
-                if self.repacks && !is_straggler(storage, &span)? {
+                if self.repacks && !is_straggler(storage, &span)? && !regions.is_riddled(storage, &span)? {
+                    bytes += REPACK_ROW_BYTES;
                     continue;
                 }
                 // However few its cells, a span may cost a read of its own.
@@ -160,7 +183,7 @@ impl Step {
         let mut fragment = Fragment::default();
         for span in spans {
             let cells: Cells = good.within(span.stripes.clone()).collect();
-            if cells.count() as u64 == span.count() && is_straggler(storage, &span)? {
+            if cells.count() as u64 == span.count() && (self.repacks || is_straggler(storage, &span)?) {
                 cells
                     .iter()
                     .for_each(|(first, run)| fragment.cells.insert(first, Bytes::copy_from_slice(run)));
@@ -169,6 +192,34 @@ impl Step {
         }
         self.stragglers.extend((!fragment.extents.is_empty()).then_some((inode, fragment)));
         Ok(())
+    }
+}
+
+/// For the regions of the heap that one step has looked at, the dead bytes in their partly dead blocks.
+#[derive(Default)]
+struct Regions(BTreeMap<u64, u64>);
+
+impl Regions {
+    /// Whether a span is no larger than a region, and has an end in one that should be emptied.
+    fn is_riddled(&mut self, storage: &Storage, span: &Span) -> Result<bool> {
+        let Some(stored) =
+            span.addresses().filter(|stored| stored.end - stored.start <= REGION_BLOCKS * BLOCK)
+        else {
+            return Ok(false);
+        };
+        Ok(self.stranded(storage, stored.start)?.max(self.stranded(storage, stored.end - 1)?)
+            > REGION_STRANDED_MAX)
+    }
+
+    fn stranded(&mut self, storage: &Storage, address: u64) -> Result<u64> {
+        let first = address / BLOCK / REGION_BLOCKS * REGION_BLOCKS;
+        if let Some(&bytes) = self.0.get(&first) {
+            return Ok(bytes);
+        }
+        let bytes =
+            storage.values::<u64>(row::dead(first)..row::dead(first + REGION_BLOCKS)).sum::<Result<u64>>()?;
+        self.0.insert(first, bytes);
+        Ok(bytes)
     }
 }
 

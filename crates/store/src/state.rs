@@ -43,7 +43,7 @@ impl State {
     /// Does what `entry` says. `bulk` says where its bulk cells went.
     pub(crate) fn apply(&mut self, inode: InodeId, entry: Entry, bulk: Vec<Span>, layer: &mut Layer) {
         let (delta, dead) = (layer.deltas.entry(inode).or_default(), &mut layer.dead);
-        let cells_before = delta.spans.cells_in_memory;
+        let (cells_before, stripes_before) = (delta.spans.cells_in_memory, self.stripes());
         if !std::mem::replace(&mut self.exists, true) && delta.below == Below::Shown {
             delta.below = Below::Nothing;
         }
@@ -88,6 +88,8 @@ impl State {
         }
         layer.heap_bytes -= cells_before * STRIDE as u64;
         layer.heap_bytes += delta.spans.cells_in_memory * STRIDE as u64;
+        layer.deleted_stripes =
+            layer.deleted_stripes.saturating_add(stripes_before.saturating_sub(self.stripes()));
         layer.may_free |= delta.below == Below::Cleared || delta.spans.iter().len() > 0 || !dead.is_empty();
         self.restate();
     }
@@ -177,6 +179,10 @@ impl State {
         delta.apply(record, bulk, dead);
         self.replica.head.clone_from(&record.change.head);
         self.replica.standing.saved = record.stamp;
+    }
+
+    fn stripes(&self) -> u64 {
+        if let Life::Alive(attrs) = &self.replica.head.life { attrs.stripes } else { 0 }
     }
 
     fn promise(&mut self, epoch: u64) {

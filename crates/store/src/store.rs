@@ -138,6 +138,8 @@ impl Store {
         let bulk = entry.spans().into_iter().filter(|span| span.count() >= self.options.bulk_cells);
         let bulk: Vec<_> = bulk.map(|span| self.heap.place(inode, span)).collect();
         self.schedule.bulk_bytes += bulk.iter().map(|span| span.count() * CELL as u64).sum::<u64>();
+        self.repacker.is_outdated |=
+            matches!(&entry, Entry::Accept(record) | Entry::Learn(record) if !record.change.runs.is_empty());
         let logged = Logged { serial: self.log.serial + 1, inode, entry: entry.without(&bulk), bulk };
         self.replicas
             .update(inode, |state| state.apply(inode, entry, logged.bulk.clone(), &mut self.active))?;

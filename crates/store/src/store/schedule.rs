@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sixfold_proto::generation::Superblock;
 use sixfold_proto::record::Fragment;
-use sixfold_proto::{InodeId, Instant};
+use sixfold_proto::{CELL, InodeId, Instant};
 
 use super::Store;
 use crate::checkpoint::{Checkpoint, Mark};
@@ -242,7 +242,10 @@ impl Store {
             return false;
         }
         let age = now - *schedule.changed_since.get_or_insert(now);
-        age >= self.options.age || now - schedule.quiet_since >= self.options.idle
+        // Whoever deletes a large file looks for its space soon, also on a server that is never quiet.
+        let frees_much = self.active.deleted_stripes >= self.options.log_bytes / CELL as u64;
+        age >= if frees_much { self.options.idle } else { self.options.age }
+            || now - schedule.quiet_since >= self.options.idle
     }
 
     /// Freezes the active layer, unless the last checkpoint is still running. The log then grows meanwhile.

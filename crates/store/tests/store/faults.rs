@@ -1,8 +1,10 @@
 //! One promise at a time, on a simulated disk.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use sixfold_proto::head::Life;
 use sixfold_proto::item::{Family, Key};
 use sixfold_proto::message::Space;
 use sixfold_proto::record::{Change, Fragment};
@@ -432,15 +434,38 @@ fn large_overwrites_never_fill_a_disk() {
     assert_eq!(write_while_there_is_room(2000, |index| index % 64 * 128..(index % 64 + 1) * 128), 2000);
 }
 
-/// The file takes 18 of the 26 MiB that there are for cells, and would take twice that with its stragglers.
+/// The file takes 24 of the 26 MiB that there are for cells. Four cells are a little more than a block, so
+/// overwriting them frees none, and moving only the cells beside the hole just makes the hole larger.
 #[test]
 fn small_random_overwrites_never_fill_a_disk() {
-    let mut rng = fastrand::Rng::with_seed(1);
-    let stripes = |index: u64| match rng.u64(..144 * 128) {
-        _ if index < 144 => index * 128..(index + 1) * 128,
-        stripe => stripe..stripe + 1,
-    };
-    assert_eq!(write_while_there_is_room(60_000, stripes), 60_000);
+    for length in [1, 4, 9, 32] {
+        let (mut rng, count) = (fastrand::Rng::with_seed(1), 12_000 / length);
+        let stripes = |index: u64| match rng.u64(..192 * 128 / length) * length {
+            _ if index < 192 => index * 128..(index + 1) * 128,
+            first => first..first + length,
+        };
+        assert_eq!(write_while_there_is_room(count, stripes), count, "{length} stripes at a time");
+    }
+}
+
+#[test]
+fn a_large_deletion_is_freed_within_seconds_although_the_store_is_never_quiet() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let mut store = Store::open(disk.clone(), IDENTITY, Options::default()).unwrap();
+    let mut large = Arc::unwrap_or_clone(write(1, 0..20_000));
+    if let Life::Alive(attrs) = &mut large.change.head.life {
+        attrs.stripes = 20_000;
+    }
+    sync(&mut store, FILE, Entry::Learn(large.into()));
+    rest(&mut store, &mut now);
+    sync(&mut store, FILE, delete(2));
+    for seq in 1..=4 {
+        sync(&mut store, OTHER, Entry::Learn(write(seq, 0..1)));
+        now = now + std::time::Duration::from_secs(1);
+        store.tick(now);
+    }
+    run_jobs(&mut store);
+    assert!(disk.used_bytes(is_heap) < 1 << 20);
 }
 
 #[test]

@@ -43,6 +43,10 @@ the commits that they name, and are not rewritten when the code moves on.
 | [ids-and-tickets](ids-and-tickets.md) | Request ids, the floor, the fence and lock queues without a wall clock |
 | [false-errors](false-errors.md) | An `EIO` with every server up, and decoding errors that passed for absence |
 | [store-log](store-log.md), [store-heap](store-heap.md), [store-table](store-table.md) | One server's disk |
+| [reclaiming](reclaiming.md) | `ENOSPC` on a disk full of dead cells, and why a writer now waits |
+| [long-outages](long-outages.md) | Tombstones that starved every other chore, and tidying at a cost that does not grow |
+| [volume-changes](volume-changes.md) | Commands that check first, ask, and can be run again |
+| [metrics-server](metrics-server.md) | Idle sockets that silenced the metrics, and an alert that missed the worst case |
 | [runtime](runtime.md) | Sockets and threads |
 | [mount](mount.md) | FUSE, and its traps |
 | [encryption](encryption.md), [credentials](credentials.md) | Keeping strangers out, and changing a volume while it runs |

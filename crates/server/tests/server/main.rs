@@ -4,6 +4,7 @@ mod eviction;
 mod gathering;
 mod hostile;
 mod locks;
+mod quarantine;
 mod queries;
 mod reads;
 mod repair;

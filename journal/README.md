@@ -8,6 +8,7 @@ the commits that they name, and are not rewritten when the code moves on.
 | | |
 |---|---|
 | [takeover](takeover.md) | What a new holder does with a dead one's records, and why seals became barriers |
+| [wrong-folders](wrong-folders.md) | Empty and old folders on several servers: generations, the quarantine and the salvage |
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
 | [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |
 | [handoff](handoff.md) | Why a recalled holder does not linger; records in flight; what spares cost |

@@ -1,0 +1,85 @@
+//! Random system calls on several real mounts, checked against a model. `docs/TESTING.md` says how to run it by hand.
+//!
+//! A seed draws a round of trials (`plan`). In each trial (`trial`), a few processes (`worker`) race on a few names
+//! and record every call (`call`). The history must have an explanation (`search`) in the reference file system
+//! (`model`), or else the test prints the calls that show it has none (`witness`).
+
+mod call;
+mod model;
+mod plan;
+mod search;
+#[allow(dead_code, reason = "the cluster tests use the rest")]
+#[path = "../cluster/support.rs"]
+mod support;
+mod trial;
+mod witness;
+mod worker;
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+use std::{env, fs};
+
+use crate::plan::{MOUNTS, Round};
+use crate::support::Cluster;
+use crate::trial::{Subject, Verdict};
+
+/// Set in the environment of a worker process.
+const WORKER: &str = "HISTORIES_WORKER";
+
+#[test]
+fn every_history_on_several_mounts_is_one_that_a_local_disk_could_give() {
+    match env::var_os("HISTORIES_CLUSTER") {
+        Some(dir) => run_rounds(&Subject::Cluster(dir.into()), 30),
+        None => {
+            let cluster = Cluster::up(&format!("--mounts {MOUNTS}"));
+            run_rounds(&Subject::Cluster(cluster.dir.clone()), 30);
+        }
+    }
+}
+
+/// The model demands that inode numbers are not used again, which holds for tmpfs and not for ext4.
+#[test]
+fn the_model_accepts_what_tmpfs_does() {
+    let dir = PathBuf::from(format!("/dev/shm/sixfold-histories-{}", std::process::id()));
+    fs::create_dir(&dir).unwrap();
+    run_rounds(&Subject::Local(dir.clone()), 4);
+    fs::remove_dir(dir).unwrap();
+}
+
+#[test]
+#[ignore = "not a test: the other tests start it as a process"]
+fn worker() {
+    if env::var_os(WORKER).is_some() {
+        worker::serve();
+    }
+}
+
+fn setting(name: &str) -> Option<u64> {
+    Some(env::var(name).ok()?.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
+}
+
+/// Runs one round after another, printing a witness for each trial that fails.
+fn run_rounds(subject: &Subject, seconds: u64) {
+    let (seconds, started) = (setting("HISTORIES_SECONDS").unwrap_or(seconds), Instant::now());
+    let (first, step) = match setting("HISTORIES_REPEAT") {
+        Some(seed) => (seed, 0),
+        None => (setting("HISTORIES_FROM").unwrap_or(0), 1),
+    };
+    let (mut trials, mut calls, mut failures) = (0, 0, Vec::new());
+    for seed in (0..).map(|index| first + step * index).take_while(|_| started.elapsed().as_secs() < seconds)
+    {
+        let round = Round::draw(seed, matches!(subject, Subject::Cluster(_)));
+        for (index, Verdict { history, witness }) in trial::run(subject, &round).into_iter().enumerate() {
+            (trials, calls) = (trials + 1, calls + history.len());
+            let Some(witness) = witness else { continue };
+            let file = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("history-{seed}-{index}.txt"));
+            let lines: String = history.iter().map(|record| format!("{record}\n")).collect();
+            fs::write(&file, format!("{witness}\n{lines}\n{:?}\n", round.trials[index])).unwrap();
+            let heading = format!("Seed {seed}, trial {index}, after {} s", started.elapsed().as_secs());
+            println!("{heading}: {witness}The whole history is in {}\n", file.display());
+            failures.push(format!("{heading}: {}", witness.lines().next().unwrap()));
+        }
+    }
+    println!("{trials} trials made {calls} calls, and {} failed.", failures.len());
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}

@@ -1,0 +1,320 @@
+//! The reference file system: what POSIX and Linux allow a call to answer.
+//!
+//! A call is a short sequence of atomic steps, as on a local disk. Its paths are walked first, with one step to
+//! check each directory's search permission and one to look up each name. The operation is then one step, except
+//! where a comment says that Linux splits it too. If several errors apply at once, POSIX allows any of them.
+//!
+//! The model is given the call's recorded outcome, and only says whether a step agrees with that.
+
+mod files;
+mod locks;
+mod names;
+mod walk;
+
+use std::fmt;
+
+use libc::{EIO, ESTALE};
+
+use self::locks::Lock;
+use self::walk::Walk;
+use crate::call::{Call, Contents, Kind, NAMES, Name, Outcome, Record, Time, User};
+
+/// The model's name for an inode: the index of the call that made it, plus one.
+pub(crate) type Id = u32;
+const TOP_ID: Id = 0;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Inode {
+    id: Id,
+    /// `st_ino`, once a call has been told it.
+    number: Option<u64>,
+    /// When the call that made it started.
+    born: Time,
+    kind: Kind,
+    mode: u32,
+    uid: u32,
+    gid: u32,
+    /// How many names it has, so a directory has one until it is removed.
+    links: u32,
+    contents: Contents,
+    entries: [Option<Id>; NAMES.len()],
+    target: Name,
+    /// A bit for each mount that may have lost a lock on this file, and has held one ever since.
+    fenced: u8,
+}
+
+impl Inode {
+    fn is_directory(&self) -> bool {
+        self.kind == Kind::Directory
+    }
+
+    fn permits(&self, user: User, bits: u32) -> bool {
+        let shift = match () {
+            () if user.uid == self.uid => 6,
+            () if user.groups.contains(&self.gid) => 3,
+            () => 0,
+        };
+        user.uid == 0 || (self.mode >> shift) & bits == bits
+    }
+
+    fn obeys(&self, user: User) -> bool {
+        user.uid == 0 || user.uid == self.uid
+    }
+}
+
+/// The whole state of one trial's tree.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Tree {
+    /// In order of id.
+    inodes: Vec<Inode>,
+    /// Sorted.
+    locks: Vec<Lock>,
+    /// A bit for each mount that may have lost its leases.
+    lapsed: u8,
+}
+
+impl Tree {
+    /// An empty top directory of mode 777.
+    pub(crate) fn new(number: u64, owner: User) -> Self {
+        let top = Inode { number: Some(number), ..Self::newborn(TOP_ID, 0, Kind::Directory, 0o777, owner) };
+        Self { inodes: vec![top], locks: Vec::new(), lapsed: 0 }
+    }
+
+    fn newborn(id: Id, born: Time, kind: Kind, mode: u32, owner: User) -> Inode {
+        Inode {
+            id,
+            number: None,
+            born,
+            kind,
+            mode,
+            uid: owner.uid,
+            gid: owner.groups[0],
+            links: 1,
+            contents: Contents::default(),
+            entries: [None; NAMES.len()],
+            target: 0,
+            fenced: 0,
+        }
+    }
+
+    /// Drops the inodes that have no name and are not `needed`, so that equal trees compare equal.
+    pub(crate) fn forget(&mut self, needed: impl Fn(Id, Option<u64>) -> bool) {
+        self.inodes.retain(|inode| inode.links > 0 || needed(inode.id, inode.number));
+        self.locks.retain(|lock| self.inodes.iter().any(|inode| inode.id == lock.inode));
+    }
+
+    fn get(&self, id: Id) -> Inode {
+        *self.inodes.iter().find(|inode| inode.id == id).expect("an inode in use is never forgotten")
+    }
+
+    fn edit(&mut self, id: Id) -> &mut Inode {
+        self.inodes.iter_mut().find(|inode| inode.id == id).expect("an inode in use is never forgotten")
+    }
+
+    fn numbered(&self, number: u64) -> Option<Inode> {
+        self.inodes.iter().find(|inode| inode.number == Some(number)).copied()
+    }
+
+    fn child(&self, directory: Id, name: Name) -> Option<Inode> {
+        self.get(directory).entries[usize::from(name)].map(|id| self.get(id))
+    }
+
+    fn describe(&self, f: &mut fmt::Formatter, path: &str, inode: Inode) -> fmt::Result {
+        let Inode { kind, mode, uid, gid, .. } = inode;
+        let number = inode.number.map_or("?".into(), |number| number.to_string());
+        write!(f, "  {path:<8} #{number} {kind:?} {mode:o} {uid}:{gid}")?;
+        match kind {
+            Kind::File => write!(f, ", {}", inode.contents)?,
+            Kind::Symlink => write!(f, " -> {}", NAMES[usize::from(inode.target)])?,
+            Kind::Directory => {}
+        }
+        self.locks.iter().filter(|lock| lock.inode == inode.id).try_for_each(|lock| write!(f, "; {lock}"))?;
+        writeln!(f)?;
+        let children = NAMES.iter().zip(inode.entries).filter_map(|(name, id)| Some((name, self.get(id?))));
+        children.into_iter().try_for_each(|(name, child)| self.describe(f, &format!("{path}/{name}"), child))
+    }
+}
+
+impl fmt::Display for Tree {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.describe(f, ".", self.get(TOP_ID))?;
+        let mut removed = self.inodes.iter().filter(|inode| inode.links == 0);
+        removed.try_for_each(|inode| self.describe(f, "removed", *inode))
+    }
+}
+
+/// How far a call has come.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Progress {
+    walk: Option<Walk>,
+    /// Where each of the call's paths has led.
+    reached: [Option<Id>; 2],
+    /// Which step of the operation is next. A call that looks at several things in turn has a bit for each.
+    stage: u8,
+    /// The inodes that an earlier step found under the call's last names.
+    found: [Option<Id>; 2],
+}
+
+impl Progress {
+    pub(crate) fn refers_to(&self, id: Id) -> bool {
+        self.walk.is_some_and(|walk| walk.at == id)
+            || [self.reached, self.found].as_flattened().contains(&Some(id))
+    }
+}
+
+/// A recorded call, with what only the whole history can tell about it.
+pub(crate) struct Entry<'a> {
+    pub(crate) record: &'a Record,
+    /// The id for an inode that it makes.
+    pub(crate) id: Id,
+    /// The earliest end of any call that knew the inode number that this call was told.
+    pub(crate) number_known: Time,
+    /// Whether a call that adds or removes a link ran at the same time.
+    pub(crate) races_with_links: bool,
+    /// Whether it failed with `EIO` across a long pause of its mount. Such a call is whole or absent.
+    pub(crate) is_cut_short: bool,
+}
+
+/// Why a call has no next step.
+pub(crate) enum Stop {
+    /// It has returned what was recorded.
+    Returned,
+    /// It would now return something else.
+    Disagrees,
+}
+
+type Flow<T = ()> = Result<T, Stop>;
+
+/// Takes a call's next step. After `Stop::Disagrees`, the tree and the progress must be thrown away.
+pub(crate) fn step(tree: &mut Tree, progress: &mut Progress, entry: &Entry) -> Flow {
+    Step { tree, progress, entry, record: entry.record, user: entry.record.caller.user }.take()
+}
+
+struct Step<'a> {
+    tree: &'a mut Tree,
+    progress: &'a mut Progress,
+    entry: &'a Entry<'a>,
+    record: &'a Record,
+    user: User,
+}
+
+impl Step<'_> {
+    fn take(&mut self) -> Flow {
+        use Call::*;
+        self.excuse_stale_descriptor()?;
+        if self.walk()? {
+            return Ok(());
+        }
+        match &self.record.call {
+            Open(path, access, opening, _) => self.open(path, *access, *opening),
+            Mkdir(path, mode) => self.make(path, Kind::Directory, *mode, 0).and_then(|_| self.succeed()),
+            Symlink(path, target) => {
+                self.make(path, Kind::Symlink, 0o777, *target).and_then(|_| self.succeed())
+            }
+            Link(_, to) => self.link(to),
+            Unlink(path) => self.remove(path, false),
+            Rmdir(path) => self.remove(path, true),
+            Rename(from, to, how) => self.rename([from, to], *how),
+            Readdir(_) => self.list(),
+            Stat(_) | Lstat(_) => self.stat(),
+            Access(_, access) => self.access(*access),
+            Chmod(_, mode) => self.chmod(*mode),
+            Chown(_, uid) => self.chown(*uid),
+            Chgrp(_, gid) => self.chgrp(*gid),
+            Truncate(_, size) => self.truncate(self.held()?, *size).and_then(|()| self.succeed()),
+            Pwrite(_, offset, byte) => self.write(Some(*offset), *byte),
+            Append(_) => self.write(None, crate::call::APPENDED),
+            Pread(_) => self.answer(self.record.outcome == Outcome::Contents(self.held()?.contents)),
+            Sendfile(_) => self.sendfile(),
+            Lock(_, request) => self.lock(request, libc::EAGAIN),
+            LockWait(_, request) => self.lock(request, libc::EINTR),
+            GetLock(_, request) => self.get_lock(request),
+            Close(_) | Reap => self.close(),
+            Fork | AwaitUnlocked(_) => self.succeed(),
+            LoseLocks => self.lose_locks(),
+            LoseLeases => {
+                self.tree.lapsed |= self.mount_bit();
+                self.succeed()
+            }
+        }
+    }
+
+    /// Ends the call, which `agrees` with its record or does not.
+    fn answer<T>(&self, agrees: bool) -> Flow<T> {
+        Err(if agrees || self.entry.is_cut_short { Stop::Returned } else { Stop::Disagrees })
+    }
+
+    fn succeed(&self) -> Flow {
+        self.answer(self.record.outcome == Outcome::Done)
+    }
+
+    fn failed_with(&self, errno: i32) -> bool {
+        self.record.outcome == Outcome::Failed(errno)
+    }
+
+    /// Ends the call if any of the errors applies.
+    fn refuse(&self, errors: &[(bool, i32)]) -> Flow {
+        if errors.iter().any(|(applies, _)| *applies) {
+            self.answer(errors.iter().any(|(applies, errno)| *applies && self.failed_with(*errno)))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn next_stage(&mut self) -> Flow {
+        self.progress.stage += 1;
+        Ok(())
+    }
+
+    /// For a call that looks at several things, each at a moment of its own. It ends once each has agreed.
+    fn look_in_turn(&mut self, agreements: impl ExactSizeIterator<Item = bool>) -> Flow {
+        let all = (1 << agreements.len()) - 1;
+        self.progress.stage |=
+            agreements.enumerate().map(|(bit, agrees)| u8::from(agrees) << bit).sum::<u8>();
+        if self.progress.stage == all { Err(Stop::Returned) } else { Ok(()) }
+    }
+
+    /// The inode of the call's first descriptor.
+    fn held(&self) -> Flow<Inode> {
+        self.tree.numbered(self.record.used[0].number).ok_or(Stop::Disagrees)
+    }
+
+    /// The inode to which one of the call's paths has led.
+    fn reached(&self, path: usize) -> Inode {
+        self.tree.get(self.progress.reached[path].expect("paths are walked first"))
+    }
+
+    /// Demands that an inode has this number. A number is never given to a second inode.
+    fn identify(&mut self, id: Id, number: u64) -> Flow {
+        let inode = self.tree.get(id);
+        if inode.number.is_none()
+            && self.tree.numbered(number).is_none()
+            && self.entry.number_known > inode.born
+        {
+            self.tree.edit(id).number = Some(number);
+        }
+        if self.tree.get(id).number == Some(number) { Ok(()) } else { Err(Stop::Disagrees) }
+    }
+
+    fn mount_bit(&self) -> u8 {
+        1 << self.record.caller.mount
+    }
+
+    /// An open file that has no name may be deleted while its mount has no lease.
+    fn excuse_stale_descriptor(&self) -> Flow {
+        let is_removed = |number| self.tree.numbered(number).is_some_and(|inode| inode.links == 0);
+        let is_excused = self.failed_with(ESTALE)
+            && self.tree.lapsed & self.mount_bit() != 0
+            && self.record.used.iter().any(|description| is_removed(description.number));
+        if is_excused { Err(Stop::Returned) } else { Ok(()) }
+    }
+
+    /// A mount that may have lost a lock on a file may refuse to change that file.
+    fn excuse_fenced(&self, inode: Inode) -> Flow {
+        if self.failed_with(EIO) && inode.fenced & self.mount_bit() != 0 {
+            Err(Stop::Returned)
+        } else {
+            Ok(())
+        }
+    }
+}

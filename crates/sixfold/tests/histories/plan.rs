@@ -1,0 +1,446 @@
+//! What a seed draws: a round of trials that run side by side, and a pause of one mount.
+//!
+//! This is swarm testing. Each trial enables only a few kinds of call, on a few names, modes and users, and each of
+//! its processes repeats a few phrases. A trial thus meets its few races many times, and trials differ widely.
+
+use fastrand::Rng;
+
+use crate::call::*;
+use crate::worker::{Habit, Phrase};
+
+pub(crate) const MOUNTS: u8 = 3;
+
+const ROOT: User = User { uid: 0, groups: [0, 0] };
+const USERS: [User; 4] = [
+    ROOT,
+    User { uid: 1001, groups: [1001, 2000] },
+    User { uid: 1002, groups: [1002, 2000] },
+    User { uid: 1003, groups: [1003, 1003] },
+];
+const MODES: [u32; 10] = [0o777, 0o777, 0o1777, 0o770, 0o755, 0o733, 0o700, 0o666, 0o570, 0o077];
+
+/// The user who runs the test. Only root can act as others.
+pub(crate) fn tester() -> User {
+    User { uid: rustix::process::geteuid().as_raw(), groups: [rustix::process::getegid().as_raw(); 2] }
+}
+
+/// Times count from the start of the race.
+pub(crate) struct Round {
+    pub(crate) trials: Vec<Trial>,
+    /// When the processes make their calls.
+    pub(crate) spans: Vec<(Time, Time)>,
+    pub(crate) mount_pause: Option<Pause>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pause {
+    /// A mount or a process.
+    pub(crate) victim: u8,
+    pub(crate) from: Time,
+    pub(crate) to: Time,
+}
+
+/// A few processes that race in a directory of their own.
+#[derive(Debug)]
+pub(crate) struct Trial {
+    /// The calls that make the first tree.
+    pub(crate) building: Vec<Phrase>,
+    pub(crate) processes: Vec<Process>,
+    pub(crate) pauses: Vec<Pause>,
+    pub(crate) seed: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Process {
+    pub(crate) mount: u8,
+    pub(crate) user: User,
+    pub(crate) is_niced: bool,
+    /// The descriptors that it opens before the race.
+    pub(crate) opening: Vec<Phrase>,
+    pub(crate) habit: Habit,
+}
+
+impl Round {
+    /// A long pause takes seconds, so the seeds that have one are evenly spaced, and run more trials at once.
+    pub(crate) fn draw(seed: u64, may_be_long: bool) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let ms = |count: u64| count * MILLISECOND;
+        let (victim, from) = (rng.u8(..MOUNTS), rng.u64(ms(40)..ms(120)));
+        let (count, spans, pause_end) = match seed % 24 {
+            4 if may_be_long => (32, vec![(0, ms(150)), (ms(8000), ms(8600))], Some(ms(8400))),
+            12 if may_be_long => (12, vec![(0, ms(150)), (ms(2400), ms(3000))], Some(ms(2800))),
+            place => {
+                let (count, length) = if place % 3 == 2 { (24, ms(1800)) } else { (12, ms(300)) };
+                (count, vec![(0, length)], (rng.u8(..4) == 0).then(|| from + rng.u64(..length)))
+            }
+        };
+        let trials = (0..count).map(|_| Swarm::draw(rng.fork(), &spans).trial()).collect();
+        Self { trials, spans, mount_pause: pause_end.map(|to| Pause { victim, from, to }) }
+    }
+}
+
+/// A kind of phrase.
+#[derive(Clone, Copy, PartialEq)]
+enum Verb {
+    Create,
+    Mkdir,
+    Symlink,
+    Link,
+    Unlink,
+    Rmdir,
+    Rename(Renaming),
+    Chmod,
+    Chown,
+    Chgrp,
+    Pwrite,
+    Append,
+    Truncate,
+    Lock,
+    Unlock,
+    GetLock,
+    Reopen,
+    Fork,
+    Stat,
+    Open,
+    Access,
+    Readdir,
+    Pread,
+    Sendfile,
+}
+
+const NAMING: &[Verb] = &[
+    Verb::Create,
+    Verb::Mkdir,
+    Verb::Symlink,
+    Verb::Link,
+    Verb::Unlink,
+    Verb::Rmdir,
+    Verb::Rename(Renaming::Replace),
+    Verb::Rename(Renaming::NoReplace),
+    Verb::Rename(Renaming::Exchange),
+];
+const OWNING: &[Verb] = &[Verb::Chmod, Verb::Chmod, Verb::Chown, Verb::Chgrp];
+const WRITING: &[Verb] = &[Verb::Pwrite, Verb::Append, Verb::Append, Verb::Truncate];
+const LOCKING: &[Verb] = &[Verb::Lock, Verb::Unlock, Verb::GetLock, Verb::Reopen, Verb::Fork];
+const LOOKING: &[Verb] =
+    &[Verb::Stat, Verb::Stat, Verb::Open, Verb::Access, Verb::Readdir, Verb::Pread, Verb::Sendfile];
+
+/// The few things from which one trial is drawn.
+struct Swarm {
+    rng: Rng,
+    /// The length of the last span.
+    length: Time,
+    is_long: bool,
+    /// Whether nothing changes for the first two thirds of the race.
+    starts_quietly: bool,
+    /// The enabled verbs, by family.
+    verbs: Vec<Vec<Verb>>,
+    users: Vec<User>,
+    modes: Vec<u32>,
+    lock_apis: Vec<LockApi>,
+    /// The places in the first tree, with what each holds.
+    places: Vec<(Vec<Name>, Option<Kind>)>,
+    /// The directory that the process being drawn holds open.
+    directory: Vec<Name>,
+}
+
+impl Swarm {
+    fn draw(mut rng: Rng, spans: &[(Time, Time)]) -> Self {
+        let is_long = spans.len() > 1;
+        let mut some = |chance: u8| rng.u8(..100) < chance;
+        // A long pause is dear, and file locks are what only a long pause can take away.
+        let [names, owns, writes, locks] =
+            if is_long { [25, 15, 85, 80] } else { [55, 35, 45, 30] }.map(&mut some);
+        let names = names || !(owns || writes || locks);
+        let looks = !locks || some(if is_long { 25 } else { 60 });
+        let families =
+            [(names, NAMING), (owns, OWNING), (writes, WRITING), (locks, LOCKING), (looks, LOOKING)];
+        let families = families.into_iter().filter(|(is_enabled, _)| *is_enabled);
+        let mut verbs: Vec<_> = families.map(|(_, family)| few(&mut rng, family, 3)).collect();
+        verbs.extend(locks.then(|| vec![Verb::Lock]));
+        let users = match tester() {
+            ROOT if owns || rng.u8(..4) == 0 => [vec![ROOT], few(&mut rng, &USERS[1..], 3)].concat(),
+            tester => vec![tester],
+        };
+        let modes =
+            if users.len() > 1 { [vec![0o777], few(&mut rng, &MODES, 3)].concat() } else { vec![0o777] };
+        let lock_apis = few(&mut rng, &[LockApi::Flock, LockApi::Fcntl, LockApi::Fcntl, LockApi::Ofd], 2);
+        let (from, to) = spans[spans.len() - 1];
+        let (length, places, directory) = (to - from, Vec::new(), Vec::new());
+        let starts_quietly = looks && length > 1000 * MILLISECOND && rng.u8(..4) > 0;
+        let mut swarm =
+            Self { rng, length, is_long, starts_quietly, verbs, users, modes, lock_apis, places, directory };
+        let depth = swarm.pick(if names { &[0, 0, 1, 1, 2] } else { &[0, 0, 0, 1] });
+        swarm.grow(&[], depth, if names { 2 } else { 1 });
+        swarm
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.rng.usize(..choices.len())].clone()
+    }
+
+    fn one_in(&mut self, count: u8) -> bool {
+        self.rng.u8(..count) == 0
+    }
+
+    /// Adds the places in a directory. Its first name leads to a file, through `depth` more directories.
+    fn grow(&mut self, directory: &[Name], depth: u8, width: Name) {
+        for name in 0..width + u8::from(self.one_in(5)) {
+            let first = if depth > 0 { Kind::Directory } else { Kind::File };
+            let others = [None, None, None, Some(first), Some(first), Some(Kind::File), Some(Kind::Symlink)];
+            let (path, kind) =
+                ([directory, &[name]].concat(), if name == 0 { Some(first) } else { self.pick(&others) });
+            self.places.push((path.clone(), kind));
+            if kind == Some(Kind::Directory) {
+                self.grow(&path, depth - 1, width);
+            } else if kind.is_none() && depth > 0 {
+                // A directory may be moved here.
+                self.places.push(([&path[..], &[0]].concat(), None));
+            }
+        }
+    }
+
+    fn trial(mut self) -> Trial {
+        let building = self.places.clone().into_iter().filter_map(|(names, kind)| Some((names, kind?)));
+        let building = building.map(|(names, kind)| self.build(Path { from: TOP, names }, kind)).collect();
+        let has_niced = !self.is_long && self.one_in(4);
+        let mut processes: Vec<Process> = Vec::new();
+        let (mounts, count) = (self.pick(&[2, MOUNTS]), self.rng.usize(5..=9));
+        let first_mount = self.rng.u8(..MOUNTS);
+        while processes.len() < count {
+            // Each family of verbs gets a process in turn. Its copies, on one mount or many, make the densest races.
+            self.verbs.rotate_left(1);
+            let (process, stride, first) = (self.process(), self.rng.u8(..2), self.rng.u8(..mounts));
+            for copy in 0..self.pick(&[1, 1, 2, 3]) {
+                let mount = (first_mount + (first + copy * stride) % mounts) % MOUNTS;
+                processes.push(Process { mount, is_niced: has_niced && self.one_in(3), ..process.clone() });
+            }
+        }
+        processes.truncate(count);
+        let pauses = (0..self.pick(&[0, 0, 1, 3])).map(|_| {
+            let (victim, from) = (self.rng.u8(..processes.len() as u8), self.rng.u64(..self.length));
+            Pause { victim, from, to: from + self.rng.u64(..self.length / 2) }
+        });
+        Trial { building, pauses: pauses.collect(), processes, seed: self.rng.u64(..) }
+    }
+
+    fn build(&mut self, path: Path, kind: Kind) -> Phrase {
+        let (owner, slot) = (self.user(), FILES.start);
+        let mode = if self.rng.bool() { 0o777 } else { self.mode() };
+        let mut phrase = match kind {
+            Kind::File => vec![Call::Open(path.clone(), Access::Write, Opening::Exclusive(mode), slot)],
+            Kind::Directory => vec![Call::Mkdir(path.clone(), mode)],
+            Kind::Symlink => return vec![Call::Symlink(path, 0)],
+        };
+        phrase.extend([Call::Chown(path.clone(), owner.uid), Call::Chgrp(path, owner.groups[1])]);
+        phrase.extend([Call::Append(slot), Call::Close(slot)]);
+        phrase
+    }
+
+    fn process(&mut self) -> Process {
+        self.directory = self.place_of(Some(Kind::Directory)).unwrap_or_default();
+        let mut opening = Vec::new();
+        if !self.directory.is_empty() {
+            let path = Path { from: TOP, names: self.directory.clone() };
+            opening.push(vec![Call::Open(path, Access::Read, Opening::Existing, DIR)]);
+        }
+        for slot in FILES {
+            let access = if slot == FILES.start { Access::ReadWrite } else { self.access() };
+            opening.push(vec![Call::Open(self.path(Kind::File), access, Opening::Existing, slot)]);
+        }
+        if self.verbs.iter().any(|family| family.contains(&Verb::Lock)) && self.rng.bool() {
+            opening.push(self.calls(Verb::Lock).0);
+        }
+        let is_mixed = self.one_in(3);
+        let phrases = (0..self.pick(&[1, 2, 2, 3, 5])).map(|_| self.phrase(is_mixed)).collect();
+        let shares: &[u64] = if self.is_long { &[200, 50, 10] } else { &[Time::MAX, 1000, 200, 50, 10] };
+        let only_looks = !is_mixed && LOOKING.contains(&self.verbs[0][0]);
+        let delay = if self.starts_quietly && !only_looks { self.length * 2 / 3 } else { 0 };
+        let rest = if self.starts_quietly && only_looks {
+            self.length / 200
+        } else {
+            self.length / self.pick(shares)
+        };
+        let habit = Habit { phrases, rest, delay };
+        Process { mount: 0, user: self.user(), is_niced: false, opening, habit }
+    }
+
+    /// One or two verbs. A verb that changes something is often followed by its reverse, so that it can succeed again.
+    fn phrase(&mut self, is_mixed: bool) -> Phrase {
+        let (mut phrase, mut reverses) = (Vec::new(), Vec::new());
+        for _ in 0..self.pick(&[1, 1, 2]) {
+            let family = if is_mixed { self.pick(&self.verbs.clone()) } else { self.verbs[0].clone() };
+            let verb = self.pick(&family);
+            let (calls, reverse) = self.calls(verb);
+            phrase.extend(calls);
+            reverses.extend(reverse.filter(|_| !self.one_in(3)));
+        }
+        phrase.extend(reverses.into_iter().rev());
+        phrase
+    }
+
+    fn calls(&mut self, verb: Verb) -> (Vec<Call>, Option<Call>) {
+        let (path, other, slot) = (self.any_path(), self.any_path(), self.slot());
+        let (call, reverse) = match verb {
+            Verb::Create => {
+                let openings = [Opening::Create(self.mode()), Opening::Exclusive(self.mode())];
+                (
+                    Call::Open(path.clone(), self.access(), self.pick(&openings), slot),
+                    Some(Call::Unlink(path)),
+                )
+            }
+            Verb::Mkdir => (Call::Mkdir(path.clone(), self.mode()), Some(Call::Rmdir(path))),
+            Verb::Symlink => (Call::Symlink(path.clone(), self.rng.u8(..2)), Some(Call::Unlink(path))),
+            Verb::Link => {
+                let source = self.path(Kind::File);
+                let (source, path) = if self.one_in(3) { (path, source) } else { (source, path) };
+                let reverse = Call::Unlink(self.pick(&[path.clone(), path.clone(), source.clone()]));
+                (Call::Link(source, path), Some(reverse))
+            }
+            Verb::Unlink => {
+                let remakes = [Call::Link(other, path.clone()), self.create(&path, slot)];
+                (Call::Unlink(path), Some(self.pick(&remakes)))
+            }
+            Verb::Rmdir => (Call::Rmdir(path.clone()), Some(Call::Mkdir(path, self.mode()))),
+            Verb::Rename(how) => {
+                let other = self.beside(&path).filter(|_| !self.one_in(3)).unwrap_or(other);
+                let reverse = match how {
+                    Renaming::Replace if self.one_in(3) => self.create(&path, slot),
+                    _ => Call::Rename(other.clone(), path.clone(), how),
+                };
+                (Call::Rename(path, other, how), Some(reverse))
+            }
+            Verb::Chmod => {
+                let subject = self.subject();
+                (Call::Chmod(subject.clone(), self.mode()), Some(Call::Chmod(subject, self.mode())))
+            }
+            Verb::Chown => {
+                let subject = self.subject();
+                (Call::Chown(subject.clone(), self.user().uid), Some(Call::Chown(subject, self.user().uid)))
+            }
+            Verb::Chgrp => (Call::Chgrp(self.subject(), self.user().groups[self.rng.usize(..2)]), None),
+            Verb::Pwrite => (Call::Pwrite(slot, self.pick(&[0, 0, 2]), self.rng.u8(..)), None),
+            Verb::Append => (Call::Append(slot), None),
+            Verb::Truncate if self.one_in(3) => {
+                (Call::Open(path, Access::Write, Opening::Truncate, slot), None)
+            }
+            Verb::Truncate => (Call::Truncate(slot, self.rng.u8(..=HEAD as u8)), None),
+            Verb::Lock => {
+                let request = self.lock_request();
+                let slot = if request.api == LockApi::Flock && self.one_in(3) { DIR } else { slot };
+                let bytes = if self.one_in(3) { self.bytes() } else { request.bytes.clone() };
+                let unlock = Call::Lock(slot, LockRequest { mode: LockMode::Unlock, bytes, ..request });
+                (
+                    if self.one_in(5) { Call::LockWait(slot, request) } else { Call::Lock(slot, request) },
+                    Some(unlock),
+                )
+            }
+            Verb::Unlock => {
+                (Call::Lock(slot, LockRequest { mode: LockMode::Unlock, ..self.lock_request() }), None)
+            }
+            Verb::GetLock => {
+                let api = self.pick(&[LockApi::Fcntl, LockApi::Ofd]);
+                (Call::GetLock(slot, LockRequest { api, ..self.lock_request() }), None)
+            }
+            Verb::Reopen if self.one_in(4) => {
+                (Call::Open(self.path(Kind::Directory), Access::Read, Opening::Existing, DIR), None)
+            }
+            Verb::Reopen => (Call::Open(self.path(Kind::File), self.access(), Opening::Existing, slot), None),
+            Verb::Fork => (Call::Fork, Some(Call::Reap)),
+            Verb::Stat if self.one_in(4) => (Call::Lstat(path), None),
+            Verb::Stat => (Call::Stat(self.subject()), None),
+            Verb::Open => (Call::Open(path, self.access(), Opening::Existing, slot), None),
+            Verb::Access => (Call::Access(path, self.access()), None),
+            Verb::Readdir => (Call::Readdir(self.pick(&[TOP, DIR])), None),
+            Verb::Pread if self.rng.bool() => (Call::Pread(slot), None),
+            Verb::Pread | Verb::Sendfile => {
+                let slot = FILES.end - 1;
+                let read = if verb == Verb::Pread { Call::Pread(slot) } else { Call::Sendfile(slot) };
+                return (
+                    vec![Call::Open(self.path(Kind::File), Access::Read, Opening::Existing, slot), read],
+                    None,
+                );
+            }
+        };
+        (vec![call], reverse)
+    }
+
+    fn create(&mut self, path: &Path, slot: Slot) -> Call {
+        Call::Open(path.clone(), Access::ReadWrite, Opening::Create(self.mode()), slot)
+    }
+
+    fn place_of(&mut self, kind: Option<Kind>) -> Option<Vec<Name>> {
+        let fitting: Vec<_> = self.places.iter().filter(|place| kind.is_none() || place.1 == kind).collect();
+        self.rng.choice(fitting).map(|(names, _)| names.clone())
+    }
+
+    /// A path to where the first tree has an inode of this kind, if it has any.
+    fn path(&mut self, kind: Kind) -> Path {
+        match self.place_of(Some(kind)) {
+            Some(names) => self.route(names),
+            None => self.any_path(),
+        }
+    }
+
+    fn any_path(&mut self) -> Path {
+        let names = self.place_of(None).unwrap();
+        self.route(names)
+    }
+
+    /// A place is reached from the top, or from the directory that the process holds open.
+    fn route(&mut self, names: Vec<Name>) -> Path {
+        match names.strip_prefix(&self.directory[..]) {
+            Some(rest) if !rest.is_empty() && !self.directory.is_empty() && self.rng.bool() => {
+                Path { from: DIR, names: rest.to_vec() }
+            }
+            _ => Path { from: TOP, names },
+        }
+    }
+
+    /// Another name in the same directory.
+    fn beside(&mut self, path: &Path) -> Option<Path> {
+        let (last, directory) = path.names.split_last()?;
+        Some(Path { from: path.from, names: [directory, &[u8::from(*last == 0)]].concat() })
+    }
+
+    /// A path or a descriptor.
+    fn subject(&mut self) -> Path {
+        match self.rng.u8(..6) {
+            0 if !self.directory.is_empty() => Path::of(DIR),
+            0 | 1 => Path::of(self.slot()),
+            _ => self.any_path(),
+        }
+    }
+
+    fn slot(&mut self) -> Slot {
+        self.pick(&[FILES.start, FILES.start, FILES.end - 1])
+    }
+
+    fn access(&mut self) -> Access {
+        self.pick(&[Access::Read, Access::Write, Access::ReadWrite])
+    }
+
+    fn user(&mut self) -> User {
+        self.users[self.rng.usize(..self.users.len())]
+    }
+
+    fn mode(&mut self) -> u32 {
+        self.modes[self.rng.usize(..self.modes.len())]
+    }
+
+    fn bytes(&mut self) -> std::ops::Range<u8> {
+        let start = self.rng.u8(..HEAD as u8);
+        start..self.rng.u8(start + 1..=HEAD as u8)
+    }
+
+    fn lock_request(&mut self) -> LockRequest {
+        let (api, bytes) = (self.pick(&self.lock_apis.clone()), self.bytes());
+        let mode = self.pick(&[LockMode::Shared, LockMode::Exclusive, LockMode::Exclusive]);
+        LockRequest { api, mode, bytes }
+    }
+}
+
+/// Between one and `most` draws from `all`.
+fn few<T: Copy>(rng: &mut Rng, all: &[T], most: usize) -> Vec<T> {
+    (0..rng.usize(1..=most)).map(|_| all[rng.usize(..all.len())]).collect()
+}

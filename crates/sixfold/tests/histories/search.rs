@@ -1,0 +1,189 @@
+//! Searches for an order of the calls' steps that explains every outcome, with each step inside its call's time.
+//!
+//! This is Wing and Gong's search with Lowe's two improvements: it remembers the states that it has tried, and it
+//! puts off every change until some call is about to return. Steps that change nothing cause no branching. Each
+//! running call instead carries the set of all the points that it could have reached by such steps.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use crate::call::{Call, Outcome, Record, Time};
+use crate::model::{self, Entry, Progress, Stop, Tree};
+
+/// Giving up counts as a failure, so that no history passes unchecked.
+const STATES_MAX: usize = 3_000_000;
+
+/// A history that the search could not explain.
+pub(crate) struct Unexplained {
+    /// The index of the call whose return no order got past.
+    pub(crate) call: usize,
+    /// The tree in the first order that got that far.
+    pub(crate) tree: Tree,
+    pub(crate) gave_up: bool,
+    pub(crate) states: usize,
+}
+
+/// Checks the returns up to `until`, starting from `empty`.
+pub(crate) fn check(empty: &Tree, history: &[&Record], until: Time) -> Result<(), Unexplained> {
+    let search = Search::new(history, until);
+    let mut stack = vec![State { event: 0, tree: empty.clone(), running: Vec::new() }];
+    let (mut tried, mut furthest) = (HashSet::new(), (0, empty.clone()));
+    while let Some(mut state) = stack.pop().filter(|_| tried.len() < STATES_MAX) {
+        let Some(returning) = search.run_to_choice(&mut state) else { return Ok(()) };
+        if state.event > furthest.0 {
+            furthest = (state.event, state.tree.clone());
+        }
+        let mut hasher = DefaultHasher::new();
+        state.hash(&mut hasher);
+        if tried.insert(hasher.finish()) {
+            stack.extend(search.choices(&state, returning).into_iter().rev());
+        }
+    }
+    let (call, states) = (search.events[furthest.0].call, tried.len());
+    Err(Unexplained { call, tree: furthest.1, gave_up: states >= STATES_MAX, states })
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Event {
+    time: Time,
+    is_return: bool,
+    call: usize,
+}
+
+#[derive(Clone, Hash)]
+struct State {
+    /// The index of the next event.
+    event: usize,
+    tree: Tree,
+    running: Vec<Running>,
+}
+
+/// A call that has started and not returned.
+#[derive(Clone, Hash)]
+struct Running {
+    call: usize,
+    /// Every point that it could have reached, sorted.
+    points: Vec<Progress>,
+    may_return: bool,
+}
+
+struct Search<'a> {
+    entries: Vec<Entry<'a>>,
+    events: Vec<Event>,
+    /// For each inode number, the first and the last return of a call that knew it.
+    known: HashMap<u64, (Time, Time)>,
+}
+
+impl<'a> Search<'a> {
+    fn new(history: &[&'a Record], until: Time) -> Self {
+        let mut known = HashMap::new();
+        for (number, end) in history.iter().flat_map(|record| record.numbers().map(|it| (it, record.end))) {
+            let (first, last) = known.entry(number).or_insert((end, end));
+            (*first, *last) = (end.min(*first), end.max(*last));
+        }
+        let those = |chosen: fn(&Record) -> bool| history.iter().filter(|it| chosen(it)).collect::<Vec<_>>();
+        let linking = those(|it| {
+            matches!(it.call, Call::Link(..) | Call::Unlink(_) | Call::Rename(..)) && !it.is_look()
+        });
+        let silences = those(|it| it.call == Call::LoseLocks);
+        let entries = history.iter().zip(1..).map(|(&record, id)| {
+            let overlaps = |other: &Record| other.start <= record.end && record.start <= other.end;
+            Entry {
+                record,
+                id,
+                number_known: record.numbers().last().map_or(0, |number| known[&number].0),
+                races_with_links: matches!(record.outcome, Outcome::Attributes(_))
+                    && linking.iter().any(|other| overlaps(other)),
+                is_cut_short: record.outcome == Outcome::Failed(libc::EIO)
+                    && silences.iter().any(|it| it.caller.mount == record.caller.mount && overlaps(it)),
+            }
+        });
+        let events = history.iter().enumerate().flat_map(|(call, record)| {
+            [(record.start, false), (record.end, true)].map(|(time, is_return)| Event {
+                time,
+                is_return,
+                call,
+            })
+        });
+        let mut events: Vec<_> = events.filter(|event| event.time <= until).collect();
+        events.sort();
+        Self { entries: entries.collect(), events, known }
+    }
+
+    /// Passes the events that leave nothing to choose. Gives the place in `running` of the call that returns next.
+    fn run_to_choice(&self, state: &mut State) -> Option<usize> {
+        loop {
+            let Event { time, is_return, call } = *self.events.get(state.event)?;
+            if is_return {
+                let place = state.running.iter().position(|running| running.call == call).unwrap();
+                if !state.running[place].points.is_empty() {
+                    let State { tree, running, .. } = state;
+                    tree.forget(|id, number| {
+                        number.is_some_and(|number| self.known[&number].1 >= time)
+                            || running.iter().flat_map(|it| &it.points).any(|point| point.refers_to(id))
+                    });
+                    return Some(place);
+                }
+                state.running.remove(place);
+            } else {
+                let may_return = self.entries[call].is_cut_short;
+                let mut running = Running { call, points: vec![Progress::default()], may_return };
+                self.spread(&state.tree, &mut running);
+                state.running.push(running);
+            }
+            state.event += 1;
+        }
+    }
+
+    /// Adds all the points that a call can reach without changing the tree.
+    fn spread(&self, tree: &Tree, running: &mut Running) {
+        let entry = &self.entries[running.call];
+        let (mut untried, mut scratch) = (running.points.clone(), tree.clone());
+        while let Some(mut point) = untried.pop() {
+            let flow = model::step(&mut scratch, &mut point, entry);
+            if scratch != *tree {
+                scratch.clone_from(tree);
+                continue;
+            }
+            match (flow, running.points.binary_search(&point)) {
+                (Ok(()), Err(place)) => {
+                    running.points.insert(place, point);
+                    untried.push(point);
+                }
+                (Err(Stop::Returned), _) => running.may_return = true,
+                _ => {}
+            }
+        }
+        let only_opens = matches!(entry.record.call, Call::Open(_, _, crate::call::Opening::Existing, _));
+        if running.may_return && (entry.record.is_look() || only_opens) {
+            running.points.clear();
+        }
+    }
+
+    /// The states that can follow, the likeliest first: the call returns, or some running call changes the tree.
+    fn choices(&self, state: &State, returning: usize) -> Vec<State> {
+        let mut choices = Vec::new();
+        if state.running[returning].may_return {
+            choices.push(state.clone());
+            choices[0].running[returning].points.clear();
+        }
+        let mut places: Vec<_> = (0..state.running.len()).collect();
+        places.sort_by_key(|&place| self.entries[state.running[place].call].record.end);
+        for place in places {
+            let call = state.running[place].call;
+            for mut point in state.running[place].points.iter().copied() {
+                let mut tree = state.tree.clone();
+                let points = match model::step(&mut tree, &mut point, &self.entries[call]) {
+                    Ok(()) if tree != state.tree => vec![point],
+                    Err(Stop::Returned) if tree != state.tree => Vec::new(),
+                    _ => continue,
+                };
+                let mut running = state.running.clone();
+                running[place] = Running { call, may_return: points.is_empty(), points };
+                running.iter_mut().filter(|it| !it.points.is_empty()).for_each(|it| self.spread(&tree, it));
+                choices.push(State { event: state.event, tree, running });
+            }
+        }
+        choices
+    }
+}

@@ -1,0 +1,248 @@
+//! Runs a round: starts its processes, pauses some of them and a mount, and has each trial's history judged.
+
+use std::fs::{self, Permissions};
+use std::io::BufReader;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
+use std::time::Duration;
+use std::{env, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::call::*;
+use crate::model::Tree;
+use crate::plan::{MOUNTS, Pause, Round, Trial, tester};
+use crate::witness;
+use crate::worker::{Channel, Identity, Phrase, Race, Script, now, pin_to, sleep_until};
+
+/// After this much silence a mount may have lost its leases, and after this much its file locks. The second is
+/// the documented 6 s, less the time for which the mount may already have been quiet when it was paused.
+const SILENCES: [(Time, Call); 2] =
+    [(2000 * MILLISECOND, Call::LoseLeases), (5000 * MILLISECOND, Call::LoseLocks)];
+/// How many threads keep the core of the niced processes busy.
+const BUSY_THREADS: usize = 2;
+/// This only turns a hang into a failure.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub(crate) fn hard_links_are_protected() -> bool {
+    static SETTING: LazyLock<bool> =
+        LazyLock::new(|| fs::read_to_string("/proc/sys/fs/protected_hardlinks").unwrap().trim() == "1");
+    *SETTING
+}
+
+/// The file system under test.
+pub(crate) enum Subject {
+    /// The folder of a dev cluster that has at least `MOUNTS` mounts.
+    Cluster(PathBuf),
+    /// A local directory, which plays every mount.
+    Local(PathBuf),
+}
+
+impl Subject {
+    fn root(&self, mount: u8) -> PathBuf {
+        match self {
+            Self::Cluster(dir) => dir.join(format!("mnt/{mount}")),
+            Self::Local(dir) => dir.clone(),
+        }
+    }
+
+    fn mount_process(&self, mount: u8) -> Option<Pid> {
+        let Self::Cluster(dir) = self else { return None };
+        Pid::from_raw(
+            fs::read_to_string(dir.join(format!("client/{mount}/pid"))).unwrap().trim().parse().unwrap(),
+        )
+    }
+}
+
+/// What one trial came to.
+pub(crate) struct Verdict {
+    pub(crate) history: Vec<Record>,
+    pub(crate) witness: Option<String>,
+}
+
+pub(crate) fn run(subject: &Subject, round: &Round) -> Vec<Verdict> {
+    let mut stages = side_by_side(round.trials.iter(), |trial| Stage::prepare(subject, trial));
+    let (start, core) = (now() + 20 * MILLISECOND, some_core());
+    let spans: Vec<_> = round.spans.iter().map(|(from, to)| (start + from, start + to)).collect();
+    let has_niced = round.trials.iter().flat_map(|trial| &trial.processes).any(|process| process.is_niced);
+    let silences = thread::scope(|scope| {
+        for _ in 0..if has_niced { BUSY_THREADS } else { 0 } {
+            scope.spawn(|| {
+                pin_to(core);
+                while now() < spans[spans.len() - 1].1 {}
+            });
+        }
+        let silences = scope.spawn(|| round.mount_pause.map(|pause| pause_mount(subject, pause, start)));
+        side_by_side(stages.iter_mut(), |stage| stage.race(start, &spans, core));
+        silences.join().unwrap().unwrap_or_default()
+    });
+    side_by_side(stages.into_iter(), |stage| stage.finish(&silences))
+}
+
+fn side_by_side<T: Send, U: Send>(items: impl Iterator<Item = T>, work: impl Fn(T) -> U + Sync) -> Vec<U> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+fn some_core() -> usize {
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    let cores: Vec<_> = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    fastrand::choice(cores).unwrap()
+}
+
+/// Gives the times between which the process may have been stopped.
+fn pause_process(process: Pid, pause: Pause, start: Time) -> (Time, Time) {
+    sleep_until(start + pause.from);
+    let stopped = now();
+    kill_process(process, Signal::STOP).unwrap();
+    sleep_until(start + pause.to);
+    kill_process(process, Signal::CONT).unwrap();
+    (stopped, now())
+}
+
+/// Gives a record for each thing that the mount may have lost.
+fn pause_mount(subject: &Subject, pause: Pause, start: Time) -> Vec<Record> {
+    let Some(process) = subject.mount_process(pause.victim) else { return Vec::new() };
+    let (stopped, end) = pause_process(process, pause, start);
+    let caller = Caller { process: 0, mount: pause.victim, user: tester() };
+    let record = |(silence, call)| {
+        let (used, released) = (Vec::new(), Vec::new());
+        Record { caller, call, used, released, outcome: Outcome::Done, start: stopped + silence, end }
+    };
+    SILENCES.into_iter().map(record).filter(|record| record.start < record.end).collect()
+}
+
+/// The test's end of a worker process.
+struct Worker {
+    process: Child,
+    channel: Channel,
+}
+
+impl Worker {
+    fn start(identity: &Identity) -> Self {
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        ours.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["--exact", "worker", "--ignored", "--nocapture"]).env(crate::WORKER, "");
+        let process = command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).spawn().unwrap();
+        let mut channel = Channel(BufReader::new(ours));
+        channel.send(identity);
+        Self { process, channel }
+    }
+
+    fn records(&mut self) -> Vec<Record> {
+        self.channel.receive().expect("a worker has died, or one of its calls hangs")
+    }
+
+    fn run(&mut self, phrases: Vec<Phrase>) -> Vec<Record> {
+        self.channel.send(&Script::Once(phrases));
+        self.records()
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        // A process that is stuck in a call ends only when its mount does.
+        if !thread::panicking() {
+            _ = self.process.wait();
+        }
+    }
+}
+
+/// A trial that is under way.
+struct Stage<'a> {
+    trial: &'a Trial,
+    top: PathBuf,
+    empty: Tree,
+    /// One for each of the trial's processes.
+    racers: Vec<Worker>,
+    /// One on each mount, run by the tester. They build the tree, and read all of it at the end.
+    auditors: Vec<Worker>,
+    history: Vec<Record>,
+}
+
+impl<'a> Stage<'a> {
+    fn prepare(subject: &Subject, trial: &'a Trial) -> Self {
+        let name = format!("trial-{:016x}", fastrand::u64(..));
+        let top = subject.root(0).join(&name);
+        fs::create_dir(&top).unwrap();
+        fs::set_permissions(&top, Permissions::from_mode(0o777)).unwrap();
+        let empty = Tree::new(top.metadata().unwrap().ino(), tester());
+        let callers = trial.processes.iter().map(|process| (process.mount, process.user));
+        let callers = callers.chain((0..MOUNTS).map(|mount| (mount, tester())));
+        let start = |((mount, user), process)| {
+            let is_local = matches!(subject, Subject::Local(_));
+            let caller = Caller { process, mount: if is_local { 0 } else { mount }, user };
+            let top = subject.root(mount).join(&name);
+            Worker::start(&Identity { caller, turnstile: is_local.then(|| top.clone()), top })
+        };
+        let mut racers: Vec<_> = callers.zip(1..).map(start).collect();
+        let mut auditors = racers.split_off(trial.processes.len());
+        let mut history = auditors[trial.seed as usize % usize::from(MOUNTS)].run(trial.building.clone());
+        for (racer, process) in racers.iter_mut().zip(&trial.processes) {
+            history.extend(racer.run(process.opening.clone()));
+        }
+        Self { trial, top, empty, racers, auditors, history }
+    }
+
+    fn race(&mut self, start: Time, spans: &[(Time, Time)], core: usize) {
+        for ((racer, process), seed) in self.racers.iter_mut().zip(&self.trial.processes).zip(0..) {
+            let (habit, niced_on) = (process.habit.clone(), process.is_niced.then_some(core));
+            let race = Race { habit, spans: spans.to_vec(), seed: self.trial.seed ^ seed, niced_on };
+            racer.channel.send(&Script::Race(race));
+        }
+        side_by_side(self.trial.pauses.iter(), |pause| {
+            pause_process(Pid::from_child(&self.racers[usize::from(pause.victim)].process), *pause, start)
+        });
+        self.history.extend(self.racers.iter_mut().flat_map(Worker::records));
+    }
+
+    fn finish(mut self, silences: &[Record]) -> Verdict {
+        let closing: Vec<_> =
+            (DIR..SLOTS.len()).map(Call::Close).chain([Call::Reap]).map(|it| vec![it]).collect();
+        self.history.extend(self.racers.iter_mut().flat_map(|racer| racer.run(closing.clone())));
+        self.history.extend(self.auditors.iter_mut().flat_map(|auditor| audit(auditor, &[])));
+        self.history.extend_from_slice(silences);
+        self.history.sort_by_key(|record| record.start);
+        let origin = self.history[0].start;
+        for record in &mut self.history {
+            (record.start, record.end) = (record.start - origin, record.end - origin);
+        }
+        drop((self.racers, self.auditors));
+        let removal =
+            fs::remove_dir_all(&self.top).map_err(|error| format!("the tree cannot be removed: {error}"));
+        Verdict {
+            witness: witness::judge(&self.empty, &self.history).and(removal).err(),
+            history: self.history,
+        }
+    }
+}
+
+/// Reads everything in a directory and below it, and checks that no lock is left.
+fn audit(auditor: &mut Worker, directory: &[Name]) -> Vec<Record> {
+    let (mut records, slot) = (Vec::new(), FILES.start);
+    for name in 0..NAMES.len() as Name {
+        let path = Path { from: TOP, names: [directory, &[name]].concat() };
+        let open = Call::Open(path.clone(), Access::Read, Opening::Existing, slot);
+        records.extend(auditor.run(vec![vec![Call::Lstat(path.clone())]]));
+        match records[records.len() - 1].outcome {
+            Outcome::Attributes(Attributes { kind: Kind::File, .. }) => records.extend(auditor.run(vec![
+                vec![open, Call::Pread(slot), Call::AwaitUnlocked(slot)],
+                vec![Call::Close(slot)],
+            ])),
+            Outcome::Attributes(Attributes { kind: Kind::Directory, .. }) => {
+                records.extend(auditor.run(vec![vec![open, Call::Readdir(slot), Call::Close(slot)]]));
+                records.extend(audit(auditor, &path.names));
+            }
+            _ => {}
+        }
+    }
+    records
+}

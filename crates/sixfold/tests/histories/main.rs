@@ -5,6 +5,7 @@
 //! (`model`), or else the test prints the calls that show it has none (`witness`).
 
 mod call;
+mod examples;
 mod model;
 mod plan;
 mod search;

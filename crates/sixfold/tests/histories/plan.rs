@@ -17,7 +17,7 @@ const USERS: [User; 4] = [
     User { uid: 1002, groups: [1002, 2000] },
     User { uid: 1003, groups: [1003, 1003] },
 ];
-const MODES: [u32; 10] = [0o777, 0o777, 0o1777, 0o770, 0o755, 0o733, 0o700, 0o666, 0o570, 0o077];
+const MODES: [u32; 9] = [0o1777, 0o600, 0o770, 0o755, 0o733, 0o700, 0o666, 0o570, 0o077];
 
 /// The user who runs the test. Only root can act as others.
 pub(crate) fn tester() -> User {
@@ -45,6 +45,8 @@ pub(crate) struct Pause {
 pub(crate) struct Trial {
     /// The calls that make the first tree.
     pub(crate) building: Vec<Phrase>,
+    /// A change to make once the descriptors are open, so that they are not where their paths were.
+    pub(crate) upset: Option<Phrase>,
     pub(crate) processes: Vec<Process>,
     pub(crate) pauses: Vec<Pause>,
     pub(crate) seed: u64,
@@ -67,14 +69,14 @@ impl Round {
         let ms = |count: u64| count * MILLISECOND;
         let (victim, from) = (rng.u8(..MOUNTS), rng.u64(ms(40)..ms(120)));
         let (count, spans, pause_end) = match seed % 24 {
-            4 if may_be_long => (32, vec![(0, ms(150)), (ms(8000), ms(8600))], Some(ms(8400))),
+            4 if may_be_long => (48, vec![(0, ms(150)), (ms(8000), ms(8600))], Some(ms(8400))),
             12 if may_be_long => (12, vec![(0, ms(150)), (ms(2400), ms(3000))], Some(ms(2800))),
             place => {
                 let (count, length) = if place % 3 == 2 { (24, ms(1800)) } else { (12, ms(300)) };
                 (count, vec![(0, length)], (rng.u8(..4) == 0).then(|| from + rng.u64(..length)))
             }
         };
-        let trials = (0..count).map(|_| Swarm::draw(rng.fork(), &spans).trial()).collect();
+        let trials = (0..count).map(|_| Swarm::draw(rng.fork(), &spans, victim).trial()).collect();
         Self { trials, spans, mount_pause: pause_end.map(|to| Pause { victim, from, to }) }
     }
 }
@@ -121,57 +123,72 @@ const NAMING: &[Verb] = &[
 ];
 const OWNING: &[Verb] = &[Verb::Chmod, Verb::Chmod, Verb::Chown, Verb::Chgrp];
 const WRITING: &[Verb] = &[Verb::Pwrite, Verb::Append, Verb::Append, Verb::Truncate];
-const LOCKING: &[Verb] = &[Verb::Lock, Verb::Unlock, Verb::GetLock, Verb::Reopen, Verb::Fork];
+const LOCKING: &[Verb] = &[Verb::Lock, Verb::Unlock, Verb::Unlock, Verb::GetLock, Verb::Reopen, Verb::Fork];
 const LOOKING: &[Verb] =
     &[Verb::Stat, Verb::Stat, Verb::Open, Verb::Access, Verb::Readdir, Verb::Pread, Verb::Sendfile];
 
 /// The few things from which one trial is drawn.
 struct Swarm {
     rng: Rng,
-    /// The length of the last span.
+    /// The length of the race's last span.
     length: Time,
-    is_long: bool,
-    /// Whether nothing changes for the first two thirds of the race.
+    has_long_pause: bool,
+    /// The mount that has most of the processes, and that the round may pause.
+    busiest: u8,
+    /// Whether the tree stays as it is for the first two thirds of the race, so that caches settle.
     starts_quietly: bool,
     /// The enabled verbs, by family.
     verbs: Vec<Vec<Verb>>,
     users: Vec<User>,
     modes: Vec<u32>,
     lock_apis: Vec<LockApi>,
-    /// The places in the first tree, with what each holds.
-    places: Vec<(Vec<Name>, Option<Kind>)>,
+    /// The first tree. Its first name leads to a file through `depth` directories, each with that first name.
+    places: Vec<(Vec<Name>, Kind)>,
+    depth: usize,
+    /// How many names are in use. A second is needed only if names change.
+    width: Name,
+    /// How many names long the path is on which most changes fall.
+    focus: usize,
     /// The directory that the process being drawn holds open.
     directory: Vec<Name>,
 }
 
 impl Swarm {
-    fn draw(mut rng: Rng, spans: &[(Time, Time)]) -> Self {
-        let is_long = spans.len() > 1;
-        let mut some = |chance: u8| rng.u8(..100) < chance;
+    fn draw(mut rng: Rng, spans: &[(Time, Time)], busiest: u8) -> Self {
+        let (has_long_pause, (from, to)) = (spans.len() > 1, spans[spans.len() - 1]);
         // A long pause is dear, and file locks are what only a long pause can take away.
-        let [names, owns, writes, locks] =
-            if is_long { [25, 15, 85, 80] } else { [55, 35, 45, 30] }.map(&mut some);
+        let percents = if has_long_pause { [25, 15, 85, 85, 25] } else { [60, 35, 30, 25, 85] };
+        let [names, owns, writes, locks, looks] = percents.map(|percent| rng.u8(..100) < percent);
         let names = names || !(owns || writes || locks);
-        let looks = !locks || some(if is_long { 25 } else { 60 });
         let families =
             [(names, NAMING), (owns, OWNING), (writes, WRITING), (locks, LOCKING), (looks, LOOKING)];
         let families = families.into_iter().filter(|(is_enabled, _)| *is_enabled);
         let mut verbs: Vec<_> = families.map(|(_, family)| few(&mut rng, family, 3)).collect();
         verbs.extend(locks.then(|| vec![Verb::Lock]));
-        let users = match tester() {
-            ROOT if owns || rng.u8(..4) == 0 => [vec![ROOT], few(&mut rng, &USERS[1..], 3)].concat(),
-            tester => vec![tester],
+        rng.shuffle(&mut verbs);
+        let has_users = tester() == ROOT && (owns || rng.u8(..4) == 0);
+        let depth = rng.choice(if names { [0, 0, 1, 1, 2] } else { [0, 0, 0, 0, 1] }).unwrap();
+        let mut swarm = Self {
+            length: to - from,
+            has_long_pause,
+            busiest,
+            starts_quietly: looks && to - from > 1000 * MILLISECOND && rng.u8(..4) > 0,
+            verbs,
+            users: if has_users {
+                [vec![ROOT], few(&mut rng, &USERS[1..], 3)].concat()
+            } else {
+                vec![tester()]
+            },
+            modes: if has_users { [vec![0o777], few(&mut rng, &MODES, 2)].concat() } else { vec![0o777] },
+            lock_apis: few(&mut rng, &[LockApi::Flock, LockApi::Fcntl, LockApi::Fcntl, LockApi::Ofd], 2),
+            places: Vec::new(),
+            depth,
+            width: if names { 2 } else { 1 } + u8::from(rng.u8(..6) == 0),
+            focus: rng.usize(1..=depth + 1),
+            directory: Vec::new(),
+            rng,
         };
-        let modes =
-            if users.len() > 1 { [vec![0o777], few(&mut rng, &MODES, 3)].concat() } else { vec![0o777] };
-        let lock_apis = few(&mut rng, &[LockApi::Flock, LockApi::Fcntl, LockApi::Fcntl, LockApi::Ofd], 2);
-        let (from, to) = spans[spans.len() - 1];
-        let (length, places, directory) = (to - from, Vec::new(), Vec::new());
-        let starts_quietly = looks && length > 1000 * MILLISECOND && rng.u8(..4) > 0;
-        let mut swarm =
-            Self { rng, length, is_long, starts_quietly, verbs, users, modes, lock_apis, places, directory };
-        let depth = swarm.pick(if names { &[0, 0, 1, 1, 2] } else { &[0, 0, 0, 1] });
-        swarm.grow(&[], depth, if names { 2 } else { 1 });
+        swarm.grow(&[]);
         swarm
     }
 
@@ -183,50 +200,55 @@ impl Swarm {
         self.rng.u8(..count) == 0
     }
 
-    /// Adds the places in a directory. Its first name leads to a file, through `depth` more directories.
-    fn grow(&mut self, directory: &[Name], depth: u8, width: Name) {
-        for name in 0..width + u8::from(self.one_in(5)) {
-            let first = if depth > 0 { Kind::Directory } else { Kind::File };
-            let others = [None, None, None, Some(first), Some(first), Some(Kind::File), Some(Kind::Symlink)];
-            let (path, kind) =
-                ([directory, &[name]].concat(), if name == 0 { Some(first) } else { self.pick(&others) });
+    fn grow(&mut self, directory: &[Name]) {
+        let usual = if directory.len() < self.depth { Kind::Directory } else { Kind::File };
+        let others =
+            [None, None, None, None, Some(usual), Some(usual), Some(Kind::File), Some(Kind::Symlink)];
+        for name in 0..self.width {
+            let Some(kind) = (if name == 0 { Some(usual) } else { self.pick(&others) }) else { continue };
+            let path = [directory, &[name]].concat();
             self.places.push((path.clone(), kind));
-            if kind == Some(Kind::Directory) {
-                self.grow(&path, depth - 1, width);
-            } else if kind.is_none() && depth > 0 {
-                // A directory may be moved here.
-                self.places.push(([&path[..], &[0]].concat(), None));
+            if kind == Kind::Directory {
+                self.grow(&path);
             }
         }
     }
 
     fn trial(mut self) -> Trial {
-        let building = self.places.clone().into_iter().filter_map(|(names, kind)| Some((names, kind?)));
-        let building = building.map(|(names, kind)| self.build(Path { from: TOP, names }, kind)).collect();
-        let has_niced = !self.is_long && self.one_in(4);
-        let mut processes: Vec<Process> = Vec::new();
-        let (mounts, count) = (self.pick(&[2, MOUNTS]), self.rng.usize(5..=9));
-        let first_mount = self.rng.u8(..MOUNTS);
+        let building = self.places.clone().into_iter().map(|(names, kind)| self.build(names, kind)).collect();
+        let (count, has_niced) = (self.rng.usize(4..=8), !self.has_long_pause && self.one_in(3));
+        let mut processes = Vec::new();
         while processes.len() < count {
-            // Each family of verbs gets a process in turn. Its copies, on one mount or many, make the densest races.
+            // Each family of verbs gets a process in turn. Its copies, on one mount or several, make dense races.
             self.verbs.rotate_left(1);
-            let (process, stride, first) = (self.process(), self.rng.u8(..2), self.rng.u8(..mounts));
+            let (process, stride) = (self.process(), self.pick(&[0, 1, 1]));
             for copy in 0..self.pick(&[1, 1, 2, 3]) {
-                let mount = (first_mount + (first + copy * stride) % mounts) % MOUNTS;
+                let mount = (process.mount + copy * stride) % MOUNTS;
                 processes.push(Process { mount, is_niced: has_niced && self.one_in(3), ..process.clone() });
             }
         }
-        processes.truncate(count);
+        processes.truncate(count.max(self.verbs.len() + 2));
+        if !self.has_long_pause && !self.starts_quietly && self.one_in(3) {
+            // The kernel treats a file differently while a write to it is under way.
+            self.verbs = vec![vec![self.pick(&[Verb::Pwrite, Verb::Append])]];
+            let writer = Process { mount: self.busiest, user: tester(), ..self.process() };
+            processes.extend(vec![Process { habit: Habit { rest: 0, ..writer.habit }, ..writer }; 3]);
+        }
         let pauses = (0..self.pick(&[0, 0, 1, 3])).map(|_| {
             let (victim, from) = (self.rng.u8(..processes.len() as u8), self.rng.u64(..self.length));
             Pause { victim, from, to: from + self.rng.u64(..self.length / 2) }
         });
-        Trial { building, pauses: pauses.collect(), processes, seed: self.rng.u64(..) }
+        let pauses = pauses.collect();
+        let upset = (self.width > 1 && self.one_in(3)).then(|| {
+            let [from, to] = [0, 1].map(|name| Path { from: TOP, names: vec![name] });
+            vec![Call::Rename(from, to, self.pick(&[Renaming::Replace, Renaming::Exchange]))]
+        });
+        Trial { building, upset, pauses, processes, seed: self.rng.u64(..) }
     }
 
-    fn build(&mut self, path: Path, kind: Kind) -> Phrase {
-        let (owner, slot) = (self.user(), FILES.start);
-        let mode = if self.rng.bool() { 0o777 } else { self.mode() };
+    fn build(&mut self, names: Vec<Name>, kind: Kind) -> Phrase {
+        let (path, owner, slot) = (Path { from: TOP, names }, self.user(), FILES.start);
+        let mode = if self.one_in(4) { self.mode() } else { 0o777 };
         let mut phrase = match kind {
             Kind::File => vec![Call::Open(path.clone(), Access::Write, Opening::Exclusive(mode), slot)],
             Kind::Directory => vec![Call::Mkdir(path.clone(), mode)],
@@ -238,31 +260,31 @@ impl Swarm {
     }
 
     fn process(&mut self) -> Process {
-        self.directory = self.place_of(Some(Kind::Directory)).unwrap_or_default();
         let mut opening = Vec::new();
-        if !self.directory.is_empty() {
+        self.directory = vec![0; self.rng.usize(self.depth.min(1)..=self.depth)];
+        if self.depth > 0 {
             let path = Path { from: TOP, names: self.directory.clone() };
             opening.push(vec![Call::Open(path, Access::Read, Opening::Existing, DIR)]);
         }
         for slot in FILES {
             let access = if slot == FILES.start { Access::ReadWrite } else { self.access() };
-            opening.push(vec![Call::Open(self.path(Kind::File), access, Opening::Existing, slot)]);
+            let path = self.route(vec![0; self.depth + 1]);
+            opening.push(vec![Call::Open(path, access, Opening::Existing, slot)]);
         }
-        if self.verbs.iter().any(|family| family.contains(&Verb::Lock)) && self.rng.bool() {
+        if LOCKING.contains(&self.verbs[0][0]) && self.rng.bool() {
             opening.push(self.calls(Verb::Lock).0);
         }
-        let is_mixed = self.one_in(3);
+        let is_mixed = self.one_in(4);
         let phrases = (0..self.pick(&[1, 2, 2, 3, 5])).map(|_| self.phrase(is_mixed)).collect();
-        let shares: &[u64] = if self.is_long { &[200, 50, 10] } else { &[Time::MAX, 1000, 200, 50, 10] };
         let only_looks = !is_mixed && LOOKING.contains(&self.verbs[0][0]);
-        let delay = if self.starts_quietly && !only_looks { self.length * 2 / 3 } else { 0 };
-        let rest = if self.starts_quietly && only_looks {
-            self.length / 200
-        } else {
-            self.length / self.pick(shares)
+        let rest = match () {
+            () if self.has_long_pause => self.length / self.pick(&[200, 50, 20]),
+            () if only_looks && self.starts_quietly => self.length / 400,
+            () => self.length / self.pick(&[Time::MAX, 1000, 200, 50, 10]),
         };
-        let habit = Habit { phrases, rest, delay };
-        Process { mount: 0, user: self.user(), is_niced: false, opening, habit }
+        let delay = if self.starts_quietly && !only_looks { self.length * 2 / 3 } else { 0 };
+        let mount = (self.busiest + self.pick(&[0, 0, 0, 1, 1, 2])) % MOUNTS;
+        Process { mount, user: self.user(), is_niced: false, opening, habit: Habit { phrases, rest, delay } }
     }
 
     /// One or two verbs. A verb that changes something is often followed by its reverse, so that it can succeed again.
@@ -279,8 +301,11 @@ impl Swarm {
         phrase
     }
 
+    /// The calls of one verb, and a call that may undo them.
     fn calls(&mut self, verb: Verb) -> (Vec<Call>, Option<Call>) {
-        let (path, other, slot) = (self.any_path(), self.any_path(), self.slot());
+        let length = if self.one_in(4) { self.rng.usize(1..=self.depth + 1) } else { self.focus };
+        let (path, slot) = (self.path(length), self.slot());
+        let other = if self.one_in(4) { self.any_path() } else { beside(&path) };
         let (call, reverse) = match verb {
             Verb::Create => {
                 let openings = [Opening::Create(self.mode()), Opening::Exclusive(self.mode())];
@@ -292,18 +317,18 @@ impl Swarm {
             Verb::Mkdir => (Call::Mkdir(path.clone(), self.mode()), Some(Call::Rmdir(path))),
             Verb::Symlink => (Call::Symlink(path.clone(), self.rng.u8(..2)), Some(Call::Unlink(path))),
             Verb::Link => {
-                let source = self.path(Kind::File);
-                let (source, path) = if self.one_in(3) { (path, source) } else { (source, path) };
-                let reverse = Call::Unlink(self.pick(&[path.clone(), path.clone(), source.clone()]));
-                (Call::Link(source, path), Some(reverse))
+                let source = self.file();
+                let target = if self.one_in(4) { other } else { beside(&source) };
+                let reverse = Call::Unlink(self.pick(&[target.clone(), source.clone()]));
+                (Call::Link(source, target), Some(reverse))
             }
             Verb::Unlink => {
-                let remakes = [Call::Link(other, path.clone()), self.create(&path, slot)];
+                let path = if self.one_in(4) { path } else { self.file() };
+                let remakes = [Call::Link(beside(&path), path.clone()), self.create(&path, slot)];
                 (Call::Unlink(path), Some(self.pick(&remakes)))
             }
             Verb::Rmdir => (Call::Rmdir(path.clone()), Some(Call::Mkdir(path, self.mode()))),
             Verb::Rename(how) => {
-                let other = self.beside(&path).filter(|_| !self.one_in(3)).unwrap_or(other);
                 let reverse = match how {
                     Renaming::Replace if self.one_in(3) => self.create(&path, slot),
                     _ => Call::Rename(other.clone(), path.clone(), how),
@@ -322,18 +347,18 @@ impl Swarm {
             Verb::Pwrite => (Call::Pwrite(slot, self.pick(&[0, 0, 2]), self.rng.u8(..)), None),
             Verb::Append => (Call::Append(slot), None),
             Verb::Truncate if self.one_in(3) => {
-                (Call::Open(path, Access::Write, Opening::Truncate, slot), None)
+                (Call::Open(self.file(), Access::Write, Opening::Truncate, slot), None)
             }
             Verb::Truncate => (Call::Truncate(slot, self.rng.u8(..=HEAD as u8)), None),
             Verb::Lock => {
                 let request = self.lock_request();
-                let slot = if request.api == LockApi::Flock && self.one_in(3) { DIR } else { slot };
+                let slot = if request.api == LockApi::Flock && self.focus <= self.depth { DIR } else { slot };
                 let bytes = if self.one_in(3) { self.bytes() } else { request.bytes.clone() };
                 let unlock = Call::Lock(slot, LockRequest { mode: LockMode::Unlock, bytes, ..request });
-                (
-                    if self.one_in(5) { Call::LockWait(slot, request) } else { Call::Lock(slot, request) },
-                    Some(unlock),
-                )
+                let reopening = self.one_in(4).then(|| self.reopen(slot));
+                let lock =
+                    if self.one_in(5) { Call::LockWait(slot, request) } else { Call::Lock(slot, request) };
+                return (reopening.into_iter().chain([lock]).collect(), Some(unlock));
             }
             Verb::Unlock => {
                 (Call::Lock(slot, LockRequest { mode: LockMode::Unlock, ..self.lock_request() }), None)
@@ -342,24 +367,21 @@ impl Swarm {
                 let api = self.pick(&[LockApi::Fcntl, LockApi::Ofd]);
                 (Call::GetLock(slot, LockRequest { api, ..self.lock_request() }), None)
             }
-            Verb::Reopen if self.one_in(4) => {
-                (Call::Open(self.path(Kind::Directory), Access::Read, Opening::Existing, DIR), None)
-            }
-            Verb::Reopen => (Call::Open(self.path(Kind::File), self.access(), Opening::Existing, slot), None),
+            Verb::Reopen if self.depth > 0 && self.one_in(4) => (self.reopen(DIR), None),
+            Verb::Reopen => (self.reopen(slot), None),
             Verb::Fork => (Call::Fork, Some(Call::Reap)),
-            Verb::Stat if self.one_in(4) => (Call::Lstat(path), None),
+            Verb::Stat if self.one_in(4) => (Call::Lstat(self.any_path()), None),
             Verb::Stat => (Call::Stat(self.subject()), None),
-            Verb::Open => (Call::Open(path, self.access(), Opening::Existing, slot), None),
-            Verb::Access => (Call::Access(path, self.access()), None),
+            Verb::Open => {
+                (Call::Open(self.any_path(), self.access(), Opening::Existing, FILES.end - 1), None)
+            }
+            Verb::Access => (Call::Access(self.any_path(), self.access()), None),
             Verb::Readdir => (Call::Readdir(self.pick(&[TOP, DIR])), None),
             Verb::Pread if self.rng.bool() => (Call::Pread(slot), None),
             Verb::Pread | Verb::Sendfile => {
                 let slot = FILES.end - 1;
                 let read = if verb == Verb::Pread { Call::Pread(slot) } else { Call::Sendfile(slot) };
-                return (
-                    vec![Call::Open(self.path(Kind::File), Access::Read, Opening::Existing, slot), read],
-                    None,
-                );
+                return (vec![Call::Open(self.file(), Access::Read, Opening::Existing, slot), read], None);
             }
         };
         (vec![call], reverse)
@@ -369,38 +391,38 @@ impl Swarm {
         Call::Open(path.clone(), Access::ReadWrite, Opening::Create(self.mode()), slot)
     }
 
-    fn place_of(&mut self, kind: Option<Kind>) -> Option<Vec<Name>> {
-        let fitting: Vec<_> = self.places.iter().filter(|place| kind.is_none() || place.1 == kind).collect();
-        self.rng.choice(fitting).map(|(names, _)| names.clone())
-    }
-
-    /// A path to where the first tree has an inode of this kind, if it has any.
-    fn path(&mut self, kind: Kind) -> Path {
-        match self.place_of(Some(kind)) {
-            Some(names) => self.route(names),
-            None => self.any_path(),
+    fn reopen(&mut self, slot: Slot) -> Call {
+        if slot == DIR {
+            Call::Open(self.path(self.directory.len()), Access::Read, Opening::Existing, DIR)
+        } else {
+            Call::Open(self.file(), self.access(), Opening::Existing, slot)
         }
     }
 
-    fn any_path(&mut self) -> Path {
-        let names = self.place_of(None).unwrap();
+    /// A path to a place that is this many names below the top. The first name is the likeliest at each step.
+    fn path(&mut self, length: usize) -> Path {
+        let names = (0..length).map(|_| if self.one_in(3) { 0 } else { self.rng.u8(..self.width) }).collect();
         self.route(names)
+    }
+
+    /// A path to where files are likely to be.
+    fn file(&mut self) -> Path {
+        self.path(self.depth + 1)
+    }
+
+    fn any_path(&mut self) -> Path {
+        let length = self.rng.usize(1..=self.depth + 1);
+        self.path(length)
     }
 
     /// A place is reached from the top, or from the directory that the process holds open.
     fn route(&mut self, names: Vec<Name>) -> Path {
         match names.strip_prefix(&self.directory[..]) {
-            Some(rest) if !rest.is_empty() && !self.directory.is_empty() && self.rng.bool() => {
+            Some(rest) if !rest.is_empty() && self.depth > 0 && self.rng.bool() => {
                 Path { from: DIR, names: rest.to_vec() }
             }
             _ => Path { from: TOP, names },
         }
-    }
-
-    /// Another name in the same directory.
-    fn beside(&mut self, path: &Path) -> Option<Path> {
-        let (last, directory) = path.names.split_last()?;
-        Some(Path { from: path.from, names: [directory, &[u8::from(*last == 0)]].concat() })
     }
 
     /// A path or a descriptor.
@@ -430,7 +452,7 @@ impl Swarm {
 
     fn bytes(&mut self) -> std::ops::Range<u8> {
         let start = self.rng.u8(..HEAD as u8);
-        start..self.rng.u8(start + 1..=HEAD as u8)
+        if self.one_in(3) { 0..HEAD as u8 } else { start..self.rng.u8(start + 1..=HEAD as u8) }
     }
 
     fn lock_request(&mut self) -> LockRequest {
@@ -438,6 +460,13 @@ impl Swarm {
         let mode = self.pick(&[LockMode::Shared, LockMode::Exclusive, LockMode::Exclusive]);
         LockRequest { api, mode, bytes }
     }
+}
+
+/// Another name in the same directory.
+fn beside(path: &Path) -> Path {
+    let mut other = path.clone();
+    other.names.last_mut().into_iter().for_each(|last| *last = u8::from(*last == 0));
+    other
 }
 
 /// Between one and `most` draws from `all`.

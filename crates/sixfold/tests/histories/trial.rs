@@ -185,10 +185,12 @@ impl<'a> Stage<'a> {
         };
         let mut racers: Vec<_> = callers.zip(1..).map(start).collect();
         let mut auditors = racers.split_off(trial.processes.len());
-        let mut history = auditors[trial.seed as usize % usize::from(MOUNTS)].run(trial.building.clone());
+        let builder = &mut auditors[trial.seed as usize % usize::from(MOUNTS)];
+        let mut history = builder.run(trial.building.clone());
         for (racer, process) in racers.iter_mut().zip(&trial.processes) {
             history.extend(racer.run(process.opening.clone()));
         }
+        history.extend(builder.run(trial.upset.iter().cloned().collect()));
         Self { trial, top, empty, racers, auditors, history }
     }
 

@@ -94,8 +94,8 @@ impl Step<'_> {
         }
     }
 
-    /// `refusal` is the error that a conflict gives.
-    pub(super) fn lock(&mut self, request: &LockRequest, refusal: i32) -> Flow {
+    /// `refusals` are the errors that a conflict may give.
+    pub(super) fn lock(&mut self, request: &LockRequest, refusals: &[i32]) -> Flow {
         let (inode, owner, bytes) = (self.held()?, self.requester(request), bytes(request));
         let is_exclusive = request.mode == LockMode::Exclusive;
         self.excuse_fenced(inode)?;
@@ -114,7 +114,7 @@ impl Step<'_> {
             return Ok(());
         }
         let conflicts = self.conflicts(inode, request);
-        if self.failed_with(refusal) && !conflicts.is_empty() {
+        if refusals.iter().any(|errno| self.failed_with(*errno)) && !conflicts.is_empty() {
             return Err(Stop::Returned);
         }
         if conflicts.iter().any(|lock| lock.standing == Standing::Held) {

@@ -1,0 +1,263 @@
+//! Tests of the checker. Each has a wrong history that it must reject, and a neighbour that it must accept.
+
+use std::ops::Range;
+
+use libc::{EACCES, EAGAIN, EIO, ENOENT, EPERM, ESTALE};
+
+use crate::call::Outcome::{Done, Failed, Opened};
+use crate::call::*;
+use crate::model::Tree;
+use crate::witness::judge;
+
+const TOP_NUMBER: u64 = 1;
+/// The inode number of the file `a`, which every example starts with.
+const FILE: u64 = 2;
+const FD: Slot = FILES.start;
+
+const fn caller(process: u8, mount: u8, uid: u32) -> Caller {
+    Caller { process, mount, user: User { uid, groups: [uid; 2] } }
+}
+const HERE: Caller = caller(1, 0, 0);
+const NEIGHBOUR: Caller = caller(2, 0, 0);
+const THERE: Caller = caller(3, 1, 0);
+const USER: Caller = caller(4, 0, 1001);
+
+fn path(text: &str) -> Path {
+    let name = |name| NAMES.iter().position(|known| *known == name).unwrap() as Name;
+    Path { from: TOP, names: text.split('/').map(name).collect() }
+}
+
+fn rename(from: &str, to: &str) -> Call {
+    Call::Rename(path(from), path(to), Renaming::Replace)
+}
+
+fn open(text: &str) -> Call {
+    Call::Open(path(text), Access::Read, Opening::Existing, FD)
+}
+
+fn lock(api: LockApi, mode: LockMode, bytes: Range<u8>) -> Call {
+    Call::Lock(FD, LockRequest { api, mode, bytes })
+}
+
+fn bytes(text: &[u8]) -> Outcome {
+    let mut head = [0; HEAD];
+    head[..text.len()].copy_from_slice(text);
+    Outcome::Contents(Contents { size: text.len() as u64, head })
+}
+
+/// A history in which every caller has the file open as `FD`.
+#[derive(Clone)]
+struct History(Vec<Record>);
+
+impl History {
+    fn new() -> Self {
+        let create = Call::Open(path("a"), Access::ReadWrite, Opening::Exclusive(0o666), FD);
+        Self(Vec::new()).then(HERE, create, Opened(FILE))
+    }
+
+    /// Adds a call that starts after all the others have returned.
+    fn then(mut self, caller: Caller, call: Call, outcome: Outcome) -> Self {
+        let start = self.0.iter().map(|record| record.end + 1).max().unwrap_or(0);
+        let describe =
+            |slot| Description { serial: slot as u32, number: if slot == TOP { TOP_NUMBER } else { FILE } };
+        let used: Vec<_> = call.slots().into_iter().map(describe).collect();
+        let released = if matches!(call, Call::Close(_)) { used.clone() } else { Vec::new() };
+        self.0.push(Record { caller, call, used, released, outcome, start, end: start + 1 });
+        self
+    }
+
+    /// Adds a call that runs for as long as the last `count` calls do.
+    fn during(self, count: usize, caller: Caller, call: Call, outcome: Outcome) -> Self {
+        let (start, end) = (self.0[self.0.len() - count].start, self.0[self.0.len() - 1].end);
+        let mut history = self.then(caller, call, outcome);
+        let added = history.0.last_mut().unwrap();
+        (added.start, added.end) = (start, end);
+        history
+    }
+
+    fn verdict(&self) -> Result<(), String> {
+        judge(&Tree::new(TOP_NUMBER, HERE.user), &self.0)
+    }
+
+    #[track_caller]
+    fn is_accepted(&self) {
+        self.verdict().unwrap_or_else(|witness| panic!("{witness}"));
+    }
+
+    #[track_caller]
+    fn is_rejected(&self) {
+        assert!(self.verdict().unwrap_err().starts_with("no order explains"));
+    }
+
+    /// Demands that a call which comes next may have the one outcome, and not the other.
+    #[track_caller]
+    fn next_gives(&self, caller: Caller, call: Call, right: Outcome, wrong: Outcome) {
+        self.clone().then(caller, call.clone(), right).is_accepted();
+        self.clone().then(caller, call, wrong).is_rejected();
+    }
+}
+
+#[test]
+fn a_race_to_rename_has_one_winner() {
+    let won = History::new().then(HERE, rename("a", "b"), Done);
+    won.clone().during(1, THERE, rename("a", "b"), Failed(ENOENT)).is_accepted();
+    won.during(1, THERE, rename("a", "b"), Done).is_rejected();
+}
+
+#[test]
+fn an_old_name_is_found_only_until_the_rename_returns() {
+    let moved = History::new().then(THERE, rename("a", "b"), Done);
+    moved.clone().during(1, HERE, open("a"), Opened(FILE)).is_accepted();
+    moved.next_gives(HERE, open("a"), Failed(ENOENT), Opened(FILE));
+}
+
+#[test]
+fn a_change_that_one_caller_has_seen_is_seen_by_the_next() {
+    let seen = History::new().then(HERE, open("b"), Opened(FILE));
+    let with_second_look =
+        |outcome| seen.clone().then(NEIGHBOUR, open("a"), outcome).during(2, THERE, rename("a", "b"), Done);
+    with_second_look(Failed(ENOENT)).is_accepted();
+    with_second_look(Opened(FILE)).is_rejected();
+}
+
+/// The path `b/a` never leads to the file, but a walk can pass `b` before the first rename and find `a` after the second.
+#[test]
+fn a_path_is_walked_one_name_at_a_time_and_in_order() {
+    let start = History::new().then(HERE, Call::Mkdir(path("b"), 0o777), Done);
+    let renames = start.clone().then(THERE, rename("b", "c"), Done).then(THERE, rename("a", "c/a"), Done);
+    renames.clone().during(2, HERE, open("b/a"), Opened(FILE)).is_accepted();
+    renames.during(1, HERE, open("b/a"), Opened(FILE)).is_rejected();
+
+    let start = start.then(HERE, rename("a", "b/a"), Done);
+    let renames = start.then(THERE, rename("b/a", "a"), Done).then(THERE, rename("b", "c"), Done);
+    renames.during(2, HERE, open("c/a"), Opened(FILE)).is_rejected();
+}
+
+#[test]
+fn a_new_inode_cannot_pass_for_an_old_one() {
+    let replaced = History::new().then(THERE, Call::Unlink(path("a")), Done).then(
+        THERE,
+        Call::Mkdir(path("a"), 0o777),
+        Done,
+    );
+    replaced.next_gives(HERE, open("a"), Opened(FILE + 1), Opened(FILE));
+}
+
+#[test]
+fn a_file_with_a_name_can_be_linked() {
+    let history = History::new().then(THERE, Call::Link(path("a"), path("b")), Done);
+    let history = history.then(HERE, Call::Unlink(path("a")), Done);
+    history.next_gives(HERE, Call::Link(path("b"), path("a")), Done, Failed(ENOENT));
+}
+
+#[test]
+fn a_listing_shows_the_names_that_stay() {
+    let listing = |listed| Outcome::Listing(listed);
+    let moved = History::new().then(THERE, rename("a", "b"), Done);
+    moved.clone().during(1, HERE, Call::Readdir(TOP), listing([false; 3])).is_accepted();
+    moved.next_gives(HERE, Call::Readdir(TOP), listing([false, true, false]), listing([false; 3]));
+}
+
+#[test]
+fn permissions_bind_as_soon_as_they_change() {
+    let given = History::new().then(THERE, Call::Chown(path("a"), USER.user.uid), Done);
+    given.next_gives(USER, Call::Chmod(Path::of(FD), 0o777), Done, Failed(EPERM));
+    let taken = given.then(THERE, Call::Chown(path("a"), 0), Done);
+    taken.next_gives(USER, Call::Chmod(Path::of(FD), 0o777), Failed(EPERM), Done);
+    taken.next_gives(USER, open("a"), Opened(FILE), Failed(EACCES));
+    taken.then(THERE, Call::Chmod(path("a"), 0o600), Done).next_gives(
+        USER,
+        open("a"),
+        Failed(EACCES),
+        Opened(FILE),
+    );
+}
+
+#[test]
+fn a_sticky_directory_keeps_the_files_of_others() {
+    History::new().next_gives(USER, Call::Unlink(path("a")), Done, Failed(EPERM));
+    let sticky = History::new().then(THERE, Call::Chmod(Path::of(TOP), 0o1777), Done);
+    sticky.next_gives(USER, Call::Unlink(path("a")), Failed(EPERM), Done);
+}
+
+#[test]
+fn every_append_shows_once() {
+    let appended = History::new().then(THERE, Call::Append(FD), Done).during(1, HERE, Call::Append(FD), Done);
+    appended.next_gives(HERE, Call::Pread(FD), bytes(b"++"), bytes(b"+++"));
+    appended.next_gives(HERE, Call::Sendfile(FD), bytes(b"++"), bytes(b"+"));
+}
+
+#[test]
+fn range_locks_conflict_by_the_byte_and_go_with_any_close() {
+    let exclusive = |bytes| lock(LockApi::Fcntl, LockMode::Exclusive, bytes);
+    let locked = History::new().then(HERE, exclusive(0..2), Done);
+    locked.next_gives(THERE, exclusive(1..3), Failed(EAGAIN), Done);
+    locked.next_gives(THERE, exclusive(2..3), Done, Failed(EAGAIN));
+
+    let request = LockRequest { api: LockApi::Ofd, mode: LockMode::Shared, bytes: 1..4 };
+    let conflict = |bytes| Outcome::Conflict(Some((LockMode::Exclusive, bytes)));
+    let twice = locked.clone().then(HERE, exclusive(3..4), Done);
+    twice.next_gives(THERE, Call::GetLock(FD, request), conflict(0..2), conflict(3..4));
+
+    let mut closed = locked.then(HERE, Call::Close(FD), Done);
+    closed.0.last_mut().unwrap().released.clear();
+    closed.next_gives(THERE, exclusive(0..2), Done, Failed(EAGAIN));
+}
+
+#[test]
+fn only_other_mounts_may_meet_a_lock_after_its_last_close_and_not_for_ever() {
+    let flock = lock(LockApi::Flock, LockMode::Exclusive, 0..1);
+    let closed = History::new().then(HERE, flock.clone(), Done).then(HERE, Call::Close(FD), Done);
+    closed.clone().then(THERE, flock.clone(), Failed(EAGAIN)).is_accepted();
+    closed.next_gives(NEIGHBOUR, flock, Done, Failed(EAGAIN));
+    closed.next_gives(THERE, Call::AwaitUnlocked(FD), Done, Failed(EAGAIN));
+}
+
+#[test]
+fn a_mount_that_has_lost_a_lock_cannot_write_until_it_unlocks() {
+    let range = |mode, bytes| lock(LockApi::Fcntl, mode, bytes);
+    let locked = History::new().then(HERE, range(LockMode::Exclusive, 0..4), Done);
+    locked.next_gives(NEIGHBOUR, Call::Append(FD), Done, Failed(EIO));
+
+    let silent = locked.then(HERE, Call::LoseLocks, Done);
+    silent.clone().then(NEIGHBOUR, Call::Append(FD), Done).is_accepted();
+    let lost = silent.then(THERE, range(LockMode::Exclusive, 0..1), Done);
+    let lost = lost.then(HERE, range(LockMode::Unlock, 2..4), Done);
+    lost.next_gives(NEIGHBOUR, Call::Append(FD), Failed(EIO), Done);
+    lost.then(HERE, range(LockMode::Unlock, 0..2), Done).next_gives(
+        NEIGHBOUR,
+        Call::Append(FD),
+        Done,
+        Failed(EIO),
+    );
+}
+
+#[test]
+fn a_write_that_a_long_pause_cut_short_stays_as_first_seen() {
+    let failed =
+        History::new().then(HERE, Call::LoseLocks, Done).during(1, HERE, Call::Append(FD), Failed(EIO));
+    for (first, other) in [(bytes(b""), bytes(b"+")), (bytes(b"+"), bytes(b""))] {
+        failed.clone().then(THERE, Call::Pread(FD), first.clone()).next_gives(
+            THERE,
+            Call::Pread(FD),
+            first,
+            other,
+        );
+    }
+}
+
+#[test]
+fn an_open_file_outlives_its_name_unless_its_mount_was_silent() {
+    let removed = History::new().then(THERE, Call::Unlink(path("a")), Done);
+    removed.next_gives(HERE, Call::Pread(FD), bytes(b""), Failed(ESTALE));
+    removed.then(HERE, Call::LoseLeases, Done).then(HERE, Call::Pread(FD), Failed(ESTALE)).is_accepted();
+}
+
+#[test]
+fn a_witness_leaves_out_the_looks_that_prove_nothing() {
+    let looked = (0..50)
+        .fold(History::new(), |history, _| history.then(HERE, Call::Access(path("a"), Access::Read), Done));
+    let history = looked.then(THERE, rename("a", "b"), Done).then(HERE, open("a"), Opened(FILE));
+    let witness = history.verdict().unwrap_err();
+    assert!(witness.contains("Rename(a, b, Replace) = 0") && !witness.contains("Access"), "{witness}");
+}

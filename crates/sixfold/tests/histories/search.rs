@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crate::call::{Call, Outcome, Record, Time};
+use crate::call::{Call, Opening, Outcome, Record, Time};
 use crate::model::{self, Entry, Progress, Stop, Tree};
 
 /// Giving up counts as a failure, so that no history passes unchecked.
@@ -72,6 +72,8 @@ struct Search<'a> {
     events: Vec<Event>,
     /// For each inode number, the first and the last return of a call that knew it.
     known: HashMap<u64, (Time, Time)>,
+    /// If so, whether a write is legal depends on its mount and on the file's locks.
+    may_lose_locks: bool,
 }
 
 impl<'a> Search<'a> {
@@ -107,7 +109,7 @@ impl<'a> Search<'a> {
         });
         let mut events: Vec<_> = events.filter(|event| event.time <= until).collect();
         events.sort();
-        Self { entries: entries.collect(), events, known }
+        Self { entries: entries.collect(), events, known, may_lose_locks: !silences.is_empty() }
     }
 
     /// Passes the events that leave nothing to choose. Gives the place in `running` of the call that returns next.
@@ -154,10 +156,39 @@ impl<'a> Search<'a> {
                 _ => {}
             }
         }
-        let only_opens = matches!(entry.record.call, Call::Open(_, _, crate::call::Opening::Existing, _));
+        let only_opens = matches!(entry.record.call, Call::Open(_, _, Opening::Existing, _));
         if running.may_return && (entry.record.is_look() || only_opens) {
             running.points.clear();
         }
+    }
+
+    /// The places of the running calls whose changes may have to come before this return, the most urgent first.
+    /// Any order that starts with another call's change can be rearranged to start with one of these.
+    fn worth_trying(&self, state: &State, returning: usize) -> Vec<usize> {
+        use Call::*;
+        let record = |place: usize| self.entries[state.running[place].call].record;
+        let mut places: Vec<_> =
+            (0..state.running.len()).filter(|&it| !state.running[it].points.is_empty()).collect();
+        places.sort_by_key(|&place| record(place).end);
+        if self.may_lose_locks {
+            return places;
+        }
+        // Steps on a file's bytes commute with all other steps, unless a running call concerns both.
+        let is_on_bytes = |place| {
+            matches!(record(place).call, Pwrite(..) | Append(_) | Truncate(..) | Pread(_) | Sendfile(_))
+        };
+        let is_on_both = |&place: &usize| {
+            matches!(record(place).call, Stat(_) | Lstat(_) | Open(_, _, Opening::Truncate, _))
+        };
+        if !places.iter().any(is_on_both) {
+            places.retain(|&place| is_on_bytes(place) == is_on_bytes(returning));
+        }
+        // Appends to one file are all alike, so the one that returns first may as well land first.
+        let mut files = HashSet::new();
+        places.retain(|&place| {
+            !matches!(record(place).call, Append(_)) || files.insert(record(place).used[0].number)
+        });
+        places
     }
 
     /// The states that can follow, the likeliest first: the call returns, or some running call changes the tree.
@@ -167,9 +198,7 @@ impl<'a> Search<'a> {
             choices.push(state.clone());
             choices[0].running[returning].points.clear();
         }
-        let mut places: Vec<_> = (0..state.running.len()).collect();
-        places.sort_by_key(|&place| self.entries[state.running[place].call].record.end);
-        for place in places {
+        for place in self.worth_trying(state, returning) {
             let call = state.running[place].call;
             for mut point in state.running[place].points.iter().copied() {
                 let mut tree = state.tree.clone();

@@ -98,7 +98,7 @@ pub(crate) enum LockMode {
 pub(crate) struct LockRequest {
     pub(crate) api: LockApi,
     pub(crate) mode: LockMode,
-    /// `flock` ignores this.
+    /// A range that ends at `HEAD` has no end, as with an `l_len` of 0. `flock` ignores the range.
     pub(crate) bytes: Range<u8>,
 }
 

@@ -214,7 +214,7 @@ fn only_other_mounts_may_meet_a_lock_after_its_last_close_and_not_for_ever() {
 }
 
 #[test]
-fn a_mount_that_has_lost_a_lock_cannot_write_until_it_unlocks() {
+fn a_mount_that_has_lost_a_lock_cannot_change_the_file_until_it_unlocks() {
     let range = |mode, bytes| lock(LockApi::Fcntl, mode, bytes);
     let locked = History::new().then(HERE, range(LockMode::Exclusive, 0..4), Done);
     locked.next_gives(NEIGHBOUR, Call::Append(FD), Done, Failed(EIO));
@@ -223,7 +223,10 @@ fn a_mount_that_has_lost_a_lock_cannot_write_until_it_unlocks() {
     silent.clone().then(NEIGHBOUR, Call::Append(FD), Done).is_accepted();
     let lost = silent.then(THERE, range(LockMode::Exclusive, 0..1), Done);
     let lost = lost.then(HERE, range(LockMode::Unlock, 2..4), Done);
-    lost.next_gives(NEIGHBOUR, Call::Append(FD), Failed(EIO), Done);
+    for change in [Call::Append(FD), Call::Chmod(path("a"), 0o600), Call::Unlink(path("a")), rename("a", "b")]
+    {
+        lost.next_gives(NEIGHBOUR, change, Failed(EIO), Done);
+    }
     lost.then(HERE, range(LockMode::Unlock, 0..2), Done).next_gives(
         NEIGHBOUR,
         Call::Append(FD),

@@ -72,7 +72,7 @@ impl Round {
             4 if may_be_long => (48, vec![(0, ms(150)), (ms(8000), ms(8600))], Some(ms(8400))),
             12 if may_be_long => (12, vec![(0, ms(150)), (ms(2400), ms(3000))], Some(ms(2800))),
             place => {
-                let (count, length) = if place % 3 == 2 { (24, ms(1800)) } else { (12, ms(300)) };
+                let (count, length) = if place % 4 == 2 { (32, ms(2100)) } else { (12, ms(400)) };
                 (count, vec![(0, length)], (rng.u8(..4) == 0).then(|| from + rng.u64(..length)))
             }
         };
@@ -156,23 +156,30 @@ struct Swarm {
 impl Swarm {
     fn draw(mut rng: Rng, spans: &[(Time, Time)], busiest: u8) -> Self {
         let (has_long_pause, (from, to)) = (spans.len() > 1, spans[spans.len() - 1]);
-        // A long pause is dear, and file locks are what only a long pause can take away.
-        let percents = if has_long_pause { [25, 15, 85, 85, 25] } else { [60, 35, 30, 25, 85] };
+        let starts_quietly = !has_long_pause && to - from > 1000 * MILLISECOND;
+        // Slow rounds are dear, so they favour what only they can show: lost file locks, and stale names.
+        let percents = match (has_long_pause, starts_quietly) {
+            (true, _) => [20, 10, 90, 90, 20],
+            (_, true) => [85, 25, 10, 15, 100],
+            _ => [50, 45, 30, 30, 80],
+        };
         let [names, owns, writes, locks, looks] = percents.map(|percent| rng.u8(..100) < percent);
         let names = names || !(owns || writes || locks);
         let families =
             [(names, NAMING), (owns, OWNING), (writes, WRITING), (locks, LOCKING), (looks, LOOKING)];
         let families = families.into_iter().filter(|(is_enabled, _)| *is_enabled);
         let mut verbs: Vec<_> = families.map(|(_, family)| few(&mut rng, family, 3)).collect();
-        verbs.extend(locks.then(|| vec![Verb::Lock]));
+        verbs.extend(locks.then(|| vec![Verb::Lock, Verb::Lock, Verb::Unlock]));
+        verbs.extend((looks && (names || owns)).then(|| vec![Verb::Stat, Verb::Open]));
         rng.shuffle(&mut verbs);
         let has_users = tester() == ROOT && (owns || rng.u8(..4) == 0);
-        let depth = rng.choice(if names { [0, 0, 1, 1, 2] } else { [0, 0, 0, 0, 1] }).unwrap();
+        let depth = rng.choice(if names { [0, 0, 0, 1, 1] } else { [0, 0, 0, 0, 1] }).unwrap();
+        let depth = depth + usize::from(starts_quietly || rng.u8(..8) == 0);
         let mut swarm = Self {
             length: to - from,
             has_long_pause,
             busiest,
-            starts_quietly: looks && to - from > 1000 * MILLISECOND && rng.u8(..4) > 0,
+            starts_quietly,
             verbs,
             users: if has_users {
                 [vec![ROOT], few(&mut rng, &USERS[1..], 3)].concat()
@@ -216,7 +223,7 @@ impl Swarm {
 
     fn trial(mut self) -> Trial {
         let building = self.places.clone().into_iter().map(|(names, kind)| self.build(names, kind)).collect();
-        let (count, has_niced) = (self.rng.usize(4..=8), !self.has_long_pause && self.one_in(3));
+        let (count, has_niced) = (self.rng.usize(5..=9), self.starts_quietly || self.one_in(8));
         let mut processes = Vec::new();
         while processes.len() < count {
             // Each family of verbs gets a process in turn. Its copies, on one mount or several, make dense races.
@@ -228,7 +235,7 @@ impl Swarm {
             }
         }
         processes.truncate(count.max(self.verbs.len() + 2));
-        if !self.has_long_pause && !self.starts_quietly && self.one_in(3) {
+        if !self.has_long_pause && !self.starts_quietly && self.one_in(2) {
             // The kernel treats a file differently while a write to it is under way.
             self.verbs = vec![vec![self.pick(&[Verb::Pwrite, Verb::Append])]];
             let writer = Process { mount: self.busiest, user: tester(), ..self.process() };
@@ -271,20 +278,25 @@ impl Swarm {
             let path = self.route(vec![0; self.depth + 1]);
             opening.push(vec![Call::Open(path, access, Opening::Existing, slot)]);
         }
-        if LOCKING.contains(&self.verbs[0][0]) && self.rng.bool() {
+        let mount = (self.busiest + self.pick(&[0, 0, 0, 1, 1, 2])) % MOUNTS;
+        if LOCKING.contains(&self.verbs[0][0]) && mount == self.busiest {
             opening.push(self.calls(Verb::Lock).0);
         }
         let is_mixed = self.one_in(4);
-        let phrases = (0..self.pick(&[1, 2, 2, 3, 5])).map(|_| self.phrase(is_mixed)).collect();
         let only_looks = !is_mixed && LOOKING.contains(&self.verbs[0][0]);
-        let rest = match () {
-            () if self.has_long_pause => self.length / self.pick(&[200, 50, 20]),
-            () if only_looks && self.starts_quietly => self.length / 400,
-            () => self.length / self.pick(&[Time::MAX, 1000, 200, 50, 10]),
+        let count = if only_looks { self.pick(&[2, 4, 8]) } else { self.pick(&[1, 2, 2, 3, 5]) };
+        let habit = Habit {
+            phrases: (0..count).map(|_| self.phrase(is_mixed)).collect(),
+            ignores_failures: self.one_in(3),
+            rest: match () {
+                () if self.has_long_pause => self.length / self.pick(&[1000, 200, 50]),
+                () if only_looks && self.starts_quietly => self.length / 200,
+                () if only_looks => self.length / self.pick(&[1000, 200]),
+                () => self.length / self.pick(&[Time::MAX, 1000, 200, 50, 10]),
+            },
+            delay: if self.starts_quietly && !only_looks { self.length * 2 / 3 } else { 0 },
         };
-        let delay = if self.starts_quietly && !only_looks { self.length * 2 / 3 } else { 0 };
-        let mount = (self.busiest + self.pick(&[0, 0, 0, 1, 1, 2])) % MOUNTS;
-        Process { mount, user: self.user(), is_niced: false, opening, habit: Habit { phrases, rest, delay } }
+        Process { mount, user: self.user(), is_niced: false, opening, habit }
     }
 
     /// One or two verbs. A verb that changes something is often followed by its reverse, so that it can succeed again.
@@ -452,7 +464,8 @@ impl Swarm {
 
     fn bytes(&mut self) -> std::ops::Range<u8> {
         let start = self.rng.u8(..HEAD as u8);
-        if self.one_in(3) { 0..HEAD as u8 } else { start..self.rng.u8(start + 1..=HEAD as u8) }
+        let end = self.rng.u8(start + 1..=HEAD as u8);
+        self.pick(&[0..HEAD as u8, start..start + 1, start..end, start..end])
     }
 
     fn lock_request(&mut self) -> LockRequest {

@@ -24,7 +24,7 @@ use crate::worker::{Channel, Identity, Phrase, Race, Script, now, pin_to, sleep_
 const SILENCES: [(Time, Call); 2] =
     [(2000 * MILLISECOND, Call::LoseLeases), (5000 * MILLISECOND, Call::LoseLocks)];
 /// How many threads keep the core of the niced processes busy.
-const BUSY_THREADS: usize = 2;
+const BUSY_THREADS: usize = 6;
 /// This only turns a hang into a failure.
 const PATIENCE: Duration = Duration::from_secs(90);
 

@@ -14,18 +14,7 @@ const EARLIER_SHOWN: usize = 14;
 /// Checks a history. The error is a witness: its first line is the call that no order explains.
 pub(crate) fn judge(empty: &Tree, history: &[Record]) -> Result<(), String> {
     let history: Vec<_> = history.iter().collect();
-    let t0 = std::time::Instant::now(); // DEBUG
-    let checked = search::check(empty, &history, Time::MAX);
-    if t0.elapsed().as_millis() > 1000 {
-        println!(
-            "SLOW {:?} {} calls {:?} {}",
-            t0.elapsed(),
-            history.len(),
-            checked.as_ref().err().map(|e| e.states),
-            history[history.len() / 2]
-        );
-    } // DEBUG
-    let Err(unexplained) = checked else { return Ok(()) };
+    let Err(unexplained) = search::check(empty, &history, Time::MAX) else { return Ok(()) };
     let culprit = history[unexplained.call];
     let mut needed = without_needless_looks(empty, history, &unexplained);
     let count = needed.len();

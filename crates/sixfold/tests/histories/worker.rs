@@ -58,6 +58,8 @@ pub(crate) struct Race {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Habit {
     pub(crate) phrases: Vec<Phrase>,
+    /// Whether it goes on with a phrase after a call has failed.
+    pub(crate) ignores_failures: bool,
     /// The longest rest before a phrase.
     pub(crate) rest: Time,
     /// How long it waits at the start of the race, so that the others' caches can settle first.
@@ -99,7 +101,9 @@ pub(crate) fn serve() {
     let mut worker = Worker::new(channel.receive().unwrap());
     while let Ok(script) = channel.receive() {
         match script {
-            Script::Once(phrases) => phrases.iter().for_each(|phrase| worker.say(phrase)),
+            Script::Once(phrases) => {
+                phrases.iter().for_each(|phrase| _ = phrase.iter().all(|call| worker.make(call)))
+            }
             Script::Race(race) => worker.race(&race),
         }
         channel.send(&std::mem::take(&mut worker.records));
@@ -158,14 +162,11 @@ impl Worker {
                 if now() >= to || self.records.len() >= limit {
                     break;
                 }
-                self.say(rng.choice(&habit.phrases).unwrap());
+                let phrase = rng.choice(&habit.phrases).unwrap();
+                _ = phrase.iter().all(|call| self.make(call) || habit.ignores_failures);
             }
         }
         rustix::thread::sched_setaffinity(None, &cores).unwrap();
-    }
-
-    fn say(&mut self, phrase: &Phrase) {
-        _ = phrase.iter().all(|call| self.make(call));
     }
 
     /// Makes a call unless the descriptors do not suit it. Says whether it was made and succeeded.
@@ -444,7 +445,9 @@ fn range_lock(file: &OwnedFd, command: i32, request: &LockRequest) -> Result<lib
         LockMode::Exclusive => libc::F_WRLCK,
         LockMode::Unlock => libc::F_UNLCK,
     };
-    let (l_start, l_len) = (request.bytes.start.into(), request.bytes.len() as i64);
+    let is_endless = usize::from(request.bytes.end) == HEAD;
+    let (l_start, l_len) =
+        (request.bytes.start.into(), if is_endless { 0 } else { request.bytes.len() as i64 });
     let mut lock =
         libc::flock { l_type: kind as i16, l_whence: libc::SEEK_SET as i16, l_start, l_len, l_pid: 0 };
     // SAFETY: each of the commands takes a pointer to a `flock`, which outlives the call.
@@ -477,7 +480,8 @@ fn get_lock(file: &OwnedFd, request: &LockRequest) -> Result<Outcome> {
         _ => LockMode::Exclusive,
     };
     Ok(match (u8::try_from(found.l_start), u8::try_from(found.l_start + found.l_len)) {
-        (Ok(start), Ok(end)) => Outcome::Conflict(Some((mode, start..end))),
+        (Ok(start), Ok(_)) if found.l_len == 0 => Outcome::Conflict(Some((mode, start..HEAD as u8))),
+        (Ok(start), Ok(end)) if usize::from(end) < HEAD => Outcome::Conflict(Some((mode, start..end))),
         _ => Outcome::Nonsense(format!("a lock on {} bytes from {}", found.l_len, found.l_start)),
     })
 }

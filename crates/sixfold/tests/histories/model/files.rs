@@ -71,6 +71,7 @@ impl Step<'_> {
         let inode = self.reached(0);
         self.excuse_fenced(inode)?;
         self.refuse(&[(!inode.obeys(self.user) || (self.user.uid != 0 && !owner_may), EPERM)])?;
+        self.check_fence(inode)?;
         change(self.tree.edit(inode.id));
         self.succeed()
     }

@@ -190,7 +190,7 @@ impl Step<'_> {
         self.succeed()
     }
 
-    /// A mount that has lost a lock on a file must not change the file's bytes.
+    /// A mount that has lost a lock on a file must not change the file's bytes, attributes or names.
     pub(super) fn check_fence(&self, file: Inode) -> Flow {
         self.excuse_fenced(file)?;
         let lost = (file.id, self.record.caller.mount, Standing::Lost);

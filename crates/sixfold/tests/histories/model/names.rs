@@ -70,6 +70,7 @@ impl Step<'_> {
 
     pub(super) fn link(&mut self, to: &Path) -> Flow {
         let (source, directory) = (self.reached(0), self.reached(1));
+        self.excuse_fenced(source)?;
         let mut errors = self.reasons_not_to_add(directory, to).to_vec();
         errors.extend([(source.is_directory(), EPERM), (source.links == 0, ENOENT)]);
         if self.progress.stage == 0 {
@@ -83,6 +84,7 @@ impl Step<'_> {
             return self.next_stage();
         }
         self.refuse(&errors)?;
+        self.check_fence(source)?;
         self.tree.set_entry(directory.id, to, Some(source.id));
         self.succeed()
     }
@@ -91,6 +93,7 @@ impl Step<'_> {
         let directory = self.reached(0);
         let victim = self.tree.child(directory.id, last_name(path));
         let is_first = self.progress.stage == 0;
+        victim.into_iter().try_for_each(|victim| self.excuse_fenced(victim))?;
         self.refuse(&[
             (victim.is_none(), ENOENT),
             (!directory.permits(self.user, WRITE_AND_SEARCH), EACCES),
@@ -104,6 +107,7 @@ impl Step<'_> {
         if self.is_first_check([victim, None])? {
             return Ok(());
         }
+        victim.into_iter().try_for_each(|victim| self.check_fence(victim))?;
         self.tree.set_entry(directory.id, path, None);
         self.succeed()
     }
@@ -113,6 +117,7 @@ impl Step<'_> {
         let children @ [source, target] =
             [0, 1].map(|side| self.tree.child(directories[side].id, last_name(paths[side])));
         let (is_exchange, is_first) = (how == Renaming::Exchange, self.progress.stage == 0);
+        children.into_iter().flatten().try_for_each(|child| self.excuse_fenced(child))?;
         let holds_other_side = |side: usize| {
             children[side].is_some_and(|child| self.tree.is_within(directories[1 - side].id, child))
         };
@@ -147,6 +152,7 @@ impl Step<'_> {
         if self.is_first_check(children)? {
             return Ok(());
         }
+        children.into_iter().flatten().try_for_each(|child| self.check_fence(child))?;
         self.tree.set_entry(directories[1].id, paths[1], source.map(|source| source.id));
         self.tree.set_entry(
             directories[0].id,

@@ -62,10 +62,7 @@ fn setting(name: &str) -> Option<u64> {
 /// Runs one round after another, printing a witness for each trial that fails.
 fn run_rounds(subject: &Subject, seconds: u64) {
     let (seconds, started) = (setting("HISTORIES_SECONDS").unwrap_or(seconds), Instant::now());
-    let (first, step) = match setting("HISTORIES_REPEAT") {
-        Some(seed) => (seed, 0),
-        None => (setting("HISTORIES_FROM").unwrap_or(0), 1),
-    };
+    let (first, step) = (setting("HISTORIES_SEED").unwrap_or(0), setting("HISTORIES_STEP").unwrap_or(1));
     let (mut trials, mut calls, mut failures) = (0, 0, Vec::new());
     for seed in (0..).map(|index| first + step * index).take_while(|_| started.elapsed().as_secs() < seconds)
     {

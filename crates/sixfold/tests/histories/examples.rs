@@ -161,7 +161,7 @@ fn a_listing_shows_the_names_that_stay() {
 #[test]
 fn permissions_bind_as_soon_as_they_change() {
     let given = History::new().then(THERE, Call::Chown(path("a"), USER.user.uid), Done);
-    given.next_gives(USER, Call::Chmod(Path::of(FD), 0o777), Done, Failed(EPERM));
+    given.next_gives(USER, Call::Chmod(path("a"), 0o777), Done, Failed(EPERM));
     let taken = given.then(THERE, Call::Chown(path("a"), 0), Done);
     taken.next_gives(USER, Call::Chmod(Path::of(FD), 0o777), Failed(EPERM), Done);
     taken.next_gives(USER, open("a"), Opened(FILE), Failed(EACCES));
@@ -171,6 +171,14 @@ fn permissions_bind_as_soon_as_they_change() {
         Failed(EACCES),
         Opened(FILE),
     );
+}
+
+#[test]
+fn a_new_owner_may_be_refused_through_a_descriptor_only_until_its_mount_has_looked() {
+    let fchmod = Call::Chmod(Path::of(FD), 0o777);
+    let given = History::new().then(THERE, Call::Chown(path("a"), USER.user.uid), Done);
+    given.clone().then(USER, fchmod.clone(), Failed(EPERM)).is_accepted();
+    given.then(NEIGHBOUR, open("a"), Opened(FILE)).next_gives(USER, fchmod, Done, Failed(EPERM));
 }
 
 #[test]

@@ -58,13 +58,19 @@ struct State {
     running: Vec<Running>,
 }
 
-/// A call that has started and not returned.
+/// A call that has started, and that the search has not finished with.
 #[derive(Clone, Hash)]
 struct Running {
     call: usize,
     /// Every point that it could have reached, sorted.
     points: Vec<Progress>,
     may_return: bool,
+}
+
+impl Running {
+    fn is_open(&self) -> bool {
+        !self.points.is_empty()
+    }
 }
 
 struct Search<'a> {
@@ -101,11 +107,8 @@ impl<'a> Search<'a> {
             }
         });
         let events = history.iter().enumerate().flat_map(|(call, record)| {
-            [(record.start, false), (record.end, true)].map(|(time, is_return)| Event {
-                time,
-                is_return,
-                call,
-            })
+            [(model::earliest_step(record, history), false), (record.end, true)]
+                .map(|(time, is_return)| Event { time, is_return, call })
         });
         let mut events: Vec<_> = events.filter(|event| event.time <= until).collect();
         events.sort();
@@ -116,22 +119,18 @@ impl<'a> Search<'a> {
     fn run_to_choice(&self, state: &mut State) -> Option<usize> {
         loop {
             let Event { time, is_return, call } = *self.events.get(state.event)?;
-            if is_return {
-                let place = state.running.iter().position(|running| running.call == call).unwrap();
-                if !state.running[place].points.is_empty() {
-                    let State { tree, running, .. } = state;
-                    tree.forget(|id, number| {
-                        number.is_some_and(|number| self.known[&number].1 >= time)
-                            || running.iter().flat_map(|it| &it.points).any(|point| point.refers_to(id))
-                    });
-                    return Some(place);
-                }
-                state.running.remove(place);
-            } else {
+            if !is_return {
                 let may_return = self.entries[call].is_cut_short;
                 let mut running = Running { call, points: vec![Progress::default()], may_return };
                 self.spread(&state.tree, &mut running);
-                state.running.push(running);
+                state.running.extend(Some(running).filter(Running::is_open));
+            } else if let Some(place) = state.running.iter().position(|running| running.call == call) {
+                let State { tree, running, .. } = state;
+                tree.forget(|id, number| {
+                    number.is_some_and(|number| self.known[&number].1 >= time)
+                        || running.iter().flat_map(|it| &it.points).any(|point| point.refers_to(id))
+                });
+                return Some(place);
             }
             state.event += 1;
         }
@@ -167,8 +166,7 @@ impl<'a> Search<'a> {
     fn worth_trying(&self, state: &State, returning: usize) -> Vec<usize> {
         use Call::*;
         let record = |place: usize| self.entries[state.running[place].call].record;
-        let mut places: Vec<_> =
-            (0..state.running.len()).filter(|&it| !state.running[it].points.is_empty()).collect();
+        let mut places: Vec<_> = (0..state.running.len()).collect();
         places.sort_by_key(|&place| record(place).end);
         if self.may_lose_locks {
             return places;
@@ -196,7 +194,7 @@ impl<'a> Search<'a> {
         let mut choices = Vec::new();
         if state.running[returning].may_return {
             choices.push(state.clone());
-            choices[0].running[returning].points.clear();
+            choices[0].running.remove(returning);
         }
         for place in self.worth_trying(state, returning) {
             let call = state.running[place].call;
@@ -208,8 +206,9 @@ impl<'a> Search<'a> {
                     _ => continue,
                 };
                 let mut running = state.running.clone();
-                running[place] = Running { call, may_return: points.is_empty(), points };
-                running.iter_mut().filter(|it| !it.points.is_empty()).for_each(|it| self.spread(&tree, it));
+                running[place] = Running { call, may_return: false, points };
+                running.iter_mut().for_each(|running| self.spread(&tree, running));
+                running.retain(Running::is_open);
                 choices.push(State { event: state.event, tree, running });
             }
         }

@@ -17,7 +17,7 @@ use libc::{EIO, ESTALE};
 
 use self::locks::Lock;
 use self::walk::Walk;
-use crate::call::{Call, Contents, Kind, NAMES, Name, Outcome, Record, Time, User};
+use crate::call::{Attributes, Call, Contents, Kind, NAMES, Name, Outcome, Record, Time, User};
 
 /// The model's name for an inode: the index of the call that made it, plus one.
 pub(crate) type Id = u32;
@@ -173,6 +173,26 @@ pub(crate) struct Entry<'a> {
     pub(crate) races_with_links: bool,
     /// Whether it failed with `EIO` across a long pause of its mount. Such a call is whole or absent.
     pub(crate) is_cut_short: bool,
+}
+
+/// The earliest time at which a call can take a step. That is its start, with one exception.
+///
+/// The kernel refuses `fchmod` and `fchown` by its own copy of the owner and group, and then sends FUSE no request.
+/// So their `EPERM` may rest on any moment since the same mount last fetched that inode's attributes.
+pub(crate) fn earliest_step(record: &Record, history: &[&Record]) -> Time {
+    let is_on_descriptor = |record: &Record| matches!(&record.call, Call::Chmod(path, _) | Call::Chown(path, _) | Call::Chgrp(path, _) if path.names.is_empty());
+    if !is_on_descriptor(record) || record.outcome != Outcome::Failed(libc::EPERM) {
+        return record.start;
+    }
+    let number = record.used[0].number;
+    let has_fetched = |other: &Record| match other.outcome {
+        Outcome::Opened(found) | Outcome::Attributes(Attributes { number: found, .. }) => found == number,
+        Outcome::Done => is_on_descriptor(other) && other.used[0].number == number,
+        _ => false,
+    };
+    let earlier =
+        history.iter().filter(|other| other.caller.mount == record.caller.mount && other.end < record.start);
+    earlier.filter(|other| has_fetched(other)).map(|other| other.start).max().unwrap_or(record.start)
 }
 
 /// Why a call has no next step.

@@ -334,6 +334,15 @@ owner has locked the file again. But a lock that was still on its way did not co
 next machine got the lock too. The bug was as old as file locks, and the auditor's directed test hit it on 356 files of 360. A lock and
 such a retry now take turns.
 
+### A test for a file lock met its own program's lock
+
+Seeds 17345, 26585, 34268, 71404 and 76721, in the first 15,009 runs with [file locks](file-locks.md). A test for a lock looked up its program's token and then waited for the
+inode. If another thread took the program's first lock meanwhile, that lock had a new token, and the test reported it as a conflict. A test now holds its
+program's turn, as a lock does.
+
+Five other seeds in that batch, such as 57612, were the reference's fault. A client died in a lock that had been saved, and another had seen that lock before the death. The
+reference now lets others see exactly the bytes and mode that such a call asked for.
+
 ### A takeover waited 3 s for a promise that it did not need
 
 Seed 3678. A server came back from a partition, and its combiner began a takeover. Five promised, and the sixth had just begun a repair and

@@ -110,3 +110,6 @@ Our first workload was too gentle. It fenced a call in 31 of 2,000 seeds, caught
 tasks on each client, more faults aimed at clients, and a burst of calls from a client that has just come back, 142 of 3,000 seeds fence a call, and the first bug falls at seed 480.
 
 The simulator's locks are on files whose names never change, so only the cluster test covers the fencing of names, as it does mapped pages and closing.
+
+A first batch of 15,009 runs with file locks found [one bug in the new client and one in the reference](bugs-found.md#a-test-for-a-file-lock-met-its-own-programs-lock).
+With both mended the same runs all pass, and fence 42,417 calls.

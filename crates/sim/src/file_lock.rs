@@ -25,8 +25,9 @@ pub(crate) struct Holder {
 }
 
 impl Holder {
-    pub(crate) fn uses_flock(self) -> bool {
-        self.program == FLOCK_PROGRAM
+    /// `flock` and `fcntl` locks do not see each other.
+    pub(crate) fn is_rival_of(self, other: Self) -> bool {
+        self != other && (self.program == FLOCK_PROGRAM) == (other.program == FLOCK_PROGRAM)
     }
 }
 

@@ -48,7 +48,7 @@ pub(super) struct LockState {
     program: FileLockOwner,
     /// The owner as the saved locks name it.
     owner: FileLockOwner,
-    /// Held through each lock and unlock, so that they are saved in the order in which `belief` changes.
+    /// Held through each lock, test and unlock, so that they are saved in the order in which `belief` changes.
     turn: Arc<futures::lock::Mutex<()>>,
     belief: Mutex<Belief>,
 }
@@ -128,10 +128,12 @@ impl Client {
     /// The lowest lock that stands in the way of `lock`, if any.
     pub async fn test_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         loop {
-            // No lock state has the token 0, so a program that has no state meets every lock.
-            let state = self.lock_state(inode, |state| state.program == lock.owner);
-            let owner = state.map_or(FileLockOwner { token: 0, ..lock.owner }, |state| state.owner);
-            match conflict(self.look(inode, Look::TestFileLock(FileLock { owner, ..lock.clone() })).await?) {
+            // Without the turn, another thread could begin a new state for this program, whose lock the test would meet.
+            let turn = self.take_turn(inode, lock.owner).await;
+            let test = Look::TestFileLock(FileLock { owner: turn.state.owner, ..lock.clone() });
+            let found = conflict(self.look(inode, test).await?);
+            drop(turn);
+            match found {
                 Some(other) if self.clear_own_unlocked(inode, &other).await => {}
                 found => return Ok(found),
             }

@@ -21,18 +21,20 @@ const SLOW_UNLOCK: Duration = Duration::from_millis(1900);
 pub(crate) struct LockContext {
     pub(crate) client: ClientId,
     excused: Vec<Holder>,
+    /// Locks that have been asked for by then, in calls that never returned. Others may see them.
+    unreturned: Vec<Conflict>,
 }
 
 impl LockContext {
     pub(crate) fn of(client: ClientId) -> Self {
-        Self { client, excused: Vec::new() }
+        Self { client, ..Self::default() }
     }
 }
 
 /// Works out who is excused during each call on one file. A program is from the time at which a fault has `struck`
 /// its client, and from the start of its first slow unlock or its first lock or unlock with an unknown outcome.
 pub(crate) fn note_excuses(calls: &mut [Observed], struck: impl Fn(ClientId) -> Duration) {
-    let mut excused_from = BTreeMap::new();
+    let (mut excused_from, mut unreturned) = (BTreeMap::new(), Vec::new());
     for observed in &*calls {
         let Call::FileLock(_, call) = &observed.call else { continue };
         let holder = Holder { client: observed.locks.client, program: call.program };
@@ -41,10 +43,18 @@ pub(crate) fn note_excuses(calls: &mut [Observed], struck: impl Fn(ClientId) -> 
         if is_slow || call.verb != Verb::Test && matches!(observed.ending, Ending::Unknown(_)) {
             *from = observed.start.min(*from);
         }
+        if call.verb == Verb::Take && matches!(observed.ending, Ending::Crashed | Ending::Pending) {
+            unreturned.push((
+                observed.start,
+                Conflict { holder, bytes: call.bytes.clone(), exclusive: call.exclusive },
+            ));
+        }
     }
     for observed in calls {
         let excused = excused_from.iter().filter(|(_, from)| **from <= observed.end);
         observed.locks.excused = excused.map(|(holder, _)| *holder).collect();
+        let asked = unreturned.iter().filter(|(start, _)| *start <= observed.end);
+        observed.locks.unreturned = asked.map(|(_, lock)| lock.clone()).collect();
     }
 }
 
@@ -93,7 +103,7 @@ impl FileLocks {
 
     /// Whether a change may be refused because its machine has lost a lock.
     pub(super) fn may_refuse(&self, change: &Observed) -> bool {
-        let LockContext { client, excused } = &change.locks;
+        let LockContext { client, excused, .. } = &change.locks;
         self.fences(change)
             || self.held.keys().any(|holder| holder.client == *client && excused.contains(holder))
     }
@@ -138,10 +148,7 @@ impl FileLocks {
 
     /// The other programs that hold something in the way of `call`, each with the first byte that is.
     fn rivals(&self, caller: Holder, call: &LockCall) -> Vec<(Holder, u64)> {
-        let others = self
-            .held
-            .iter()
-            .filter(|(other, _)| **other != caller && other.uses_flock() == caller.uses_flock());
+        let others = self.held.iter().filter(|(other, _)| caller.is_rival_of(**other));
         others.filter_map(|(other, held)| Some((*other, held.first_conflict(call)?))).collect()
     }
 
@@ -160,10 +167,16 @@ impl FileLocks {
         let is_in_the_way =
             first < found.bytes.end.min(call.bytes.end) && (found.exclusive || call.exclusive);
         let rivals = self.rivals(caller, call);
-        let is_held = rivals.iter().any(|(rival, _)| *rival == found.holder) && {
-            let has = |byte: u64| self.held[&found.holder].bytes[byte as usize] == Some(found.exclusive);
-            found.bytes.clone().all(has)
+        let has = |byte: u64| {
+            let is_asked = |lock: &Conflict| {
+                (lock.holder, lock.exclusive) == (found.holder, found.exclusive) && lock.bytes.contains(&byte)
+            };
+            self.held
+                .get(&found.holder)
+                .is_some_and(|held| held.bytes[byte as usize] == Some(found.exclusive))
+                || observed.locks.unreturned.iter().any(is_asked)
         };
+        let is_held = caller.is_rival_of(found.holder) && found.bytes.clone().all(has);
         let is_lowest = rivals.iter().all(|(rival, byte)| *byte >= first || is_excused(rival));
         is_in_the_way && is_lowest && (is_held || is_excused(&found.holder))
     }

@@ -14,9 +14,12 @@ the commits that they name, and are not rewritten when the code moves on.
 | [handoff](handoff.md) | Why a recalled holder does not linger; records in flight; what spares cost |
 | [who-combines](who-combines.md) | A server or the holding client: both built, both timed |
 | [loans](loans.md) | What the kernel may remember, and the gap that this leaves |
+| [no-loans](no-loans.md) | Two ways in which that gap was wider than we had said, and why the kernel now remembers nothing |
+| [nodes](nodes.md) | Renames that the kernel answered by itself, and directories that it had in two places |
 | [file-locks](file-locks.md) | Fencing a machine that has lost a file lock, and freeing a lock whose unlock cannot be saved |
 | [dead-relays](dead-relays.md) | A dead client's write that lands late, and how a failed call still stays as first seen |
 | [sizes](sizes.md) | A newer kernel that hid a file's true size, and how it is made to show it |
+| [stale-copies](stale-copies.md) | Sizes and link counts that the kernel discards, how it is made to take them, and what it leaves no way to fix |
 | [permits](permits.md) | Checking a hot directory's permissions without a round trip |
 
 ## Speed

@@ -1,5 +1,7 @@
 # What the kernel may remember
 
+Loans have [since been removed](no-loans.md).
+
 ## The problem
 
 With timeouts of zero, each component of a path costs two FUSE requests: a lookup, and a stat for the permission check.

@@ -105,3 +105,4 @@ could have run the writer, and two mounts of three hung. Tokio's lock is a plain
 
 **What is left.** The wait for a setter ends after 0.4 s. And a lookup takes no turn unless its size is below the kernel's, so on paper one that
 is overtaken by a growth *and* a shrink can still get through. We have not seen either.
+Both were [taken up later](stale-copies.md#the-two-gaps-in-turns).

@@ -26,9 +26,8 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 use crate::purpose::{Progress, Waking};
 use crate::raiser::Raiser;
 
-/// How long we wait for a thread that should need only microseconds: a setter that `/proc` does not show,
-/// or a raise to take effect.
-/// The rest of a raise may be waiting for a page, and that for a setter which needs our turn.
+/// How long we wait for a thread that should need only microseconds: a setter that `/proc` does not show, or a raise
+/// that a setter may be holding up.
 const PATIENCE: Duration = Duration::from_millis(400);
 const POLL_EVERY: Duration = Duration::from_millis(1);
 
@@ -137,9 +136,14 @@ impl Sizes {
         let Some(raiser) = self.raiser.get() else { return };
         self.outwait_setter(node, client).await;
         let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
-        if let Either::Left(_) = select(pin!(raiser.raise(node, size)), pin!(client.sleep(PATIENCE))).await {
-            self.with(node, |told| told.end_raise(size, lowered_at));
+        let mut raising = pin!(raiser.raise(node, size));
+        while let Either::Right(_) = select(&mut raising, pin!(client.sleep(PATIENCE))).await {
+            // The rest of the raise may be waiting for a page, and that for a setter which needs our turn.
+            if self.with(node, |told| told.is_being_set) != Some(false) {
+                return;
+            }
         }
+        self.with(node, |told| told.end_raise(size, lowered_at));
     }
 
     async fn outwait_setter(&self, node: INodeNo, client: &Client) {

@@ -52,6 +52,8 @@ the commits that they name, and are not rewritten when the code moves on.
 | [volume-changes](volume-changes.md) | Commands that check first, ask, and can be run again |
 | [metrics-server](metrics-server.md) | Idle sockets that silenced the metrics, and an alert that missed the worst case |
 | [runtime](runtime.md) | Sockets and threads |
+| [permissions](permissions.md) | Checking the caller where the operation runs, and keeping the kernel's copy current |
+| [write-flags-and-blocks](write-flags-and-blocks.md), [mount-options](mount-options.md) | `RWF_APPEND`, `st_blocks`, and what `mount -o` means |
 | [mount](mount.md) | FUSE, and its traps |
 | [encryption](encryption.md), [credentials](credentials.md) | Keeping strangers out, and changing a volume while it runs |
 | [seeing](seeing.md) | `top`, `evict`, `fsck` and metrics |

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use sixfold_client::Client;
-use sixfold_proto::head::{Attrs, Head, Life};
+use sixfold_proto::head::{Attrs, Head, Kind, Life};
+use sixfold_proto::message::{Data, Want};
 use sixfold_proto::query::{Answer, Inspected, Query};
 use sixfold_proto::record::Standing;
 use sixfold_proto::{InodeId, ServerId, SetId, Stamp};
@@ -55,6 +56,14 @@ impl Census {
                 && copies.iter().all(is_deleted))
         });
         let alive = census.alive()?;
+        for (inode, attrs) in alive.iter().filter(|(_, attrs)| attrs.size > 0 && attrs.kind == Kind::File) {
+            let server = inode.set().servers().find(|&server| Some(server) != away).expect("a set has six");
+            let stored =
+                count_stripes(client, server, *inode, census.copies[inode][0].standing.saved).await?;
+            if stored != attrs.stripes {
+                return Err(format!("inode {inode} counts {} stripes but has {stored}", attrs.stripes));
+            }
+        }
         for dir in alive.into_keys().filter(|inode| inode.is_directory()) {
             let listed = client.list(dir, 0).await.map_err(|error| format!("listing {dir}: {error}"))?;
             census.children.insert(dir, listed.iter().map(|line| line.entry.inode).collect());
@@ -110,9 +119,24 @@ impl Census {
     }
 }
 
+/// How many stripes of a file one server stores.
+async fn count_stripes(client: &Client, server: ServerId, inode: InodeId, at: Stamp) -> Result<u64, String> {
+    let (mut from, mut count) = (0, 0);
+    while from < u64::MAX {
+        match client.ask(server, Query::Copy(inode, at, Want::Extents(from))).await {
+            Ok(Answer::Copied(_, Data::Extents(extents, end))) => {
+                count += extents.iter().map(|extent| extent.stripes.end - extent.stripes.start).sum::<u64>();
+                from = end;
+            }
+            other => return Err(format!("server {server} does not list the extents of {inode}: {other:?}")),
+        }
+    }
+    Ok(count)
+}
+
 #[cfg(test)]
 mod tests {
-    use sixfold_proto::head::{Intent, Kind};
+    use sixfold_proto::head::Intent;
     use sixfold_proto::{ClientId, OpId, SET_SIZE, WallTime};
 
     use super::*;

@@ -7,6 +7,7 @@
 mod brief_cut;
 mod bursts;
 mod contest;
+mod overtaken_rename;
 mod recovery;
 mod wrong_folders;
 
@@ -73,7 +74,11 @@ pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
     }
     if seed % 8 == 3 && report.verdict.is_ok() {
         let mut rng = Rng::with_seed(seed.rotate_left(32)).fork();
-        let with_users = Run::new(Plan::draw(&mut rng).with_users(), rng, detail).finish();
+        let with_users = if seed % 32 == 27 {
+            Run::calm(rng, detail).follow_script(Run::play_overtaken_rename)
+        } else {
+            Run::new(Plan::draw(&mut rng).with_users(), rng, detail).finish()
+        };
         with_users.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
         report.fingerprint ^= with_users.fingerprint.rotate_left(5);
         report.verdict = with_users.verdict;

@@ -2,9 +2,11 @@
 //!
 //! One thread reads the kernel's requests and never waits for the cluster. It turns each into a task
 //! on the client (`requests`, `dispatch`), and the task answers the kernel itself (`reply`). The kernel
-//! checks permissions, and caches nothing (`kernel`). But it keeps a tree of nodes and a copy of their attributes, and answers
+//! caches nothing (`kernel`). But it keeps a tree of nodes and a copy of their attributes, and answers
 //! some calls from those. `lookup`, `nodes` and `trails` keep the tree from misleading it, and `sizes`, `bounds` and
 //! `kernel_copies` the attributes.
+//!
+//! Each operation carries its `caller` to the holder of the inode's lock, which checks permissions. The kernel checks them too.
 
 mod appends;
 mod attrs;

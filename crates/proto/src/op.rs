@@ -135,7 +135,7 @@ pub struct SetAttrs {
     pub size: Option<u64>,
     pub atime: Option<SetTime>,
     pub mtime: Option<SetTime>,
-    /// Stop a program from running as its owner or group, as when an ordinary user changes it.
+    /// Drop the set-id bits that the caller may not keep, as a write, a truncation or a `chown` does.
     pub drop_set_id: bool,
     /// The size is set through a file that was opened for writing, which settled the right to do so.
     pub is_through_open_file: bool,

@@ -2,7 +2,7 @@
 //!
 //! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
 //! the load and the faults in it, and [`recovery`] has what must hold afterwards. Some seeds add a short run
-//! with a script of its own: a [`contest`], a [`brief_cut`], or [`wrong_folders`].
+//! with a script of its own: a [`contest`], a [`brief_cut`], [`wrong_folders`], or an [`overtaken_rename`].
 
 mod brief_cut;
 mod bursts;

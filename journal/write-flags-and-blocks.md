@@ -1,0 +1,45 @@
+# `RWF_APPEND`, `RWF_NOAPPEND` and `st_blocks`
+
+## The flags of a write
+
+An append must land where the holder says that the file ends, so the mount ignored the kernel's offset whenever the descriptor had `O_APPEND`. That made
+`RWF_NOAPPEND` append. The reverse was worse, and we had written it down as an edge: `RWF_APPEND` arrived as a plain write at the kernel's old size, and overwrote what
+another machine had appended.
+
+`fuse_write_flags` in `fs/fuse/file.c` sends the descriptor's flags and adds only `O_SYNC` and `O_DSYNC`. The other two flags show only in the offset.
+
+| Option | Verdict |
+|---|---|
+| Judge by the offset alone | We cannot be sure of the kernel's size, because it drops answers. A true append that was taken for a positioned write would destroy data |
+| Read the caller's `pwritev2` from `/proc/TID/syscall` at every write | Three system calls for each write, and a wait until the caller sleeps |
+| Read it only if the offset leaves a doubt that matters | Chosen |
+
+There is no doubt if an `O_APPEND` write comes at the size that we expect the kernel to have, or a plain write below any size that it can have. And the doubt does not matter if the mount
+holds the lock and the offset is the true end. Under `strace`, 200 sequential writes, 200 rewrites and 200 appends by one user read that file twice in all.
+
+What is left:
+
+- Where `/proc` does not show the call, as for `io_uring`, the descriptor's flag decides. The kernel gives us nothing else.
+- `RWF_NOAPPEND` at exactly the kernel's old size appends. Telling that from an append would cost a read of `/proc` for every line of a shared log. It overwrites nothing.
+- `RWF_APPEND` at the true end is sent as a positioned write. If the mount loses its lock before that write is saved, it can still land on another machine's append.
+
+## `st_blocks`
+
+A write added all its stripes to the count, and only the size capped that. So a sparse file grew with each rewrite, and a punch gave nothing back. To be exact, the
+holder must know which of the stripes that it touches are holes.
+
+| Option | Verdict |
+|---|---|
+| List the holes in the head | Every record would carry a list with no bound |
+| Keep a map in the inode's items | A second copy, on disk, of what the servers' extents say already |
+| Count the extents at each `stat` | It moves a cost without bound to the commonest call |
+| Cache the servers' extents | Chosen. Nothing new is stored or sent |
+
+The count itself settles a file that has no holes or no data, and everything past the end. The cells that come with a grant, or for the ragged end of a write, bring their extents. So a
+further fetch is needed only to write, punch or truncate inside a sparse file where the cache knows nothing, and one fetch brings a page of extents. The tests that count round trips
+did not change.
+
+## Why the checks missed it
+
+No test called `pwritev2`. The documents called `st_blocks` an upper bound, so no answer could be wrong. A cluster test now follows a sparse file through 300 changes from two mounts, and
+the simulator's census compares each file's count with a server's extents. That caught a planted miscount.

@@ -10,6 +10,8 @@ The helper now puts each generic option in one of three classes, which [the guid
 - **The early return** fails if it is asked for a restriction that the mount lacks. Otherwise `mount -o ro` on a writable mount would be the same silent lie.
 - **`relatime`** is accepted with a note. To honour it, a read would have to write a record, and take the lock from every other reader. To refuse it would break fstab lines that are copied from
   elsewhere. `strictatime` is asked for only by those who need it, so it fails.
+- **`suid` and `dev`** never reach the helper: util-linux 2.38 drops them as its defaults, unless `user` is there too. We found that only by trying. To follow its defaults would let root on one client
+  become root on all, so the mount stays `nosuid,nodev`, and the two have second names.
 - We could have set the flags with a remount just after mounting, and spared `sixfold mount` three options. That leaves a moment in which a `noexec` mount runs programs.
 
 The package also installs the helper as `mount.fuse.sixfold`, the type by which mount(8) knows a volume that is not in fstab.
@@ -17,4 +19,4 @@ The package also installs the helper as `mount.fuse.sixfold`, the type by which 
 ## Why the checks missed it
 
 The helper was run only by the test that follows the deployment guide, with the guide's own options. `mount_options.rs` now runs the real mount(8) against an fstab of its own, and tries
-to write and to run a program after each step. It does not cover a mount by an ordinary user through `user`, nor `suid` and `dev`.
+to write and to run a program after each step. We tried a mount by an ordinary user, `allow-suid`, and a remount without fstab only by hand.

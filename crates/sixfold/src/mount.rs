@@ -38,10 +38,10 @@ pub(crate) struct Args {
     noexec: bool,
     /// Let set-id programs run as their owner or group. Root on any client machine can make such a program.
     #[arg(long)]
-    suid: bool,
+    allow_suid: bool,
     /// Let device files be opened. Root on any client machine can make such a file.
     #[arg(long)]
-    dev: bool,
+    allow_dev: bool,
     /// Let other users in, as a mount by root always does.
     #[arg(long)]
     allow_other: bool,
@@ -59,8 +59,8 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args) -> Result<()> {
     // For anybody else fusermount3 would drop these options, and mount all the same.
     ensure!(
-        !(args.suid || args.dev) || rustix::process::geteuid().is_root(),
-        "only root can mount with --suid or --dev"
+        !(args.allow_suid || args.allow_dev) || rustix::process::geteuid().is_root(),
+        "only root can mount with --allow-suid or --allow-dev"
     );
     allocator::suit_a_mount();
     ask_for_priority(args.nice);
@@ -81,8 +81,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         allow_other: args.allow_other,
         read_only,
         no_exec: args.noexec,
-        set_id: args.suid,
-        devices: args.dev,
+        set_id: args.allow_suid,
+        devices: args.allow_dev,
     };
     let mounted =
         sixfold_fuse::mount(connection.clone(), &args.at, options).inspect_err(|_| connection.close())?;

@@ -62,7 +62,7 @@ own would have meant rewriting a terabyte to quarantine one. A store that is not
 
 ## What we got wrong
 
-The simulator found the first three within minutes.
+The simulator found the first four within minutes.
 
 - **Old stores laundered each other.** Five old stores met the one newer server in turn. Each, on being found out, took itself for the
   only one, and caught up from the other four. Now what one peer remembers counts against all the others at once.
@@ -70,6 +70,8 @@ The simulator found the first three within minutes.
   saw no other store that had lost data, and voted again, ten times a second.
 - **The first rule for voting on an inode could deadlock** with all six servers up. It required the store to hold every pending record
   of its peers. A bulk record on three of them can be neither decoded nor dropped until that very store answers the takeover.
+- **One lie could keep a store from ever catching up.** A hostile writer told a single server that a record was saved. A store that had lost
+  data then waited for ever for four sources of that version. Healing now passes over a version that three intact peers lack.
 - **A stripe's version was its record's sequence number.** Old folders that take writes use those numbers again for other bytes, and a
   later repair would have kept the wrong cells. We saw this on paper, and the version now includes the tenure. It costs up to nine
   bytes for each run of cells in the table.

@@ -19,6 +19,13 @@ groups:
         annotations:
           summary: "{{ with $labels.set }}Set {{ . }}{{ else }}A set{{ end }} has {{ $value }} servers up. Writes need 5, and reads 4."
           runbook: A dead server
+      - alert: SixfoldSetHasLostData
+        expr: sum by (set) (sixfold_server_lost_data * on (instance) group_left (set) sixfold_server_info) >= 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} servers of set {{ $labels.set }} have lost data. Two stop writes, and three stop reads."
+          runbook: Several servers have lost data
       - alert: SixfoldHealingIsSlow
         expr: sixfold_server_level == 0
         for: 30m

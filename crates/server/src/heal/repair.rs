@@ -44,6 +44,12 @@ pub(super) fn is_forgotten(views: &[View]) -> bool {
     views.iter().filter(|(_, view)| has_no_trace(&view.standing)).count() > LACKING_MAX
 }
 
+/// Whether few enough of these copies lack a version for it to have been saved before they were read. A writer can
+/// tell one server that a record is saved when it is not, and the others must not wait for ever to catch up with that.
+pub(super) fn may_be_saved<'a>(stamp: Stamp, copies: impl IntoIterator<Item = &'a Standing>) -> bool {
+    copies.into_iter().filter(|copy| !copy.partial && copy.last < stamp).count() <= LACKING_MAX
+}
+
 /// What the peers show of one inode.
 struct Evidence {
     views: Vec<View>,
@@ -133,7 +139,7 @@ impl Healer {
         evidence: &Evidence,
     ) -> Result<Found> {
         let Evidence { views, is_forgotten, is_salvage } = evidence;
-        let (target, head) = decided_version(views).ok_or(Setback::TooFewSources)?;
+        let (target, head) = decided_version(views, *is_salvage).ok_or(Setback::TooFewSources)?;
         // A partial copy is no version at all, so it cannot be the fifth.
         let saved = whole(views).any(|(_, view)| view.standing.saved == target);
         if head.life == Life::Gone {
@@ -149,8 +155,7 @@ impl Healer {
             self.with_core(|core| core.restore(inode))?;
         }
         // What was saved on this store and is on none of three intact ones was written to other folders than theirs.
-        let lacking = whole(views).filter(|(_, view)| view.standing.last < ours.saved).count();
-        if lacking > LACKING_MAX && !is_salvage {
+        if !is_salvage && !may_be_saved(ours.saved, views.iter().map(|(_, view)| &view.standing)) {
             return Err(Setback::Disputed);
         }
         if !self.with_core(|core| core.is_behind(inode, target))? {
@@ -225,7 +230,7 @@ fn four_agree(views: &[View]) -> bool {
 }
 
 /// The newest version that the others show to be final: a saved one, or a barrier on four of them.
-fn decided_version(views: &[View]) -> Option<(Stamp, Head)> {
+fn decided_version(views: &[View], is_salvage: bool) -> Option<(Stamp, Head)> {
     let whole = || whole(views).map(|(_, view)| view);
     let saved = whole().map(|view| (view.standing.saved, &view.head));
     // Deletion is final, and nobody will ever save a barrier that follows it.
@@ -234,6 +239,8 @@ fn decided_version(views: &[View]) -> Option<(Stamp, Head)> {
     let decided = barriers
         .clone()
         .filter(|(stamp, _)| barriers.clone().filter(|(other, _)| other == stamp).count() >= READ_QUORUM);
+    let saved =
+        saved.filter(|(stamp, _)| is_salvage || may_be_saved(*stamp, whole().map(|view| &view.standing)));
     let newest = saved.chain(decided).max_by_key(|(stamp, _)| *stamp);
     tombstone.or(newest).map(|(stamp, head)| (stamp, head.clone()))
 }

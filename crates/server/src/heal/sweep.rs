@@ -16,7 +16,7 @@ use sixfold_proto::record::Standing;
 use sixfold_proto::{InodeId, SET_SIZE, ServerId, Stamp};
 
 use super::backlog::REPAIRS_MAX;
-use super::repair::Found;
+use super::repair::{Found, has_no_trace, may_be_saved};
 use super::{Healer, Result, Setback};
 use crate::core::Core;
 use crate::peering::WITNESSES_MIN;
@@ -162,7 +162,7 @@ impl Healer {
         Ok(differing)
     }
 
-    /// The inodes of these buckets that need a look, each with the newest stamp that a peer has. `None`
+    /// The inodes of these buckets that need a look, each with the newest stamp that may be saved. `None`
     /// means that no peer is ahead. Also says how long the longest inventory was.
     async fn targets(
         &self,
@@ -182,22 +182,28 @@ impl Healer {
             }
         }
         self.core.lock().witnesses(occasion, &mut inventories)?;
-        let mut targets: BTreeMap<InodeId, Option<Stamp>> = BTreeMap::new();
-        for (&inode, theirs) in inventories.values().flatten() {
-            let lags = |ours: &Standing| ours.partial || ours.last != theirs.last && ours.saved < theirs.last;
-            if ours.get(&inode).is_none_or(lags) {
-                let target = targets.entry(inode).or_default();
-                *target = Some(theirs.last).max(*target);
-            }
-        }
-        // Perhaps it was deleted while this server was away. That one peer lacks it means nothing, unless
-        // so many have lost data that the one may hold the only tombstone.
-        let lacking_max = if occasion.is_salvage { 0 } else { 1 };
-        for (&inode, ours) in &ours {
+        let inodes: BTreeSet<InodeId> =
+            inventories.values().chain([&ours]).flatten().map(|it| *it.0).collect();
+        let standing =
+            |inventory: &BTreeMap<_, Standing>, inode| inventory.get(&inode).copied().unwrap_or_default();
+        let mut targets = BTreeMap::new();
+        for inode in inodes {
+            let theirs = Vec::from_iter(inventories.values().map(|inventory| standing(inventory, inode)));
+            let ours = standing(&ours, inode);
+            let ends = theirs.iter().map(|theirs| theirs.last);
+            let newest = ends
+                .filter(|&end| occasion.is_salvage || may_be_saved(end, &theirs))
+                .max()
+                .unwrap_or_default();
+            // Perhaps it was deleted while this server was away. That one peer lacks it means nothing, unless so
+            // many have lost data that the one may hold the only tombstone.
             let lacks =
-                |theirs: &&BTreeMap<_, Standing>| theirs.get(&inode).is_none_or(|it| it.last < ours.saved);
-            if ours.partial || inventories.values().filter(lacks).count() > lacking_max {
-                targets.entry(inode).or_default();
+                |theirs: &&Standing| has_no_trace(theirs) && !has_no_trace(&ours) || theirs.last < ours.saved;
+            let lacking_max = if occasion.is_salvage { 0 } else { 1 };
+            if ours.last != newest && ours.saved < newest {
+                targets.insert(inode, Some(newest));
+            } else if ours.partial || theirs.iter().filter(lacks).count() > lacking_max {
+                targets.insert(inode, None);
             }
         }
         Ok((targets, inventories.values().map(BTreeMap::len).max().unwrap_or(0)))

@@ -12,16 +12,15 @@ another machine had appended.
 |---|---|
 | Judge by the offset alone | We cannot be sure of the kernel's size, because it drops answers. A true append that was taken for a positioned write would destroy data |
 | Read the caller's `pwritev2` from `/proc/TID/syscall` at every write | Three system calls for each write, and a wait until the caller sleeps |
-| Read it only if the offset leaves a doubt that matters | Chosen |
+| Read it only if the offset leaves a doubt that matters | Built first, and left two wrong answers |
+| Read it for every write but a plain one below the kernel's size | Chosen |
 
-There is no doubt if an `O_APPEND` write comes at the size that we expect the kernel to have, or a plain write below any size that it can have. And the doubt does not matter if the mount
-holds the lock and the offset is the true end. Under `strace`, 200 sequential writes, 200 rewrites and 200 appends by one user read that file twice in all.
+The first version skipped the read if an `O_APPEND` write came at the size that we expected the kernel to have, or if the mount held the lock and the offset was the true end. Under `strace`,
+200 sequential writes, 200 rewrites and 200 appends by one user then read that file twice in all. But `RWF_NOAPPEND` at exactly the kernel's old size still appended. And `RWF_APPEND` at the
+true end was sent as a positioned write, which could land on another machine's append if the mount lost its lock meanwhile. We took the slower and right way: every append and every write
+that may extend a file now costs a read of `/proc`.
 
-What is left:
-
-- Where `/proc` does not show the call, as for `io_uring`, the descriptor's flag decides. The kernel gives us nothing else.
-- `RWF_NOAPPEND` at exactly the kernel's old size appends. Telling that from an append would cost a read of `/proc` for every line of a shared log. It overwrites nothing.
-- `RWF_APPEND` at the true end is sent as a positioned write. If the mount loses its lock before that write is saved, it can still land on another machine's append.
+Where `/proc` does not show the call, as for `io_uring`, the descriptor's flag decides. The kernel gives us nothing else.
 
 ## `st_blocks`
 

@@ -3,7 +3,7 @@
 //! An append must land at the end of the file as the holder of its lock knows it, whereas the kernel sends the
 //! size that it last saw. A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor
 //! `RWF_NOAPPEND` (`fuse_write_flags`). `/proc` shows those among the arguments of the caller's `pwritev2`.
-//! That costs too much for every write, so it is read only where the offset leaves a doubt that matters.
+//! Only a plain write below the kernel's size is surely no append, and so is spared that read.
 
 use std::sync::Arc;
 
@@ -37,12 +37,8 @@ impl Mount {
 
     async fn is_append(&self, write: Written) -> bool {
         let Written { inode, node, caller, offset, has_o_append } = write;
-        let fits_descriptor = self.copies.with(inode, node, |copy| {
-            if has_o_append { offset == copy.likely_size } else { offset < copy.least_size }
-        });
-        // At the true end of the file, both kinds of write do the same.
-        if fits_descriptor == Some(true) || self.client.size_at_hand(inode) == Some(offset) {
-            return has_o_append;
+        if !has_o_append && self.copies.with(inode, node, |copy| offset < copy.least_size) == Some(true) {
+            return false;
         }
         let flags = self.write_flags(caller.thread).await;
         if has_o_append { flags & libc::RWF_NOAPPEND == 0 } else { flags & libc::RWF_APPEND != 0 }
@@ -51,9 +47,7 @@ impl Mount {
     /// The kernel raises its size to the end of each write, by the offset that it sent.
     fn note_written(&self, write: Written, length: u32) {
         let end = write.offset + u64::from(length);
-        self.copies.with(write.inode, write.node, |copy| {
-            (copy.likely_size, copy.least_size) = (copy.likely_size.max(end), copy.least_size.max(end));
-        });
+        self.copies.with(write.inode, write.node, |copy| copy.least_size = copy.least_size.max(end));
     }
 
     /// The flags of the `pwritev2` that a thread is in. Any other call, and one that we cannot see, has none.

@@ -41,8 +41,6 @@ pub(crate) struct KernelCopy {
     changes: u64,
     /// The kernel is known to have taken `told`.
     is_sure: bool,
-    /// The size that the kernel has, unless it has dropped an answer.
-    pub(crate) likely_size: u64,
     /// The smallest size that the kernel can have.
     pub(crate) least_size: u64,
 }
@@ -90,15 +88,13 @@ impl KernelCopies {
         let by_inode = &mut *self.by_inode.lock();
         let copies = by_inode.entry(inode).or_insert_with(|| Vec::with_capacity(1));
         let index = copies.iter().position(|copy| copy.node == node).unwrap_or_else(|| {
-            let (likely_size, least_size) = (attr.size, attr.size);
             copies.push(KernelCopy {
                 node,
                 lookups: 0,
                 told,
                 changes: 0,
                 is_sure: true,
-                likely_size,
-                least_size,
+                least_size: attr.size,
             });
             copies.len() - 1
         });
@@ -107,7 +103,7 @@ impl KernelCopies {
         if copy.told != told {
             (copy.told, copy.changes, copy.is_sure) = (told, copy.changes + 1, false);
         }
-        (copy.likely_size, copy.least_size) = (attr.size, copy.least_size.min(attr.size));
+        copy.least_size = copy.least_size.min(attr.size);
         copy.is_sure |= answer == Answer::Change;
         (!copy.is_sure).then_some(copy.changes)
     }

@@ -82,6 +82,9 @@ impl Mount {
         /// A caller that we have overtaken is waiting for a processor, on which it will fall asleep at once.
         const POLL_EVERY: Duration = Duration::from_millis(1);
         const POLLS_MAX: usize = 1000;
+        if let Some(call) = system_call(thread) {
+            return Some(call);
+        }
         for _ in 0..POLLS_MAX {
             match activity(thread) {
                 Activity::Waiting(call) => return Some(call),

@@ -54,13 +54,6 @@ impl Client {
         take!(result?, Attrs)
     }
 
-    /// A file's size, if this client holds its lock and so need not ask.
-    pub fn size_at_hand(&self, inode: InodeId) -> Option<u64> {
-        take!(self.engine().look_at_once(inode, &Look::Stat, self.identity())?, Attrs)
-            .ok()
-            .map(|attrs| attrs.size)
-    }
-
     /// Whether the caller has these rights to an inode, as `open` must know. An `open` changes nothing, so it
     /// takes effect at the [`stat`](Self::stat) that gave `attrs`, and needs no operation of its own.
     pub fn check_access(&self, inode: InodeId, attrs: &Attrs, rights: Rights) -> Result<()> {

@@ -30,6 +30,13 @@ fn the_flags_of_a_write_decide_whether_it_appends() {
     other.write_all_at(b"ee", 7).unwrap();
     plain.write_all_at(b"F", 5).unwrap();
     assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "aBaacFDee");
+
+    // The offset is now exactly the first mount's size, as it would be for an append.
+    assert_eq!(plain.metadata().unwrap().len(), 9);
+    other.write_all_at(b"gg", 9).unwrap();
+    if write(&appending, "H", 9, NO_APPEND) != Err(Errno::OPNOTSUPP) {
+        assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "aBaacFDeeHg");
+    }
 }
 
 #[test]

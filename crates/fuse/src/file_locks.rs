@@ -118,6 +118,7 @@ impl Mount {
         let SetLock { inode, handle, owner, bytes, kind, pid, wait } = request;
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
+        let mut may_be_converting = owner.flock;
         loop {
             // From here on, a late release of the owner's earlier file leaves its locks alone.
             self.file_locks.lock().note(inode, owner, handle);
@@ -132,6 +133,10 @@ impl Mount {
                 // As on a local disk, a conversion that meets a conflict gives up the old lock, even if it does not
                 // wait. Otherwise two readers who both want to write would keep each other out for ever.
                 self.free(inode, owner, WHOLE_FILE).await?;
+            }
+            // Two readers who convert at once meet each other's old locks. One of them must win, so both try again.
+            if std::mem::take(&mut may_be_converting) {
+                continue;
             }
             let wait = wait.ok_or(Errno::EAGAIN)?;
             self.wait_until_free(inode, &lock, wait).await?;

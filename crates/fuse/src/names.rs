@@ -61,15 +61,16 @@ impl Mount {
                 Err(Error::NotFound) => continue,
                 found => found?,
             };
-            if inode.is_directory() {
-                return Err(Errno::EISDIR.into());
-            }
-            // The kernel checks nothing on a file that it takes to be new. ESTALE makes it start again
-            // and check, but only once, so that is kept for when our own check does not pass.
+            // The kernel checks nothing on a file that it takes to be new. ESTALE makes it start again, but only
+            // once, so that is kept for what only the kernel can do: follow a symlink, open a special file, or
+            // judge a caller whose groups are hidden from us.
             let opener = self.client.acting_as(caller.identity_without_kernel());
-            if attrs.kind != Kind::File || opener.check_access(inode, &attrs, rights_to_open(flags)).is_err()
-            {
-                return Err(Errno::ESTALE.into());
+            match (attrs.kind, opener.check_access(inode, &attrs, rights_to_open(flags))) {
+                (Kind::File, Ok(())) => {}
+                (Kind::Directory, _) => return Err(Errno::EISDIR.into()),
+                (Kind::Symlink, _) if flags.0 & libc::O_NOFOLLOW != 0 => return Err(Errno::ELOOP.into()),
+                (Kind::File, Err(denied @ Error::Denied)) => return Err(denied.into()),
+                _ => return Err(Errno::ESTALE.into()),
             }
             if flags.0 & libc::O_TRUNC != 0 {
                 let empty =

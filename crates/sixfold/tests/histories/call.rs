@@ -257,6 +257,7 @@ impl Record {
         use Call::*;
         match (&self.call, &self.outcome) {
             (Stat(_) | Lstat(_) | Readdir(_) | Access(..) | Pread(_) | Sendfile(_) | GetLock(..), _) => true,
+            (Open(_, _, Opening::Existing, _), _) => true,
             (Lock(_, request) | LockWait(_, request), _) if request.api == LockApi::Flock => false,
             (_, outcome) => matches!(outcome, Outcome::Failed(errno) if *errno != libc::EIO),
         }

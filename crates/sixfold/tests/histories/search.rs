@@ -155,8 +155,7 @@ impl<'a> Search<'a> {
                 _ => {}
             }
         }
-        let only_opens = matches!(entry.record.call, Call::Open(_, _, Opening::Existing, _));
-        if running.may_return && (entry.record.is_look() || only_opens) {
+        if running.may_return && entry.record.is_look() {
             running.points.clear();
         }
     }

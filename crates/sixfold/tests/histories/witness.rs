@@ -1,8 +1,10 @@
 //! Cuts a history that has no explanation down to what a person needs to see.
 
+use std::collections::HashSet;
 use std::fmt::Write;
+use std::ptr;
 
-use crate::call::{Call, Opening, Record, Time};
+use crate::call::{Call, Outcome, Record, Time};
 use crate::model::Tree;
 use crate::search::{self, Unexplained};
 
@@ -18,7 +20,7 @@ pub(crate) fn judge(empty: &Tree, history: &[Record]) -> Result<(), String> {
     let culprit = history[unexplained.call];
     let mut needed = without_needless_looks(empty, history, &unexplained);
     let count = needed.len();
-    needed.retain(|record| std::ptr::eq(*record, culprit) || bears_on(record, culprit));
+    needed.retain(|record| ptr::eq(*record, culprit) || bears_on(record, culprit));
     needed.sort_by_key(|record| record.start);
 
     let verdict = if unexplained.gave_up { "the search gave up at" } else { "no order explains" };
@@ -31,7 +33,7 @@ pub(crate) fn judge(empty: &Tree, history: &[Record]) -> Result<(), String> {
         if hidden > 0 && record.end < culprit.start {
             hidden -= 1;
         } else {
-            writeln!(text, "{} {record}", if std::ptr::eq(record, culprit) { '>' } else { ' ' }).unwrap();
+            writeln!(text, "{} {record}", if ptr::eq(record, culprit) { '>' } else { ' ' }).unwrap();
         }
     }
     Err(format!(
@@ -49,7 +51,6 @@ fn bears_on(record: &Record, culprit: &Record) -> bool {
     match &record.call {
         _ if record.is_look() => true,
         LoseLeases | LoseLocks => true,
-        Open(_, _, Opening::Existing, _) => record.caller == culprit.caller && !depends_on_locks,
         call if is_locking(call) || matches!(call, Close(_) | Fork | Reap) => depends_on_locks,
         call if is_writing(call) => matches!(culprit.call, Stat(_) | Lstat(_) | Pread(_) | Sendfile(_)),
         _ => !depends_on_locks,
@@ -65,14 +66,18 @@ fn without_needless_looks<'a>(
 ) -> Vec<&'a Record> {
     let culprit = kept[failure.call];
     kept.retain(|record| record.start <= culprit.end);
-    let mut groups: Vec<Vec<&Record>> =
-        vec![kept.iter().copied().filter(|it| it.is_look() && !std::ptr::eq(*it, culprit)).collect()];
-    groups[0].sort_by_key(|record| record.start);
+    // The first `open` of each inode stays too, because it tells the model what later descriptors refer to.
+    kept.sort_by_key(|record| record.end);
+    let mut opened = HashSet::new();
+    let looks = kept.iter().copied().filter(|record| {
+        let is_first_open = matches!(record.outcome, Outcome::Opened(number) if opened.insert(number));
+        record.is_look() && !is_first_open && !ptr::eq(*record, culprit)
+    });
+    let mut groups = vec![looks.collect::<Vec<_>>()];
     let mut spent = failure.states;
     while let Some(mut group) = groups.pop().filter(|_| spent < EFFORT) {
-        let dropped: std::collections::HashSet<_> = group.iter().map(|it| std::ptr::from_ref(*it)).collect();
-        let rest: Vec<_> =
-            kept.iter().copied().filter(|it| !dropped.contains(&std::ptr::from_ref(*it))).collect();
+        let dropped: HashSet<_> = group.iter().map(|it| ptr::from_ref(*it)).collect();
+        let rest: Vec<_> = kept.iter().copied().filter(|it| !dropped.contains(&ptr::from_ref(*it))).collect();
         let verdict = search::check(empty, &rest, culprit.end);
         spent += verdict.as_ref().map_or_else(|failure| failure.states, |()| rest.len());
         if verdict.is_err_and(|failure| !failure.gave_up) {

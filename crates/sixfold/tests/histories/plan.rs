@@ -160,7 +160,7 @@ impl Swarm {
         // Slow rounds are dear, so they favour what only they can show: lost file locks, and stale names.
         let percents = match (has_long_pause, starts_quietly) {
             (true, _) => [20, 10, 90, 90, 20],
-            (_, true) => [85, 25, 10, 15, 100],
+            (_, true) => [85, 25, 10, 35, 100],
             _ => [50, 45, 30, 30, 80],
         };
         let [names, owns, writes, locks, looks] = percents.map(|percent| rng.u8(..100) < percent);
@@ -195,6 +195,10 @@ impl Swarm {
             directory: Vec::new(),
             rng,
         };
+        if swarm.focus <= depth && !has_long_pause && swarm.rng.bool() {
+            // The focus is a directory, and only `flock` can lock one.
+            swarm.lock_apis = vec![LockApi::Flock];
+        }
         swarm.grow(&[]);
         swarm
     }
@@ -367,7 +371,7 @@ impl Swarm {
                 let slot = if request.api == LockApi::Flock && self.focus <= self.depth { DIR } else { slot };
                 let bytes = if self.one_in(3) { self.bytes() } else { request.bytes.clone() };
                 let unlock = Call::Lock(slot, LockRequest { mode: LockMode::Unlock, bytes, ..request });
-                let reopening = self.one_in(4).then(|| self.reopen(slot));
+                let reopening = self.one_in(3).then(|| self.reopen(slot));
                 let lock =
                     if self.one_in(5) { Call::LockWait(slot, request) } else { Call::Lock(slot, request) };
                 return (reopening.into_iter().chain([lock]).collect(), Some(unlock));

@@ -67,5 +67,6 @@ the commits that they name, and are not rewritten when the code moves on.
 | [model-check](model-check.md) | Every state of small models |
 | [simulator](simulator.md) | The real code in a world of faults, and bugs planted to test the test |
 | [fault-tests](fault-tests.md), [power-cuts](power-cuts.md) | Real processes, and real machines |
+| [random-histories](random-histories.md) | Random system calls on several real mounts, checked against a model |
 | [posix](posix.md) | pjdfstest, fsx, git, SQLite and the rest |
 | [fuzzing](fuzzing.md) | The decoder, the servers and the log reader |

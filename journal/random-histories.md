@@ -31,10 +31,20 @@ interleaved with changes of names unless a running call sees both. No search has
 
 ## What it finds at 44b5a01
 
-All runs shared 32 cores with other work, at load averages of 50 to 140, and made about 7 trials a second. The times are those of the first catch, with
-the generator as it then was. We attributed each witness by reading it, and not by bisecting.
+One run of the final generator from seed 0 lasted 400 s, on 32 cores that other work had loaded to about 100. Of its 3,496 trials, with 4.4 million
+calls, 74 failed. We told the faults apart by the failing call and by reading some of the witnesses, and not by bisecting.
 
-@@TABLE@@
+| Fault | First caught | The witness |
+|---|---|---|
+| A former owner changes a file through a descriptor | 1 s | `fchown` succeeds for a user who no longer owns the file |
+| A lock outlives a `close` | 16 s | `EAGAIN` after the holder has closed a descriptor that was not `O_RDWR` |
+| A rename returns 0 and does nothing | 22 s | After a race of exchanges, the two names are the wrong way round |
+| `open` is judged by an old mode | 145 s | It succeeds after another mount has already been refused. A false `EACCES` came at 400 s |
+| `link` gives a false `ENOENT` | 156 s | The file had a name throughout, and the mount had just removed its other one |
+| A machine that has lost a lock writes | 166 s, in the fourth long pause | An append succeeds while another mount holds the range. Three earlier runs took 16, 33 and 118 s |
+| `sendfile` ends early | 240 s | Fewer bytes than had been appended before the `open` |
+| Two programs on one mount both lock a directory | 382 s | With the draw narrowed by hand to `flock` and `rename`, 12 of 156 trials failed |
+| A niced caller keeps a swapped directory's old name alive | **not caught** | Other runs caught two relatives: a directory's old mode after a `chmod` (173 s), and an old name after another mount had seen the rename (108 s) |
 
 It also found faults that nobody had listed:
 
@@ -46,14 +56,21 @@ It also found faults that nobody had listed:
 
 ## What it found in the fixes
 
-@@MAIN@@
+While the faults were being fixed, it showed that the `flock` conversion, the `ESTALE` and the new owner's `EPERM` were still there. In about 6,000 trials on the
+last three commits that we tried, up to 3fa8c5f, none of the nine faults came back. These three remained, and the model excuses none of them:
+
+| Wrong answer | How often |
+|---|---|
+| `open` with `O_CREAT` gives `ESTALE` if it twice loses the race to create, to a symbolic link or to a file that the user may not open | 2 of 2,780 trials |
+| `rmdir` gives `ESTALE` while other mounts swap that directory with one that is open here | 1 of 2,780 |
+| Two holders of a shared `flock` convert at once, and both get `EAGAIN` | 1 of 840 |
 
 ## False alarms
 
 On tmpfs the first version raised two kinds, both our own mistakes: an empty range for `F_GETLK`, which means "to the end", and `EDEADLK`, which the model
-lacked. After that, 792 trials with 4.0 million calls raised none. ext4 cannot stand in, because it gives inode numbers out again.
+lacked. After that, 1,652 trials with 8.5 million calls raised none. ext4 cannot stand in, because it gives inode numbers out again.
 
-Three more came from Sixfold:
+Three more changes to the test came from runs on Sixfold:
 
 - We took an open file's number from `statx` with `AT_STATX_DONT_SYNC`, so as not to refresh the kernel's copy. For a file with a second kernel node that gave the
   node's number. A process now makes one real `fstat` for each inode that is new to it.
@@ -75,4 +92,4 @@ Three more came from Sixfold:
 - A seed does not replay the timing.
 - The call that a witness names is the first return that cannot be explained. The wrong answer may be an earlier one in the same witness.
 - A lock or unlock that a long pause cuts short is modelled as whole or absent. A mount may stay fenced after it even so, which is safe, and which the model would
-  report. That happened four times at 44b5a01, and not since.
+  report. Several `EIO`s at 44b5a01 looked like that, and none has since.

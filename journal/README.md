@@ -69,4 +69,5 @@ the commits that they name, and are not rewritten when the code moves on.
 | [fault-tests](fault-tests.md), [power-cuts](power-cuts.md) | Real processes, and real machines |
 | [random-histories](random-histories.md) | Random system calls on several real mounts, checked against a model |
 | [posix](posix.md) | pjdfstest, fsx, git, SQLite and the rest |
+| [hostile-peers](hostile-peers.md) | One message that killed six servers: checking all input in one place, quotas, and an attacker for the simulator |
 | [fuzzing](fuzzing.md) | The decoder, the servers and the log reader |

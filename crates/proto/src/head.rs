@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::item::{Entry, Name};
+use crate::item::{Entry, NAME_BYTES_MAX, Name};
 use crate::{ClientId, InodeId, OpId, WallTime};
 
 /// The most ranges that may be locked on one file. Every record carries the whole list.
@@ -39,6 +39,17 @@ impl Head {
             _ => Life::Unborn,
         };
         Self { life, ..Self::default() }
+    }
+
+    /// Roughly the memory that it takes, which is more than its encoding does.
+    pub fn weight(&self) -> usize {
+        let edit = |edit: &Edit| match edit {
+            Edit::Birth { target, .. } => 2 * size_of::<Edit>() + target.len(),
+            _ => size_of::<Edit>() + NAME_BYTES_MAX,
+        };
+        let edits: usize = self.intents.iter().flat_map(|intent| &intent.edits).map(edit).sum();
+        let transactions = self.intents.len() + self.commits.len();
+        size_of::<Self>() + edits + transactions * 256 + self.file_locks.len() * 2 * size_of::<FileLock>()
     }
 
     /// Whether a client that died now would leave something here for the servers to tidy.

@@ -88,6 +88,20 @@ impl Record {
     pub fn is_barrier(&self) -> bool {
         matches!(self.spare, Spare::Whole(_))
     }
+
+    /// Roughly the memory that it takes, which is more than its encoding does.
+    pub fn weight(&self) -> usize {
+        let Change { head, items, holes, runs } = &self.change;
+        let spare = match &self.spare {
+            Spare::None => 0,
+            Spare::Neighbour(cells) => cells.count() * CELL,
+            Spare::Whole(stripes) => stripes.count() * STRIPE,
+        };
+        let item =
+            |(key, value): (&Key, &Option<Bytes>)| 128 + key.0.len() + value.as_ref().map_or(0, Bytes::len);
+        let changes = items.iter().map(item).sum::<usize>() + holes.len() * 256 + runs.count() * CELL;
+        size_of::<Self>() + head.weight() + changes + spare
+    }
 }
 
 /// Where one server's copy of an inode stands.

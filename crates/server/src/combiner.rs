@@ -57,9 +57,9 @@ impl Combiner {
         Self { client, guests, refusals, unanswered, relay_bytes, relay_bytes_max: limits.relay_bytes }
     }
 
-    /// How many relays it has taken and not yet answered.
-    pub fn count_relays(&self) -> usize {
-        self.unanswered.values().map(Vec::len).sum()
+    /// Roughly the memory of the relays that it has taken and not yet answered, from all credentials.
+    pub fn unanswered_bytes(&self) -> usize {
+        self.unanswered.values().flatten().map(|(_, weight)| weight).sum()
     }
 
     fn note_answer(&mut self, link: LinkId, serial: u64) {

@@ -54,6 +54,8 @@ pub(crate) struct Core {
     pub(crate) parked: BTreeMap<InodeId, Parked>,
     /// How many bytes have been left parked since they were last brought within their limit.
     pub(crate) newly_parked_bytes: usize,
+    /// Whether unsettled inodes were over their limit at the last tick, which has then been logged.
+    pub(crate) was_over_unsettled: bool,
     pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
     pub(crate) gathering: Gathering,
     pub(crate) held_answers: Vec<HeldAnswer>,
@@ -95,6 +97,7 @@ impl Core {
             touched: BTreeSet::new(),
             parked: BTreeMap::new(),
             newly_parked_bytes: 0,
+            was_over_unsettled: false,
             unsynced: FxHashMap::default(),
             gathering: Gathering::default(),
             held_answers: Vec::new(),

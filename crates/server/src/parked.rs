@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use sixfold_proto::record::{Change, Record};
-use sixfold_proto::{Instant, Stamp, wire};
+use sixfold_proto::record::Record;
+use sixfold_proto::{Instant, Stamp};
 
 /// Roughly what an entry takes in the maps.
 const INODE_BYTES: usize = 512;
 const STAMP_BYTES: usize = 64;
-const PART_BYTES: usize = 256;
 
 pub(crate) struct Parked {
     records: BTreeMap<Stamp, Arc<Record>>,
@@ -42,8 +41,8 @@ impl Parked {
         if record.is_barrier() || self.saved.contains(&record.stamp) {
             self.note_saved(record.prev);
         }
-        self.record_bytes += weight(&record);
-        self.record_bytes -= self.records.insert(record.stamp, record).map_or(0, |twin| weight(&twin));
+        self.record_bytes += record.weight();
+        self.record_bytes -= self.records.insert(record.stamp, record).map_or(0, |twin| twin.weight());
     }
 
     /// Whatever a saved record builds on is saved too.
@@ -71,7 +70,7 @@ impl Parked {
     }
 
     pub(crate) fn remove(&mut self, stamp: Stamp) {
-        self.record_bytes -= self.records.remove(&stamp).map_or(0, |record| weight(&record));
+        self.record_bytes -= self.records.remove(&stamp).map_or(0, |record| record.weight());
     }
 
     /// Drops what a server that has reached `stamp` has no more use for.
@@ -106,11 +105,4 @@ impl Parked {
         }
         Some(chain)
     }
-}
-
-/// Roughly the memory that a record takes.
-pub(crate) fn weight(record: &Record) -> usize {
-    let Change { head, items, holes, runs } = &record.change;
-    let parts = items.len() + holes.len() + runs.iter().count() + head.intents.len() + head.commits.len();
-    size_of::<Record>() + wire::size(record) + (parts + head.file_locks.len()) * PART_BYTES
 }

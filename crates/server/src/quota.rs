@@ -31,6 +31,9 @@ pub struct Limits {
     pub relay_bytes: usize,
     /// Bytes of parked records and stamps, from all peers together. The inodes that have most lose their oldest.
     pub parked_bytes: usize,
+    /// Bytes in the heads and pending records of unsettled inodes, in all. Beyond it, as on a full disk, the server
+    /// takes only the records with which servers tidy up.
+    pub unsettled_bytes: usize,
     /// Inodes that wait for repair on the word of any peer. A sweep finds the rest.
     pub wanted_repairs: usize,
     /// Evicted clients, in all.
@@ -50,6 +53,8 @@ impl Default for Limits {
             answer_bytes: 256 << 20,
             relay_bytes: 2 << 30,
             parked_bytes: 256 << 20,
+            // A mount that streams to a file has 2 or 3 MiB pending on each server.
+            unsettled_bytes: 4 << 30,
             wanted_repairs: 65_536,
             evictions: 65_536,
         }
@@ -68,6 +73,7 @@ impl Limits {
             answer_bytes: 4 << 20,
             relay_bytes: 8 << 20,
             parked_bytes: 1 << 20,
+            unsettled_bytes: 256 << 20,
             wanted_repairs: 200,
             evictions: 48,
         }

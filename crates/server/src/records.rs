@@ -16,7 +16,7 @@ use sixfold_proto::{CELL, GrantId, InodeId, STRIPE, Stamp};
 use sixfold_store::{Entry, Position, Replica};
 
 use crate::core::{Core, Result};
-use crate::parked::{Parked, weight};
+use crate::parked::Parked;
 use crate::quota::Limits;
 use crate::room::frees_space;
 
@@ -182,7 +182,8 @@ impl Core {
 
     /// Moves the saved stamp on by one step, if it can.
     fn apply_saved(&mut self, inode: InodeId, parked: &Parked) -> Result<bool> {
-        let (has_room, is_confirmed) = (self.store.has_room(), self.peering.votes_on(inode));
+        let has_room = self.store.has_room() && !self.has_too_much_unsettled();
+        let is_confirmed = self.peering.votes_on(inode);
         let replica = self.store.replica(inode)?;
         let before = replica.standing;
         let Some(oldest) = parked.saved().next().filter(|_| !before.partial) else { return Ok(false) };
@@ -212,7 +213,7 @@ impl Core {
             return Ok(false);
         }
         let pending_bytes: usize = pending.iter().map(|record| barrier_weight(record)).sum();
-        let shelved_bytes: usize = shelved.iter().map(|record| weight(record).max(SHELVED_BYTES_MIN)).sum();
+        let shelved_bytes: usize = shelved.iter().map(|record| record.weight().max(SHELVED_BYTES_MIN)).sum();
         let acceptable = |record: &Arc<Record>| {
             let fits = if record.is_barrier() {
                 builds_on(record, standing, !standing.partial)
@@ -227,6 +228,9 @@ impl Core {
                 .then(|| (writer, record.clone()))
         };
         let Some((link, record)) = parked.unsaved().find_map(acceptable) else { return Ok(false) };
+        if self.has_too_much_unsettled() && !self.is_tidying(link, inode, &record)? {
+            return Ok(false);
+        }
         if !self.store.has_room() {
             self.starved.insert(inode);
             return Ok(false);
@@ -243,6 +247,20 @@ impl Core {
         Ok(true)
     }
 
+    /// Unsettled inodes stay in memory, and a writer can leave inodes that never settle.
+    fn has_too_much_unsettled(&self) -> bool {
+        self.store.unsettled_bytes() > self.limits.unsettled_bytes as u64
+    }
+
+    /// Whether a record comes from a server, and adds neither an unsettled inode nor anything to the head of one.
+    fn is_tidying(&mut self, link: LinkId, inode: InodeId, record: &Record) -> Result<bool> {
+        let by_server = self.sessions.get_mut(link).is_some_and(|session| session.hello.host.is_some());
+        let Replica { head, pending, .. } = self.store.replica(inode)?;
+        let largest =
+            pending.iter().map(|earlier| earlier.change.head.weight()).fold(head.weight(), usize::max);
+        Ok(by_server && record.change.head.weight() <= largest && self.store.is_unsettled(inode)?)
+    }
+
     pub(crate) fn note_caught_up(&mut self, inode: InodeId) {
         if let Some(lock) = self.locks.get_mut(&inode) {
             lock.caught_up = true;
@@ -253,6 +271,15 @@ impl Core {
     /// Asks for repair where news of a saved stamp has led nowhere, and bounds what is parked.
     pub(crate) fn tick_parked(&mut self) {
         self.newly_parked_bytes = 0;
+        let is_over = self.has_too_much_unsettled();
+        if is_over && !self.was_over_unsettled {
+            let limit = self.limits.unsettled_bytes;
+            tracing::warn!(
+                limit,
+                "unsettled inodes take too much memory, so writes wait until some are settled"
+            );
+        }
+        self.was_over_unsettled = is_over;
         let Limits { parked_bytes, wanted_repairs, .. } = self.limits;
         let total: usize = self.parked.values().map(Parked::bytes).sum();
         let share = if total > parked_bytes { parked_bytes / self.parked.len() } else { usize::MAX };
@@ -293,5 +320,9 @@ fn builds_on(record: &Record, Standing { saved, promised, .. }: Standing, is_con
 /// At least what a record adds to a promise, and to the barrier that would stand in for it.
 fn barrier_weight(record: &Record) -> usize {
     let spare = if let Spare::Neighbour(cells) = &record.spare { cells.count() * CELL } else { 0 };
-    weight(record) + (record.change.runs.count() * STRIPE).saturating_sub(spare)
+    // A head takes far less encoded than in memory, and the largest must be able to shrink.
+    let head = record.change.head.weight();
+    record.weight() - head
+        + head.min(HEAD_BYTES_MAX)
+        + (record.change.runs.count() * STRIPE).saturating_sub(spare)
 }

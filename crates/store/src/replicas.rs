@@ -47,6 +47,8 @@ pub struct Counts {
     pub files: u64,
     /// Those that are deleted, and not yet erased.
     pub tombstones: u64,
+    /// Roughly the memory that the heads and records of the unsettled ones take.
+    pub unsettled_bytes: u64,
     /// Those that are in quarantine.
     pub quarantined: u64,
 }
@@ -61,6 +63,7 @@ impl Counts {
             inodes: state.exists.into(),
             files: is_file.into(),
             tombstones: state.replica.is_tombstone().into(),
+            unsettled_bytes: if state.is_unsettled() { state.weight() as u64 } else { 0 },
             quarantined: is_quarantined.into(),
         }
     }
@@ -69,6 +72,8 @@ impl Counts {
         self.inodes = self.inodes + new.inodes - old.inodes;
         self.files = self.files + new.files - old.files;
         self.tombstones = self.tombstones + new.tombstones - old.tombstones;
+        self.unsettled_bytes =
+            (self.unsettled_bytes + new.unsettled_bytes).saturating_sub(old.unsettled_bytes);
         self.quarantined = self.quarantined + new.quarantined - old.quarantined;
     }
 }

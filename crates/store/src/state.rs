@@ -5,7 +5,7 @@ use std::mem::take;
 use serde::{Deserialize, Serialize};
 use sixfold_proto::head::{Head, Life};
 use sixfold_proto::record::{Record, Standing};
-use sixfold_proto::{InodeId, Stamp};
+use sixfold_proto::{CELL, InodeId, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::entry::{last_barrier, record_without};
@@ -131,6 +131,18 @@ impl State {
 
     pub(crate) fn has_bulk(&self) -> bool {
         self.bulk.iter().any(|spans| !spans.is_empty())
+    }
+
+    /// Roughly the memory that it takes with its bulk cells. It comes out the same when read from the table,
+    /// which lacks those.
+    pub(crate) fn weight(&self) -> usize {
+        let Replica { head, pending, shelved, .. } = &self.replica;
+        let records = shelved.iter().chain(pending).zip(&self.bulk).map(|(record, bulk)| {
+            let is_left_out = |span: &&Span| record.change.runs.get(span.stripes.start).is_none();
+            record.weight()
+                + bulk.iter().filter(is_left_out).map(|span| span.count() as usize * CELL).sum::<usize>()
+        });
+        head.weight() + records.sum::<usize>()
     }
 
     /// The state as the table has it.

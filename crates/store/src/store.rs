@@ -209,6 +209,11 @@ impl Store {
         self.replicas.news.pop_first()
     }
 
+    /// Roughly the memory that the heads and records of all unsettled inodes take.
+    pub fn unsettled_bytes(&self) -> u64 {
+        self.replicas.counts.unsettled_bytes
+    }
+
     /// Whether an inode is unsettled. A tombstone is not.
     pub fn is_unsettled(&mut self, inode: InodeId) -> Result<bool> {
         Ok(self.replicas.get(inode)?.is_unsettled())

@@ -6,7 +6,7 @@ use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Record, Standing};
 use sixfold_proto::validate::STEP_MAX;
-use sixfold_proto::{InodeId, SetId, Stamp};
+use sixfold_proto::{CELL, InodeId, SetId, Stamp};
 use sixfold_server::Limits;
 
 use crate::rig::{INODE, Replies, Rig, answers, barrier, granted, lock, record};
@@ -118,4 +118,22 @@ fn promises_on_inodes_that_do_not_exist_take_only_so_many_rows() {
         rig.send(HOSTILE, Request::Inode(inode, InodeRequest::Prepare { grant, epoch: 1 }));
     }
     assert_eq!(rig.server.health().inodes, limit as u64);
+}
+
+#[test]
+fn records_that_never_settle_take_only_so_much_memory() {
+    let mut rig = Rig::with_limits(Limits { unsettled_bytes: 1 << 20, ..Limits::tiny() });
+    rig.hello(HOSTILE, HOSTILE);
+    let mut send = |number, saved: bool| {
+        let Request::Inode(inode, _) = lock_on(number) else { unreachable!() };
+        let mut record = record(Stamp::ZERO, granted(&rig.send(HOSTILE, lock_on(number))));
+        record.change.runs.insert(0, vec![7; 100 * CELL].into());
+        let saved = if saved { record.stamp } else { Stamp::ZERO };
+        rig.send(HOSTILE, Request::Inode(inode, InodeRequest::Append { record: record.into(), saved }));
+        rig.sync();
+        rig.server.health().inodes
+    };
+    // Records that are saved take no room.
+    assert_eq!((0..50).map(|number| send(number, true)).max(), Some(50));
+    assert_eq!((50..100).map(|number| send(number, false)).max(), Some(61));
 }

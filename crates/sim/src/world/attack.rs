@@ -4,7 +4,7 @@ use sixfold_proto::access::{Badge, Role};
 use sixfold_proto::machine::{Action, Event, LinkId};
 use sixfold_proto::message::{Reply, Request};
 use sixfold_proto::validate::Verdict;
-use sixfold_proto::{CredentialId, IO_BYTES_MAX, VolumeId};
+use sixfold_proto::{CredentialId, VolumeId};
 use sixfold_server::{Footprint, Limits};
 
 use super::network::SocketId;
@@ -86,7 +86,7 @@ impl World {
             ("parked bytes", parked_bytes, limits.parked_bytes),
             ("wanted repairs", wanted_repairs, limits.wanted_repairs),
             ("evictions", evictions, limits.evictions),
-            ("relays", combiner.count_relays(), limits.relay_bytes / IO_BYTES_MAX),
+            ("bytes of relays", combiner.unanswered_bytes(), limits.relay_bytes),
         ] {
             assert!(kept <= 3 * limit, "server {node} keeps {kept} {what}, and the limit is {limit}");
         }

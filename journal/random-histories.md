@@ -57,13 +57,16 @@ It also found faults that nobody had listed:
 ## What it found in the fixes
 
 While the faults were being fixed, it showed that the `flock` conversion, the `ESTALE` and the new owner's `EPERM` were still there. In about 6,000 trials on the
-last three commits that we tried, up to 3fa8c5f, none of the nine faults came back. These three remained, and the model excuses none of them:
+last three commits that we tried, up to 3fa8c5f, none of the nine faults came back. These three remained:
 
 | Wrong answer | How often |
 |---|---|
 | `open` with `O_CREAT` gives `ESTALE` if it twice loses the race to create, to a symbolic link or to a file that the user may not open | 2 of 2,780 trials |
 | `rmdir` gives `ESTALE` while other mounts swap that directory with one that is open here | 1 of 2,780 |
 | Two holders of a shared `flock` convert at once, and both get `EAGAIN` | 1 of 840 |
+
+1e9d770 mends the first and the third. The second stays, because the alternative is a live directory marked dead, and the model now allows it for a directory
+that is open on the caller's mount while another mount renames. The test always creates with `O_NOFOLLOW`, so it never meets the `ESTALE` that remains for a symbolic link.
 
 ## False alarms
 

@@ -182,6 +182,19 @@ fn a_new_owner_may_be_refused_through_a_descriptor_only_until_its_mount_has_look
 }
 
 #[test]
+fn rmdir_may_give_estale_only_for_an_open_directory_during_a_rename_elsewhere() {
+    let made = History::new().then(THERE, Call::Mkdir(path("b"), 0o777), Done);
+    let racing = |opener, mover| {
+        let moved =
+            made.clone().then(opener, open("b"), Opened(FILE + 1)).then(mover, rename("b", "c"), Done);
+        moved.during(1, HERE, Call::Rmdir(path("b")), Failed(ESTALE))
+    };
+    racing(NEIGHBOUR, THERE).is_accepted();
+    racing(THERE, THERE).is_rejected();
+    racing(NEIGHBOUR, NEIGHBOUR).is_rejected();
+}
+
+#[test]
 fn a_sticky_directory_keeps_the_files_of_others() {
     History::new().next_gives(USER, Call::Unlink(path("a")), Done, Failed(EPERM));
     let sticky = History::new().then(THERE, Call::Chmod(Path::of(TOP), 0o1777), Done);

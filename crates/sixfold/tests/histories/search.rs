@@ -102,6 +102,7 @@ impl<'a> Search<'a> {
                 number_known: record.numbers().last().map_or(0, |number| known[&number].0),
                 races_with_links: matches!(record.outcome, Outcome::Attributes(_))
                     && linking.iter().any(|other| overlaps(other)),
+                open_during_move: model::open_during_move(record, history),
                 is_cut_short: record.outcome == Outcome::Failed(libc::EIO)
                     && silences.iter().any(|it| it.caller.mount == record.caller.mount && overlaps(it)),
             }

@@ -69,9 +69,12 @@ fn without_needless_looks<'a>(
     // The first `open` of each inode stays too, because it tells the model what later descriptors refer to.
     kept.sort_by_key(|record| record.end);
     let mut opened = HashSet::new();
+    // Any `open` may be what makes an `ESTALE` legal.
+    let has_stale_answer = kept.iter().any(|record| record.outcome == Outcome::Failed(libc::ESTALE));
     let looks = kept.iter().copied().filter(|record| {
         let is_first_open = matches!(record.outcome, Outcome::Opened(number) if opened.insert(number));
-        record.is_look() && !is_first_open && !ptr::eq(*record, culprit)
+        let may_excuse = matches!(record.outcome, Outcome::Opened(_)) && has_stale_answer;
+        record.is_look() && !may_excuse && !is_first_open && !ptr::eq(*record, culprit)
     });
     let mut groups = vec![looks.collect::<Vec<_>>()];
     let mut spent = failure.states;

@@ -19,6 +19,7 @@ impl Step<'_> {
             return self.opened(id);
         }
         let (inode, truncates) = (self.reached(0), opening == Opening::Truncate);
+        self.excuse_moved_directory(Some(inode).filter(|_| opening == Opening::Existing))?;
         if truncates && self.progress.stage == 1 {
             self.truncate(inode, 0)?;
             return self.opened(inode.id);

@@ -171,6 +171,8 @@ pub(crate) struct Entry<'a> {
     pub(crate) number_known: Time,
     /// Whether a call that adds or removes a link ran at the same time.
     pub(crate) races_with_links: bool,
+    /// What `open_during_move` gives.
+    pub(crate) open_during_move: Vec<u64>,
     /// Whether it failed with `EIO` across a long pause of its mount. Such a call is whole or absent.
     pub(crate) is_cut_short: bool,
 }
@@ -193,6 +195,32 @@ pub(crate) fn earliest_step(record: &Record, history: &[&Record]) -> Time {
     let earlier =
         history.iter().filter(|other| other.caller.mount == record.caller.mount && other.end < record.start);
     earlier.filter(|other| has_fetched(other)).map(|other| other.start).max().unwrap_or(record.start)
+}
+
+/// If a call failed with `ESTALE` while another mount renamed something, the inodes that its own mount had open.
+pub(crate) fn open_during_move(record: &Record, history: &[&Record]) -> Vec<u64> {
+    let is_here = |other: &Record| other.caller.mount == record.caller.mount;
+    let is_remote_move = |other: &&Record| {
+        matches!((&other.call, &other.outcome), (Call::Rename(..), Outcome::Done))
+            && !is_here(other)
+            && other.start <= record.end
+            && record.start <= other.end
+    };
+    if record.outcome != Outcome::Failed(ESTALE) || !history.iter().any(is_remote_move) {
+        return Vec::new();
+    }
+    let opens = history.iter().filter(|other| is_here(other) && other.start <= record.end);
+    let opened = opens
+        .filter_map(|other| if let Outcome::Opened(number) = other.outcome { Some(number) } else { None });
+    let mut open: Vec<_> = opened.collect();
+    for closed in
+        history.iter().filter(|other| is_here(other) && other.end < record.start).flat_map(|it| &it.released)
+    {
+        if let Some(place) = open.iter().position(|number| *number == closed.number) {
+            open.swap_remove(place);
+        }
+    }
+    open
 }
 
 /// Why a call has no next step.
@@ -326,6 +354,14 @@ impl Step<'_> {
         let is_excused = self.failed_with(ESTALE)
             && self.tree.lapsed & self.mount_bit() != 0
             && self.record.used.iter().any(|description| is_removed(description.number));
+        if is_excused { Err(Stop::Returned) } else { Ok(()) }
+    }
+
+    /// The kernel repeats a call only once, and would mark a live directory as dead if the mount removed another in
+    /// its place. So a call may refuse to remove, replace or open a directory that is open here and is being moved.
+    fn excuse_moved_directory(&self, inode: Option<Inode>) -> Flow {
+        let number = inode.filter(Inode::is_directory).and_then(|directory| directory.number);
+        let is_excused = number.is_some_and(|number| self.entry.open_during_move.contains(&number));
         if is_excused { Err(Stop::Returned) } else { Ok(()) }
     }
 

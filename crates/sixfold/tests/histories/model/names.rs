@@ -93,6 +93,7 @@ impl Step<'_> {
         let directory = self.reached(0);
         let victim = self.tree.child(directory.id, last_name(path));
         let is_first = self.progress.stage == 0;
+        self.excuse_moved_directory(victim.filter(|_| is_rmdir))?;
         victim.into_iter().try_for_each(|victim| self.excuse_fenced(victim))?;
         self.refuse(&[
             (victim.is_none(), ENOENT),
@@ -118,6 +119,7 @@ impl Step<'_> {
             [0, 1].map(|side| self.tree.child(directories[side].id, last_name(paths[side])));
         let (is_exchange, is_first) = (how == Renaming::Exchange, self.progress.stage == 0);
         children.into_iter().flatten().try_for_each(|child| self.excuse_fenced(child))?;
+        self.excuse_moved_directory(target.filter(|_| how == Renaming::Replace))?;
         let holds_other_side = |side: usize| {
             children[side].is_some_and(|child| self.tree.is_within(directories[1 - side].id, child))
         };

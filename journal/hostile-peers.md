@@ -72,8 +72,8 @@ All on real stores in `/dev/shm`, with overflow checks, on a busy machine.
 |---|---|---|---|
 | `requests`, with both checks of a key's length removed | about 70 | 2,173, from an empty corpus | The library's assertion, as in the report |
 | `requests`, with the check of replies removed | 240 | 3,700, from an empty corpus | Nothing |
-| The same, from the corpus of the runs below | | | A panic |
-| `requests` | 3 × 200, 2 × 300 | 28,803 | Nothing |
+| The same, from the corpus of the runs below | under 400 | 9,982 | A healer repeated a false bucket, and lost its session |
+| `requests` | 3 × 200, 2 × 300, 2 × 481 | 58,135 | Nothing |
 | `log` | 300 | 112,827 | Nothing |
 | `wire` | 200 | 24,222,187 | Nothing |
 
@@ -86,6 +86,6 @@ clean and worthless. Its corpus stayed at two inputs, because it looked for the 
   try takeovers on that inode without end. After a hostile writer, the simulator therefore demands level copies only of the honest inodes.
 - **Such an inode keeps a store that has lost data from ever catching up.** Seed 2889 showed it at 3fa8c5f, alone in 4,000. An attacker
   with server 0's credential made that server take itself for old, and the server could then not finish a sweep, so its peers kept their
-  tombstones. It is not fixed. A sweep needs a way to set aside an inode that it cannot repair.
+  tombstones. It is not fixed: the seed has since passed only because other changes moved its timing. A sweep needs a way to set aside an inode that it cannot repair.
 - The limits bound a server, but at over 20 GB for one credential.
 - A server that lies is kept from crashing its peers, and from nothing else. Only the fuzzer has one, and no mount is among its listeners.

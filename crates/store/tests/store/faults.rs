@@ -451,7 +451,9 @@ fn small_random_overwrites_never_fill_a_disk() {
 #[test]
 fn a_large_deletion_is_freed_within_seconds_although_the_store_is_never_quiet() {
     let (disk, mut now) = (MemoryDisk::new(), Instant(0));
-    let mut store = Store::open(disk.clone(), IDENTITY, Options::default()).unwrap();
+    let mut store =
+        Store::open_or_format(disk.clone(), IDENTITY, Options::default(), sixfold_store::Format::New)
+            .unwrap();
     let mut large = Arc::unwrap_or_clone(write(1, 0..20_000));
     if let Life::Alive(attrs) = &mut large.change.head.life {
         attrs.stripes = 20_000;

@@ -57,7 +57,7 @@ pub struct Config {
     pub read_only: bool,
     /// The most memory for cached stripes and items, and for kept locks.
     pub cache_bytes: usize,
-    /// Once this many unlinks or creates could lately have been foreseen, the next get a head start.
+    /// Once this many unlinks could lately have been foreseen, the next get a head start.
     pub guess_after: usize,
     /// If this many readers came to a directory just before, its files are first looked at through combiners.
     pub rush_readers: u8,

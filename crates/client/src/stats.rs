@@ -75,12 +75,10 @@ counts! {
     votes,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,
-    /// Unlinks and creates whose intent had been laid beforehand.
+    /// Unlinks whose intent had been laid beforehand.
     head_starts_used,
     /// Intents that were laid for a call that did not come.
     head_starts_withdrawn,
-    /// Creates whose intent had been laid beforehand, and so with too early a time.
-    births_redated,
     /// Looks that went by what deciders said, because an intent could not be resolved.
     looks_past_intents,
 }

@@ -118,11 +118,6 @@ impl Attrs {
             ctime: time,
         }
     }
-
-    /// The same newborn, with another time of birth.
-    pub fn born_at(self, time: WallTime) -> Self {
-        Self { atime: time, mtime: time, ctime: time, ..self }
-    }
 }
 
 /// The types of file.

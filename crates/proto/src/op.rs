@@ -121,8 +121,6 @@ pub enum Update {
     },
     /// Changes nothing, but goes through a takeover, which clears away whatever a dead holder left.
     Settle,
-    /// Changes the time of the birth in a transaction's intent, if that is still there.
-    Redate(OpId, WallTime),
 }
 
 /// The attributes to change. With none, only the ctime moves.

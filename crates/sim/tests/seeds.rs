@@ -28,7 +28,6 @@ const RARE_PATHS: &[&str] = &[
     "calls.unlocked_after_loss",
     "client.barriers_adopted",
     "client.bids",
-    "client.births_redated",
     "client.head_starts_used",
     "client.head_starts_withdrawn",
     "client.glances",

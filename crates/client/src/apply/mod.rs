@@ -168,7 +168,6 @@ impl View<'_> {
             Update::Commit(commit, edits, seen) => self.commit(commit, edits, *seen),
             Update::Decide(tx, seen) => self.decide(*tx, *seen),
             Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
-            Update::Redate(tx, time) => Ok(self.redate(*tx, *time)),
             Update::Forget(txs) => Ok(self.forget(txs)),
             Update::Permit => self.permit(),
             Update::Reserve => self.reserve(),

@@ -109,15 +109,6 @@ impl View<'_> {
         Ok(Outcome::Done)
     }
 
-    pub(super) fn redate(&mut self, tx: OpId, time: WallTime) -> Outcome {
-        if let Some(index) = self.cache.head.intents.iter().position(|intent| intent.tx == tx)
-            && let [Edit::Birth { attrs, .. }] = &mut self.head_mut().intents[index].edits[..]
-        {
-            *attrs = attrs.born_at(time);
-        }
-        Outcome::Done
-    }
-
     pub(super) fn commit(&mut self, commit: &Commit, edits: &[Edit], seen: u64) -> Step<Outcome> {
         if seen < self.cache.head.fence {
             return Ok(Outcome::Fenced(self.cache.head.fence));

@@ -42,18 +42,10 @@ pub(super) struct Receipt {
 
 /// Whether doing this update a second time could do harm, or give another answer.
 pub(super) fn is_needed(update: &Update) -> bool {
-    use Update::{Decide, Forget, Hold, Permit, Prune, Reap, Redate, Resolve, Settle};
+    use Update::{Decide, Forget, Hold, Permit, Prune, Reap, Resolve, Settle};
     !matches!(
         update,
-        Decide(..)
-            | Redate(..)
-            | Resolve(..)
-            | Forget(_)
-            | Reap { .. }
-            | Hold
-            | Permit
-            | Prune { .. }
-            | Settle
+        Decide(..) | Resolve(..) | Forget(_) | Reap { .. } | Hold | Permit | Prune { .. } | Settle
     )
 }
 

@@ -2,7 +2,7 @@
 //!
 //! These are ordinary transactions, between a file and its directory, that have paused before their commit.
 //! A wrong guess changes nothing: its intent is withdrawn shortly, whatever else is happening, so it cannot
-//! be part of a deadlock. `clearing` guesses unlinks, and `filling` creates.
+//! be part of a deadlock. `clearing` guesses unlinks.
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use super::transaction::Begun;
 use crate::{Client, Locking};
 
 /// How long an intent waits for its call, and so how long it can hold up another machine's `stat`.
-pub(super) const UNUSED_MAX: Duration = Duration::from_millis(100);
+const UNUSED_MAX: Duration = Duration::from_millis(100);
 
 /// By file, those that no call has taken yet. None of these can commit.
 #[derive(Default)]

@@ -2,14 +2,13 @@
 //!
 //! `file` and `file_lock` need one inode each. `names` and `rename` change several in a `transaction`, where
 //! `ancestry` keeps moves from making a loop and `bid` makes rivals take turns. The rest only save round
-//! trips: `vote`, `hints`, `permit`, and `head_start` with its two guessers, `clearing` and `filling`.
+//! trips: `vote`, `hints`, `permit`, and `head_start` with its guesser, `clearing`.
 
 mod ancestry;
 mod bid;
 mod clearing;
 mod file;
 mod file_lock;
-mod filling;
 mod head_start;
 mod hints;
 mod names;
@@ -35,7 +34,6 @@ pub(crate) struct Local {
     numbers: futures::lock::Mutex<Range<u64>>,
     file_locks: parking_lot::Mutex<file_lock::LockStates>,
     head_starts: parking_lot::Mutex<head_start::HeadStarts>,
-    filling: parking_lot::Mutex<filling::Filling>,
     clearing: parking_lot::Mutex<clearing::Clearing>,
     hints: parking_lot::Mutex<hints::Hints>,
     guesses: parking_lot::Mutex<hints::Guesses>,

@@ -111,25 +111,15 @@ impl Client {
         }
         let (mut attrs, mut group) = self.newborn_attrs(dir, &new).await?;
         let NewInode { kind, ref target, .. } = new;
-        let (began, mut ready) = (self.now(), self.begin_birth(attrs).await);
         loop {
             let mut transaction = Transaction::default();
-            let inode = match ready.take() {
-                Some((inode, begun)) => {
-                    transaction.head_start = Some(begun);
-                    inode
-                }
-                None => self.new_inode(kind, 1).await?,
-            };
+            let inode = self.new_inode(kind).await?;
             transaction.edit(inode, Edit::Birth { attrs, target: target.clone() });
             transaction
                 .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(Entry { inode, kind }) });
             transaction.edit(dir, Edit::RequireInheritedGroup(group));
             match self.transact(&transaction).await {
-                Ok(true) => {
-                    self.note_birth(attrs, began);
-                    return Ok((inode, shown(attrs)));
-                }
+                Ok(true) => return Ok((inode, shown(attrs))),
                 Ok(false) => return Err(Error::Exists),
                 // We were slow, and somebody tidied the newborn away.
                 Err(Error::Gone(gone)) if gone == inode => {}
@@ -140,7 +130,7 @@ impl Client {
     }
 
     /// The attributes of a new inode, and the group that its directory handed down for them, if any.
-    pub(super) async fn newborn_attrs(&self, dir: InodeId, new: &NewInode) -> Result<(Attrs, Option<u32>)> {
+    async fn newborn_attrs(&self, dir: InodeId, new: &NewInode) -> Result<(Attrs, Option<u32>)> {
         let parent = Permissions::of(dir, &self.glance(dir).await.map_err(not_found_if_gone)?);
         let NewInode { kind, mode, uid, gid, device, ref target } = *new;
         let born = Attrs::new(kind, mode & 0o7777, self.engine().shared.clock.wall());
@@ -207,8 +197,8 @@ impl Client {
         self.entry(dir, name).await?.ok_or(Error::NotFound)
     }
 
-    /// Also asks for the locks of the next files to be made, `ahead` of them, which then need not wait.
-    pub(super) async fn new_inode(&self, kind: Kind, ahead: usize) -> Result<InodeId> {
+    /// Also asks for the lock of the next file to be made, which then need not wait.
+    async fn new_inode(&self, kind: Kind) -> Result<InodeId> {
         let mut numbers = self.local().numbers.lock().await;
         if numbers.is_empty() {
             let reserved = self.update(InodeId::VOLUME, Update::Reserve).await.map_err(nothing_changed)?;
@@ -221,7 +211,7 @@ impl Client {
         let number = numbers.start;
         numbers.start += 1;
         let keeps_locks = self.engine().shared.config.locking != Locking::PerOp;
-        for next in numbers.clone().take(ahead).filter(|_| keeps_locks) {
+        for next in numbers.clone().take(1).filter(|_| keeps_locks) {
             let (client, next) = (self.clone(), self.place_inode(next, Kind::File));
             self.spawn(async move { _ = client.update(next, Update::Hold).await });
         }

@@ -12,7 +12,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join_all, try_join_all};
 use rustc_hash::FxHashMap;
 use sixfold_proto::head::{Commit, Decider, Edit, Intent};
 use sixfold_proto::message::Mode;
@@ -309,19 +309,8 @@ impl Client {
         }
         let Decider { inode: decider, seen } = begun.deciders[0];
         let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits, seen);
-        let result = join(self.update(decider, commit), self.redate(transaction)).await.0;
+        let result = self.update(decider, commit).await;
         self.note_fence(decider, &result);
         result.map(Attempt::Ended)
-    }
-
-    /// Gives a newborn that had a head start its true time of birth. The commit decides alone, so if
-    /// this fails the file is only a little older than it should be.
-    async fn redate(&self, transaction: &Transaction) {
-        if let Some(Begun { tx, .. }) = transaction.head_start
-            && let Some((newborn, [Edit::Birth { attrs, .. }])) = transaction.parts().next()
-        {
-            self.engine().shared.stats.births_redated += 1;
-            _ = self.update(newborn, Update::Redate(tx, attrs.ctime)).await;
-        }
     }
 }

@@ -86,7 +86,6 @@ fn update(sender: Sender, update: &Update) -> Checked {
             commit(made)?;
             edits(made.tx, last)
         }
-        Update::Redate(tx, _) => sender.is("a transaction", op_id(tx)),
         // Any writer may finish a transaction whose client has died.
         Update::Decide(_, _) | Update::Resolve(_, _) => Ok(()),
         Update::Forget(txs) => count("the number of transactions to forget", txs.len(), NAMED_MAX),

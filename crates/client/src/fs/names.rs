@@ -13,9 +13,9 @@ use sixfold_proto::{Error, InodeId, Result, SetId};
 
 use super::take;
 use super::transaction::Transaction;
+use crate::Client;
 use crate::apply::shown;
 use crate::permission::{Check, inherited_group};
-use crate::{Client, Locking};
 
 /// Inode numbers that a client reserves at a time.
 const BLOCK: u64 = 1 << 20;
@@ -197,7 +197,6 @@ impl Client {
         self.entry(dir, name).await?.ok_or(Error::NotFound)
     }
 
-    /// Also asks for the lock of the next file to be made, which then need not wait.
     async fn new_inode(&self, kind: Kind) -> Result<InodeId> {
         let mut numbers = self.local().numbers.lock().await;
         if numbers.is_empty() {
@@ -210,11 +209,6 @@ impl Client {
         }
         let number = numbers.start;
         numbers.start += 1;
-        let keeps_locks = self.engine().shared.config.locking != Locking::PerOp;
-        for next in numbers.clone().take(1).filter(|_| keeps_locks) {
-            let (client, next) = (self.clone(), self.place_inode(next, Kind::File));
-            self.spawn(async move { _ = client.update(next, Update::Hold).await });
-        }
         Ok(self.place_inode(number, kind))
     }
 

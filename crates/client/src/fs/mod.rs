@@ -2,7 +2,7 @@
 //!
 //! `file` and `file_lock` need one inode each. `names` and `rename` change several in a `transaction`, where
 //! `ancestry` keeps moves from making a loop and `bid` makes rivals take turns. The rest only save round
-//! trips: `vote`, `hints`, `permit`, and `head_start` with its guesser, `clearing`.
+//! trips: `vote`, `permit`, and `head_start` with its guesser, `clearing`.
 
 mod ancestry;
 mod bid;
@@ -10,7 +10,6 @@ mod clearing;
 mod file;
 mod file_lock;
 mod head_start;
-mod hints;
 mod names;
 mod permit;
 mod rename;
@@ -35,8 +34,6 @@ pub(crate) struct Local {
     file_locks: parking_lot::Mutex<file_lock::LockStates>,
     head_starts: parking_lot::Mutex<head_start::HeadStarts>,
     clearing: parking_lot::Mutex<clearing::Clearing>,
-    hints: parking_lot::Mutex<hints::Hints>,
-    guesses: parking_lot::Mutex<hints::Guesses>,
     permits: parking_lot::Mutex<permit::Permits>,
     fences: parking_lot::Mutex<transaction::Fences>,
     pegs: parking_lot::Mutex<vote::Pegs>,

@@ -1,9 +1,6 @@
 //! Looking names up, and making and removing them.
 
-use std::pin::pin;
-
 use bytes::Bytes;
-use futures::future::{maybe_done, poll_immediate};
 use sixfold_proto::head::{Attrs, Edit, Kind};
 use sixfold_proto::identity::Permissions;
 use sixfold_proto::item::{Entry, Name, TARGET_BYTES_MAX};
@@ -59,19 +56,7 @@ impl Client {
     where
         F: Future<Output = Result<Attrs>>,
     {
-        let guess = self.take_guess(dir, &name);
-        let mut early = pin!(maybe_done(async { attrs(guess?).await.ok() }));
-        poll_immediate(&mut early).await;
-        let found = self.entry(dir, &name).await?;
-        self.leave_hint(dir, &name, found);
-        let mut entry = found.ok_or(Error::NotFound)?;
-        if guess == Some(entry.inode) {
-            self.leave_guess(dir, &name, entry.inode);
-            early.as_mut().await;
-            if let Some(attrs) = early.take_output().flatten() {
-                return Ok((entry.inode, attrs));
-            }
-        }
+        let mut entry = self.existing(dir, &name).await?;
         self.engine().visit_if_rushed(dir, entry.inode);
         loop {
             match attrs(entry.inode).await {

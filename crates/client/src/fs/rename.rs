@@ -70,28 +70,21 @@ impl Client {
         victim: Option<InodeId>,
         bid: &mut Option<OpId>,
     ) -> Result<()> {
-        let hinted =
-            |side: &Side| Some(Side { entry: self.take_hint(side.dir, &side.name)?, ..side.clone() });
-        let (mut sides, mut is_hint) =
-            match hinted(&names.0).zip(hinted(&names.1)).filter(|_| victim.is_none()) {
-                Some(hints) => (hints, true),
-                None => (self.look_up(&names).await?, false),
-            };
+        let mut sides = self.look_up(&names).await?;
         loop {
             check_victim(sides.1.entry, victim.filter(|_| sides.0.entry.is_some()))?;
             let refusal = match self.try_rename(&sides, how, bid.is_some()).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => None,
-                Err(error) if may_be_outdated(&error) && (is_hint || sides.0.entry.is_some()) => Some(error),
+                Err(error) if may_be_outdated(&error) && sides.0.entry.is_some() => Some(error),
                 Err(error) => return Err(error),
             };
             let seen = std::mem::replace(&mut sides, self.look_up(&names).await?);
             let beaten = refusal.is_none() || seen.1 != sides.1;
             // A refusal stands only if the names still lead to what it was about.
-            if let Some(error) = refusal.filter(|_| seen == sides && !is_hint) {
+            if let Some(error) = refusal.filter(|_| seen == sides) {
                 return Err(not_found_if_gone(error));
             }
-            is_hint = false;
             let would_replace = sides.0.entry.and(sides.1.entry).is_some() && how == Rename::Replace;
             if beaten && would_replace && bid.is_none() {
                 self.bid(names.1.dir, names.1.name.clone(), *bid.insert(self.new_transaction_id())).await?;
@@ -143,11 +136,7 @@ impl Client {
         let way = if is_hot { Way::Combiner } else { Way::Any };
         let touch = Op::Update(Update::SetAttrs(SetAttrs::default()), Vec::new());
         let ctimes = moves.iter().map(|(entry, ..)| self.call_by(way, entry.inode, touch.clone()));
-        let is_done = join(self.transact(&transaction), join_all(ctimes)).await.0?;
-        if is_done && is_hot && moved.kind != Kind::Directory {
-            self.leave_guess(to.dir, &to.name, moved.inode);
-        }
-        Ok(is_done)
+        join(self.transact(&transaction), join_all(ctimes)).await.0
     }
 
     /// Whether both names are as seen at one moment. Looking again would not show that, since between

@@ -59,8 +59,6 @@ pub struct Config {
     pub cache_bytes: usize,
     /// Once this many unlinks could lately have been foreseen, the next get a head start.
     pub guess_after: usize,
-    /// If this many readers came to a directory just before, its files are first looked at through combiners.
-    pub rush_readers: u8,
 }
 
 impl Config {
@@ -77,7 +75,6 @@ impl Config {
             read_only: false,
             cache_bytes: 64 << 20,
             guess_after: 2,
-            rush_readers: 6,
         }
     }
 }

@@ -150,18 +150,6 @@ impl Engine {
         self.inodes.get(&id)?.seen()
     }
 
-    pub(crate) fn is_in_a_rush(&mut self, dir: InodeId) -> bool {
-        self.with_held(dir, |dir, cx| Some(dir.is_in_a_rush(cx))) == Some(true)
-    }
-
-    /// Spares the servers a lock for each client on each file that a whole farm is looking at once.
-    pub(crate) fn visit_if_rushed(&mut self, dir: InodeId, file: InodeId) {
-        if !file.is_directory() && !self.inodes.contains_key(&file) && self.is_in_a_rush(dir) {
-            self.shared.stats.visited += 1;
-            self.touch(file).0.begin_visits();
-        }
-    }
-
     /// An inode that is about to be given a call.
     fn touch(&mut self, id: InodeId) -> (&mut Inode, Context<'_>) {
         let cx = self.shared.context();

@@ -43,8 +43,6 @@ counts! {
     relays_failed,
     /// Those that had to be sent again, because the combiner was too busy to start them in time.
     relays_late,
-    /// Files whose first looks were left to a combiner, because a crowd was reading their directory.
-    visited,
     /// Looks at a hot directory's permissions that a permit spared a round trip.
     glances,
     /// Operations taken on for other clients.

@@ -68,16 +68,9 @@ impl Mount {
             Some(line)
         });
         let lines: Vec<_> = fitting.collect();
-        if !self.client.is_in_a_rush(dir) {
-            // A file that cannot be reached, or has just gone, is still listed.
-            join_all(
-                lines
-                    .iter()
-                    .filter(|line| line.position > ABOVE)
-                    .map(|line| self.client.stat(line.entry.inode)),
-            )
-            .await;
-        }
+        // A file that cannot be reached, or has just gone, is still listed.
+        let entries = lines.iter().filter(|line| line.position > ABOVE);
+        join_all(entries.map(|line| self.client.stat(line.entry.inode))).await;
         Ok(lines)
     }
 }

@@ -362,8 +362,6 @@ pub struct Grant {
     pub head: Head,
     /// Whether somebody waits for this grant already.
     pub waiter: Option<Waiter>,
-    /// How many readers have just had this lock, each soon after the one before.
-    pub rush: u8,
     /// The cells that the request asked for, at `standing.last`.
     pub cells: Option<(Range<u64>, Fragment)>,
 }

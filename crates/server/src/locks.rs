@@ -39,9 +39,6 @@ pub(crate) struct Queue {
     waiters: BTreeMap<(Place, LinkId), Asked>,
     conflicts: u8,
     conflict_at: Instant,
-    /// How many readers have been granted it, each within [`COOL_AFTER`] of the one before.
-    rush: u8,
-    granted_at: Instant,
     /// The inode has moved on without its holders' doing, and they have not been told.
     pub(crate) caught_up: bool,
 }
@@ -99,11 +96,6 @@ impl Queue {
     /// How many sessions hold it or wait for it.
     pub(crate) fn count(&self) -> usize {
         self.holders.len() + self.waiters.len()
-    }
-
-    fn note_grant(&mut self, mode: Mode, now: Instant) {
-        let goes_on = mode == Mode::Shared && now - self.granted_at < COOL_AFTER;
-        (self.rush, self.granted_at) = (if goes_on { self.rush.saturating_add(1) } else { 0 }, now);
     }
 
     fn admits(&self, mode: Mode) -> bool {
@@ -245,7 +237,6 @@ impl Core {
             }
             let Some(((_, link), mut asked)) = lock.waiters.pop_first() else { break };
             self.stats.grants += 1;
-            lock.note_grant(mode, self.now);
             self.stats.lock_waits.add_time(self.now - std::mem::replace(&mut asked.since, self.now));
             let grant = GrantId { boot: self.boot, serial: self.stats.grants };
             lock.holders.insert(link, Box::new(Holder { asked, grant, recalled: None, unaccepted: 0 }));
@@ -281,7 +272,6 @@ impl Core {
             let since = holder.asked.recalled_at.take().unwrap_or(self.now);
             holder.recalled = waiter.map(|waiter| (waiter, since));
             let mut grant = self.describe(inode, holder.grant, waiter)?;
-            grant.rush = lock.rush;
             if let Some(needed) = holder.asked.request.cells.clone() {
                 self.add_cells(inode, &mut grant, needed)?;
             }
@@ -337,6 +327,6 @@ impl Core {
     fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<Waiter>) -> Result<Box<Grant>> {
         let (standing, replica) = (self.standing(inode)?, self.store.replica(inode)?);
         let head = replica.pending.last().map_or(&replica.head, |record| &record.change.head).clone();
-        Ok(Box::new(Grant { id, standing, head, waiter, rush: 0, cells: None }))
+        Ok(Box::new(Grant { id, standing, head, waiter, cells: None }))
     }
 }

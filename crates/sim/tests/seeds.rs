@@ -38,7 +38,6 @@ const RARE_PATHS: &[&str] = &[
     "client.takeovers_on_four",
     "client.takeovers_undecided",
     "client.transactions_aborted",
-    "client.visited",
     "client.votes",
     "disk.empty",
     "disk.rollback",

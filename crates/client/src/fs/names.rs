@@ -57,7 +57,6 @@ impl Client {
         F: Future<Output = Result<Attrs>>,
     {
         let mut entry = self.existing(dir, &name).await?;
-        self.engine().visit_if_rushed(dir, entry.inode);
         loop {
             match attrs(entry.inode).await {
                 // It may have been replaced, and deleted, since we looked.
@@ -80,12 +79,6 @@ impl Client {
             self.note_listing(dir);
         }
         Ok(listed)
-    }
-
-    /// Whether a crowd of clients began to read a directory together with this one. Nothing in it should then be
-    /// fetched on a mere guess, for they would all guess alike.
-    pub fn is_in_a_rush(&self, dir: InodeId) -> bool {
-        self.engine().is_in_a_rush(dir)
     }
 
     /// Makes a new inode of any kind, under a name that must be free.

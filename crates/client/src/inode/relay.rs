@@ -38,13 +38,8 @@ const DISPERSE_FOR: Timeout = Timeout::new(1000, 100);
 /// How long a combiner that has declined is passed over.
 const SHUN_FOR: Duration = Duration::from_secs(2);
 
-/// A lock costs as many messages as six relays, so a visitor that goes on to take one has wasted half as much.
-const VISITS: u8 = 3;
-
 #[derive(Default)]
 pub(super) struct Relays {
-    /// So many more looks go to the combiner before the lock is asked for, although the inode is not hot.
-    visits: u8,
     hot: bool,
     /// The `seq` of the newest saved record that a combiner has told of.
     pub(super) seen: Option<u64>,
@@ -83,17 +78,7 @@ impl Relays {
 
 impl Inode {
     pub(crate) fn is_hot(&self) -> bool {
-        self.relays.hot || self.relays.visits > 0
-    }
-
-    /// Whether this client got the lock as one of a crowd of readers, as when a whole farm starts a job.
-    pub(crate) fn is_in_a_rush(&self, cx: &Context) -> bool {
-        self.tenure.as_ref().is_some_and(|tenure| tenure.rush >= cx.config.rush_readers)
-    }
-
-    /// Leaves the first few looks to the combiner, whose one lock and cache then serve the whole crowd.
-    pub(crate) fn begin_visits(&mut self) {
-        self.relays.visits = VISITS;
+        self.relays.hot
     }
 
     /// Whether the waiting calls could all go to a combiner.
@@ -135,9 +120,6 @@ impl Inode {
     }
 
     pub(super) fn relay(&mut self, cx: &mut Context) {
-        if self.relays.visits > 0 && (self.tenure.is_some() || self.queue.iter().any(Call::is_update)) {
-            self.relays.visits = 0;
-        }
         let is_stuck =
             |tenure: &Tenure| tenure.is_asking() && cx.is_overdue(QUEUE_FOR, self.id, tenure.asked_at);
         if self.tenure.as_deref().is_some_and(is_stuck) && self.can_relay(cx) {
@@ -167,7 +149,6 @@ impl Inode {
         let (confirmed, seen) = (self.own_caller().confirmed, self.seen());
         for mut call in self.queue.drain(..count) {
             cx.stats.relayed += 1;
-            self.relays.visits = self.relays.visits.saturating_sub(1);
             call.note_seen(seen);
             if call.may_take_effect() {
                 call.relayed_until = cx.now + RELAY_OVER_AFTER;
@@ -195,7 +176,7 @@ impl Inode {
             Relayed::Done { result, quiet, seen } => {
                 self.relays.seen = self.relays.seen.max(seen);
                 let quiet = quiet && call.way == Way::Any;
-                (self.relays.hot, self.relays.insist) = (!quiet, quiet && self.relays.visits == 0);
+                (self.relays.hot, self.relays.insist) = (!quiet, quiet);
                 call.answer(cx, result);
             }
             Relayed::BelowFloor(seen) if !call.in_doubt => {

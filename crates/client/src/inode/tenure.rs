@@ -23,8 +23,6 @@ pub(super) struct Tenure {
     pub(super) in_the_way_since: Option<Instant>,
     /// Once recalled, it runs only the calls that arrived before this serial.
     pub(super) cutoff: Option<u64>,
-    /// The most readers that any server had seen come just before.
-    pub(super) rush: u8,
 }
 
 pub(super) enum Phase {
@@ -80,7 +78,6 @@ impl Tenure {
             recalled_at: None,
             in_the_way_since: None,
             cutoff: None,
-            rush: 0,
         }
     }
 
@@ -106,8 +103,7 @@ impl Tenure {
     }
 
     pub(super) fn note_grant(&mut self, slot: usize, grant: Grant) {
-        let Grant { id, standing, head, waiter, rush, cells } = grant;
-        self.rush = self.rush.max(rush);
+        let Grant { id, standing, head, waiter, cells } = grant;
         self.seats[slot].held = Some(Held { id, standing, waiter });
         if let (Phase::Asking { heads, offers, .. }, false) = (&mut self.phase, standing.partial) {
             if heads.iter().all(|(stamp, _)| *stamp != standing.last) {

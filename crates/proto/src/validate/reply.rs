@@ -44,7 +44,7 @@ fn inode_reply(reply: &InodeReply) -> Checked {
     }
 }
 
-fn grant(Grant { id: _, standing: _, head: last, waiter: _, rush: _, cells }: &Grant) -> Checked {
+fn grant(Grant { id: _, standing: _, head: last, waiter: _, cells }: &Grant) -> Checked {
     head(last)?;
     cells
         .iter()

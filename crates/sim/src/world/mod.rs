@@ -111,10 +111,6 @@ impl World {
         if self.guesses_always(self.nodes()) {
             config.guess_after = 0;
         }
-        // There are too few clients for a rush, so every other one sees a rush everywhere.
-        if self.nodes() % 2 == 1 {
-            config.rush_readers = 0;
-        }
         let clock = MachineClock::new(self.time.clone(), &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));

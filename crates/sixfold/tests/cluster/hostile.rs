@@ -10,9 +10,9 @@ use sixfold_net::{Access, Runtime, SystemClock};
 use sixfold_proto::access::Role;
 use sixfold_proto::item::Key;
 use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::message::{InodeRequest, Reply, Request, Want};
+use sixfold_proto::message::{InodeRequest, Relay, Reply, Request, Want};
 use sixfold_proto::op::{Look, Op};
-use sixfold_proto::{InodeId, Instant, SET_SIZE, Stamp};
+use sixfold_proto::{ClientId, InodeId, Instant, OpId, SET_SIZE, Stamp};
 
 use crate::support::{Cluster, Node};
 
@@ -23,15 +23,18 @@ const OVERSIZED: usize = 70_000;
 /// An ordinary client, whose requests are changed on their way out.
 struct Tamperer {
     client: Client,
-    tamper: fn(&mut Request),
+    tamper: fn(ClientId, &mut Request),
     /// Why each session ended, if its server said.
     endings: Sender<Option<String>>,
 }
 
 impl Tamperer {
-    fn start(access: &Access, tamper: fn(&mut Request)) -> (Runtime<Self>, Receiver<Option<String>>) {
+    fn start(
+        access: &Access,
+        tamper: fn(ClientId, &mut Request),
+    ) -> (Runtime<Self>, Receiver<Option<String>>) {
         let id = access.badge().client_id(1);
-        let config = Config { read_only: true, rush_readers: 0, ..Config::new(access.volume().id(), 1, id) };
+        let config = Config { read_only: true, ..Config::new(access.volume().id(), 1, id) };
         let (client, (endings, ended)) = (Client::new(config, Arc::new(SystemClock)), mpsc::channel());
         (Runtime::start(Self { client, tamper, endings }, access).unwrap(), ended)
     }
@@ -51,7 +54,7 @@ impl Machine for Tamperer {
         let due = self.client.run(actions);
         for action in actions {
             if let Action::Send(_, request) = action {
-                (self.tamper)(request);
+                (self.tamper)(self.client.id(), request);
             }
         }
         due
@@ -59,7 +62,7 @@ impl Machine for Tamperer {
 }
 
 /// Has a read-only client look a file up, and returns why a server ended its session.
-fn refusal_of(tamper: fn(&mut Request)) -> String {
+fn refusal_of(tamper: fn(ClientId, &mut Request)) -> String {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "file"), "before").unwrap();
     // A server that starts moves its log into its table, which is where a long key does harm.
@@ -78,9 +81,18 @@ fn refusal_of(tamper: fn(&mut Request)) -> String {
 
 #[test]
 fn no_server_dies_of_a_relayed_look_at_an_oversized_name() {
-    let reason = refusal_of(|request| {
-        if let Request::Inode(_, InodeRequest::Relay(relay)) = request {
-            relay.op = Op::Look(Look::Xattr(vec![b'x'; OVERSIZED].into()));
+    let reason = refusal_of(|client, request| {
+        if let Request::Inode(_, request @ InodeRequest::Fetch { .. }) = request {
+            *request = InodeRequest::Relay(Box::new(Relay {
+                serial: 0,
+                id: OpId { client, counter: 1 },
+                op: Op::Look(Look::Xattr(vec![b'x'; OVERSIZED].into())),
+                identity: Default::default(),
+                in_doubt: false,
+                confirmed: 0,
+                seen: None,
+                start_by: Instant(0),
+            }));
         }
     });
     assert!(reason.contains("a name has 70000 bytes"), "{reason}");
@@ -88,7 +100,7 @@ fn no_server_dies_of_a_relayed_look_at_an_oversized_name() {
 
 #[test]
 fn no_server_dies_of_a_fetch_with_an_oversized_key() {
-    let reason = refusal_of(|request| {
+    let reason = refusal_of(|_, request| {
         if let Request::Inode(inode, InodeRequest::Fetch { at, want, .. }) = request {
             (*inode, *at) = (InodeId(1 << 40), Stamp::ZERO);
             *want = Want::Items(Key(vec![1; OVERSIZED].into())..Key(vec![2].into()));

@@ -75,14 +75,8 @@ impl Mount {
     }
 
     async fn look(&self, inode: InodeId, thread: u32) -> Result<Attrs> {
-        let seen = self.sights.lock().take(thread, inode);
-        Ok(match seen {
-            Some(attrs) => attrs,
-            None if self.client.is_hot_directory(inode) && purpose::is_permission_check(thread) => {
-                self.client.glance(inode).await?
-            }
-            None => self.client.stat(inode).await?,
-        })
+        let is_check = self.client.is_hot_directory(inode) && purpose::is_permission_check(thread);
+        Ok(if is_check { self.client.glance(inode).await? } else { self.client.stat(inode).await? })
     }
 
     pub(crate) async fn set_attrs(
@@ -189,7 +183,6 @@ impl Mount {
     pub(crate) async fn write(&self, caller: Caller, inode: InodeId, write: Write) -> Result<u32> {
         let length = write.data.len() as u32;
         self.act(caller, async |client| client.write_with(inode, write.clone()).await).await?;
-        self.sights.lock().note_answer(inode);
         self.meter.note(|usage| usage.written_bytes += u64::from(length));
         Ok(length)
     }
@@ -252,7 +245,6 @@ impl Mount {
         self.with_bounds(from.node, |bounds| {
             bounds.note_growth(if allocate.keep_size { 0 } else { allocate.bytes.end })
         });
-        self.sights.lock().note_answer(from.inode);
         Ok(())
     }
 }

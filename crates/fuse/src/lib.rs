@@ -31,7 +31,6 @@ mod raiser;
 mod refresher;
 mod reply;
 mod requests;
-mod sights;
 mod sizes;
 mod trails;
 mod xattrs;

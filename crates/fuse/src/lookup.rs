@@ -19,7 +19,6 @@ impl Mount {
     pub(crate) async fn lookup(self: Arc<Self>, place: Place, caller: Caller) -> Result<FileAttr> {
         let thread = caller.thread;
         let (began, context) = (Instant::now(), self.trails.lock().begin_lookup(thread, &place));
-        let answers = self.sights.lock().begin_lookup(thread);
         // Before the kernel shows these attributes to anyone, it asks for them again.
         let (inode, attrs) = self
             .act(caller, async |client| client.lookup_at_a_glance(place.dir, place.name.clone()).await)
@@ -35,9 +34,6 @@ impl Mount {
 
         let found = Found { place: &place, inode, began, context: &context, false_ancestor, links_needed };
         let (node, is_moving) = self.enter(&found);
-        if !inode.is_directory() && self.client.is_hot(inode) {
-            self.sights.lock().note(thread, (inode, attrs), &answers);
-        }
         self.trails.lock().note_lookup(thread, Step { place, inode, node }, is_moving);
         Ok(self.node_attr(node, inode, attrs, began).await)
     }

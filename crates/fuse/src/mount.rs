@@ -18,7 +18,6 @@ use crate::kernel_copies::KernelCopies;
 use crate::meter::Meter;
 use crate::nodes::{Found, Nodes};
 use crate::paths::Paths;
-use crate::sights::Sights;
 use crate::sizes::Sizes;
 use crate::trails::Trails;
 
@@ -28,7 +27,6 @@ pub(crate) struct Mount {
     pub(crate) file_locks: Mutex<FileLocks>,
     pub(crate) nodes: Mutex<Nodes>,
     pub(crate) trails: Mutex<Trails>,
-    pub(crate) sights: Mutex<Sights>,
     pub(crate) sizes: Sizes,
     pub(crate) copies: KernelCopies,
     pub(crate) meter: Meter,
@@ -54,7 +52,6 @@ impl Mount {
             nodes: Mutex::default(),
             meter: Meter::default(),
             trails: Mutex::default(),
-            sights: Mutex::default(),
             sizes: Sizes::default(),
             copies: KernelCopies::default(),
             paths: Mutex::new(Paths::new()),
@@ -120,7 +117,6 @@ impl Mount {
         attrs: &Attrs,
         began: Instant,
     ) -> FileAttr {
-        self.sights.lock().note_answer(inode);
         self.sizes.note(node, inode, attrs.size);
         self.with_bounds(node, |bounds| bounds.note(attrs, began));
         file_attr(inode, attrs)

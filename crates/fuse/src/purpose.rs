@@ -137,7 +137,7 @@ fn state_and_user_ticks(line: &str) -> Option<(&str, u64)> {
 }
 
 /// The call that a thread is waiting in, if that can be seen at once.
-pub(crate) fn system_call(thread: u32) -> Option<String> {
+fn system_call(thread: u32) -> Option<String> {
     for _ in 0..TRIES {
         match activity(thread) {
             Activity::Waiting(call) => return Some(call),

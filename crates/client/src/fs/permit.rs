@@ -37,11 +37,11 @@ pub(super) struct Permit {
 
 impl Client {
     /// Whether an inode's calls go to a combiner at present, so that even a stat is a round trip.
-    pub fn is_hot(&self, inode: InodeId) -> bool {
+    pub(super) fn is_hot(&self, inode: InodeId) -> bool {
         self.engine().with_held(inode, |inode, _| Some(inode.is_hot())) == Some(true)
     }
 
-    /// Whether this is a directory, and [hot](Self::is_hot).
+    /// Whether this is a directory, and hot.
     pub fn is_hot_directory(&self, inode: InodeId) -> bool {
         inode.is_directory() && self.is_hot(inode)
     }

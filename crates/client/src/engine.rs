@@ -23,7 +23,6 @@ use crate::inode::{Context, Inode};
 use crate::pins::Pins;
 use crate::queries::Queries;
 use crate::session::Sessions;
-use crate::waves::Waves;
 use crate::{Config, Stats};
 
 /// How often busy inodes look at the time. No healthy operation waits for it.
@@ -61,13 +60,12 @@ pub(crate) struct Shared {
     pub(crate) sessions: Sessions,
     pub(crate) ids: Ids,
     pub(crate) stats: Stats,
-    waves: Waves,
 }
 
 impl Shared {
     fn context(&mut self) -> Context<'_> {
-        let Self { config, clock, sessions, ids, stats, waves } = self;
-        Context { now: clock.now(), wall: clock.wall(), config, sessions, ids, stats, waves }
+        let Self { config, clock, sessions, ids, stats } = self;
+        Context { now: clock.now(), wall: clock.wall(), config, sessions, ids, stats }
     }
 }
 
@@ -75,7 +73,7 @@ impl Engine {
     pub(crate) fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
         let (sessions, ids) = (Sessions::new(config.clone()), Ids::new(config.id));
         Self {
-            shared: Shared { config, clock, sessions, ids, stats: Stats::default(), waves: Waves::default() },
+            shared: Shared { config, clock, sessions, ids, stats: Stats::default() },
             inodes: LinkedHashMap::default(),
             touched: BTreeSet::new(),
             busy: BTreeSet::new(),
@@ -245,13 +243,13 @@ impl Engine {
             // A task that has gone away needs no waking.
             let _ = sleeper.remove().send(());
         }
-        let Shared { sessions, waves, .. } = &mut self.shared;
+        let sessions = &mut self.shared.sessions;
         let query_due = self.queries.run(sessions, now);
         actions.append(&mut sessions.actions);
 
         let tick = (!self.busy.is_empty()).then_some(self.next_tick);
         let alarm = self.sleepers.first_key_value().map(|((at, _), _)| *at);
-        [tick, alarm, query_due, waves.wake_at(), self.idle_at]
+        [tick, alarm, query_due, self.idle_at]
             .into_iter()
             .flatten()
             .fold(self.next_ping.min(sessions.wake_at), Instant::min)
@@ -288,7 +286,6 @@ impl Engine {
         }
         // The clock is read after the calls arrived, so a lease that is good now was good for them.
         let (mut cx, mut deleted) = (self.shared.context(), Vec::new());
-        self.touched.append(&mut cx.waves.take_due(cx.now));
         while let Some(id) = self.touched.pop_first() {
             let Some(inode) = self.inodes.get_mut(&id) else { continue };
             self.cached_bytes -= inode.bytes();

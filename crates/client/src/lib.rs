@@ -24,7 +24,6 @@ mod session;
 mod stats;
 pub mod takeover;
 mod tasks;
-mod waves;
 
 pub use client::Client;
 pub use config::{Config, Locking};

@@ -158,7 +158,6 @@ impl Inode {
     pub(super) fn send_draft(&mut self, cx: &mut Context, mut draft: Draft, members: Members) {
         let Some(tenure) = &self.tenure else { return };
         cx.stats.records += 1;
-        cx.waves.note_sent(cx.now);
         let prev = self.cache.stamp;
         let stamp = Stamp { seq: prev.seq.saturating_add(1), tenure: tenure.lock.tenure, ..prev };
         (self.cache.stamp, draft.head) = (stamp, self.cache.head.clone());
@@ -202,10 +201,6 @@ impl Inode {
         while let Some(flight) = self.pipeline.flights.pop_front_if(|flight| synced(flight) >= WRITE_QUORUM) {
             self.pipeline.note_saved(flight.stamp, false);
             cx.stats.batches.add(flight.calls.len() as u64);
-            // Other clients have too few records for waves to gather any.
-            if cx.config.host.is_some() {
-                cx.waves.note_saved(cx.now - flight.sent_at);
-            }
             // A server that was not a member has only parked the record, so its news should not wait.
             if self.pipeline.is_empty() {
                 for slot in (0..SET_SIZE).filter(|&slot| flight.shares[slot] == Share::Hopeless) {

@@ -31,7 +31,7 @@ pub(super) fn can_wait(call: &Call) -> bool {
 }
 
 impl Inode {
-    /// Runs such calls without waiting for a wave. A lookup that their intents have held up can then overtake.
+    /// Runs such calls first. A lookup that their intents have held up can then overtake.
     pub(super) fn defer_at_once(&mut self, cx: &mut Context) {
         let count = self.queue.iter().take_while(|call| can_wait(call)).count();
         if count > 0

@@ -47,7 +47,6 @@ use crate::cache::Cache;
 use crate::call::Call;
 use crate::ids::Ids;
 use crate::session::Sessions;
-use crate::waves::Waves;
 use crate::{Config, Locking, Stats, Timeout};
 
 /// A call that has taken this long may be waiting for a server that has stopped.
@@ -69,7 +68,6 @@ pub(crate) struct Context<'a> {
     pub(crate) sessions: &'a mut Sessions,
     pub(crate) ids: &'a mut Ids,
     pub(crate) stats: &'a mut Stats,
-    pub(crate) waves: &'a mut Waves,
 }
 
 impl Context<'_> {

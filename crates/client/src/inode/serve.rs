@@ -28,13 +28,10 @@ impl Inode {
                     self.defer_at_once(cx);
                     self.overtake(cx);
                     while !self.queue.is_empty() {
-                        let members = self.members(cx).filter(|_| cx.waves.is_leaving(cx.now));
+                        let members = self.members(cx);
                         if self.run_batch(cx, members, usize::MAX) == 0 {
                             break;
                         }
-                    }
-                    if !self.queue.is_empty() && !cx.waves.is_leaving(cx.now) {
-                        cx.waves.wait(self.id);
                     }
                     self.send_deferred_if_due(cx);
                 }

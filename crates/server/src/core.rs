@@ -11,7 +11,6 @@ use sixfold_proto::time::Peak;
 use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, Ticket, VolumeId};
 use sixfold_store::{Store, StoreError};
 
-use crate::gathering::Gathering;
 use crate::heal::Backlog;
 use crate::jobs::Job;
 use crate::locks::Queue;
@@ -57,7 +56,6 @@ pub(crate) struct Core {
     /// Whether unsettled inodes were over their limit at the last tick, which has then been logged.
     pub(crate) was_over_unsettled: bool,
     pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
-    pub(crate) gathering: Gathering,
     pub(crate) held_answers: Vec<HeldAnswer>,
     /// Inodes with records that the store had no room for.
     pub(crate) starved: BTreeSet<InodeId>,
@@ -99,7 +97,6 @@ impl Core {
             newly_parked_bytes: 0,
             was_over_unsettled: false,
             unsynced: FxHashMap::default(),
-            gathering: Gathering::default(),
             held_answers: Vec::new(),
             starved: BTreeSet::new(),
             room_expected_by: now,
@@ -193,8 +190,7 @@ impl Core {
         }
         actions.append(&mut self.actions);
         self.accounts.values_mut().for_each(|account| account.answer_bytes = 0);
-        let is_gathering = self.now < self.gathering.until && self.store.positions().next().is_some();
-        Ok(if is_gathering { self.gathering.until.min(self.next_tick()) } else { self.next_tick() })
+        Ok(self.next_tick())
     }
 
     fn next_tick(&self) -> Instant {

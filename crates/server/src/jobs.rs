@@ -60,11 +60,7 @@ impl Job {
 
 impl Core {
     pub(crate) fn poll_job(&mut self) -> Option<Job> {
-        self.store.hold_frames(self.now < self.gathering.until);
         let Some(job) = self.store.poll_job() else { return self.jobs.pop_front() };
-        if job.is_frame() {
-            self.gathering.note_sync(self.now);
-        }
         let began = job.is_urgent().then_some(self.now);
         self.syncs.extend(began);
         Some(Job(Work::Store(job, began)))

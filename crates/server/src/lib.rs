@@ -11,7 +11,6 @@
 
 mod combiner;
 mod core;
-mod gathering;
 mod heal;
 mod jobs;
 mod locks;

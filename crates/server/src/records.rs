@@ -241,7 +241,6 @@ impl Core {
         if frees_space(&record) {
             self.expect_room();
         }
-        self.gathering.note_record(link, self.now);
         let reply = InodeReply::Accepted(record.stamp);
         self.log_synced(inode, Entry::Accept(record), Some((link, reply)))?;
         Ok(true)

@@ -40,11 +40,6 @@ pub(crate) enum Work {
 }
 
 impl Job {
-    /// Whether this syncs the log.
-    pub fn is_frame(&self) -> bool {
-        matches!(self.work, Work::Frame(_))
-    }
-
     /// Does the work.
     pub fn run(mut self) -> Done {
         let result = self.work.run(&self.storage);

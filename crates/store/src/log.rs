@@ -30,8 +30,6 @@ pub(crate) struct Log {
     lengths: [u64; 2],
     /// The serial of the last entry.
     pub serial: u64,
-    /// Entries go on gathering, even though no frame is being written.
-    pub holds_frames: bool,
     /// Entries that nobody waits for get a frame too.
     draining: bool,
     gathering: Group,
@@ -68,7 +66,6 @@ impl Log {
             number: start.number,
             lengths,
             serial: 0,
-            holds_frames: false,
             draining: false,
             gathering: Group::default(),
             writing: None,
@@ -146,7 +143,7 @@ impl Log {
     pub(crate) fn poll_frame(&mut self, options: &Options) -> Option<Frame> {
         let is_due =
             !self.gathering.waiters.is_empty() || self.draining && !self.gathering.entries.is_empty();
-        if self.holds_frames || self.writing.is_some() || !is_due {
+        if self.writing.is_some() || !is_due {
             return None;
         }
         let Group { entries, waiters } = std::mem::take(&mut self.gathering);

@@ -1,7 +1,6 @@
 //! One real server, with everybody else played by the test, so that each order of events is exact.
 
 mod eviction;
-mod gathering;
 mod hostile;
 mod locks;
 mod quarantine;

@@ -11,7 +11,7 @@ use sixfold_proto::query::{Answer, Query};
 use sixfold_proto::record::{Change, Record, Spare};
 use sixfold_proto::time::{LEASE_MAX, ManualClock};
 use sixfold_proto::{
-    BootId, ClientId, Clock, GrantId, InodeId, Instant, SET_SIZE, ServerId, Stamp, TenureId, Ticket, VolumeId,
+    BootId, ClientId, GrantId, InodeId, SET_SIZE, ServerId, Stamp, TenureId, Ticket, VolumeId,
 };
 use sixfold_server::{Config, Limits, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
@@ -62,10 +62,6 @@ impl Rig {
         let mut rig = Self { server, clock, starting, asked: Vec::new() };
         rig.pass(2 * LEASE_MAX);
         rig
-    }
-
-    pub(crate) fn now(&self) -> Instant {
-        self.clock.now()
     }
 
     /// Runs the server until it has nothing more to say. Its peers keep their sessions going.

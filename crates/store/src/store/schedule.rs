@@ -61,11 +61,6 @@ impl Store {
         Some(Job { storage: self.storage.clone(), work })
     }
 
-    /// While this is on, no frame is begun, so that more entries share the next.
-    pub fn hold_frames(&mut self, hold: bool) {
-        self.log.holds_frames = hold;
-    }
-
     /// From now on news of saved records is synced without waiting for other entries. Says whether all of it is.
     pub fn drain(&mut self) -> bool {
         self.log.drain()

@@ -1,8 +1,7 @@
 //! A server on real sockets and a real disk.
 //!
 //! Disk jobs run on pools of threads. The thread that finishes a job runs the server itself, unless that
-//! is busy. Writes sync on a pool of their own, so no number of reads can hold one up. While only
-//! one client is talking there is nobody to hold up, and a sync is done without waking another thread.
+//! is busy. Writes sync on a pool of their own, so no number of reads can hold one up.
 
 use std::convert::Infallible;
 use std::io;
@@ -12,25 +11,21 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{InodeReply, Reply, Request};
+use sixfold_proto::machine::{Action, Event, Machine};
 use sixfold_proto::query::Health;
-use sixfold_proto::{BootId, Clock, Instant, ServerId};
-use sixfold_server::{Config, Done, Job, Limits, Server, Stats};
+use sixfold_proto::{BootId, Instant, ServerId};
+use sixfold_server::{Config, Job, Limits, Server, Stats};
 use sixfold_store::{FolderDisk, Format, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
 use crate::pool::Pool;
 use crate::{Access, Runtime, Station, SystemClock, Volume, random};
 
-/// A client counts as the only one once no other has asked for anything for this long.
-const ALONE_AFTER: Duration = Duration::from_millis(5);
-/// The server stands still for a sync only while its disk is at least this quick.
-const QUICK_SYNC: Duration = Duration::from_millis(1);
 const DISK_THREADS_MAX: usize = 32;
 /// A write may have to wait behind every large read that is under way: at the disk, and again for the
 /// server while their replies are sent. So there are only enough to keep both busy.
 const STREAM_THREADS_MAX: usize = 4;
+const DRAIN_POLL: Duration = Duration::from_millis(1);
 const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 const KEPT_VOLUME: &str = "sixfold-volume.toml";
 
@@ -81,8 +76,7 @@ pub fn serve(
 
         let (failed, failure) = mpsc::sync_channel(1);
         let (server, combiner) = Server::new(config, store, Arc::new(SystemClock));
-        let caller = (LinkId(0), Instant(0));
-        let host = Host { server, disk: None, failed, caller, last_sync: QUICK_SYNC, own_sync: None };
+        let host = Host { server, disk: None, failed };
         let station = |listener| Station {
             listener,
             volume_file: Some(folder.join(KEPT_VOLUME)),
@@ -142,7 +136,7 @@ impl Probe {
     pub fn drain(&self) {
         let drain = || Some(self.0.lock().ok()?.as_ref()?.with(|host| host.server.drain()));
         while drain() == Some(false) {
-            thread::sleep(QUICK_SYNC);
+            thread::sleep(DRAIN_POLL);
         }
     }
 
@@ -162,71 +156,30 @@ struct Host {
     /// These refer to the runtime, so they are added after it starts and removed before it stops.
     disk: Option<DiskThreads>,
     failed: mpsc::SyncSender<Failure>,
-    /// The last client to ask about an inode, and since when no other has.
-    caller: (LinkId, Instant),
-    last_sync: Duration,
-    /// A sync to be done on the spot, once the replies that are ready have gone.
-    own_sync: Option<Job>,
-}
-
-impl Host {
-    fn finish(&mut self, (done, sync): (Done, Option<Duration>)) {
-        self.last_sync = sync.unwrap_or(self.last_sync);
-        self.server.handle_done(done);
-    }
-
-    fn may_stand_still(&self) -> bool {
-        self.last_sync < QUICK_SYNC && SystemClock.now() - self.caller.1 >= ALONE_AFTER
-    }
-}
-
-/// Runs a job, and times it if it is a sync that a writer waits for.
-fn run_job(job: Job) -> (Done, Option<Duration>) {
-    let started = job.is_urgent().then(|| SystemClock.now());
-    (job.run(), started.map(|started| SystemClock.now() - started))
-}
-
-fn is_acknowledgement(action: &Action) -> bool {
-    matches!(action, Action::Reply(_, Reply::Inode(_, InodeReply::Accepted(_))))
 }
 
 impl Machine for Host {
     fn handle(&mut self, event: Event) {
-        if let Event::Request(link, Request::Inode(..)) = event
-            && link != self.caller.0
-        {
-            self.caller = (link, SystemClock.now());
-        }
         self.server.handle(event);
     }
 
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
-        if let Some(sync) = self.own_sync.take() {
-            self.finish(run_job(sync));
-        }
         let wake_at = self.server.run(actions);
         if let Some(error) = self.server.failure() {
             let kind = if let StoreError::Damaged(_) = error { Failure::Damage } else { Failure::Final };
             let _ = self.failed.try_send(kind(error.to_string())); // Once is enough.
             return wake_at;
         }
-        // A sync that is due as soon as another has ended shows a client with several things going on.
-        let may_stand_still = !actions.iter().any(is_acknowledgement) && self.may_stand_still();
         while let Some(disk) = &mut self.disk
             && let Some(job) = self.server.poll_job()
         {
             match job.is_urgent() {
-                true if may_stand_still && self.own_sync.is_none() => self.own_sync = Some(job),
                 true => disk.log.submit(job),
                 false if job.is_large_read() => disk.stream.submit(job),
                 false => disk.other.submit(job),
             }
         }
         wake_at
-    }
-
-    fn has_paused(&self) -> bool {
-        self.own_sync.is_some()
     }
 }
 
@@ -241,8 +194,8 @@ impl DiskThreads {
         let pool = |name, threads_max| {
             let runtime = runtime.clone();
             Pool::new(name, threads_max, move |job: Job| {
-                let done = run_job(job);
-                runtime.with_or_leave(|host| host.finish(done));
+                let done = job.run();
+                runtime.with_or_leave(|host| host.server.handle_done(done));
             })
         };
         Self {

@@ -56,9 +56,4 @@ pub trait Machine: Send {
     /// Call it after a batch of events, after giving the node other work, and at the time returned.
     /// Carry the actions out before handling another event.
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant;
-
-    /// Whether it stopped early so that its actions could go out, and must run again as soon as they have.
-    fn has_paused(&self) -> bool {
-        false
-    }
 }

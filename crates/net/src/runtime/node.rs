@@ -116,7 +116,7 @@ impl<M: Machine + 'static> Node<M> {
         }
     }
 
-    /// Runs the machine and carries out its actions, and again if it has paused for that or a link has ended.
+    /// Runs the machine and carries out its actions, and again if a link has ended.
     pub(super) fn run(&mut self) {
         let mut actions = std::mem::take(&mut self.actions);
         loop {
@@ -124,9 +124,7 @@ impl<M: Machine + 'static> Node<M> {
             let wake_at = self.machine.run(&mut actions);
             actions.drain(..).for_each(|action| self.act(action));
             self.links.flush();
-            if self.machine.has_paused() {
-                self.lanes.dispatch_except(None);
-            } else if !self.links.has_ended() {
+            if !self.links.has_ended() {
                 self.actions = actions;
                 return self.alarm.ring_by(wake_at.min(self.tidy_at));
             }

@@ -62,7 +62,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         !(args.allow_suid || args.allow_dev) || rustix::process::geteuid().is_root(),
         "only root can mount with --allow-suid or --allow-dev"
     );
-    allocator::suit_a_mount();
     ask_for_priority(args.nice);
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     let metrics = args.metrics.listen()?;

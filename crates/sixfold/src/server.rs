@@ -11,7 +11,6 @@ use sixfold_proto::ServerId;
 use sixfold_proto::access::{Badge, Role};
 use sixfold_store::{Format, StoreError};
 
-use crate::allocator;
 use crate::metrics::{self, Page};
 use crate::process::{NICENESS, ask_for_priority, on_termination, say};
 
@@ -55,7 +54,6 @@ const UNFORMATTED: &str = "Is its disk mounted? If the disk replaces one that is
                            --format. If the whole set is new, use --format=new";
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    allocator::suit_a_server();
     // Each reply wakes a client that would otherwise take the processor.
     ask_for_priority(NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));

@@ -26,7 +26,6 @@ use sixfold_proto::head::Attrs;
 use sixfold_proto::op::SetAttrs;
 use sixfold_proto::{InodeId, SET_SIZE, ServerId, VolumeId};
 
-use super::crowding::Crowding;
 use super::node::{self, Node};
 use crate::mount::clear_dead_mount;
 use crate::setup::Office;
@@ -112,7 +111,7 @@ impl Cluster {
         let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
         let clients: Vec<_> = (0..count).map(|index| self.client(index)).collect();
         let start = || {
-            self.start_servers_for(count)?;
+            self.start_servers()?;
             await_answers(&access)?;
             claim_top_directory(&access)?;
             self.mount(0, &clients)
@@ -128,11 +127,6 @@ impl Cluster {
 
     /// Starts the servers that are not running, and says how many they were.
     pub(crate) fn start_servers(&self) -> Result<usize> {
-        self.start_servers_for(self.count("client"))
-    }
-
-    fn start_servers_for(&self, mounts: usize) -> Result<usize> {
-        let crowding = Crowding::of(mounts);
         let servers: Vec<_> = self.volume()?.servers().map(|server| self.server(server.0.into())).collect();
         let format = if self.new_file().exists() { "--format=new" } else { "--format=replacement" };
         let started = node::start_all(&servers, |index, command| {
@@ -141,7 +135,6 @@ impl Cluster {
                 .arg(self.volume_file())
                 .args(self.metrics_flag(index))
                 .arg("--data");
-            crowding.iter().for_each(|crowding| crowding.place_server(index, servers.len(), command));
         })?;
         if self.new_file().exists() {
             fs::remove_file(self.new_file()).context("cannot note that the servers have been formatted")?;
@@ -172,7 +165,6 @@ impl Cluster {
     fn mount(&self, first: usize, clients: &[Node]) -> Result<()> {
         let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
-        let crowding = Crowding::of(self.count("client").max(clients.len()));
         for client in clients.iter().filter(|client| !client.is_running()) {
             clear_dead_mount(&client.subject)?;
             fs::create_dir_all(&client.subject)
@@ -181,7 +173,6 @@ impl Cluster {
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
             command.args(self.metrics_flag(first_place + index));
-            crowding.iter().for_each(|crowding| crowding.place_mount(first + index, command));
         })?;
         Ok(())
     }

@@ -1,7 +1,6 @@
 //! `sixfold dev`: a whole cluster on one machine, in which every server and mount is its own process.
 
 mod cluster;
-mod crowding;
 mod node;
 
 use std::path::PathBuf;

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of the messages. Both ends of a connection state it first, and must agree.
-pub const VERSION: u32 = 9;
+pub const VERSION: u32 = 10;
 
 /// The most bytes in one message. A barrier or a promise can carry several large records.
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;

@@ -4,7 +4,7 @@
 
 A mount was cut off for 4 s during an unlink or rename, while another removed the same file. It got `EIO`, and its log said that too few servers agreed.
 
-We wrote the simulator's [brief cut](../crates/sim/src/run/brief_cut.rs) to reproduce that. On the old code, 44b5a01, 29 of 300 runs failed: 12 unlinks, 9 links,
+We wrote the simulator's [brief cut](../testing/sim/src/run/brief_cut.rs) to reproduce that. On the old code, 44b5a01, 29 of 300 runs failed: 12 unlinks, 9 links,
 6 renames and 2 removals of a directory. Each gave `Undecided` with no server down. The order of events is:
 
 1. The client sends the intent for the file, and is cut off. The update is now in doubt.

@@ -9,7 +9,7 @@ won no advantage, a client moved its own time up to any that it met in a recall,
   From then on all its requests had one id, each relayed write matched the first one's receipt, and 1 of 500 acknowledged appends survived.
 - A mount whose clock was 5 s ahead got 6 turns at a lock to the others' 3,500.
 
-We wrote the simulator's [contest](../crates/sim/src/run/contest.rs) and ran it on the old code, 44b5a01:
+We wrote the simulator's [contest](../testing/sim/src/run/contest.rs) and ran it on the old code, 44b5a01:
 
 | Contest | Runs that failed | How |
 |---|---|---|

@@ -31,7 +31,7 @@ Log syncs have their own pool of threads. With one shared pool, enough slow read
 limit, and a sync would wait behind them.
 
 That is the first design. A server's connections to its clients have since moved out from under the mutex, into
-[lanes](../crates/net/src/lane.rs).
+[lanes](../crates/net/src/io_thread.rs).
 
 ## What it costs
 

@@ -27,14 +27,14 @@ groups:
           summary: "{{ $value }} servers of set {{ $labels.set }} have lost data. Two stop writes, and three stop reads."
           runbook: Several servers have lost data
       - alert: SixfoldHealingIsSlow
-        expr: sixfold_server_level == 0
+        expr: sixfold_server_in_sync == 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "The server at {{ $labels.instance }} has been behind the others for half an hour."
           runbook: A dead disk
       - alert: SixfoldDiskIsDamaged
-        expr: increase(sixfold_store_damaged_cells_total[1h]) > 0
+        expr: increase(sixfold_store_damaged_fragments_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Data at {{ $labels.instance }} has failed its checksum. It is rebuilt, but the disk is suspect."

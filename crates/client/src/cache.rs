@@ -1,18 +1,18 @@
 //! What a client knows of one version of an inode. It may be trusted only under the inode's lock.
 //!
-//! Updates are written through it. Fetched data only fills gaps, so an answer that was overtaken by
-//! an update cannot undo that update.
+//! Write operations are written through it. Fetched data only fills gaps, so an answer that was overtaken by
+//! a write operation cannot undo that write operation.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use sixfold_proto::head::{Head, Life};
-use sixfold_proto::item::{Family, Key, Page};
-use sixfold_proto::record::Extent;
-use sixfold_proto::runs::{Stripes, stripes_of};
-use sixfold_proto::{STRIPE, Stamp};
+use sixfold_protocol::entry::Extent;
+use sixfold_protocol::item::{Family, Key, Page};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::runs::{Stripes, stripes_of};
+use sixfold_protocol::{STRIPE, Version};
 
 /// What an item costs in memory besides its key and value.
 const ITEM_OVERHEAD: usize = 128;
@@ -20,10 +20,10 @@ const ITEM_OVERHEAD: usize = 128;
 #[derive(Clone, Default)]
 pub(crate) struct Cache {
     /// The version that all of this belongs to.
-    pub(crate) stamp: Stamp,
-    pub(crate) head: Head,
+    pub(crate) version: Version,
+    pub(crate) metadata: Metadata,
     /// The version after which this client last changed the mode, owner or group.
-    pub(crate) permissions_changed_after: Option<Stamp>,
+    pub(crate) permissions_changed_after: Option<Version>,
     stripes: Stripes,
     /// Stripes that are known. Those without bytes in `stripes` are holes.
     known_stripes: RangeSet<u64>,
@@ -39,11 +39,11 @@ pub(crate) struct Cache {
 }
 
 impl Cache {
-    /// A cache that knows only what follows from the head.
-    pub(crate) fn new(stamp: Stamp, head: Head) -> Self {
-        let mut cache = Self { stamp, ..Self::default() };
+    /// A cache that knows only what follows from the metadata.
+    pub(crate) fn new(version: Version, metadata: Metadata) -> Self {
+        let mut cache = Self { version, ..Self::default() };
         let (size, allocated) =
-            if let Life::Alive(attrs) = &head.life { (attrs.size, attrs.stripes) } else { (0, 0) };
+            if let Life::Alive(attrs) = &metadata.life { (attrs.size, attrs.stripes) } else { (0, 0) };
         let end = stripes_of(0..size).end;
         cache.known_stripes.insert(end..u64::MAX);
         cache.set_allocated(end..u64::MAX, false);
@@ -51,24 +51,24 @@ impl Cache {
         if allocated == end || allocated == 0 {
             cache.set_allocated(0..end, allocated > 0);
         }
-        if stamp == Stamp::ZERO {
+        if version == Version::ZERO {
             cache.known_keys.insert(Key::all());
         } else if size == 0 {
-            cache.known_keys.insert(Family::Entry.keys());
+            cache.known_keys.insert(Family::DirEntry.keys());
         }
-        cache.head = head;
+        cache.metadata = metadata;
         cache
     }
 
-    /// Whether the inode has no record at all: it is about to be born, or was deleted long ago.
+    /// Whether the inode has no log entry at all: it is about to be born, or was deleted long ago.
     pub(crate) fn is_blank(&self) -> bool {
-        self.stamp == Stamp::ZERO && self.head == Head::default()
+        self.version == Version::ZERO && self.metadata == Metadata::default()
     }
 
     /// Forgets all items, and all stripes but `kept`.
     pub(crate) fn shed(&mut self, kept: Range<u64>) {
         let old = std::mem::take(self);
-        *self = Self::new(old.stamp, old.head);
+        *self = Self::new(old.version, old.metadata);
         self.permissions_changed_after = old.permissions_changed_after;
         old.stripes.within(kept).for_each(|(first, bytes)| self.write_stripes(first, bytes));
     }

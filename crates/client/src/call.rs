@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sixfold_proto::identity::Identity;
-use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{InodeReply, Mode, Relay, Relayed, Reply};
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{InodeId, Instant, OpId, Result};
+use sixfold_protocol::identity::Identity;
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::{Forward, Forwarded, InodeReply, Mode, Reply};
+use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
+use sixfold_protocol::{InodeId, Instant, OpId, Result};
 
 use crate::inode::{Context, START_WITHIN};
 
@@ -23,19 +23,19 @@ pub(crate) struct Call {
     pub(crate) serial: u64,
     pub(crate) arrived_at: Instant,
     pub(crate) deadline: Instant,
-    /// An earlier try may have taken effect, so only its receipt can tell.
+    /// An earlier try may have taken effect, so only its cached reply can tell.
     pub(crate) in_doubt: bool,
-    /// See [`Relay::seen`]. It must not move while the call is in doubt.
+    /// See [`Forward::seen`]. It must not move while the call is in doubt.
     pub(crate) seen: Option<u64>,
     /// The transaction that it waits for, and since when.
     pub(crate) blocker: Option<(OpId, Instant)>,
-    /// It has met that transaction in this tenure, so it is not worth keeping the lock for.
+    /// It has met that transaction in this lock term, so it is not worth keeping the lock for.
     pub(crate) blocked: bool,
-    /// The transactions that had intents here when a look at a directory was first tried. It waits
+    /// The transactions that had intents here when a read of a directory was first tried. It waits
     /// for no later ones, or a busy directory would starve it.
     pub(crate) earlier: Option<Vec<OpId>>,
-    /// Until this time a combiner may still start it, so it must not be reported as failed.
-    pub(crate) relayed_until: Instant,
+    /// Until this time an executor may still start it, so it must not be reported as failed.
+    pub(crate) forwarded_until: Instant,
     pub(crate) way: Way,
     origin: Origin,
 }
@@ -45,18 +45,18 @@ pub(crate) struct Call {
 pub(crate) enum Way {
     /// This client, unless the inode is hot.
     Any,
-    /// A combiner, as if it were hot. The next call goes there too.
-    Combiner,
+    /// An executor, as if it were hot. The next call goes there too.
+    Executor,
 }
 
 enum Origin {
     Own(oneshot::Sender<Result<Outcome>>),
-    Guest(Guest),
+    RemoteCaller(RemoteCaller),
 }
 
 /// Another client, for which this one runs a call.
 #[derive(Clone, Copy)]
-pub(crate) struct Guest {
+pub(crate) struct RemoteCaller {
     link: LinkId,
     inode: InodeId,
     serial: u64,
@@ -65,9 +65,9 @@ pub(crate) struct Guest {
     quiet: bool,
 }
 
-impl Guest {
-    pub(crate) fn tell(self, cx: &mut Context, relayed: Relayed) {
-        let reply = Reply::Inode(self.inode, InodeReply::Relayed(self.serial, relayed));
+impl RemoteCaller {
+    pub(crate) fn tell(self, cx: &mut Context, forwarded: Forwarded) {
+        let reply = Reply::Inode(self.inode, InodeReply::Forwarded(self.serial, forwarded));
         cx.sessions.actions.push(Action::Reply(self.link, reply));
     }
 }
@@ -79,18 +79,18 @@ impl Call {
         (Self::new(id, op, cx, Origin::Own(reply)), answer)
     }
 
-    pub(crate) fn for_guest(
+    pub(crate) fn for_remote_caller(
         cx: &mut Context,
         link: LinkId,
         inode: InodeId,
-        relay: Relay,
+        forward: Forward,
         quiet: bool,
     ) -> Self {
-        let Relay { serial, id, op, identity, in_doubt, confirmed, seen, start_by } = relay;
-        let origin = Origin::Guest(Guest { link, inode, serial, confirmed, quiet });
-        // A look that runs late does no harm, and its client would only send it again.
-        let is_update = matches!(op, Op::Update(..));
-        let deadline = if is_update { start_by.min(cx.now + START_WITHIN) } else { cx.now + START_WITHIN };
+        let Forward { serial, id, op, identity, in_doubt, confirmed, seen, start_by } = forward;
+        let origin = Origin::RemoteCaller(RemoteCaller { link, inode, serial, confirmed, quiet });
+        // A read that runs late does no harm, and its client would only send it again.
+        let is_write = matches!(op, Op::Write(..));
+        let deadline = if is_write { start_by.min(cx.now + START_WITHIN) } else { cx.now + START_WITHIN };
         Self { identity, in_doubt, seen, deadline, ..Self::new(id, op, cx, origin) }
     }
 
@@ -107,7 +107,7 @@ impl Call {
             blocker: None,
             blocked: false,
             earlier: None,
-            relayed_until: Instant(0),
+            forwarded_until: Instant(0),
             way: Way::Any,
             origin,
         }
@@ -127,46 +127,45 @@ impl Call {
 
     /// Whether trying it can change its inode.
     pub(crate) fn may_take_effect(&self) -> bool {
-        self.is_update() && self.seen.is_some()
+        self.is_write() && self.seen.is_some()
     }
 
-    pub(crate) fn guest(&self) -> Option<Guest> {
-        if let Origin::Guest(guest) = self.origin { Some(guest) } else { None }
+    pub(crate) fn remote_caller(&self) -> Option<RemoteCaller> {
+        if let Origin::RemoteCaller(remote_caller) = self.origin { Some(remote_caller) } else { None }
     }
 
-    pub(crate) fn update(&self) -> Option<&Update> {
+    pub(crate) fn write_op(&self) -> Option<&WriteOp> {
         match &self.op {
-            Op::Look(_) | Op::Supposing(..) => None,
-            Op::Update(update, _) => Some(update),
+            Op::Read(_) | Op::Supposing(..) => None,
+            Op::Write(write_op, _) => Some(write_op),
         }
     }
 
-    pub(crate) fn is_update(&self) -> bool {
-        self.update().is_some()
+    pub(crate) fn is_write(&self) -> bool {
+        self.write_op().is_some()
     }
 
     pub(crate) fn mode(&self) -> Mode {
-        if self.is_update() { Mode::Exclusive } else { Mode::Shared }
+        if self.is_write() { Mode::Exclusive } else { Mode::Shared }
     }
 
     /// Roughly how many bytes it moves.
     pub(crate) fn bytes(&self) -> usize {
         let data = match &self.op {
-            Op::Look(Look::Read(bytes)) => bytes.end.saturating_sub(bytes.start) as usize,
-            Op::Update(Update::Write { data, .. }, _) => data.len(),
-            Op::Update(Update::SetXattr { value: Some(value), .. }, _) => value.len(),
+            Op::Read(ReadOp::Read(bytes)) => bytes.end.saturating_sub(bytes.start) as usize,
+            Op::Write(WriteOp::Write { data, .. }, _) => data.len(),
+            Op::Write(WriteOp::SetXattr { value: Some(value), .. }, _) => value.len(),
             _ => 0,
         };
-        data.max(sixfold_proto::STRIPE)
+        data.max(sixfold_protocol::STRIPE)
     }
 
     pub(crate) fn answer(self, cx: &mut Context, result: Result<Outcome>) {
         match self.origin {
             // A caller that has gone away needs no answer.
             Origin::Own(reply) => _ = reply.send(result),
-            Origin::Guest(guest) => {
-                guest.tell(cx, Relayed::Done { result, quiet: guest.quiet, seen: self.seen })
-            }
+            Origin::RemoteCaller(remote_caller) => remote_caller
+                .tell(cx, Forwarded::Done { result, quiet: remote_caller.quiet, seen: self.seen }),
         }
     }
 }

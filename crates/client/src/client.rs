@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_proto::identity::Identity;
-use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::Relay;
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId, SetId};
+use sixfold_protocol::identity::Identity;
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::message::Forward;
+use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{ClientId, Clock, Error, InodeId, Instant, Result, ServerId, SetId};
 
 use crate::call::Way;
 use crate::engine::Engine;
@@ -20,10 +20,10 @@ use crate::tasks::Tasks;
 use crate::{Config, Stats, Timeout};
 
 /// How often a call that is held back looks whether the overload has passed.
-const HOLD_BACK_STEP: Duration = Duration::from_millis(100);
+const BACKPRESSURE_STEP: Duration = Duration::from_millis(100);
 
 /// How much of its pause is left after each such step at least. If all came back in the first lull, they would end it.
-const HOLD_BACK_EASING: f32 = 0.99;
+const BACKPRESSURE_EASING: f32 = 0.99;
 
 /// The pauses between the tries of a call that waits for the servers to free space, and how long it waits in all.
 const ROOM_POLL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(200);
@@ -137,22 +137,23 @@ impl Client {
         answered(answer).await
     }
 
-    /// Runs an update on one inode. The servers tidy up with this; programs want the file system's methods.
-    pub async fn update(&self, inode: InodeId, update: Update) -> Result<Outcome> {
-        self.call(inode, Op::Update(update, Vec::new())).await
+    /// Runs a write operation on one inode. The servers tidy up with this; programs want the file system's
+    /// methods.
+    pub async fn write_op(&self, inode: InodeId, write_op: WriteOp) -> Result<Outcome> {
+        self.call(inode, Op::Write(write_op, Vec::new())).await
     }
 
     /// Runs another client's operation. The answer goes out on `link`, as an action of this client.
-    pub fn combine(&self, link: LinkId, inode: InodeId, relay: Relay) {
-        self.engine().combine(link, inode, relay);
+    pub fn execute(&self, link: LinkId, inode: InodeId, forward: Forward) {
+        self.engine().execute(link, inode, forward);
     }
 
-    pub(crate) async fn look(&self, inode: InodeId, look: Look) -> Result<Outcome> {
-        let at_once = self.engine().look_at_once(inode, &look, self.identity());
+    pub(crate) async fn read_op(&self, inode: InodeId, read_op: ReadOp) -> Result<Outcome> {
+        let at_once = self.engine().read_at_once(inode, &read_op, self.identity());
         match at_once {
             Some(outcome) => Ok(outcome),
             // Boxed, so that a task is no larger than its usual path needs. It is copied whole when it starts.
-            None => Box::pin(self.call(inode, Op::Look(look))).await,
+            None => Box::pin(self.call(inode, Op::Read(read_op))).await,
         }
     }
 
@@ -161,7 +162,8 @@ impl Client {
     }
 
     /// Runs an operation, clearing away any abandoned transaction that blocks it, and waiting for room that is on
-    /// its way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts any relay.
+    /// its way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts any
+    /// forwarded request.
     pub(crate) async fn call_by(&self, way: Way, inode: InodeId, op: Op) -> Result<Outcome> {
         let mut waited = Duration::ZERO;
         loop {
@@ -188,22 +190,22 @@ impl Client {
     }
 
     async fn call_once_by(&self, way: Way, inode: InodeId, op: Op) -> Result<Outcome> {
-        if !self.engine().hold_back(inode, &op).is_zero() {
-            self.hold_back(inode, &op).await;
+        if !self.engine().backpressure(inode, &op).is_zero() {
+            self.backpressure(inode, &op).await;
         }
         let answer = self.engine().submit(inode, op, self.identity().clone(), way);
         answered(answer).await
     }
 
     /// Each call waits for a share of its own, or all would come back together.
-    async fn hold_back(&self, inode: InodeId, op: &Op) {
+    async fn backpressure(&self, inode: InodeId, op: &Op) {
         let (share, mut waited) = (self.engine().shared.ids.chance(), Duration::ZERO);
-        self.engine().shared.stats.held_back += 1;
-        let mut pause = self.engine().hold_back(inode, op);
+        self.engine().shared.stats.throttled += 1;
+        let mut pause = self.engine().backpressure(inode, op);
         while waited < pause.mul_f32(share) {
-            self.sleep(HOLD_BACK_STEP).await;
-            waited += HOLD_BACK_STEP;
-            pause = self.engine().hold_back(inode, op).max(pause.mul_f32(HOLD_BACK_EASING));
+            self.sleep(BACKPRESSURE_STEP).await;
+            waited += BACKPRESSURE_STEP;
+            pause = self.engine().backpressure(inode, op).max(pause.mul_f32(BACKPRESSURE_EASING));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use sixfold_proto::{ClientId, ServerId, VolumeId};
+use sixfold_protocol::{ClientId, ServerId, VolumeId};
 
 /// How a client uses locks. Every way keeps every promise, and clients may differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,12 +14,12 @@ pub enum Locking {
     Eager,
     /// Like `Eager`, but hand operations on a contended inode to a server, which runs them in batches.
     #[default]
-    Combine,
+    Forward,
 }
 
 impl Locking {
     const NAMES: [(Self, &str); 3] =
-        [(Self::PerOp, "per-op"), (Self::Eager, "eager"), (Self::Combine, "combine")];
+        [(Self::PerOp, "per-op"), (Self::Eager, "eager"), (Self::Forward, "forward")];
 }
 
 impl fmt::Display for Locking {
@@ -53,11 +53,11 @@ pub struct Config {
     pub locking: Locking,
     /// The server that this client runs in, if it does.
     pub host: Option<ServerId>,
-    /// The servers would take no change from it, so it tries none, and leaves takeovers to them.
+    /// The servers would take no change from it, so it tries none, and leaves recoveries to them.
     pub read_only: bool,
     /// The most memory for cached stripes and items, and for kept locks.
     pub cache_bytes: usize,
-    /// Once this many unlinks could lately have been foreseen, the next get a head start.
+    /// Once this many unlinks could lately have been foreseen, the next get metadata start.
     pub guess_after: usize,
 }
 

@@ -9,18 +9,18 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
-use sixfold_proto::identity::Identity;
-use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{Relay, Reply, Request};
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{Clock, Error, InodeId, Instant, Result, ServerId, validate};
+use sixfold_protocol::identity::Identity;
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::{Forward, Reply, Request};
+use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
+use sixfold_protocol::{Clock, Error, InodeId, Instant, Result, ServerId, validate};
 
 use self::forget::IDLE_AFTER;
 use crate::call::{Call, Way};
 use crate::held_locks::HeldLocks;
 use crate::ids::Ids;
 use crate::inode::{Context, Inode};
-use crate::pins::Pins;
+use crate::open_refs::OpenRefs;
 use crate::queries::Queries;
 use crate::session::Sessions;
 use crate::{Config, Stats};
@@ -36,7 +36,7 @@ pub(crate) struct Engine {
     /// Inodes that have had a call or a reply since they last advanced.
     touched: BTreeSet<InodeId>,
     busy: BTreeSet<InodeId>,
-    /// Inodes that may owe the servers news of a saved record.
+    /// Inodes that may owe the servers news of a committed entry.
     with_news: BTreeSet<InodeId>,
     cached_bytes: usize,
     /// When the client will count as idle, unless it does already.
@@ -47,7 +47,7 @@ pub(crate) struct Engine {
     pub(crate) on_idle: fn(),
     next_tick: Instant,
     next_ping: Instant,
-    pub(crate) pins: Pins,
+    pub(crate) open_refs: OpenRefs,
     pub(crate) held_locks: HeldLocks,
     pub(crate) queries: Queries,
     sleepers: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
@@ -84,7 +84,7 @@ impl Engine {
             on_idle: || (),
             next_tick: Instant(0),
             next_ping: Instant(0),
-            pins: Pins::default(),
+            open_refs: OpenRefs::default(),
             held_locks: HeldLocks::default(),
             queries: Queries::default(),
             sleepers: BTreeMap::new(),
@@ -93,21 +93,26 @@ impl Engine {
     }
 
     /// The longest that an operation should wait before it adds to an overload. One that ends a transaction
-    /// does not, for others may be waiting for it. Nor does a look that the cache can probably answer.
-    pub(crate) fn hold_back(&self, id: InodeId, op: &Op) -> Duration {
-        use Update::{Commit, Decide, Forget, Intend, Resolve};
+    /// does not, for others may be waiting for it. Nor does a read that the cache can probably answer.
+    pub(crate) fn backpressure(&self, id: InodeId, op: &Op) -> Duration {
+        use WriteOp::{Commit, Decide, Forget, Intend, Resolve};
         let is_exempt = || match op {
-            Op::Update(Intend(intent), _) => intent.is_vote(),
-            Op::Update(update, _) => matches!(update, Commit(..) | Decide(..) | Resolve(..) | Forget(_)),
-            Op::Look(_) | Op::Supposing(..) => self.inodes.get(&id).is_some_and(|inode| inode.is_ours()),
+            Op::Write(Intend(intent), _) => intent.is_vote(),
+            Op::Write(write_op, _) => matches!(write_op, Commit(..) | Decide(..) | Resolve(..) | Forget(_)),
+            Op::Read(_) | Op::Supposing(..) => self.inodes.get(&id).is_some_and(|inode| inode.is_ours()),
         };
-        let pause = self.shared.sessions.hold_back(id.set());
+        let pause = self.shared.sessions.backpressure(id.set());
         if pause.is_zero() || is_exempt() { Duration::ZERO } else { pause }
     }
 
-    pub(crate) fn look_at_once(&mut self, id: InodeId, look: &Look, identity: &Identity) -> Option<Outcome> {
+    pub(crate) fn read_at_once(
+        &mut self,
+        id: InodeId,
+        read_op: &ReadOp,
+        identity: &Identity,
+    ) -> Option<Outcome> {
         let (outcome, now) =
-            self.with_held(id, |inode, cx| Some((inode.look_at_once(cx, look, identity)?, cx.now)))?;
+            self.with_held(id, |inode, cx| Some((inode.read_at_once(cx, read_op, identity)?, cx.now)))?;
         (self.idle_at, self.emptying) = (Some(now + IDLE_AFTER), false);
         self.shared.stats.calls += 1;
         Some(outcome)
@@ -122,7 +127,7 @@ impl Engine {
     ) -> oneshot::Receiver<Result<Outcome>> {
         let mut cx = self.shared.context();
         let (mut call, answer) = Call::own(&mut cx, op);
-        if cx.config.read_only && call.is_update() {
+        if cx.config.read_only && call.is_write() {
             call.answer(&mut cx, Err(Error::NotPermitted));
         } else if let Err(invalid) = validate::own_op(cx.config.id, &call.op) {
             call.answer(&mut cx, Err(invalid.into()));
@@ -130,20 +135,20 @@ impl Engine {
             cx.stats.calls += 1;
             (call.identity, call.way) = (identity, way);
             let (inode, mut cx) = self.touch(id);
-            if way == Way::Combiner {
-                inode.leave_to_combiner(&mut cx);
+            if way == Way::Executor {
+                inode.leave_to_executor(&mut cx);
             }
             inode.submit(call);
         }
         answer
     }
 
-    pub(crate) fn combine(&mut self, link: LinkId, id: InodeId, relay: Relay) {
+    pub(crate) fn execute(&mut self, link: LinkId, id: InodeId, forward: Forward) {
         let (inode, mut cx) = self.touch(id);
-        inode.submit_for_guest(&mut cx, link, relay);
+        inode.submit_for_remote_caller(&mut cx, link, forward);
     }
 
-    /// The `seq` of the newest record of an inode that this client knows to be saved.
+    /// The `seq` of the newest log entry of an inode that this client knows to be committed.
     pub(crate) fn seen(&self, id: InodeId) -> Option<u64> {
         self.inodes.get(&id)?.seen()
     }
@@ -198,7 +203,7 @@ impl Engine {
         match reply {
             Reply::Welcome => {
                 cx.sessions.handle_welcome(server, cx.now);
-                self.pins.tell_new_session(cx.sessions, server);
+                self.open_refs.tell_new_session(cx.sessions, server);
                 self.held_locks.tell(cx.sessions, server);
             }
             Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
@@ -263,12 +268,12 @@ impl Engine {
         // All servers are pinged together, so that an idle client wakes once for the lot.
         if now >= self.next_ping {
             self.next_ping = now + sessions.lease(now) / 3;
-            self.pins.tell_changes(sessions);
+            self.open_refs.tell_changes(sessions);
             self.held_locks.tell_changes(sessions);
             sessions.servers().for_each(|server| sessions.ping(server, now));
             let mut cx = self.shared.context();
             for id in std::mem::take(&mut self.with_news) {
-                self.inodes.get_mut(&id).into_iter().for_each(|inode| inode.tell_saved(&mut cx));
+                self.inodes.get_mut(&id).into_iter().for_each(|inode| inode.tell_committed(&mut cx));
             }
         }
         if std::mem::take(&mut self.shared.sessions.changed) {

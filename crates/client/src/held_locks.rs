@@ -1,11 +1,11 @@
 //! Which of its file locks this client still stands by.
 //!
-//! An unlock is saved like any other change, which takes five servers. A client that reaches fewer can still
-//! tell those few that it has given the lock up, and they then save the unlock for it. Nothing is sent
+//! An unlock is committed like any other change, which takes five servers. A client that reaches fewer can still
+//! tell those few that it has given the lock up, and they then commit the unlock for it. Nothing is sent
 //! until that first happens.
 
-use sixfold_proto::ServerId;
-use sixfold_proto::message::{HeldFileLocks, Request};
+use sixfold_protocol::ServerId;
+use sixfold_protocol::message::{HeldFileLocks, Request};
 
 use crate::session::Sessions;
 
@@ -24,19 +24,19 @@ impl HeldLocks {
         self.list.serials.len() < HeldFileLocks::MAX / 2
     }
 
-    /// A serial for a lock or an unlock. It is on the list before any server can see it in a head.
+    /// A serial for a lock or an unlock. It is on the list before any server can see it in metadata.
     pub(crate) fn issue(&mut self) -> u64 {
         self.list.issued += 1;
         self.list.serials.insert(self.list.issued);
         self.list.issued
     }
 
-    /// Drops a serial that no saved lock carries.
+    /// Drops a serial that no committed lock carries.
     pub(crate) fn retire(&mut self, serial: u64) {
         self.list.serials.remove(&serial);
     }
 
-    /// Drops a serial that saved locks may still carry, so that the servers revoke those locks.
+    /// Drops a serial that committed locks may still carry, so that the servers revoke those locks.
     pub(crate) fn give_up(&mut self, serial: u64) {
         if self.list.serials.remove(&serial) {
             (self.is_needed, self.has_news) = (true, true);

@@ -1,6 +1,6 @@
 //! The source of a client's ids.
 
-use sixfold_proto::{ClientId, OpId, TenureId};
+use sixfold_protocol::{ClientId, OpId, TermId};
 
 pub(crate) struct Ids {
     client: ClientId,
@@ -23,8 +23,8 @@ impl Ids {
         self.serial
     }
 
-    pub(crate) fn tenure(&mut self) -> TenureId {
-        TenureId(self.scrambled())
+    pub(crate) fn term(&mut self) -> TermId {
+        TermId(self.scrambled())
     }
 
     /// A number from 0 to 1, by which clients that would act together choose different pauses.

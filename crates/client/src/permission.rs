@@ -9,10 +9,10 @@
 
 use std::ops::{BitOr, Range};
 
-use sixfold_proto::head::{Attrs, Kind};
-use sixfold_proto::identity::{Capability, Identity, Permissions, Privileges};
-use sixfold_proto::op::{SetAttrs, SetTime};
-use sixfold_proto::{Error, Result};
+use sixfold_protocol::identity::{Capability, Identity, Permissions, Privileges};
+use sixfold_protocol::metadata::{Attrs, Kind};
+use sixfold_protocol::op::{SetAttrs, SetTime};
+use sixfold_protocol::{Error, Result};
 
 const SET_UID: u16 = 0o4000;
 const SET_GID: u16 = 0o2000;
@@ -64,13 +64,13 @@ impl Check<'_> {
         } else {
             self.is_in_group(gid).map(|is_member| if is_member { as_member } else { as_stranger })
         };
-        let only_looks =
+        let only_reads =
             if inode.is_directory() { !Rights::WRITE.are_in(rights.0) } else { rights == Rights::READ };
         // Not even the superuser may run a file that nobody may run.
         let can_override =
             inode.is_directory() || !Rights::EXECUTE.are_in(rights.0) || mode & ANY_EXECUTE != 0;
         let by_capability = either(
-            if only_looks { self.has(Capability::DacReadSearch) } else { Some(false) },
+            if only_reads { self.has(Capability::DacReadSearch) } else { Some(false) },
             if can_override { self.has(Capability::DacOverride) } else { Some(false) },
         );
         self.demand(either(by_mode, by_capability), Error::Denied)

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sixfold_proto::message::Request;
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::{Error, Instant, Result, ServerId};
+use sixfold_protocol::message::Request;
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{Error, Instant, Result, ServerId};
 
 use crate::session::Sessions;
 

@@ -6,10 +6,12 @@ mod lag;
 use std::ops::Range;
 use std::time::Duration;
 
-use sixfold_proto::machine::Action;
-use sixfold_proto::message::{Hello, InodeRequest, Lease, Mode, Participation, Request, Space};
-use sixfold_proto::validate::Invalid;
-use sixfold_proto::{Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM};
+use sixfold_protocol::machine::Action;
+use sixfold_protocol::message::{Hello, InodeRequest, Lease, Mode, Participation, Request, Space};
+use sixfold_protocol::validate::Invalid;
+use sixfold_protocol::{
+    Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
+};
 
 use self::doubt::SILENT_AFTER;
 use self::lag::Lateness;
@@ -19,7 +21,7 @@ use crate::Config;
 /// A server that leaves a ping unanswered this long is not counted on until it speaks again.
 const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
 /// That is, if the rest of its set answers, and somebody has been heard meanwhile. Otherwise it gets this
-/// long. Doing without a second server saves no record, and makes every writer start again. And a client that
+/// long. Doing without a second server commits no log entry, and makes every writer start again. And a client that
 /// is starved of processor time finds all servers silent, and would only add to the load by acting on that.
 const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
 /// Another server counts as heard meanwhile if it spoke at least this long after the ping.
@@ -442,7 +444,7 @@ impl Sessions {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_proto::{ClientId, VolumeId};
+    use sixfold_protocol::{ClientId, VolumeId};
 
     use super::*;
 

@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use sixfold_proto::histogram::Histogram;
+use sixfold_protocol::histogram::Histogram;
 
 macro_rules! counts {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -10,7 +10,7 @@ macro_rules! counts {
         #[derive(Clone, Debug, Default, serde::Serialize)]
         pub struct Stats {
             $($(#[$doc])* pub $name: u64,)*
-            /// How many operations each saved record answered.
+            /// How many operations each committed entry answered.
             #[serde(skip)]
             pub batches: Histogram,
         }
@@ -30,42 +30,42 @@ counts! {
     /// Operations on single inodes.
     calls,
     /// Those of them that waited in this client first, because their servers were overloaded.
-    held_back,
+    throttled,
     /// Calls that waited for the servers to free the space of overwritten or deleted data.
     waits_for_room,
     /// Requests for a lock.
-    tenures,
+    terms,
     /// Locks given up because somebody else waited.
     handoffs,
-    /// Operations handed to a combiner.
-    relayed,
+    /// Operations handed to an executor.
+    forwarded,
     /// Those of them that had to be tried again elsewhere.
-    relays_failed,
-    /// Those that had to be sent again, because the combiner was too busy to start them in time.
-    relays_late,
+    forwards_failed,
+    /// Those that had to be sent again, because the executor was too busy to start them in time.
+    forwards_late,
     /// Looks at a hot directory's permissions that a permit spared a round trip.
     glances,
     /// Operations taken on for other clients.
-    combined,
-    /// Records sent.
-    records,
-    /// Records that did not reach five servers, so that their operations were tried again.
-    records_failed,
+    executed,
+    /// Log entries sent.
+    entries,
+    /// Log entries that did not reach five servers, so that their operations were tried again.
+    entries_failed,
     /// Reads from the servers.
     fetches,
-    /// Barriers sent.
-    takeovers,
-    /// Takeovers with only four servers.
-    takeovers_on_four,
-    /// Takeovers that adopted an earlier one's barrier.
-    barriers_adopted,
-    /// Takeovers that kept a pending record.
+    /// Recovery entries sent.
+    recoveries,
+    /// Recoveries with only four servers.
+    recoveries_on_four,
+    /// Recoveries that adopted an earlier one's recovery entry.
+    recovery_entries_adopted,
+    /// Recoveries that kept a prepared entry.
     tails_kept,
-    /// Takeovers that dropped a pending record.
+    /// Recoveries that dropped a prepared entry.
     tails_dropped,
-    /// Takeovers that had to wait for more servers.
-    takeovers_undecided,
-    /// Updates that a receipt stopped from happening twice.
+    /// Recoveries that had to wait for more servers.
+    recoveries_undecided,
+    /// Write operations that a cached reply stopped from happening twice.
     repeats_stopped,
     /// Renames that lost a race for a name, and waited their turn for it.
     bids,
@@ -77,6 +77,6 @@ counts! {
     head_starts_used,
     /// Intents that were laid for a call that did not come.
     head_starts_withdrawn,
-    /// Looks that went by what deciders said, because an intent could not be resolved.
-    looks_past_intents,
+    /// Looks that went by what primaries said, because an intent could not be resolved.
+    reads_past_intents,
 }

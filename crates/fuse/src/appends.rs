@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use fuser::INodeNo;
 use sixfold_client::Write;
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 
 use crate::caller::Caller;
 use crate::failure::Result;

@@ -3,9 +3,9 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
-use sixfold_proto::head::{Attrs, Kind};
-use sixfold_proto::op::{SetAttrs, SetTime};
-use sixfold_proto::{InodeId, STRIPE, WallTime};
+use sixfold_protocol::metadata::{Attrs, Kind};
+use sixfold_protocol::op::{SetAttrs, SetTime};
+use sixfold_protocol::{InodeId, STRIPE, WallTime};
 
 /// Programs size their buffers by this, and every write costs a round trip and a sync.
 const PREFERRED_IO_BYTES: u32 = 64 << 10;

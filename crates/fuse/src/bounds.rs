@@ -11,7 +11,7 @@
 
 use std::time::Instant;
 
-use sixfold_proto::head::Attrs;
+use sixfold_protocol::metadata::Attrs;
 
 pub(crate) struct Bounds {
     links_min: u32,

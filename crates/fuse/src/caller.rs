@@ -15,8 +15,8 @@ use std::sync::LazyLock;
 use fuser::Request;
 use rustix::process::Pid;
 use sixfold_client::Client;
-use sixfold_proto::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
-use sixfold_proto::{Error, Result};
+use sixfold_protocol::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
+use sixfold_protocol::{Error, Result};
 
 use crate::mount::Mount;
 use crate::purpose::IS_PROC_OURS;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fuser::{FileAttr, INodeNo, ReplyEntry};
 use futures::{FutureExt, TryFutureExt};
 use sixfold_net::Connection;
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 
 use crate::kernel_copies::Answer;
 use crate::meter::Meter;
@@ -103,7 +103,7 @@ impl Dispatcher {
             match result {
                 Ok(value) => reply.succeed(value),
                 Err(failure) => {
-                    if let Some(cause) = failure.trouble() {
+                    if let Some(cause) = failure.cluster_error() {
                         let path = match subject {
                             Subject::Inode(_) => mount.path(inode).to_string(),
                             Subject::Name(place) => paths::join(&mount.path(inode), &place.name),

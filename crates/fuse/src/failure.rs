@@ -1,7 +1,7 @@
 //! Errors become error numbers here, and nowhere else.
 
 use fuser::Errno;
-use sixfold_proto::Error;
+use sixfold_protocol::Error;
 
 pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
@@ -35,7 +35,7 @@ impl Failure {
     }
 
     /// What the operator is told, if the fault lies with the cluster and not with the program.
-    pub(crate) fn trouble(&self) -> Option<&Error> {
+    pub(crate) fn cluster_error(&self) -> Option<&Error> {
         let Self::Volume(error) = self else { return None };
         [Errno::EIO, Errno::EROFS, Errno::ENOSPC].contains(&errno(error)).then_some(error)
     }

@@ -13,8 +13,8 @@ use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_client::Unlocked;
-use sixfold_proto::head::{FileLock, FileLockOwner};
-use sixfold_proto::{Error, InodeId};
+use sixfold_protocol::metadata::{FileLock, FileLockOwner};
+use sixfold_protocol::{Error, InodeId};
 
 use crate::failure::Result;
 use crate::mount::Mount;

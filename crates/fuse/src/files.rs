@@ -1,4 +1,4 @@
-//! Opening, reading, writing and closing. Every change is saved before it is answered.
+//! Opening, reading, writing and closing. Every change is committed before it is answered.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -6,10 +6,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
 use sixfold_client::{Rights, Write};
-use sixfold_proto::head::Attrs;
-use sixfold_proto::message::Capacity;
-use sixfold_proto::op::{Allocate, SetAttrs};
-use sixfold_proto::{Error, IO_BYTES_MAX, InodeId};
+use sixfold_protocol::message::Capacity;
+use sixfold_protocol::metadata::Attrs;
+use sixfold_protocol::op::{Allocate, SetAttrs};
+use sixfold_protocol::{Error, IO_BYTES_MAX, InodeId};
 
 use crate::caller::Caller;
 use crate::failure::Result;

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use fuser::{FopenFlags, InitFlags, KernelConfig};
-use sixfold_proto::IO_BYTES_MAX;
+use sixfold_protocol::IO_BYTES_MAX;
 
 /// How long the kernel may trust a name or an attribute. Another machine may change either at any moment.
 pub(crate) const TIMEOUT: Duration = Duration::ZERO;

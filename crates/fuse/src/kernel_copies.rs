@@ -13,8 +13,8 @@ use fuser::{FileAttr, INodeNo};
 use futures::future::select;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sixfold_proto::InodeId;
-use sixfold_proto::identity::Permissions;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::identity::Permissions;
 
 use crate::caller::Caller;
 use crate::failure::Result;

@@ -14,6 +14,7 @@ mod bounds;
 mod caller;
 mod dispatch;
 mod failure;
+mod fd_keeper;
 mod file_locks;
 mod files;
 mod kernel;
@@ -22,7 +23,6 @@ mod listing;
 mod lookup;
 mod meter;
 mod mount;
-mod mourner;
 mod names;
 mod nodes;
 mod paths;
@@ -45,8 +45,8 @@ use parking_lot::Mutex;
 use sixfold_net::Connection;
 
 use crate::dispatch::Dispatcher;
+use crate::fd_keeper::FdKeeper;
 pub use crate::meter::{Meter, Totals};
-use crate::mourner::Mourner;
 use crate::raiser::Raiser;
 use crate::refresher::Refresher;
 
@@ -115,9 +115,9 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
     _ = mount.copies.refresher.set(Refresher::new(mount_point, connection.clone()).map_err(refused)?);
     let device = || session.as_fd().try_clone_to_owned().map_err(refused);
     _ = mount.sizes.raiser.set(Raiser::new(device()?.into(), session.notifier(), connection));
-    let mourner = Mourner::hire(device()?).map_err(MountError::NoShell)?;
+    let fd_keeper = FdKeeper::hire(device()?).map_err(MountError::NoShell)?;
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
-    Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter, mourner })
+    Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter, fd_keeper })
 }
 
 /// A volume that is mounted. Dropping this unmounts it.
@@ -125,7 +125,7 @@ pub struct Mounted {
     session: BackgroundSession,
     unmounter: Unmounter,
     meter: Meter,
-    mourner: Mourner,
+    fd_keeper: FdKeeper,
 }
 
 impl Mounted {
@@ -141,7 +141,7 @@ impl Mounted {
 
     /// Returns once the volume has been unmounted, by anyone, and its last file closed.
     pub fn wait(self) -> io::Result<()> {
-        self.session.join().map(|()| self.mourner.dismiss())
+        self.session.join().map(|()| self.fd_keeper.dismiss())
     }
 }
 

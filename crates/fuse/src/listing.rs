@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use fuser::{Errno, FopenFlags, INodeNo};
 use futures::future::join_all;
-use sixfold_proto::InodeId;
-use sixfold_proto::head::Kind;
-use sixfold_proto::item::{Entry, Name};
-use sixfold_proto::op::Listed;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::item::{DirEntry, Name};
+use sixfold_protocol::metadata::Kind;
+use sixfold_protocol::op::Listed;
 
 use crate::failure::Result;
 use crate::files::Opened;
@@ -42,7 +42,7 @@ impl Mount {
         let dot = |position, name, inode| Listed {
             position,
             name: Name::from_static(name),
-            entry: Entry { inode, kind: Kind::Directory },
+            entry: DirEntry { inode, kind: Kind::Directory },
         };
         let mut lines = Vec::new();
         if after < HERE {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo};
-use sixfold_proto::head::{Attrs, Kind};
-use sixfold_proto::{Error, InodeId};
+use sixfold_protocol::metadata::{Attrs, Kind};
+use sixfold_protocol::{Error, InodeId};
 
 use crate::caller::Caller;
 use crate::failure::Result;

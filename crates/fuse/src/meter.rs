@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sixfold_proto::activity::{FileLockWait, FileUsage, Usage};
-use sixfold_proto::histogram::Histogram;
-use sixfold_proto::query::Query;
-use sixfold_proto::{InodeId, SET_SIZE};
+use sixfold_protocol::activity::{FileLockWait, FileUsage, Usage};
+use sixfold_protocol::histogram::Histogram;
+use sixfold_protocol::query::Query;
+use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::mount::Mount;
 

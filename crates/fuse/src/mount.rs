@@ -8,8 +8,8 @@ use fuser::{FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_client::{Client, Open};
-use sixfold_proto::InodeId;
-use sixfold_proto::head::Attrs;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::metadata::Attrs;
 
 use crate::attrs::file_attr;
 use crate::bounds::Bounds;
@@ -39,7 +39,7 @@ pub(crate) struct Mount {
 pub(crate) struct Handle {
     inode: InodeId,
     path: Arc<str>,
-    /// A file lock on the inode was lost while this was open, so pages mapped through it must not be saved.
+    /// A file lock on the inode was lost while this was open, so pages mapped through it must not be committed.
     outlived_a_lock: bool,
     _open: Open,
 }

@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo, OpenFlags, Owner, RenameFlags};
 use sixfold_client::{Client, NewInode, Rename};
-use sixfold_proto::head::Kind;
-use sixfold_proto::item::Name;
-use sixfold_proto::op::{SetAttrs, SetTime};
-use sixfold_proto::{Error, InodeId};
+use sixfold_protocol::item::Name;
+use sixfold_protocol::metadata::Kind;
+use sixfold_protocol::op::{SetAttrs, SetTime};
+use sixfold_protocol::{Error, InodeId};
 
 use crate::bounds::Bounds;
 use crate::caller::Caller;

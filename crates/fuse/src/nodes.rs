@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 
 use crate::bounds::Bounds;
 use crate::names::Place;
@@ -280,7 +280,7 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_proto::SetId;
+    use sixfold_protocol::SetId;
 
     use super::*;
 

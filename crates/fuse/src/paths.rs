@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 
 /// Each inode has one slot, and pushes out whichever was there.
 const SLOTS: usize = 4096;

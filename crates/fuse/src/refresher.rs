@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
 use sixfold_net::{Connection, Pool};
-use sixfold_proto::InodeId;
-use sixfold_proto::identity::Permissions;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::identity::Permissions;
 
 const THREADS_MAX: usize = 64;
 /// Each try fails only if yet another answer or write overtakes it.

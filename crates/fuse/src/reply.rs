@@ -9,11 +9,11 @@ use fuser::{
     ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
     ReplyWrite, ReplyXattr,
 };
-use sixfold_proto::head::FileLock;
-use sixfold_proto::item::NAME_BYTES_MAX;
-use sixfold_proto::message::Capacity;
-use sixfold_proto::op::Listed;
-use sixfold_proto::{FILE_BYTES_MAX, STRIPE};
+use sixfold_protocol::item::NAME_BYTES_MAX;
+use sixfold_protocol::message::Capacity;
+use sixfold_protocol::metadata::FileLock;
+use sixfold_protocol::op::Listed;
+use sixfold_protocol::{FILE_BYTES_MAX, STRIPE};
 
 use crate::attrs::file_type;
 use crate::files::Opened;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fuser::*;
 use futures::TryFutureExt;
 use sixfold_client::{NewInode, Write};
-use sixfold_proto::head::{FileLock, Kind};
+use sixfold_protocol::metadata::{FileLock, Kind};
 
 use crate::appends::Written;
 use crate::caller::Caller;

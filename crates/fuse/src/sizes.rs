@@ -20,7 +20,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_client::Client;
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use crate::purpose::{Progress, Waking};

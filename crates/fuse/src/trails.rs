@@ -15,7 +15,7 @@ use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 
 use crate::names::Place;
 

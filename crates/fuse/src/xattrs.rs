@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
-use sixfold_proto::InodeId;
-use sixfold_proto::item::Name;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::item::Name;
 
 use crate::caller::Caller;
 use crate::failure::Result;

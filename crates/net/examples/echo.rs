@@ -10,16 +10,16 @@ use std::thread;
 use std::time::{self, Duration};
 
 use rustix::time::{ClockId, clock_gettime};
-use sixfold_net::{Access, Authority, Runtime, Station, Volume, listen};
-use sixfold_proto::access::Role;
-use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::message::{Data, InodeReply, InodeRequest, Reply, Request};
-use sixfold_proto::record::{Change, Fragment, Record, Spare};
-use sixfold_proto::{InodeId, Instant, ServerId, Stamp, VolumeId};
+use sixfold_net::{Access, Authority, Runtime, ServerIo, Volume, listen};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::entry::{Change, FragmentRange, LogEntry, Redundancy};
+use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::message::{Data, InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
 
 const SERVER: ServerId = ServerId(0);
 
-/// Answers each record with its own cells, and each answer with `request` until `left` runs out.
+/// Answers each log entry with its own fragments, and each answer with `request` until `left` runs out.
 #[derive(Default)]
 struct Echo {
     actions: Vec<Action>,
@@ -37,10 +37,13 @@ impl Echo {
 impl Machine for Echo {
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Request(link, Request::Inode(inode, InodeRequest::Append { record, .. })) => {
-                let cells = Data::Cells(Fragment { extents: Vec::new(), cells: record.change.runs.clone() });
+            Event::Request(link, Request::Inode(inode, InodeRequest::Append { entry, .. })) => {
+                let fragments = Data::Fragments(FragmentRange {
+                    extents: Vec::new(),
+                    fragments: entry.change.runs.clone(),
+                });
                 self.actions
-                    .push(Action::Reply(link, Reply::Inode(inode, InodeReply::Fetched(0, Some(cells)))));
+                    .push(Action::Reply(link, Reply::Inode(inode, InodeReply::Fetched(0, Some(fragments)))));
             }
             Event::Reply(..) if self.left > 0 => {
                 self.left -= 1;
@@ -73,13 +76,19 @@ fn runtime(bytes: usize, depth: usize, trips: usize, insecure: bool) {
     let volume = Volume::new(VolumeId(0), &addresses).unwrap().with_insecure(insecure);
     let authority = Authority::generate(volume.id());
     let access = |role| Access::new(volume.clone(), authority.issue_in_memory(role)).unwrap();
-    let station = Station { listener, volume_file: None, combiner: None };
-    let _server = Runtime::start_server(Echo::default(), &access(Role::Server(SERVER)), station).unwrap();
+    let server_io = ServerIo { listener, volume_file: None, executor: None };
+    let _server = Runtime::start_server(Echo::default(), &access(Role::Server(SERVER)), server_io).unwrap();
 
-    let (mut change, zero) = (Change::default(), Stamp::ZERO);
+    let (mut change, zero) = (Change::default(), Version::ZERO);
     change.runs.insert(0, vec![7; bytes].into());
-    let record = Arc::new(Record { stamp: zero, prev: zero, members: [None; 6], change, spare: Spare::None });
-    let request = Some(Request::Inode(InodeId::ROOT, InodeRequest::Append { record, saved: zero }));
+    let entry = Arc::new(LogEntry {
+        version: zero,
+        prev: zero,
+        members: [None; 6],
+        change,
+        redundancy: Redundancy::None,
+    });
+    let request = Some(Request::Inode(InodeId::ROOT, InodeRequest::Append { entry, committed: zero }));
     let (done, finished) = channel();
     let echo =
         Echo { actions: vec![Action::Connect(SERVER)], request, left: trips - depth, done: Some(done) };

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 
-use sixfold_proto::access::{Badge, Role};
-use sixfold_proto::message::Reply;
-use sixfold_proto::{ServerId, VolumeId};
+use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::message::Reply;
+use sixfold_protocol::{ServerId, VolumeId};
 
 use crate::channel::{Channel, TURN_BYTES};
 use crate::fault::Fault;
@@ -43,8 +43,11 @@ pub fn credential_path(volume_file: &Path, name: impl std::fmt::Display) -> Path
 impl Access {
     /// Checks that the two belong together.
     pub fn new(volume: Volume, credential: Credential) -> Result<Self, AccessError> {
-        if credential.badge().volume != volume.id() {
-            return Err(AccessError::Mismatch { credential: credential.badge().volume, volume: volume.id() });
+        if credential.principal().volume != volume.id() {
+            return Err(AccessError::Mismatch {
+                credential: credential.principal().volume,
+                volume: volume.id(),
+            });
         }
         let credential = if volume.is_insecure() { credential.into_insecure() } else { credential };
         Ok(Self { volume, credential })
@@ -77,8 +80,8 @@ impl Access {
     }
 
     /// What the credential says.
-    pub fn badge(&self) -> Badge {
-        self.credential.badge()
+    pub fn principal(&self) -> Principal {
+        self.credential.principal()
     }
 
     /// Offers this description to every server, and gives the one that each then holds, or why it did not say.
@@ -105,7 +108,7 @@ impl Access {
         }
     }
 
-    pub(crate) fn check_not_revoked(&self, peer: Badge) -> Result<(), Fault> {
+    pub(crate) fn check_not_revoked(&self, peer: Principal) -> Result<(), Fault> {
         if self.volume.has_revoked(peer.credential) {
             return Err(Fault::Refused(format!(
                 "the {} credential {} is revoked",

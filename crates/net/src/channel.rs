@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Read, Write};
 use std::net::TcpStream;
 
 use rustls::Connection;
-use sixfold_proto::access::Badge;
+use sixfold_protocol::access::Principal;
 
 use crate::fault::Fault;
 
@@ -15,11 +15,11 @@ pub(crate) struct Channel {
     pub(crate) socket: TcpStream,
     /// Absent on an insecure volume.
     tls: Option<Box<Connection>>,
-    pub(crate) peer: Badge,
+    pub(crate) peer: Principal,
 }
 
 impl Channel {
-    pub(crate) fn new(socket: TcpStream, mut tls: Option<Box<Connection>>, peer: Badge) -> Self {
+    pub(crate) fn new(socket: TcpStream, mut tls: Option<Box<Connection>>, peer: Principal) -> Self {
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(Some(TURN_BYTES)));
         Self { socket, tls, peer }
     }

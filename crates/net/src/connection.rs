@@ -6,8 +6,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use sixfold_client::{Client, Config, Locking};
-use sixfold_proto::access::Role;
-use sixfold_proto::{InodeId, ServerId};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::{InodeId, ServerId};
 
 use crate::{Access, Runtime, SystemClock, random};
 
@@ -32,7 +32,7 @@ pub enum OpenError {
     #[error("cannot start the client: {0}")]
     Start(io::Error),
     #[error("cannot read the volume's top directory: {cause}{faults}")]
-    Root { cause: sixfold_proto::Error, faults: String },
+    Root { cause: sixfold_protocol::Error, faults: String },
 }
 
 /// A running client. Clones share it.
@@ -114,8 +114,8 @@ impl Connection {
 /// The usual settings for a new client in this process.
 pub(crate) fn client_config(access: &Access, name: &str) -> Config {
     let mut config =
-        Config::new(access.volume.id(), access.volume.open_sets(), access.badge().client_id(random()));
-    config.read_only = access.badge().role == Role::ReadOnly;
+        Config::new(access.volume.id(), access.volume.open_sets(), access.principal().client_id(random()));
+    config.read_only = access.principal().role == Role::ReadOnly;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     config.name = format!("{host}:{} {name}", std::process::id()).trim_end().into();
     config

@@ -2,7 +2,7 @@
 //!
 //! Each volume has an authority of its own, and nodes trust no other. A credential is one PEM file: a
 //! certificate, the authority's certificate, and a private key. The certificate carries its holder's
-//! [`Badge`] as a host name, `CREDENTIAL.ROLE.VOLUME.sixfold`, and nothing about where the holder runs.
+//! [`Principal`] as a host name, `CREDENTIAL.ROLE.VOLUME.sixfold`, and nothing about where the holder runs.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,12 +14,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use sixfold_proto::access::{Badge, Role};
-use sixfold_proto::{CredentialId, VolumeId};
+use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::{CredentialId, VolumeId};
 
 use crate::random;
 
-/// The name that every server is called by. Which one it is, its badge says.
+/// The name that every server is called by. Which one it is, its principal says.
 pub(crate) const SERVER_NAME: &str = "server.sixfold";
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
@@ -35,7 +35,7 @@ pub struct CredentialError {
 /// What a node proves itself with, and whom it believes.
 #[derive(Clone, Debug)]
 pub struct Credential {
-    badge: Badge,
+    principal: Principal,
     pub(crate) calling: Arc<ClientConfig>,
     pub(crate) answering: Arc<ServerConfig>,
 }
@@ -53,7 +53,7 @@ impl Credential {
         else {
             return Err("it should hold two certificates and a private key".into());
         };
-        let badge = read_badge(&own).ok_or("its certificate is not one of Sixfold's")?;
+        let principal = read_principal(&own).ok_or("its certificate is not one of Sixfold's")?;
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
@@ -67,12 +67,12 @@ impl Credential {
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(vec![own], key)?;
         answering.send_tls13_tickets = 0;
-        Ok(Self { badge, calling: Arc::new(calling), answering: Arc::new(answering) })
+        Ok(Self { principal, calling: Arc::new(calling), answering: Arc::new(answering) })
     }
 
     /// What it says about its holder.
-    pub fn badge(&self) -> Badge {
-        self.badge
+    pub fn principal(&self) -> Principal {
+        self.principal
     }
 
     /// Makes connections go on in the clear after their handshake. Both ends must have chosen that.
@@ -128,12 +128,12 @@ impl Authority {
     }
 }
 
-/// The badge on a certificate. It is worth something only once the handshake has checked the certificate.
-pub(crate) fn read_badge(certificate: &CertificateDer) -> Option<Badge> {
+/// The principal on a certificate. It is worth something only once the handshake has checked the certificate.
+pub(crate) fn read_principal(certificate: &CertificateDer) -> Option<Principal> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     let labels: Vec<_> = certificate.valid_dns_names().next()?.split('.').collect();
     let [credential, role, volume, "sixfold"] = labels[..] else { return None };
-    Some(Badge {
+    Some(Principal {
         volume: volume.parse().ok()?,
         credential: credential.parse().ok()?,
         role: role.parse().ok()?,

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use rustls::{AlertDescription, CertificateError};
-use sixfold_proto::wire::{Malformed, VERSION};
+use sixfold_protocol::wire::{Malformed, VERSION};
 
 /// The most lines about callers between two tidyings.
 const COMPLAINTS_MAX: u64 = 10;

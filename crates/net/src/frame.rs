@@ -8,7 +8,7 @@ use std::io::{self, Write};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sixfold_proto::wire::{self, MESSAGE_BYTES_MAX};
+use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
 
 use crate::Volume;
 use crate::fault::Fault;

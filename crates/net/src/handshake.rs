@@ -1,4 +1,4 @@
-//! How a connection begins: each end states its version in the clear, and then proves its badge by TLS 1.3.
+//! How a connection begins: each end states its version in the clear, and then proves its principal by TLS 1.3.
 //!
 //! The preamble is eight bytes of magic and the version, little-endian. It will never change, so that any
 //! two releases can at least name each other. Nothing is read beyond the handshake's last byte.
@@ -8,10 +8,10 @@ use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use rustls::{ClientConnection, Connection, ServerConnection};
-use sixfold_proto::wire::VERSION;
+use sixfold_protocol::wire::VERSION;
 
 use crate::channel::Channel;
-use crate::credential::{SERVER_NAME, read_badge};
+use crate::credential::{SERVER_NAME, read_principal};
 use crate::fault::Fault;
 use crate::system::resend_sooner;
 use crate::{Credential, random};
@@ -66,9 +66,9 @@ impl Handshake {
     }
 
     pub(crate) fn finish(self) -> Result<Channel, Fault> {
-        let badge = self.tls.peer_certificates().and_then(|chain| read_badge(chain.first()?));
+        let principal = self.tls.peer_certificates().and_then(|chain| read_principal(chain.first()?));
         let is_insecure = self.tls.alpn_protocol().is_some();
-        Ok(Channel::new(self.socket, (!is_insecure).then_some(self.tls), badge.ok_or(Fault::Stranger)?))
+        Ok(Channel::new(self.socket, (!is_insecure).then_some(self.tls), principal.ok_or(Fault::Stranger)?))
     }
 
     fn new(socket: TcpStream, tls: Connection) -> Result<Self, Fault> {

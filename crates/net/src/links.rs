@@ -16,11 +16,11 @@ use std::sync::Arc;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use sixfold_proto::ServerId;
-use sixfold_proto::access::{Badge, Role};
-use sixfold_proto::machine::{Action, Event, LinkId};
-use sixfold_proto::message::Reply;
-use sixfold_proto::validate::{Validator, Verdict};
+use sixfold_protocol::ServerId;
+use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::machine::{Action, Event, LinkId};
+use sixfold_protocol::message::Reply;
+use sixfold_protocol::validate::{Validator, Verdict};
 
 use self::standby::Standby;
 use crate::channel::{Channel, TURN_BYTES};
@@ -107,7 +107,7 @@ impl Links {
         for _ in 0..self.readable.len() {
             let Some(id) = self.readable.pop_front() else { break };
             let Some(link) = self.links.get_mut(&id) else { continue };
-            let mut hear = |peer: Badge, volume: Volume| {
+            let mut hear = |peer: Principal, volume: Volume| {
                 if peer.role >= Role::Admin
                     && volume.supersedes(self.news.as_ref().unwrap_or(&self.access.volume))
                 {
@@ -181,9 +181,9 @@ impl Links {
         }
     }
 
-    /// Takes in a caller that has come through the door.
+    /// Takes in a caller that has come through the acceptor.
     pub(crate) fn admit(&mut self, channel: Channel, address: SocketAddr, share: Result<Share, Fault>) {
-        let Role::Server(own) = self.access.badge().role else { return };
+        let Role::Server(own) = self.access.principal().role else { return };
         let id = self.add(Peer::Client(address, Validator::new(channel.peer, own.set())), Some(0));
         self.attach(id, Ok(channel));
         match share {
@@ -265,7 +265,7 @@ impl Links {
         let Some(peer) = self.links.get(&id).and_then(|link| link.pipe.peer()) else { return };
         match self.access.check_not_revoked(peer) {
             Err(fault) => self.fail(id, &fault),
-            Ok(()) if self.access.badge().role < Role::Admin => self.flush_later(id),
+            Ok(()) if self.access.principal().role < Role::Admin => self.flush_later(id),
             Ok(()) => self.push(id, &Packet::<()>::Volume(self.access.volume.clone())),
         }
     }

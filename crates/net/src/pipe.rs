@@ -11,8 +11,8 @@ use mio::{Interest, Registry, Token};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sixfold_proto::access::{Badge, Role};
-use sixfold_proto::wire::{MESSAGE_BYTES_MAX, READ_ONLY_BYTES_MAX};
+use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::wire::{MESSAGE_BYTES_MAX, READ_ONLY_BYTES_MAX};
 use socket2::SockRef;
 
 use crate::channel::Channel;
@@ -66,7 +66,7 @@ impl Pipe {
     }
 
     /// Who is at the other end, once that is known.
-    pub(crate) fn peer(&self) -> Option<Badge> {
+    pub(crate) fn peer(&self) -> Option<Principal> {
         self.intake.as_ref().map(|intake| intake.lock().channel.peer)
     }
 
@@ -100,7 +100,7 @@ impl Pipe {
     pub(crate) fn receive<M: DeserializeOwned>(
         &mut self,
         scratch: &mut [u8],
-        mut deliver: impl FnMut(Badge, Packet<M>) -> Result<(), Fault>,
+        mut deliver: impl FnMut(Principal, Packet<M>) -> Result<(), Fault>,
     ) -> Result<bool, Fault> {
         let Some(mut intake) = self.intake.as_deref().map(Mutex::lock) else { return Ok(false) };
         let more = match intake.take_turn(scratch) {

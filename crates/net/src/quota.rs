@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustc_hash::FxHashMap;
-use sixfold_proto::CredentialId;
+use sixfold_protocol::CredentialId;
 
 use crate::fault::Fault;
 
@@ -48,7 +48,7 @@ impl Share {
         self.account_for(before, bytes)
     }
 
-    /// Most calls change nothing, and do not touch the count that the lanes share.
+    /// Most calls change nothing, and do not touch the count that the I/O threads share.
     fn account_for(&self, before: usize, now: usize) -> Result<(), Fault> {
         if now < before {
             self.total.fetch_sub(before - now, Ordering::Relaxed);

@@ -3,16 +3,16 @@
 //! One mutex guards the machine and its connections. One thread waits for sockets and timers. Any other
 //! thread that has work for the machine takes the mutex, runs the machine and writes to the sockets
 //! itself, so no message waits for a second thread to wake. If the mutex is taken it does not queue, but
-//! leaves the work as an **errand** for the first thread. So a busy machine stays on that one thread, in
+//! leaves the work as a **queued task** for the first thread. So a busy machine stays on that one thread, in
 //! ever larger batches, and never stands idle while the next in a queue wakes up.
 //!
 //! Slow work stays outside the mutex. Large messages are read first, through [`taps`](crate::intake), and a
 //! call to a server has a thread of its own until its handshake is through.
 //!
-//! [`node`] is what the mutex guards, and [`station`] is what a server needs besides.
+//! [`node`] is what the mutex guards, and [`server_io`] is what a server needs besides.
 
 mod node;
-mod station;
+mod server_io;
 
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,21 +22,21 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token, Waker};
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_proto::machine::{LinkId, Machine};
-use sixfold_proto::{Clock, ServerId};
+use sixfold_protocol::machine::{LinkId, Machine};
+use sixfold_protocol::{Clock, ServerId};
 
 use self::node::Node;
-pub use self::station::Station;
+pub use self::server_io::ServerIo;
 use crate::intake::Taps;
-use crate::lanes::Lanes;
+use crate::io_threads::IoThreads;
 use crate::links::Links;
 use crate::system::Alarm;
 use crate::{Access, SystemClock};
 
 const ALARM: Token = Token(usize::MAX);
-const ERRANDS: Token = Token(usize::MAX - 1);
-/// With this many errands left, a thread does queue for the mutex. That stops it reading more.
-const ERRANDS_MAX: usize = 256;
+const QUEUED_TASKS: Token = Token(usize::MAX - 1);
+/// With this many queued tasks left, a thread does queue for the mutex. That stops it reading more.
+const QUEUED_TASKS_MAX: usize = 256;
 /// A batch is what the machine does between two chances for others to have it.
 const BATCH_EVENTS_MAX: usize = 64;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -44,12 +44,12 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// A running machine. Clones share it, and it stops when the last of them is dropped.
 pub struct Runtime<M>(Arc<Shared<M>>);
 
-type Errand<M> = Box<dyn FnOnce(&mut Node<M>) + Send>;
+type QueuedTask<M> = Box<dyn FnOnce(&mut Node<M>) + Send>;
 
 struct Shared<M> {
     node: Mutex<Node<M>>,
-    errands: Mutex<Vec<Errand<M>>>,
-    /// Tells the polling thread of errands, unless it has been told already.
+    queued_tasks: Mutex<Vec<QueuedTask<M>>>,
+    /// Tells the polling thread of queued tasks, unless it has been told already.
     waker: Waker,
     is_woken: AtomicBool,
 }
@@ -66,14 +66,15 @@ impl<M: Machine + 'static> Runtime<M> {
         Self::start_beside(machine, access, Arc::default())
     }
 
-    /// Starts a machine that may reply through `lanes`.
-    fn start_beside(machine: M, access: &Access, lanes: Arc<Lanes>) -> io::Result<Self> {
+    /// Starts a machine that may reply through `io_threads`.
+    fn start_beside(machine: M, access: &Access, io_threads: Arc<IoThreads>) -> io::Result<Self> {
         let poll = Poll::new()?;
         let links = Links::new(poll.registry().try_clone()?, access.clone(), LinkId(0));
-        let (alarm, waker) = (Alarm::new(poll.registry(), ALARM)?, Waker::new(poll.registry(), ERRANDS)?);
+        let (alarm, waker) =
+            (Alarm::new(poll.registry(), ALARM)?, Waker::new(poll.registry(), QUEUED_TASKS)?);
         let runtime = Self(Arc::new_cyclic(|this| {
-            let node = Mutex::new(Node::new(machine, links, lanes, alarm, this.clone()));
-            Shared { node, errands: Mutex::default(), waker, is_woken: AtomicBool::new(false) }
+            let node = Mutex::new(Node::new(machine, links, io_threads, alarm, this.clone()));
+            Shared { node, queued_tasks: Mutex::default(), waker, is_woken: AtomicBool::new(false) }
         }));
         let node = Arc::downgrade(&runtime.0);
         thread::Builder::new().name("network".into()).spawn(move || Self::poll_until_dropped(poll, &node))?;
@@ -122,42 +123,43 @@ impl<M: Machine + 'static> Runtime<M> {
         }
     }
 
-    /// Calls `work` and runs the machine. A lane's thread names its `own_lane`, whose mail it will deliver.
-    fn visit<R>(&self, own_lane: Option<usize>, work: impl FnOnce(&mut Node<M>) -> R) -> R {
-        self.run(self.lock(), own_lane, work)
+    /// Calls `work` and runs the machine. An I/O thread's thread names its `own_io_thread`, whose mail it will
+    /// deliver.
+    fn visit<R>(&self, own_io_thread: Option<usize>, work: impl FnOnce(&mut Node<M>) -> R) -> R {
+        self.run(self.lock(), own_io_thread, work)
     }
 
-    fn visit_or_leave(&self, own_lane: Option<usize>, work: impl FnOnce(&mut Node<M>) + Send + 'static) {
+    fn visit_or_leave(&self, own_io_thread: Option<usize>, work: impl FnOnce(&mut Node<M>) + Send + 'static) {
         if let Some(node) = self.0.node.try_lock() {
-            return self.run(node, own_lane, work);
+            return self.run(node, own_io_thread, work);
         }
-        let mut errands = self.0.errands.lock();
-        if errands.len() >= ERRANDS_MAX {
-            drop(errands);
-            return self.visit(own_lane, work);
+        let mut queued_tasks = self.0.queued_tasks.lock();
+        if queued_tasks.len() >= QUEUED_TASKS_MAX {
+            drop(queued_tasks);
+            return self.visit(own_io_thread, work);
         }
-        errands.push(Box::new(work));
-        drop(errands);
+        queued_tasks.push(Box::new(work));
+        drop(queued_tasks);
         if !self.0.is_woken.swap(true, Ordering::AcqRel) {
             self.0.waker.wake().expect("a valid eventfd does not fail");
         }
     }
 
-    /// Errands go first, so that each thread's work is done in order.
+    /// Queued tasks go first, so that each thread's work is done in order.
     fn run<R>(
         &self,
         mut node: MutexGuard<Node<M>>,
-        own_lane: Option<usize>,
+        own_io_thread: Option<usize>,
         work: impl FnOnce(&mut Node<M>) -> R,
     ) -> R {
-        let errands = std::mem::take(&mut *self.0.errands.lock());
-        errands.into_iter().for_each(|errand| errand(&mut node));
+        let queued_tasks = std::mem::take(&mut *self.0.queued_tasks.lock());
+        queued_tasks.into_iter().for_each(|queued_task| queued_task(&mut node));
         let result = work(&mut node);
         node.run();
-        let lanes = node.lanes.clone();
+        let io_threads = node.io_threads.clone();
         // Under load this thread would be back before a waiter woke.
         MutexGuard::unlock_fair(node);
-        lanes.dispatch_except(own_lane);
+        io_threads.dispatch_except(own_io_thread);
         result
     }
 

@@ -11,15 +11,15 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::query::Health;
-use sixfold_proto::{BootId, Instant, ServerId};
+use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::query::Health;
+use sixfold_protocol::{BootId, Instant, ServerId};
 use sixfold_server::{Config, Job, Limits, Server, Stats};
 use sixfold_store::{FolderDisk, Format, Identity, Options, Store, StoreError};
 
 use crate::connection::client_config;
 use crate::pool::Pool;
-use crate::{Access, Runtime, Station, SystemClock, Volume, random};
+use crate::{Access, Runtime, ServerIo, SystemClock, Volume, random};
 
 const DISK_THREADS_MAX: usize = 32;
 /// A write may have to wait behind every large read that is under way: at the disk, and again for the
@@ -37,7 +37,7 @@ pub enum ServeError {
     Open(#[from] StoreError),
     #[error("cannot start the network: {0}")]
     Network(io::Error),
-    #[error("stopped, so that nothing unsynced passes for saved: {0}")]
+    #[error("stopped, so that nothing unsynced passes for committed: {0}")]
     Failed(String),
 }
 
@@ -75,15 +75,16 @@ pub fn serve(
         tracing::info!(%server, volume = %volume.id(), boot = %config.boot, "serving");
 
         let (failed, failure) = mpsc::sync_channel(1);
-        let (server, combiner) = Server::new(config, store, Arc::new(SystemClock));
+        let (server, executor) = Server::new(config, store, Arc::new(SystemClock));
         let host = Host { server, disk: None, failed };
-        let station = |listener| Station {
+        let server_io = |listener| ServerIo {
             listener,
             volume_file: Some(folder.join(KEPT_VOLUME)),
-            combiner: Some(combiner),
+            executor: Some(executor),
         };
-        let started =
-            listener.try_clone().and_then(|listener| Runtime::start_server(host, access, station(listener)));
+        let started = listener
+            .try_clone()
+            .and_then(|listener| Runtime::start_server(host, access, server_io(listener)));
         let runtime = started.map_err(ServeError::Network)?;
         runtime.with(|host| host.disk = Some(DiskThreads::new(&runtime)));
         probe.point_at(Some(runtime.clone()));
@@ -132,7 +133,7 @@ impl Probe {
         Some(self.0.lock().ok()?.as_ref()?.with(|host| (host.server.stats(), host.server.health())))
     }
 
-    /// Waits for the server to sync which of its records are saved. If its disk hangs, so does this.
+    /// Waits for the server to sync which of its log entries are committed. If its disk hangs, so does this.
     pub fn drain(&self) {
         let drain = || Some(self.0.lock().ok()?.as_ref()?.with(|host| host.server.drain()));
         while drain() == Some(false) {

@@ -14,7 +14,7 @@ use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
 };
-use sixfold_proto::{Clock, Instant, WallTime};
+use sixfold_protocol::{Clock, Instant, WallTime};
 
 const SECOND: u64 = 1_000_000_000;
 

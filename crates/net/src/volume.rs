@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use sixfold_proto::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
+use sixfold_protocol::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
 
 use crate::replace_file;
 

@@ -7,13 +7,13 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use sixfold_net::{Access, Authority, Runtime, Station, SystemClock, Volume, listen};
-use sixfold_proto::access::Role;
-use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeRequest, Reply, Request};
-use sixfold_proto::query::Query;
-use sixfold_proto::wire::READ_ONLY_BYTES_MAX;
-use sixfold_proto::{ClientId, Clock, InodeId, Instant, ServerId, Stamp, VolumeId};
+use sixfold_net::{Access, Authority, Runtime, ServerIo, SystemClock, Volume, listen};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::message::{Hello, InodeRequest, Reply, Request};
+use sixfold_protocol::query::Query;
+use sixfold_protocol::wire::READ_ONLY_BYTES_MAX;
+use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Version, VolumeId};
 use socket2::{SockFilter, SockRef};
 
 const SERVER: ServerId = ServerId(0);
@@ -46,11 +46,11 @@ struct Node {
 
 impl Node {
     fn start(access: &Access, listener: Option<TcpListener>) -> Self {
-        let station = listener.map(|listener| Station { listener, volume_file: None, combiner: None });
+        let server_io = listener.map(|listener| ServerIo { listener, volume_file: None, executor: None });
         let (sender, events) = channel();
         let puppet = Puppet { events: sender, orders: Vec::new() };
-        let runtime = match station {
-            Some(station) => Runtime::start_server(puppet, access, station),
+        let runtime = match server_io {
+            Some(server_io) => Runtime::start_server(puppet, access, server_io),
             None => Runtime::start(puppet, access),
         };
         Self { runtime: runtime.unwrap(), events }
@@ -128,8 +128,8 @@ fn a_client_that_starts_and_stops_streaming_loses_no_message_either_way() {
     let (server, address) = Node::server();
     let client = Node::client(&address);
     let link = server.next_caller();
-    let request = |serial| Request::Inode(InodeId(serial << 12), InodeRequest::Saved(Stamp::ZERO));
-    // Two quiet seconds send it back to its first lane, so each round moves it there and back.
+    let request = |serial| Request::Inode(InodeId(serial << 12), InodeRequest::Committed(Version::ZERO));
+    // Two quiet seconds send it back to its first I/O thread, so each round moves it there and back.
     for _ in 0..2 {
         let (began, mut first) = (SystemClock.now(), 0);
         while SystemClock.now() - began < Duration::from_millis(2500) {
@@ -258,13 +258,13 @@ fn a_stranger_or_a_mute_caller_loses_only_its_own_connection() {
 fn a_peer_that_stops_reading_is_dropped() {
     let (_never_accepted, address) = port();
     let client = Node::client(&address);
-    let pin = Request::Pin { add: vec![InodeId(u64::MAX); 100_000], remove: Vec::new() };
-    (0..100).for_each(|_| client.act([Action::Send(SERVER, pin.clone())]));
+    let open_ref = Request::OpenRef { add: vec![InodeId(u64::MAX); 100_000], remove: Vec::new() };
+    (0..100).for_each(|_| client.act([Action::Send(SERVER, open_ref.clone())]));
     assert!(client.next_fault().contains("unread"));
 }
 
 #[test]
-fn a_request_beyond_the_callers_badge_never_reaches_the_server() {
+fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
     let (server, address) = Node::server();
     let hello = |client, host| {
         let (volume, name) = (VolumeId(1), String::new());
@@ -274,7 +274,7 @@ fn a_request_beyond_the_callers_badge_never_reaches_the_server() {
         let access = access(volume(&address), role);
         let client = Node::caller(&access);
         let link = server.next_caller();
-        client.act([Action::Send(SERVER, request(access.badge().client_id(1)))]);
+        client.act([Action::Send(SERVER, request(access.principal().client_id(1)))]);
         assert!(matches!(server.next(), Event::Closed(closed) if closed == link));
         let Event::Reply(_, Reply::Rejected(reason)) = client.next() else { panic!("no reason is given") };
         reason
@@ -284,11 +284,13 @@ fn a_request_beyond_the_callers_badge_never_reaches_the_server() {
     assert!(
         refusal(Role::Server(ServerId(1)), &|own| hello(own, Some(SERVER))).contains("not that server's")
     );
-    assert!(refusal(Role::Client, &|_| Request::Query(1, Query::Sweep)).contains("takes the role admin"));
+    assert!(
+        refusal(Role::Client, &|_| Request::Query(1, Query::AntiEntropy)).contains("takes the role admin")
+    );
 
     let reader = Node::caller(&access(volume(&address), Role::ReadOnly));
     let link = server.next_caller();
-    let news = Request::Inode(InodeId::ROOT, InodeRequest::Saved(Stamp::ZERO));
+    let news = Request::Inode(InodeId::ROOT, InodeRequest::Committed(Version::ZERO));
     reader.act([news, Request::Goodbye].map(|request| Action::Send(SERVER, request)));
     assert_eq!(server.next_caller(), link);
 }
@@ -298,8 +300,8 @@ fn a_large_request_from_a_read_only_client_is_not_even_decoded() {
     let (server, address) = Node::server();
     let reader = Node::caller(&access(volume(&address), Role::ReadOnly));
     let link = server.next_caller();
-    let pin = Request::Pin { add: vec![InodeId(0); READ_ONLY_BYTES_MAX], remove: Vec::new() };
-    reader.act([Action::Send(SERVER, pin)]);
+    let open_ref = Request::OpenRef { add: vec![InodeId(0); READ_ONLY_BYTES_MAX], remove: Vec::new() };
+    reader.act([Action::Send(SERVER, open_ref)]);
     assert!(matches!(server.next(), Event::Closed(closed) if closed == link));
     // The validator would have given its reason first.
     assert!(matches!(reader.next(), Event::Lost(SERVER)));

@@ -5,27 +5,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
-use sixfold_proto::time::Peak;
-use sixfold_proto::{BootId, Clock, InodeId, Instant, ServerId, Ticket, VolumeId};
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::time::Peak;
+use sixfold_protocol::{BootId, Clock, InodeId, Instant, ServerId, Ticket, VolumeId};
 use sixfold_store::{Store, StoreError};
 
+use crate::buffered::Buffered;
+use crate::entries::Unsynced;
 use crate::heal::Backlog;
 use crate::jobs::Job;
 use crate::locks::Queue;
-use crate::parked::Parked;
 use crate::peering::Peering;
 use crate::queries::HeldAnswer;
 use crate::quota::{Accounts, Limits, Resource};
 use crate::reads::Asker;
-use crate::records::Unsynced;
 use crate::sessions::Sessions;
 use crate::{Config, Stats};
 
-/// How often leases, parked records and the disk are looked at.
+/// How often leases, buffered entries and the disk are looked at.
 const TICK: Duration = Duration::from_millis(25);
-/// The same when nothing is contended or parked.
+/// The same when nothing is contended or buffered.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 
 pub(crate) type Result<T> = std::result::Result<T, StoreError>;
@@ -50,14 +50,14 @@ pub(crate) struct Core {
     pub(crate) contended: BTreeSet<InodeId>,
     /// Inodes whose locks are to be looked at in the next run.
     pub(crate) touched: BTreeSet<InodeId>,
-    pub(crate) parked: BTreeMap<InodeId, Parked>,
-    /// How many bytes have been left parked since they were last brought within their limit.
-    pub(crate) newly_parked_bytes: usize,
+    pub(crate) buffered: BTreeMap<InodeId, Buffered>,
+    /// How many bytes have been left buffered since they were last brought within their limit.
+    pub(crate) newly_buffered_bytes: usize,
     /// Whether unsettled inodes were over their limit at the last tick, which has then been logged.
     pub(crate) was_over_unsettled: bool,
     pub(crate) unsynced: FxHashMap<InodeId, Unsynced>,
     pub(crate) held_answers: Vec<HeldAnswer>,
-    /// Inodes with records that the store had no room for.
+    /// Inodes with log entries that the store had no room for.
     pub(crate) starved: BTreeSet<InodeId>,
     /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
     pub(crate) room_expected_by: Instant,
@@ -93,8 +93,8 @@ impl Core {
             locks: FxHashMap::default(),
             contended: BTreeSet::new(),
             touched: BTreeSet::new(),
-            parked: BTreeMap::new(),
-            newly_parked_bytes: 0,
+            buffered: BTreeMap::new(),
+            newly_buffered_bytes: 0,
             was_over_unsettled: false,
             unsynced: FxHashMap::default(),
             held_answers: Vec::new(),
@@ -118,10 +118,10 @@ impl Core {
             _ if self.sessions.has_ended(link) => {}
             _ if !self.sessions.is_open(link) => self.reject(link, "the session is not open".into()),
             Request::Goodbye => self.handle_goodbye(link),
-            Request::Pin { add, remove } => {
+            Request::OpenRef { add, remove } => {
                 let credential = self.credential(link);
-                if self.charge(link, credential, Resource::Pins, add.len()) {
-                    self.sessions.pin(link, add, remove);
+                if self.charge(link, credential, Resource::OpenRefs, add.len()) {
+                    self.sessions.open_ref(link, add, remove);
                 }
             }
             Request::HeldFileLocks(held) => self.sessions.hold_file_locks(link, held),
@@ -146,12 +146,14 @@ impl Core {
                     self.reply_about(link, inode, InodeReply::Released);
                 }
             }
-            InodeRequest::Prepare { grant, epoch } => self.handle_prepare(link, inode, grant, epoch)?,
-            // If the other five are old copies, what a writer has saved on them must not overwrite this store.
-            InodeRequest::Append { .. } | InodeRequest::Saved(_) if !self.peering.is_vouched_for() => {}
-            InodeRequest::Append { record, saved } => self.handle_append(link, inode, record, saved)?,
-            InodeRequest::Relay(_) => self.reject(link, "a server's own clients do not relay".into()),
-            InodeRequest::Saved(stamp) => self.handle_saved(inode, stamp)?,
+            InodeRequest::RequestPromise { grant, epoch } => {
+                self.handle_request_promise(link, inode, grant, epoch)?
+            }
+            // If the other five are old copies, what a writer has committed on them must not overwrite this store.
+            InodeRequest::Append { .. } | InodeRequest::Committed(_) if !self.peering.is_vouched_for() => {}
+            InodeRequest::Append { entry, committed } => self.handle_append(link, inode, entry, committed)?,
+            InodeRequest::Forward(_) => self.reject(link, "a server's own clients do not forward".into()),
+            InodeRequest::Committed(version) => self.handle_committed(inode, version)?,
             InodeRequest::CatchUp => self.backlog.want_if_room(inode, true, self.limits.wanted_repairs),
             InodeRequest::Fetch { serial, at, want } => {
                 self.read(link, Asker::Fetch { inode, serial }, inode, at, want)?
@@ -167,14 +169,14 @@ impl Core {
             self.store.tick(self.now);
             self.tick_peering();
             self.tick_sessions();
-            self.tick_parked();
+            self.tick_buffered();
             self.touched.extend(&self.contended);
         }
         self.tell_if_room_changed();
         while self.store.has_room()
             && let Some(inode) = self.starved.pop_first()
         {
-            self.take_parked(inode)?;
+            self.take_buffered(inode)?;
         }
         // An acknowledgement goes out before the grant that follows it.
         while let Some(inode) = self.store.poll_synced() {
@@ -194,7 +196,7 @@ impl Core {
     }
 
     fn next_tick(&self) -> Instant {
-        self.ticked_at + if self.contended.is_empty() && self.parked.is_empty() { IDLE_TICK } else { TICK }
+        self.ticked_at + if self.contended.is_empty() && self.buffered.is_empty() { IDLE_TICK } else { TICK }
     }
 
     pub(crate) fn reply(&mut self, link: LinkId, reply: Reply) {

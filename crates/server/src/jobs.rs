@@ -1,15 +1,15 @@
 //! Work that blocks on the disk. The server hands it out, and whoever drives the server runs it.
 
-use sixfold_proto::Instant;
-use sixfold_proto::access::CredentialPrefix;
-use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::Data;
+use sixfold_protocol::Instant;
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::Data;
 use sixfold_store::Read;
 
 use crate::core::{Core, Result};
 use crate::reads::Asker;
 
-const LARGE_READ_CELLS: u64 = 64;
+const LARGE_READ_FRAGMENTS: u64 = 64;
 
 /// Where a read is to be sent, and whose quota it counts against even if that session has ended.
 type Reader = (LinkId, CredentialPrefix);
@@ -42,7 +42,7 @@ impl Job {
         Done(match self.0 {
             Work::Store(job, began) => Finished::Store(job.run(), began),
             Work::Read(reader, asker, read, asked_at) => {
-                Finished::Read(reader, asker, Data::Cells(read.load()), asked_at)
+                Finished::Read(reader, asker, Data::Fragments(read.load()), asked_at)
             }
         })
     }
@@ -54,7 +54,7 @@ impl Job {
 
     /// Whether this reads enough to be part of a stream.
     pub fn is_large_read(&self) -> bool {
-        matches!(&self.0, Work::Read(_, _, read, _) if read.count() >= LARGE_READ_CELLS)
+        matches!(&self.0, Work::Read(_, _, read, _) if read.count() >= LARGE_READ_FRAGMENTS)
     }
 }
 

@@ -1,26 +1,26 @@
 //! Sixfold's server, with no I/O in it.
 //!
-//! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the records
-//! of whoever holds a lock (`records`), has them synced (`jobs`), and reads them back (`reads`). Beside
-//! that run two ordinary clients. One runs the operations that others relay to it (`combiner`). Through
+//! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the log entries
+//! of whoever holds a lock (`entries`), has them synced (`jobs`), and reads them back (`reads`). Beside
+//! that run two ordinary clients. One runs the operations that others forward to it (`executor`). Through
 //! the other the server catches up, and tidies after clients that died (`heal`). It takes part in none of this
 //! until its peers have shown that its store has lost nothing (`peering`).
 //!
 //! Whoever drives a server must pass every request through a
-//! [`Validator`](sixfold_proto::validate::Validator) first. The code here relies on what that checks.
+//! [`Validator`](sixfold_protocol::validate::Validator) first. The code here relies on what that checks.
 
-mod combiner;
+mod buffered;
 mod core;
+mod entries;
+mod executor;
 mod heal;
 mod jobs;
 mod locks;
 mod operator;
-mod parked;
 mod peering;
 mod queries;
 mod quota;
 mod reads;
-mod records;
 mod room;
 mod sessions;
 mod sync_point;
@@ -30,15 +30,15 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sixfold_client::{Client, Locking};
-use sixfold_proto::histogram::Histogram;
-use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::message::Reply;
-use sixfold_proto::query::Health;
-use sixfold_proto::{BootId, ClientId, Clock, Instant};
+use sixfold_protocol::histogram::Histogram;
+use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::message::Reply;
+use sixfold_protocol::query::Health;
+use sixfold_protocol::{BootId, ClientId, Clock, Instant};
 use sixfold_store::{Store, StoreError};
 
-pub use crate::combiner::Combiner;
 use crate::core::Core;
+pub use crate::executor::Executor;
 use crate::heal::Healer;
 pub use crate::jobs::{Done, Job};
 pub use crate::quota::{Footprint, Limits};
@@ -59,7 +59,7 @@ pub struct Config {
 pub struct Stats {
     /// Locks granted.
     pub grants: u64,
-    /// Polite requests for a hot lock that were turned away.
+    /// Requests that prefer forwarding for a hot lock that were turned away.
     pub turned_away: u64,
     /// Requests that were turned away because their tickets would have jumped the queue.
     pub tickets_refused: u64,
@@ -67,28 +67,28 @@ pub struct Stats {
     pub recalls: u64,
     /// Grants taken from holders whose leases had run out.
     pub revocations: u64,
-    /// Records accepted under a grant.
-    pub records_accepted: u64,
-    /// Records taken without a grant, on hearing that they were saved.
-    pub records_learned: u64,
+    /// Log entries accepted under a grant.
+    pub entries_accepted: u64,
+    /// Log entries taken without a grant, on hearing that they were committed.
+    pub entries_learned: u64,
     /// Inodes copied from the other servers.
     pub repaired_inodes: u64,
     /// Bytes copied for them.
     pub repaired_bytes: u64,
-    /// Repairs that ended by learning the records that had arrived meanwhile.
+    /// Repairs that ended by learning the log entries that had arrived meanwhile.
     pub repairs_bridged: u64,
-    /// Barriers on four servers that this one made the fifth copy of, without a grant.
-    pub barriers_learned: u64,
-    /// Damaged cells replaced.
-    pub mended_cells: u64,
+    /// Recovery entries on four servers that this one made the fifth copy of, without a grant.
+    pub recovery_entries_learned: u64,
+    /// Damaged fragments replaced.
+    pub repaired_fragments: u64,
     /// Inodes on which a store that had lost data began to vote before it had caught up on all.
     pub confirmed_inodes: u64,
     /// Copies of inodes that the peers have forgotten, put in quarantine.
     pub quarantines: u64,
     /// Things done on behalf of clients that had gone.
-    pub chores: u64,
-    /// Times that an inode was looked at for a chore, or a tombstone to be erased.
-    pub chore_looks: u64,
+    pub gc_tasks: u64,
+    /// Times that an inode was looked at for a GC task, or a tombstone to be erased.
+    pub gc_inspections: u64,
     /// How long requests for a lock waited for their grants.
     #[serde(skip)]
     pub lock_waits: Histogram,
@@ -108,19 +108,19 @@ pub struct Server {
     core: Arc<Mutex<Core>>,
     healer_client: Client,
     /// Kept only for its counts.
-    combiner_client: Client,
+    executor_client: Client,
     healer: Healer,
     failure: Option<StoreError>,
 }
 
 impl Server {
-    /// A server on an open store, and its combiner. Both must be driven.
+    /// A server on an open store, and its executor. Both must be driven.
     ///
     /// # Panics
     /// If the configuration names no host.
-    pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> (Self, Combiner) {
+    pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> (Self, Executor) {
         // The two ids differ in their last bit, which is random.
-        let [healer_client, combiner_client] = [0, 1].map(|bit| {
+        let [healer_client, executor_client] = [0, 1].map(|bit| {
             let id = ClientId(config.client.id.0 ^ bit);
             Client::new(
                 sixfold_client::Config { id, locking: Locking::Eager, ..config.client.clone() },
@@ -128,15 +128,15 @@ impl Server {
             )
         });
         let core = Core::new(&config, store, clock);
-        let combiner = Combiner::new(
-            combiner_client.clone(),
+        let executor = Executor::new(
+            executor_client.clone(),
             core.id.set(),
-            core.sessions.guests.clone(),
+            core.sessions.remote_callers.clone(),
             config.limits,
         );
         let core = Arc::new(Mutex::new(core));
         let healer = Healer::start(core.clone(), healer_client.clone());
-        (Self { core, healer_client, combiner_client, healer, failure: None }, combiner)
+        (Self { core, healer_client, executor_client, healer, failure: None }, executor)
     }
 
     /// The next piece of disk work. Take all there is after every run.
@@ -149,7 +149,8 @@ impl Server {
         self.try_core(|core| core.handle_done(done));
     }
 
-    /// Gets ready to stop, and says whether it is. Stopping sooner is safe, but may cost takeovers at the next start.
+    /// Gets ready to stop, and says whether it is. Stopping sooner is safe, but may cost recoveries at the next
+    /// start.
     pub fn drain(&mut self) -> bool {
         self.core.lock().store.drain()
     }
@@ -163,7 +164,7 @@ impl Server {
     pub fn stats(&self) -> Stats {
         let core = self.core.lock();
         Stats {
-            client: self.healer_client.stats() + self.combiner_client.stats(),
+            client: self.healer_client.stats() + self.executor_client.stats(),
             store: core.store.stats(),
             ..core.stats.clone()
         }

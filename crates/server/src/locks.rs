@@ -9,13 +9,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sixfold_proto::activity::Claim;
-use sixfold_proto::head::Life;
-use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
-use sixfold_proto::runs::stripes_of;
-use sixfold_proto::time::DEAF_MAX;
-use sixfold_proto::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
+use sixfold_protocol::activity::Claim;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::time::DEAF_MAX;
+use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
 
 use crate::core::{Core, Result};
 
@@ -60,7 +60,7 @@ struct Holder {
     grant: GrantId,
     /// The oldest waiter that it has been told of, and when it was first told of any.
     recalled: Option<(Waiter, Instant)>,
-    /// How many of the records sent under this grant have not been accepted.
+    /// How many of the log entries sent under this grant have not been accepted.
     unaccepted: usize,
 }
 
@@ -80,13 +80,13 @@ impl Asked {
 }
 
 impl Queue {
-    /// The session that holds the lock exclusively under this very grant. This is the fence.
+    /// The session that holds the lock exclusively under this very grant. This is the abort watermark.
     pub(crate) fn writer(&self, grant: GrantId) -> Option<LinkId> {
         let (link, holder) = self.holders.first_key_value()?;
         (holder.grant == grant && holder.asked.request.mode == Mode::Exclusive).then_some(*link)
     }
 
-    /// Counts a record as sent under `grant` (1), or as accepted (-1).
+    /// Counts a log entry as sent under `grant` (1), or as accepted (-1).
     pub(crate) fn count_unaccepted(&mut self, grant: Option<GrantId>, change: isize) {
         if let Some(holder) = self.holders.values_mut().next().filter(|holder| Some(holder.grant) == grant) {
             holder.unaccepted = holder.unaccepted.saturating_add_signed(change);
@@ -143,15 +143,18 @@ impl Core {
             let streak = if self.now - lock.conflict_at < COOL_AFTER { lock.conflicts } else { 0 };
             (lock.conflicts, lock.conflict_at) = (streak.saturating_add(1), self.now);
         }
-        if conflicts && request.polite && (lock.conflicts >= HOT_CONFLICTS || lock.is_with_a_server()) {
+        if conflicts
+            && request.prefers_forwarding
+            && (lock.conflicts >= HOT_CONFLICTS || lock.is_with_a_server())
+        {
             self.stats.turned_away += 1;
-            return self.reply_about(link, inode, InodeReply::Hot(request.tenure));
+            return self.reply_about(link, inode, InodeReply::Hot(request.term));
         }
         let (client, by_server) = (session.hello.client, session.hello.host.is_some());
         let asked = Asked { request, client, by_server, since: self.now, recalled_at: None };
         if conflicts && lock.would_jump(asked.place(), ticket_now, self.now) {
             self.stats.tickets_refused += 1;
-            return self.reply_about(link, inode, InodeReply::TicketTooOld(asked.request.tenure, ticket_now));
+            return self.reply_about(link, inode, InodeReply::TicketTooOld(asked.request.term, ticket_now));
         }
         session.inodes.insert(inode);
         lock.waiters.insert((asked.place(), link), asked);
@@ -182,7 +185,7 @@ impl Core {
 
     pub(crate) fn release(&mut self, link: LinkId, inode: InodeId) {
         match self.locks.get_mut(&inode).and_then(|lock| lock.holders.remove(&link)).map(|holder| *holder) {
-            // A holder lets go without waiting for its records, so it must hear if one has come to nothing.
+            // A holder lets go without waiting for its log entries, so it must hear if one has come to nothing.
             Some(Holder { grant, unaccepted: 1.., .. }) => {
                 self.reply_about(link, inode, InodeReply::Revoked(grant))
             }
@@ -217,7 +220,7 @@ impl Core {
     /// Revokes, grants and recalls as the queue now requires.
     pub(crate) fn review_lock(&mut self, inode: InodeId) -> Result<()> {
         let Some(mut lock) = self.locks.remove(&inode) else { return Ok(()) };
-        // A grant shows the inode's standing, and a server reports only what it has synced.
+        // A grant shows the inode's replica state, and a server reports only what it has synced.
         let synced = !self.unsynced.contains_key(&inode);
         if synced && std::mem::take(&mut lock.caught_up) {
             for (&link, holder) in &lock.holders {
@@ -272,10 +275,10 @@ impl Core {
             let since = holder.asked.recalled_at.take().unwrap_or(self.now);
             holder.recalled = waiter.map(|waiter| (waiter, since));
             let mut grant = self.describe(inode, holder.grant, waiter)?;
-            if let Some(needed) = holder.asked.request.cells.clone() {
-                self.add_cells(inode, &mut grant, needed)?;
+            if let Some(needed) = holder.asked.request.fragments.clone() {
+                self.add_fragments(inode, &mut grant, needed)?;
             }
-            self.reply_about(link, inode, InodeReply::Granted(holder.asked.request.tenure, grant));
+            self.reply_about(link, inode, InodeReply::Granted(holder.asked.request.term, grant));
         }
         Ok(())
     }
@@ -310,23 +313,24 @@ impl Core {
     }
 
     /// Spares the new holder a round trip, if that costs this server no wait for its disk.
-    fn add_cells(&mut self, inode: InodeId, grant: &mut Grant, needed: Needed) -> Result<()> {
-        let Life::Alive(attrs) = grant.head.life else { return Ok(()) };
+    fn add_fragments(&mut self, inode: InodeId, grant: &mut Grant, needed: Needed) -> Result<()> {
+        let Life::Alive(attrs) = grant.metadata.life else { return Ok(()) };
         let stripes = match needed {
             // A read may ask for bytes beyond the end of any file.
             Needed::Stripes(stripes) => stripes.start..stripes.end.min(stripes_of(0..FILE_BYTES_MAX).end),
             Needed::Tail => stripes_of(attrs.size.saturating_sub(1)..attrs.size),
         };
         if !stripes.is_empty() {
-            let read = self.store.cells(inode, grant.standing.last, stripes.clone())?;
-            grant.cells = read.filter(|read| !read.needs_disk()).map(|read| (stripes, read.load()));
+            let read = self.store.fragments(inode, grant.replica_state.last, stripes.clone())?;
+            grant.fragments = read.filter(|read| !read.needs_disk()).map(|read| (stripes, read.load()));
         }
         Ok(())
     }
 
     fn describe(&mut self, inode: InodeId, id: GrantId, waiter: Option<Waiter>) -> Result<Box<Grant>> {
-        let (standing, replica) = (self.standing(inode)?, self.store.replica(inode)?);
-        let head = replica.pending.last().map_or(&replica.head, |record| &record.change.head).clone();
-        Ok(Box::new(Grant { id, standing, head, waiter, cells: None }))
+        let (replica_state, replica) = (self.replica_state(inode)?, self.store.replica(inode)?);
+        let metadata =
+            replica.prepared.last().map_or(&replica.metadata, |entry| &entry.change.metadata).clone();
+        Ok(Box::new(Grant { id, replica_state, metadata, waiter, fragments: None }))
     }
 }

@@ -3,11 +3,11 @@
 //! Eviction only ends a session, as a broken connection would. The client may not have heard, and may still
 //! trust its cache, so its grants stand until its lease has run out.
 
-use sixfold_proto::ClientId;
-use sixfold_proto::activity::{Activity, Caller, Usage};
-use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::Reply;
-use sixfold_proto::query::Answer;
+use sixfold_protocol::ClientId;
+use sixfold_protocol::activity::{Activity, Caller, Usage};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::Reply;
+use sixfold_protocol::query::Answer;
 
 use crate::core::Core;
 use crate::queries::as_many_as_fit;
@@ -19,7 +19,7 @@ impl Core {
         let waits: Vec<_> = claims.filter(|claim| !claim.held).map(|claim| claim.time).collect();
         Activity {
             health: self.health(),
-            records: self.stats.records_accepted,
+            entries: self.stats.entries_accepted,
             recalls: self.stats.recalls,
             flushes: self.stats.flushes.clone(),
             waiters: waits.len() as u64,
@@ -48,7 +48,7 @@ impl Core {
     }
 
     pub(crate) fn handle_evict(&mut self, client: ClientId) -> Answer {
-        // A server without its own clients could neither heal nor combine.
+        // A server without its own clients could neither heal nor execute.
         if self.sessions.all().any(|session| session.hello.client == client && session.hello.host.is_some()) {
             return Answer::Unable;
         }

@@ -13,10 +13,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sixfold_proto::generation::{Greeting, History, Loss, Superblock};
-use sixfold_proto::message::Participation;
-use sixfold_proto::query::Salvage;
-use sixfold_proto::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
+use sixfold_protocol::generation::{Greeting, History, Loss, Superblock};
+use sixfold_protocol::message::Participation;
+use sixfold_protocol::query::Salvage;
+use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
 
 /// Any quorum that this server was part of has three other members, and so shares one with this many peers.
 pub(crate) const WITNESSES_MIN: usize = 3;
@@ -39,7 +39,7 @@ pub(crate) struct Peering {
     /// The history must count this many rebuilds to supersede all that peers remember of earlier stores.
     rebuilds: u64,
     /// When the superblock was last looked at, and how many entries the store had logged at the last advance.
-    saved_at: Instant,
+    committed_at: Instant,
     entries: u64,
     is_vouched_for: bool,
     votes: bool,
@@ -81,7 +81,7 @@ impl Peering {
             synced: superblock.history.clone(),
             rebuilds: superblock.history.rebuilds(),
             superblock,
-            saved_at: Instant(0),
+            committed_at: Instant(0),
             entries: 0,
             is_vouched_for: false,
             votes: false,
@@ -220,7 +220,7 @@ impl Peering {
     ///
     /// Only a voter's history advances. So a folder that abstains never supersedes the one that it stands in for.
     pub(crate) fn poll_superblock(&mut self, entries: u64, now: Instant) -> Option<&Superblock> {
-        if now - self.saved_at < ADVANCE_EVERY {
+        if now - self.committed_at < ADVANCE_EVERY {
             return None;
         }
         let has_changed = entries != self.entries || self.rebuilds > self.superblock.history.rebuilds();
@@ -228,7 +228,7 @@ impl Peering {
             self.superblock.history.advance(self.boot, self.rebuilds);
             self.entries = entries;
         }
-        self.saved_at = now;
+        self.committed_at = now;
         Some(&self.superblock)
     }
 

@@ -5,13 +5,13 @@
 //! shows has been synced. So an inode that is written without a pause delays it by one sync or two.
 
 use serde::Serialize;
-use sixfold_proto::InodeId;
-use sixfold_proto::head::FileLock;
-use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::Reply;
-use sixfold_proto::query::{Answer, BUCKETS, Health, Inspected, Query};
-use sixfold_proto::time::PIN_LEASE;
-use sixfold_proto::wire::{self, MESSAGE_BYTES_MAX};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::Reply;
+use sixfold_protocol::metadata::FileLock;
+use sixfold_protocol::query::{Answer, BUCKETS, Health, Inspected, Query};
+use sixfold_protocol::time::OPEN_REF_LEASE;
+use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
 
 use crate::core::{Core, Result};
 use crate::reads::Asker;
@@ -50,7 +50,7 @@ impl Core {
         let shown = match &query {
             Query::Compare(_) | Query::Inventory(_) => SyncPoint::all(&self.store),
             Query::Inspect(inodes) => SyncPoint::of(&self.store, inodes),
-            Query::Barrier(inode) => SyncPoint::of(&self.store, &[*inode]),
+            Query::RecoveryEntry(inode) => SyncPoint::of(&self.store, &[*inode]),
             // A copy is held back once it has been read, and health counts only what is synced.
             _ => SyncPoint::default(),
         };
@@ -64,7 +64,7 @@ impl Core {
             {
                 Answer::Unable
             }
-            Query::Sweep => Answer::Sweep(self.backlog.request_sweep()),
+            Query::AntiEntropy => Answer::AntiEntropy(self.backlog.request_anti_entropy()),
             Query::Compare(theirs) => {
                 let ours = self.store.digests();
                 Answer::Buckets(
@@ -91,13 +91,16 @@ impl Core {
             }
             Query::Copy(inode, oldest, want) => {
                 // A later version is of use only if it surely follows from the one that is asked for.
-                let standing = self.standing(inode)?;
-                let at = if standing.partial { oldest } else { oldest.max(standing.saved) };
+                let replica_state = self.replica_state(inode)?;
+                let at = if replica_state.partial { oldest } else { oldest.max(replica_state.committed) };
                 return self.read(link, Asker::Copy { inode, serial, at }, inode, at, want);
             }
-            Query::Barrier(inode) => {
-                self.store.replica(inode)?.barrier().cloned().map_or(Answer::Unable, Answer::Barrier)
-            }
+            Query::RecoveryEntry(inode) => self
+                .store
+                .replica(inode)?
+                .recovery_entry()
+                .cloned()
+                .map_or(Answer::Unable, Answer::RecoveryEntry),
             Query::Report(usage) => self.handle_report(link, usage),
             Query::Activity => Answer::Activity(Box::new(self.activity())),
             Query::Claims(inode) => Answer::Claims(self.claims(inode)),
@@ -130,15 +133,17 @@ impl Core {
     pub(crate) fn inspect(&mut self, inode: InodeId) -> Result<Inspected> {
         let replica = self.store.replica(inode)?;
         // Clients that were here before a restart get as long to come back as they would have had.
-        let knows_all = self.now - self.started_at >= PIN_LEASE;
-        let lockers = replica.head.file_locks.iter().map(|lock| lock.owner.client);
-        let ids = replica.head.file_locks.iter().map(FileLock::id);
+        let knows_all = self.now - self.started_at >= OPEN_REF_LEASE;
+        let lockers = replica.metadata.file_locks.iter().map(|lock| lock.owner.client);
+        let ids = replica.metadata.file_locks.iter().map(FileLock::id);
         Ok(Inspected {
-            standing: replica.standing,
+            replica_state: replica.replica_state,
             voter: self.peering.votes_on(inode).then_some(self.boot),
-            head: replica.head.clone(),
-            barrier_head: replica.barrier().map(|barrier| barrier.change.head.clone()),
-            pinned: !knows_all || self.sessions.is_pinned(inode, self.now),
+            metadata: replica.metadata.clone(),
+            recovery_entry_metadata: replica
+                .recovery_entry()
+                .map(|recovery_entry| recovery_entry.change.metadata.clone()),
+            referenced: !knows_all || self.sessions.is_referenced(inode, self.now),
             absent: lockers
                 .filter(|&client| knows_all && !self.sessions.is_present(client, self.now))
                 .collect(),
@@ -150,7 +155,7 @@ impl Core {
         Health {
             participation: self.peering.participation(),
             loss: self.peering.loss(),
-            swept: self.backlog.swept(),
+            finished_pass: self.backlog.finished_pass(),
             behind: self.backlog.size(),
             unrepairable: self.backlog.count_unrepairable(),
             disputed: self.backlog.disputed,

@@ -6,35 +6,36 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use sixfold_proto::InodeId;
-use sixfold_proto::access::CredentialPrefix;
-use sixfold_proto::machine::LinkId;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::machine::LinkId;
 
 use crate::core::Core;
 
 /// The most that a server keeps for one credential, unless a field says otherwise.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Sessions, including those that have ended and whose pins still count. One more is refused.
+    /// Sessions, including those that have ended and whose open references still count. One more is refused.
     pub sessions: usize,
     /// Locks that are held or waited for. The session that asks for one more is ended.
     pub locks: usize,
-    /// Pins. The session that adds one more is ended.
-    pub pins: usize,
-    /// Promises on inodes that have no record, each of which takes a row until the chores remove it.
+    /// Open references. The session that adds one more is ended.
+    pub open_refs: usize,
+    /// Promises on inodes that have no log entry, each of which takes a row until the GC tasks remove it.
     pub bare_promises: usize,
     /// Reads that wait for the disk. One more is answered as if the server lacked the version.
     pub reads: usize,
     /// Bytes of items and answers that one batch of requests may ask for. The rest are refused in the same way.
     pub answer_bytes: usize,
-    /// Bytes of relayed operations and their results. One more is handed back as late, to be sent again.
-    pub relay_bytes: usize,
-    /// Bytes of parked records and stamps, from all peers together. The inodes that have most lose their oldest.
-    pub parked_bytes: usize,
-    /// Bytes in the heads and pending records of unsettled inodes, in all. Beyond it, as on a full disk, the server
-    /// takes only the records with which servers tidy up.
+    /// Bytes of forwarded operations and their results. One more is handed back as late, to be sent again.
+    pub forward_bytes: usize,
+    /// Bytes of buffered entries and versions, from all peers together. The inodes that have most lose their
+    /// oldest.
+    pub buffered_bytes: usize,
+    /// Bytes in the metadata and prepared entries of unsettled inodes, in all. Beyond it, as on a full disk, the
+    /// server takes only the log entries with which servers tidy up.
     pub unsettled_bytes: usize,
-    /// Inodes that wait for repair on the word of any peer. A sweep finds the rest.
+    /// Inodes that wait for repair on the word of any peer. An anti-entropy pass finds the rest.
     pub wanted_repairs: usize,
     /// Evicted clients, in all.
     pub evictions: usize,
@@ -46,14 +47,14 @@ impl Default for Limits {
             sessions: 8192,
             // A mount whose cache is full of small files holds about 18,000.
             locks: 16 << 20,
-            pins: 16 << 20,
+            open_refs: 16 << 20,
             bare_promises: 65_536,
             // More than a thousand clients read ahead.
             reads: 16_384,
             answer_bytes: 256 << 20,
-            relay_bytes: 2 << 30,
-            parked_bytes: 256 << 20,
-            // A mount that streams to a file has 2 or 3 MiB pending on each server.
+            forward_bytes: 2 << 30,
+            buffered_bytes: 256 << 20,
+            // A mount that streams to a file has 2 or 3 MiB prepared on each server.
             unsettled_bytes: 4 << 30,
             wanted_repairs: 65_536,
             evictions: 65_536,
@@ -67,12 +68,12 @@ impl Limits {
         Self {
             sessions: 48,
             locks: 400,
-            pins: 400,
+            open_refs: 400,
             bare_promises: 24,
             reads: 1024,
             answer_bytes: 4 << 20,
-            relay_bytes: 8 << 20,
-            parked_bytes: 1 << 20,
+            forward_bytes: 8 << 20,
+            buffered_bytes: 1 << 20,
             unsettled_bytes: 256 << 20,
             wanted_repairs: 200,
             evictions: 48,
@@ -86,8 +87,8 @@ impl Limits {
 pub struct Footprint {
     pub sessions: usize,
     pub locks: usize,
-    pub pins: usize,
-    pub parked_bytes: usize,
+    pub open_refs: usize,
+    pub buffered_bytes: usize,
     pub wanted_repairs: usize,
     pub evictions: usize,
 }
@@ -97,7 +98,7 @@ pub struct Footprint {
 pub(crate) enum Resource {
     Sessions,
     Locks,
-    Pins,
+    OpenRefs,
 }
 
 /// What one credential has in use.
@@ -107,7 +108,7 @@ pub(crate) struct Account {
     used: [usize; 3],
     pub(crate) reads: usize,
     pub(crate) answer_bytes: usize,
-    /// The inodes that had no record when they were promised, oldest first.
+    /// The inodes that had no log entry when they were promised, oldest first.
     pub(crate) bare_promises: VecDeque<InodeId>,
 }
 
@@ -136,7 +137,7 @@ impl Core {
         let (what, limit) = match resource {
             Resource::Sessions => ("sessions", self.limits.sessions),
             Resource::Locks => ("locks", self.limits.locks),
-            Resource::Pins => ("open files", self.limits.pins),
+            Resource::OpenRefs => ("open files", self.limits.open_refs),
         };
         let total =
             |core: &mut Self| core.accounts.entry(credential).or_default().used[resource as usize] + count;
@@ -153,14 +154,15 @@ impl Core {
         true
     }
 
-    /// Counts sessions, locks and pins afresh, so that the many places that free them need keep no account.
+    /// Counts sessions, locks and sends its open references afresh, so that the many places that free them need
+    /// keep no account.
     fn recount(&mut self) {
         self.accounts.values_mut().for_each(|account| account.used = Default::default());
         for session in self.sessions.all() {
             let used = &mut self.accounts.entry(session.hello.client.credential()).or_default().used;
             used[Resource::Sessions as usize] += 1;
             used[Resource::Locks as usize] += session.inodes.len();
-            used[Resource::Pins as usize] += session.pinned.len();
+            used[Resource::OpenRefs as usize] += session.referenced.len();
         }
     }
 
@@ -168,8 +170,8 @@ impl Core {
         Footprint {
             sessions: self.sessions.all().count(),
             locks: self.locks.values().map(|lock| lock.count().max(1)).sum(),
-            pins: self.sessions.count_pins(),
-            parked_bytes: self.parked.values().map(|parked| parked.bytes()).sum(),
+            open_refs: self.sessions.count_open_refs(),
+            buffered_bytes: self.buffered.values().map(|buffered| buffered.bytes()).sum(),
             wanted_repairs: self.backlog.count_wanted(),
             evictions: self.sessions.evicted.len(),
         }

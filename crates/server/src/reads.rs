@@ -1,9 +1,9 @@
-//! Reading items and cells back. It needs no lock, because each request names its version.
+//! Reading items and fragments back. It needs no lock, because each request names its version.
 
-use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Data, InodeReply, Want};
-use sixfold_proto::query::Answer;
-use sixfold_proto::{InodeId, Stamp, wire};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Data, InodeReply, Want};
+use sixfold_protocol::query::Answer;
+use sixfold_protocol::{InodeId, Version, wire};
 
 use crate::core::{Core, Result};
 use crate::jobs::Job;
@@ -14,7 +14,7 @@ use crate::sync_point::SyncPoint;
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
     Fetch { inode: InodeId, serial: u64 },
-    Copy { inode: InodeId, serial: u64, at: Stamp },
+    Copy { inode: InodeId, serial: u64, at: Version },
 }
 
 impl Core {
@@ -23,31 +23,33 @@ impl Core {
         link: LinkId,
         asker: Asker,
         inode: InodeId,
-        at: Stamp,
+        at: Version,
         want: Want,
     ) -> Result<()> {
         let (credential, limits) = (self.credential(link), self.limits);
         let Account { reads, answer_bytes, .. } = *self.account(link);
         let data = match want {
             _ if answer_bytes >= limits.answer_bytes => None,
-            _ if self.store.replica(inode)?.standing.partial => None,
+            _ if self.store.replica(inode)?.replica_state.partial => None,
             Want::Items(keys) if keys.start < keys.end => self.store.items(inode, at, keys)?.map(Data::Items),
             Want::Extents(from) => {
                 self.store.extents(inode, at, from)?.map(|(extents, end)| Data::Extents(extents, end))
             }
-            Want::Cells(stripes) if !stripes.is_empty() => match self.store.cells(inode, at, stripes)? {
-                // Readers go round a slow disk, and so do not wait for it before they ask again.
-                Some(read) if read.needs_disk() && reads >= limits.reads => None,
-                Some(read) if read.needs_disk() => {
-                    self.account(link).reads += 1;
-                    self.jobs.push_back(Job::read((link, credential), asker, read, self.now));
-                    return Ok(());
+            Want::Fragments(stripes) if !stripes.is_empty() => {
+                match self.store.fragments(inode, at, stripes)? {
+                    // Readers go round a slow disk, and so do not wait for it before they ask again.
+                    Some(read) if read.needs_disk() && reads >= limits.reads => None,
+                    Some(read) if read.needs_disk() => {
+                        self.account(link).reads += 1;
+                        self.jobs.push_back(Job::read((link, credential), asker, read, self.now));
+                        return Ok(());
+                    }
+                    read => read.map(|read| Data::Fragments(read.load())),
                 }
-                read => read.map(|read| Data::Cells(read.load())),
-            },
-            Want::Items(_) | Want::Cells(_) => None,
+            }
+            Want::Items(_) | Want::Fragments(_) => None,
         };
-        // Cells that are in memory are shared with the store, and take no room until they are sent.
+        // Fragments that are in memory are shared with the store, and take no room until they are sent.
         if let Some(listed @ (Data::Items(_) | Data::Extents(..))) = &data {
             self.account(link).answer_bytes += wire::size(listed);
         }

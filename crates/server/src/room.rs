@@ -5,14 +5,14 @@
 
 use std::time::Duration;
 
-use sixfold_proto::head::{Edit, Life};
-use sixfold_proto::message::Space;
-use sixfold_proto::record::Record;
+use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::message::Space;
+use sixfold_protocol::metadata::{Edit, Life};
 
 use crate::core::Core;
 
-/// Long enough for an unlink to be resolved and its file reaped, or for news that a record is saved to arrive.
-/// From then on the store knows that it has something to free.
+/// Long enough for an unlink to be resolved and its file collected as an orphan, or for news that a log entry is
+/// committed to arrive. From then on the store knows that it has something to free.
 const FREED_WITHIN: Duration = Duration::from_secs(6);
 
 impl Core {
@@ -27,14 +27,14 @@ impl Core {
     }
 }
 
-/// Whether a record deletes data, or is the intent to take a file's last name.
-pub(crate) fn frees_space(record: &Record) -> bool {
-    let head = &record.change.head;
-    let loses_name = || head.intents.iter().any(|intent| intent.edits.contains(&Edit::Unlink));
-    match &head.life {
+/// Whether a log entry deletes data, or is the intent to take a file's last name.
+pub(crate) fn frees_space(entry: &LogEntry) -> bool {
+    let metadata = &entry.change.metadata;
+    let loses_name = || metadata.intents.iter().any(|intent| intent.edits.contains(&Edit::Unlink));
+    match &metadata.life {
         Life::Gone => true,
         Life::Alive(attrs) => {
-            !record.change.holes.is_empty() || attrs.stripes > 0 && attrs.links == 1 && loses_name()
+            !entry.change.holes.is_empty() || attrs.stripes > 0 && attrs.links == 1 && loses_name()
         }
         Life::Unborn => false,
     }

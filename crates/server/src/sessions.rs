@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use sixfold_proto::activity::Usage;
-use sixfold_proto::head::{FileLock, FileLockId};
-use sixfold_proto::machine::{Action, LinkId};
-use sixfold_proto::message::{HeldFileLocks, Hello, Lease, Reply};
-use sixfold_proto::time::{LEASE_MAX, PIN_LEASE};
-use sixfold_proto::{ClientId, InodeId, Instant};
+use sixfold_protocol::activity::Usage;
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::{HeldFileLocks, Hello, Lease, Reply};
+use sixfold_protocol::metadata::{FileLock, FileLockId};
+use sixfold_protocol::time::{LEASE_MAX, OPEN_REF_LEASE};
+use sixfold_protocol::{ClientId, InodeId, Instant};
 
-use crate::combiner::Guests;
 use crate::core::Core;
+use crate::executor::RemoteCallers;
 use crate::quota::Resource;
 
 /// A connection that has been silent this long is closed.
@@ -29,12 +29,12 @@ fn outlasting(lease: Duration) -> Duration {
 #[derive(Default)]
 pub(crate) struct Sessions {
     by_link: BTreeMap<LinkId, Session>,
-    pins: BTreeSet<(InodeId, LinkId)>,
-    /// Inodes on which a pin that [`Sessions::await_close`] relied on has ended.
-    pub(crate) unpinned: VecDeque<InodeId>,
+    open_refs: BTreeSet<(InodeId, LinkId)>,
+    /// Inodes on which an open reference that [`Sessions::await_close`] relied on has ended.
+    pub(crate) unreferenced: VecDeque<InodeId>,
     pub(crate) evicted: BTreeSet<ClientId>,
-    /// Shared with the combiner, which takes relays only from these.
-    pub(crate) guests: Guests,
+    /// Shared with the executor, which takes forwarded requests only from these.
+    pub(crate) remote_callers: RemoteCallers,
     /// What every open session was last told about the disk: whether it was full, and whether reclaiming.
     told: (bool, bool),
 }
@@ -47,8 +47,8 @@ pub(crate) struct Session {
     expires_at: Instant,
     /// The inodes whose locks it holds or waits for.
     pub(crate) inodes: FxHashSet<InodeId>,
-    pub(crate) pinned: FxHashSet<InodeId>,
-    /// Those of its pins whose end the chores wait for.
+    pub(crate) referenced: FxHashSet<InodeId>,
+    /// Those of its open references whose end the GC tasks wait for.
     awaited: BTreeSet<InodeId>,
     /// For those among them on which it holds file locks, the locks' serials.
     awaited_locks: BTreeMap<InodeId, BTreeSet<u64>>,
@@ -82,8 +82,8 @@ impl Sessions {
         self.by_link.get(&link).is_some_and(|session| session.state == State::Closed)
     }
 
-    pub(crate) fn count_pins(&self) -> usize {
-        self.pins.len()
+    pub(crate) fn count_open_refs(&self) -> usize {
+        self.open_refs.len()
     }
 
     pub(crate) fn open_links(&self) -> Vec<LinkId> {
@@ -99,32 +99,33 @@ impl Sessions {
         self.by_link.get(&link).is_none_or(|session| now >= session.expires_at)
     }
 
-    pub(crate) fn pin(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
+    pub(crate) fn open_ref(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
         let Some(session) = self.by_link.get_mut(&link) else { return };
         for inode in add {
-            session.pinned.insert(inode);
-            self.pins.insert((inode, link));
+            session.referenced.insert(inode);
+            self.open_refs.insert((inode, link));
         }
         for inode in remove {
-            session.pinned.remove(&inode);
-            self.unpinned.extend(session.awaited.take(&inode));
+            session.referenced.remove(&inode);
+            self.unreferenced.extend(session.awaited.take(&inode));
             session.awaited_locks.remove(&inode);
-            self.pins.remove(&(inode, link));
+            self.open_refs.remove(&(inode, link));
         }
     }
 
-    pub(crate) fn is_pinned(&self, inode: InodeId, now: Instant) -> bool {
-        let mut links = self.pins.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX)));
-        links.any(|(_, link)| now - self.by_link[link].pinged_at < PIN_LEASE)
+    pub(crate) fn is_referenced(&self, inode: InodeId, now: Instant) -> bool {
+        let mut links = self.open_refs.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX)));
+        links.any(|(_, link)| now - self.by_link[link].pinged_at < OPEN_REF_LEASE)
     }
 
-    /// If the inode is open, and by the client of each of `locks` at least, has it put in `unpinned` when a client
-    /// closes it, gives one of the locks up or falls silent. Otherwise nothing would tell when its chores fall due,
-    /// and this returns false.
+    /// If the inode is open, and by the client of each of `locks` at least, has it put in `unreferenced` when a
+    /// client closes it, gives one of the locks up or falls silent. Otherwise nothing would tell when its GC tasks
+    /// fall due, and this returns false.
     pub(crate) fn await_close(&mut self, inode: InodeId, locks: &[FileLock], now: Instant) -> bool {
-        let links = self.pins.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX))).map(|(_, link)| *link);
+        let links =
+            self.open_refs.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX))).map(|(_, link)| *link);
         let links: Vec<LinkId> =
-            links.filter(|link| now - self.by_link[link].pinged_at < PIN_LEASE).collect();
+            links.filter(|link| now - self.by_link[link].pinged_at < OPEN_REF_LEASE).collect();
         let openers: BTreeSet<ClientId> = links.iter().map(|link| self.by_link[link].hello.client).collect();
         let is_open = !openers.is_empty() && locks.iter().all(|lock| openers.contains(&lock.owner.client));
         for link in links.into_iter().filter(|_| is_open) {
@@ -137,17 +138,17 @@ impl Sessions {
         is_open
     }
 
-    /// Has the chores look again at every inode that was waiting for this session to close it.
+    /// Has the GC tasks look again at every inode that was waiting for this session to close it.
     fn report_awaited(&mut self, link: LinkId) {
         let Some(session) = self.by_link.get_mut(&link) else { return };
         session.awaited_locks.clear();
-        self.unpinned.extend(std::mem::take(&mut session.awaited));
+        self.unreferenced.extend(std::mem::take(&mut session.awaited));
     }
 
     pub(crate) fn is_present(&self, client: ClientId, now: Instant) -> bool {
         self.by_link
             .values()
-            .any(|session| session.hello.client == client && now - session.pinged_at < PIN_LEASE)
+            .any(|session| session.hello.client == client && now - session.pinged_at < OPEN_REF_LEASE)
     }
 
     pub(crate) fn hold_file_locks(&mut self, link: LinkId, held: HeldFileLocks) {
@@ -156,7 +157,7 @@ impl Sessions {
         let given_up = session
             .awaited_locks
             .extract_if(.., |_, serials| serials.iter().any(|&it| held.has_given_up(it)));
-        self.unpinned.extend(given_up.filter_map(|(inode, _)| session.awaited.take(&inode)));
+        self.unreferenced.extend(given_up.filter_map(|(inode, _)| session.awaited.take(&inode)));
         session.file_locks = held;
     }
 
@@ -186,7 +187,7 @@ impl Core {
         if !self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
             return;
         }
-        let (inodes, pinned, awaited, awaited_locks, usage) = Default::default();
+        let (inodes, referenced, awaited, awaited_locks, usage) = Default::default();
         self.sessions.by_link.insert(
             link,
             Session {
@@ -195,7 +196,7 @@ impl Core {
                 pinged_at: self.now,
                 expires_at: self.now,
                 inodes,
-                pinned,
+                referenced,
                 awaited,
                 awaited_locks,
                 file_locks: HeldFileLocks::default(),
@@ -236,7 +237,7 @@ impl Core {
         {
             session.state = State::Open;
             let client = session.hello.client;
-            self.sessions.guests.lock().insert(link, client);
+            self.sessions.remote_callers.lock().insert(link, client);
             self.tell_space(link);
             self.reply(link, Reply::Participation(self.peering.participation()));
             self.reply(link, Reply::Welcome);
@@ -263,7 +264,7 @@ impl Core {
     }
 
     pub(crate) fn handle_closed(&mut self, link: LinkId) {
-        self.sessions.guests.lock().remove(&link);
+        self.sessions.remote_callers.lock().remove(&link);
         let Some(session) = self.sessions.get_mut(link) else { return };
         session.state = State::Closed;
         for inode in session.inodes.clone() {
@@ -287,11 +288,11 @@ impl Core {
         for link in self.sessions.links(|session| session.state == State::Waiting) {
             self.welcome_if_ready(link);
         }
-        for link in self.sessions.links(|session| now - session.pinged_at >= PIN_LEASE) {
+        for link in self.sessions.links(|session| now - session.pinged_at >= OPEN_REF_LEASE) {
             self.sessions.report_awaited(link);
         }
         let silence_max =
-            |session: &Session| if session.state == State::Closed { PIN_LEASE } else { SILENCE_MAX };
+            |session: &Session| if session.state == State::Closed { OPEN_REF_LEASE } else { SILENCE_MAX };
         for link in self.sessions.links(|session| now - session.pinged_at >= silence_max(session)) {
             self.handle_goodbye(link);
         }
@@ -323,8 +324,9 @@ impl Core {
     fn forget(&mut self, link: LinkId) {
         self.release_all(link);
         self.sessions.report_awaited(link);
-        for inode in self.sessions.by_link.remove(&link).map(|session| session.pinned).unwrap_or_default() {
-            self.sessions.pins.remove(&(inode, link));
+        for inode in self.sessions.by_link.remove(&link).map(|session| session.referenced).unwrap_or_default()
+        {
+            self.sessions.open_refs.remove(&(inode, link));
         }
     }
 }

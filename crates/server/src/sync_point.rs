@@ -1,6 +1,6 @@
 //! Waiting for the disk to catch up with one moment. Whatever is logged later does not prolong the wait.
 
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 use sixfold_store::{Position, Store};
 
 /// What had been logged at some moment, and may not be synced yet.

@@ -1,19 +1,19 @@
 //! Carrying out what [`Peering`](crate::peering::Peering) decides: what the server shows, and whom it tells.
 
-use sixfold_proto::generation::Greeting;
-use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::Reply;
-use sixfold_proto::query::{Answer, Salvage};
-use sixfold_proto::record::Standing;
-use sixfold_proto::{InodeId, ServerId};
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::Reply;
+use sixfold_protocol::query::{Answer, Salvage};
+use sixfold_protocol::{InodeId, ServerId};
 
 use crate::core::{Core, Result};
 
 impl Core {
     /// Where the server tells a client that it stands on an inode.
-    pub(crate) fn standing(&mut self, inode: InodeId) -> Result<Standing> {
-        let standing = self.store.replica(inode)?.standing;
-        Ok(Standing { partial: standing.partial || !self.peering.votes_on(inode), ..standing })
+    pub(crate) fn replica_state(&mut self, inode: InodeId) -> Result<ReplicaState> {
+        let replica_state = self.store.replica(inode)?.replica_state;
+        Ok(ReplicaState { partial: replica_state.partial || !self.peering.votes_on(inode), ..replica_state })
     }
 
     pub(crate) fn handle_greet(&mut self, link: LinkId, greeting: &Greeting) -> Answer {
@@ -39,14 +39,14 @@ impl Core {
         }
         tracing::warn!(?step, "salvaging, as an administrator has asked");
         self.peering.salvage = Some(step);
-        self.backlog.request_sweep();
+        self.backlog.request_anti_entropy();
         Answer::Done
     }
 
     pub(crate) fn tick_peering(&mut self) {
         self.review_voting();
         self.peering.note_synced(&self.store.superblock().history);
-        if let Some(superblock) = self.peering.poll_superblock(self.store.stats().entries, self.now) {
+        if let Some(superblock) = self.peering.poll_superblock(self.store.stats().records, self.now) {
             self.store.write_superblock(superblock);
         }
         // Files that were set aside as damaged may be all that is left of some data, unless the peers have it all.

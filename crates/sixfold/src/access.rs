@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use sixfold_net::{Access, Credential, Volume, credential_path};
-use sixfold_proto::access::Role;
+use sixfold_protocol::access::Role;
 
 const USUAL_PORT: u16 = 7400;
 
@@ -37,7 +37,7 @@ impl Args {
     /// For a command that only an administrator may run.
     pub(crate) fn as_admin(&self) -> Result<Access> {
         let access = self.load(Role::Admin)?;
-        let role = access.badge().role;
+        let role = access.principal().role;
         ensure!(role >= Role::Admin, "this command takes an admin credential, not a {role} one");
         Ok(access)
     }

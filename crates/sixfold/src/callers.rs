@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use sixfold_proto::ClientId;
-use sixfold_proto::activity::{Activity, Caller, Usage};
+use sixfold_protocol::ClientId;
+use sixfold_protocol::activity::{Activity, Caller, Usage};
 
 use crate::survey::Heard;
 use crate::words::printable;

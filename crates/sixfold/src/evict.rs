@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use sixfold_proto::activity::Caller;
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{READ_QUORUM, SET_SIZE, ServerId};
+use sixfold_protocol::activity::Caller;
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId};
 
 use crate::callers::Callers;
 use crate::process::{self, Progress};

@@ -1,18 +1,19 @@
 //! `sixfold heal`: waits until every server holds everything acknowledged before the call.
 //!
-//! Servers heal by themselves. This asks each for a fresh sweep, and watches for that sweep's end.
+//! Servers heal by themselves. This asks each for a fresh anti-entropy pass, and watches for that anti-entropy
+//! pass's end.
 
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use sixfold_proto::message::Participation;
-use sixfold_proto::query::{Answer, Health, Query, Salvage};
-use sixfold_proto::{ServerId, SetId};
+use sixfold_protocol::message::Participation;
+use sixfold_protocol::query::{Answer, Health, Query, Salvage};
+use sixfold_protocol::{ServerId, SetId};
 
 use crate::process::{Progress, say};
-use crate::survey::{Heard, POLL_EVERY, Survey, Sweeps};
+use crate::survey::{AntiEntropyPasses, Heard, POLL_EVERY, Survey};
 use crate::words::{name_servers, size};
 
 #[derive(clap::Args)]
@@ -38,10 +39,10 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         ensure!(usize::from(set) < access.volume().sets(), "the volume has no set {set}");
         begin_salvage(&survey, SetId(set), deadline)?;
     }
-    let (mut progress, mut sweeps) = (Progress::start(), Sweeps::request(&survey));
+    let (mut progress, mut passes) = (Progress::start(), AntiEntropyPasses::request(&survey));
     loop {
-        let health = sweeps.poll();
-        let (waiting, seconds) = (sweeps.unfinished(), started.elapsed().as_secs_f64());
+        let health = passes.poll();
+        let (waiting, seconds) = (passes.unfinished(), started.elapsed().as_secs_f64());
         let healed = waiting.is_empty();
         if healed || Instant::now() >= deadline {
             if args.inquiry.json {
@@ -80,7 +81,7 @@ fn begin_salvage(survey: &Survey, set: SetId, deadline: Instant) -> Result<()> {
         eprintln!("No server of set {set} has lost data, so there is nothing to salvage.");
         return Ok(());
     }
-    take(Salvage::Prepare)?;
+    take(Salvage::RequestPromise)?;
     while health()?.iter().any(|health| health.quarantined > 0) {
         ensure!(
             Instant::now() < deadline,

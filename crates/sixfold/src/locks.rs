@@ -6,12 +6,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use sixfold_proto::activity::Claim;
-use sixfold_proto::head::FileLock;
-use sixfold_proto::message::Mode;
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{ClientId, FILE_BYTES_MAX, InodeId, ServerId};
+use sixfold_protocol::activity::Claim;
+use sixfold_protocol::message::Mode;
+use sixfold_protocol::metadata::FileLock;
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::{ClientId, FILE_BYTES_MAX, InodeId, ServerId};
 
 use crate::callers::Callers;
 use crate::survey::Survey;
@@ -35,7 +35,7 @@ struct Report {
     claims: Vec<Of<Claimed>>,
     file_locks: Vec<Of<Locked>>,
     file_lock_waits: Vec<Of<Waited>>,
-    /// The mounts that were busy with it in the last second. They need no claim if they relay.
+    /// The mounts that were busy with it in the last second. They need no claim if they forward.
     users: Vec<Of<Used>>,
 }
 
@@ -54,8 +54,8 @@ struct Claimed {
     exclusive: bool,
     seconds: f64,
     servers: usize,
-    /// The holder is one of a server's own clients, usually its combiner.
-    combiner: bool,
+    /// The holder is one of a server's own clients, usually its executor.
+    executor: bool,
     /// It has not asked for a lease for longer than one lasts.
     silent: bool,
 }
@@ -94,7 +94,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         Answer::Inspected(mut copies) => copies.pop(),
         _ => None,
     });
-    let newest = copies.into_iter().flatten().max_by_key(|copy| copy.standing.saved);
+    let newest = copies.into_iter().flatten().max_by_key(|copy| copy.replica_state.committed);
     let callers = Callers::new(&survey.activity());
 
     let silent = servers.into_iter().zip(&claims).filter(|(_, claims)| claims.is_err());
@@ -105,7 +105,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         claims: merge(&callers, claims.into_iter().flatten().flatten().collect()),
         file_locks: newest
             .iter()
-            .flat_map(|copy| &copy.head.file_locks)
+            .flat_map(|copy| &copy.metadata.file_locks)
             .map(|lock| locked(&callers, lock))
             .collect(),
         file_lock_waits: Vec::new(),
@@ -139,7 +139,7 @@ fn merge(callers: &Callers, mut claims: Vec<Claim>) -> Vec<Of<Claimed>> {
             exclusive: claim.mode == Mode::Exclusive,
             seconds: claim.time.as_secs_f64(),
             servers,
-            combiner: caller.is_some_and(|caller| caller.host.is_some()),
+            executor: caller.is_some_and(|caller| caller.host.is_some()),
             silent: caller.is_some_and(|caller| caller.silent > LEASE_MAX),
         };
         Of::new(callers, claim.client, claimed)
@@ -174,11 +174,11 @@ impl fmt::Display for Report {
         }
         section(f, "Its lock, which a holder keeps until another asks", &self.claims, |claim| {
             let (verb, time) = (if claim.held { "has held" } else { "has waited" }, seconds(claim.seconds));
-            let combiner =
-                if claim.combiner { "; it runs the operations that others relay to it" } else { "" };
+            let executor =
+                if claim.executor { "; it runs the operations that others forward to it" } else { "" };
             let silent = if claim.silent { "; it has gone silent" } else { "" };
             let (purpose, servers) = (purpose(claim.exclusive), claim.servers);
-            format!("{verb} for {time}, to {purpose}, on {servers} servers{combiner}{silent}")
+            format!("{verb} for {time}, to {purpose}, on {servers} servers{executor}{silent}")
         })?;
         section(f, "Programs' file locks", &self.file_locks, |Locked { call, exclusive, pid, bytes }| {
             let end = if bytes.end > FILE_BYTES_MAX { "the end".into() } else { bytes.end.to_string() };

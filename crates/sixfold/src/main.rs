@@ -42,7 +42,7 @@ enum Command {
     Server(server::Args),
     /// Mount a volume, until it is unmounted or told to stop.
     Mount(mount::Args),
-    /// Say whether the data is safe. Exits with 0 only if every server is up and level.
+    /// Say whether the data is safe. Exits with 0 only if every server is up and in sync.
     Status(access::Inquiry),
     /// Watch rates, latency, the hottest files and the busiest clients.
     Top(access::Inquiry),

@@ -25,9 +25,9 @@ use prometheus_client::registry::{Metric, Registry};
 use serde::Serialize;
 use serde_json::Value;
 use sixfold_fuse::Totals;
-use sixfold_proto::ServerId;
-use sixfold_proto::histogram::Histogram;
-use sixfold_proto::query::Health;
+use sixfold_protocol::ServerId;
+use sixfold_protocol::histogram::Histogram;
+use sixfold_protocol::query::Health;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
@@ -122,7 +122,7 @@ impl Page {
     pub(crate) fn of_server(server: ServerId, stats: &sixfold_server::Stats, health: &Health) -> Self {
         let mut page = Self::of_client(&stats.client);
         page.add("server", Info::new([("server", server.0), ("set", server.set().0)]));
-        page.gauge("server_level", health.is_level().into());
+        page.gauge("server_in_sync", health.is_in_sync().into());
         page.gauge("server_lost_data", health.loss.is_some().into());
         page.gauge("server_quarantined_inodes", health.quarantined);
         page.gauge("server_behind_inodes", health.behind);

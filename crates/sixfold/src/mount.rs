@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 use sixfold_client::Locking;
 use sixfold_net::{Connection, Options};
-use sixfold_proto::access::Role;
+use sixfold_protocol::access::Role;
 
 use crate::allocator;
 use crate::metrics::{self, Page};
@@ -75,7 +75,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (end, ended) = mpsc::channel();
     let signalled = end.clone();
     on_termination(move || drop(signalled.send(None)))?;
-    let read_only = args.read_only || access.badge().role == Role::ReadOnly;
+    let read_only = args.read_only || access.principal().role == Role::ReadOnly;
     let options = sixfold_fuse::Options {
         allow_other: args.allow_other,
         read_only,
@@ -96,7 +96,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let outcome = ended
         .recv()?
         .unwrap_or_else(|| unmounter.unmount().inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
-    // A task that is dropped fails its call at once, though its change may be on its way to a combiner.
+    // A task that is dropped fails its call at once, though its change may be on its way to an executor.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
 }

@@ -5,8 +5,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use sixfold_client::Client;
-use sixfold_proto::op::Listed;
-use sixfold_proto::{Error, InodeId, Result};
+use sixfold_protocol::op::Listed;
+use sixfold_protocol::{Error, InodeId, Result};
 
 /// Every entry of a directory.
 pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed>> {

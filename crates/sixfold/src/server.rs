@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sixfold_net::{Access, Credential, Probe, ServeError, Volume, credential_path, with_kept_volume};
-use sixfold_proto::ServerId;
-use sixfold_proto::access::{Badge, Role};
+use sixfold_protocol::ServerId;
+use sixfold_protocol::access::{Principal, Role};
 use sixfold_store::{Format, StoreError};
 
 use crate::metrics::{self, Page};
@@ -62,7 +62,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         Credential::load(args.credential.as_ref().unwrap_or(&kept))?,
     )?;
     let access = with_kept_volume(&access, &args.data);
-    let (volume, Badge { role, credential, .. }) = (access.volume(), access.badge());
+    let (volume, Principal { role, credential, .. }) = (access.volume(), access.principal());
     let Role::Server(server) = role else { bail!("a server needs a server's credential, not a {role} one") };
     ensure!(!volume.has_revoked(credential), "this credential for server {server} is revoked");
     let address = volume.address(server).with_context(|| {
@@ -92,7 +92,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     Err(error.context(format!("server {server} cannot run on {}", args.data.display())))
 }
 
-/// All that has been acknowledged is synced already. Only the news that it is saved may not be.
+/// All that has been acknowledged is synced already. Only the news that it is committed may not be.
 fn stop(running: &Receiver<Probe>) {
     if let Ok(probe) = running.try_recv() {
         let (done, drained) = mpsc::channel();

@@ -6,40 +6,40 @@ use std::{fmt, thread};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use sixfold_net::Volume;
-use sixfold_proto::message::Participation;
-use sixfold_proto::query::Health;
-use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{DATA_CELLS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::message::Participation;
+use sixfold_protocol::query::Health;
+use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use crate::access::Inquiry;
 use crate::process;
-use crate::survey::{Absence, Heard, POLL_EVERY, Survey, Sweeps};
+use crate::survey::{Absence, AntiEntropyPasses, Heard, POLL_EVERY, Survey};
 use crate::words::{name_servers, size};
 
-/// How long servers get to show that they are level.
+/// How long servers get to show that they are in sync.
 const PATIENCE: Duration = LEASE_MAX.saturating_mul(2);
 
 pub(crate) fn run(args: &Inquiry) -> Result<()> {
     let access = args.access.as_admin()?;
     let (volume, survey) = (access.volume(), Survey::start(&access)?);
     let mut report = Report::new(volume, survey.health_within(PATIENCE));
-    // A server that has been paused or cut off takes itself for level until its next sweep.
+    // A server that has been paused or cut off takes itself for in sync until its next anti-entropy pass.
     if report.condition == Condition::Healthy {
-        let mut sweeps = Sweeps::request(&survey);
-        let (started, mut health) = (Instant::now(), sweeps.poll());
-        while !sweeps.unfinished().is_empty() && started.elapsed() < PATIENCE {
+        let mut passes = AntiEntropyPasses::request(&survey);
+        let (started, mut health) = (Instant::now(), passes.poll());
+        while !passes.unfinished().is_empty() && started.elapsed() < PATIENCE {
             thread::sleep(POLL_EVERY);
-            health = sweeps.poll();
+            health = passes.poll();
         }
-        for server in sweeps.unfinished() {
-            health[usize::from(server.0)].iter_mut().for_each(|health| health.swept = 0);
+        for server in passes.unfinished() {
+            health[usize::from(server.0)].iter_mut().for_each(|health| health.finished_pass = 0);
         }
         report = Report::new(volume, health);
     }
     process::report(&report, args.json)?;
     ensure!(
         report.sets.iter().all(|set| set.condition == Condition::Healthy),
-        "not every server is up and level"
+        "not every server is up and in sync"
     );
     Ok(())
 }
@@ -61,7 +61,7 @@ impl Condition {
     /// Its name, and what it means for the data.
     fn words(self) -> (&'static str, &'static str) {
         match self {
-            Self::Healthy => ("healthy", "Your data is safe: every server that holds it is up and level."),
+            Self::Healthy => ("healthy", "Your data is safe: every server that holds it is up and in sync."),
             Self::Healing => {
                 ("healing", "Reads and writes work. Until it ends, some files have less to spare.")
             }
@@ -70,7 +70,7 @@ impl Condition {
                 ("damaged", "Some files cannot be read in full, or the servers disagree about them.")
             }
             Self::ReadOnly => {
-                ("read-only", "Writes to some files are refused, and their data has no spare copy.")
+                ("read-only", "Writes to some files are refused, and their data has no redundant copy.")
             }
             Self::Unavailable => {
                 ("unavailable", "Some files cannot be read until more of their servers return.")
@@ -104,7 +104,7 @@ struct Set {
 struct Server {
     id: ServerId,
     address: String,
-    level: bool,
+    in_sync: bool,
     health: Option<Health>,
     fault: Option<String>,
 }
@@ -114,7 +114,7 @@ impl Report {
         let mut servers = volume.servers().zip(health).map(|(id, outcome)| Server {
             id,
             address: volume.address(id).unwrap_or_default().into(),
-            level: outcome.as_ref().is_ok_and(Health::is_level),
+            in_sync: outcome.as_ref().is_ok_and(Health::is_in_sync),
             fault: outcome.as_ref().err().map(Absence::to_string),
             health: outcome.ok(),
         });
@@ -139,10 +139,11 @@ impl Set {
             READ_QUORUM => Condition::ReadOnly,
             _ if up().any(|health| health.unrepairable + health.disputed > 0) => Condition::Damaged,
             WRITE_QUORUM => Condition::Degraded,
-            _ if servers.iter().all(|server| server.level) => Condition::Healthy,
+            _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
             _ => Condition::Healing,
         };
-        let free_bytes = up().map(|health| health.space.free_bytes.saturating_mul(DATA_CELLS as u64)).min();
+        let free_bytes =
+            up().map(|health| health.space.free_bytes.saturating_mul(DATA_FRAGMENTS as u64)).min();
         Self { id, condition, free_bytes, servers }
     }
 
@@ -195,10 +196,10 @@ fn advice(sets: &[Set]) -> Vec<String> {
     let needs_operator = !advice.is_empty();
     if !down.is_empty() {
         let down = name_servers(down);
-        advice.push(format!("start {down}, or mend the network. Keep each data folder if you can."));
+        advice.push(format!("start {down}, or repair the network. Keep each data folder if you can."));
         advice.push("if a machine is gone for good, use `sixfold volume replace`.".into());
     }
-    if !needs_operator && servers().any(|server| server.health.is_some() && !server.level) {
+    if !needs_operator && servers().any(|server| server.health.is_some() && !server.in_sync) {
         advice.push("let the servers catch up; `sixfold heal` shows their progress.".into());
     }
     for set in sets.iter().filter(|set| set.free_bytes == Some(0)) {
@@ -223,7 +224,7 @@ impl fmt::Display for Set {
         if let Some(free_bytes) = self.free_bytes {
             write!(f, ", {} free", size(free_bytes))?;
         }
-        for server in self.servers.iter().filter(|server| !server.level) {
+        for server in self.servers.iter().filter(|server| !server.in_sync) {
             write!(f, "\n    server {} at {}: ", server.id, server.address)?;
             match &server.health {
                 None => write!(f, "down: {}", server.fault.as_deref().unwrap_or_default())?,
@@ -251,7 +252,7 @@ impl fmt::Display for Set {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_proto::VolumeId;
+    use sixfold_protocol::VolumeId;
 
     use super::*;
 
@@ -266,7 +267,7 @@ mod tests {
             (&[0, 6, 7], 0, Condition::ReadOnly),
             (&[0, 1, 2], 1, Condition::Unavailable),
         ] {
-            let mut health = vec![Ok(Health { swept: 1, behind, ..Health::default() }); 2 * SET_SIZE];
+            let mut health = vec![Ok(Health { finished_pass: 1, behind, ..Health::default() }); 2 * SET_SIZE];
             down.iter().for_each(|&server: &usize| health[server] = Err(Absence::Silent));
             assert_eq!(Report::new(&volume, health).condition, expected, "{down:?}");
         }
@@ -276,19 +277,19 @@ mod tests {
     fn a_set_whose_servers_have_lost_data_is_never_called_safe() {
         let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
         let volume = Volume::new(VolumeId(1), &addresses).unwrap();
-        let level = Health { swept: 1, ..Health::default() };
-        let rebuilding = Health { loss: Some(sixfold_proto::generation::Loss::Old), ..level.clone() };
+        let in_sync = Health { finished_pass: 1, ..Health::default() };
+        let rebuilding = Health { loss: Some(sixfold_protocol::generation::Loss::Old), ..in_sync.clone() };
         let abstaining = Health { participation: Participation::LostData, ..rebuilding.clone() };
         for (count, odd, expected, names_salvage) in [
             (1, &rebuilding, Condition::Healing, false),
             (2, &abstaining, Condition::ReadOnly, true),
             (3, &abstaining, Condition::Stopped, true),
             (6, &abstaining, Condition::Stopped, true),
-            (1, &Health { disputed: 1, behind: 1, ..level.clone() }, Condition::Damaged, true),
-            (1, &Health { unrepairable: 1, behind: 1, ..level.clone() }, Condition::Damaged, false),
+            (1, &Health { disputed: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, true),
+            (1, &Health { unrepairable: 1, behind: 1, ..in_sync.clone() }, Condition::Damaged, false),
         ] {
             let mut health = vec![Ok(odd.clone()); count];
-            health.resize(SET_SIZE, Ok(level.clone()));
+            health.resize(SET_SIZE, Ok(in_sync.clone()));
             let report = Report::new(&volume, health);
             assert_eq!(
                 (report.condition, report.to_string().contains("--salvage 0")),
@@ -301,7 +302,7 @@ mod tests {
     fn a_set_that_is_not_open_yet_puts_no_file_in_danger() {
         let addresses: Vec<_> = (1..=2 * SET_SIZE).map(|port| format!("a:{port}")).collect();
         let volume = Volume::new(VolumeId(1), &addresses[..SET_SIZE]).unwrap();
-        let mut health = vec![Ok(Health { swept: 1, ..Health::default() }); SET_SIZE];
+        let mut health = vec![Ok(Health { finished_pass: 1, ..Health::default() }); SET_SIZE];
         health.resize(2 * SET_SIZE, Err(Absence::Silent));
         let report = Report::new(&volume.with_addresses(&addresses).unwrap(), health);
         assert_eq!(report.condition, Condition::Healthy);

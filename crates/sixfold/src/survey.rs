@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use sixfold_client::Client;
 use sixfold_net::{Access, Connection, Options};
-use sixfold_proto::activity::Activity;
-use sixfold_proto::message::Participation;
-use sixfold_proto::query::{Answer, Health, Query};
-use sixfold_proto::time::LEASE_MAX;
-use sixfold_proto::{Error, SET_SIZE, ServerId, SetId};
+use sixfold_protocol::activity::Activity;
+use sixfold_protocol::message::Participation;
+use sixfold_protocol::query::{Answer, Health, Query};
+use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::{Error, SET_SIZE, ServerId, SetId};
 
 /// How often to ask again while waiting for servers to change.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -108,16 +108,17 @@ impl Survey {
     }
 }
 
-/// A fresh sweep on every server. When one has ended, its server holds all that was acknowledged before the request.
-pub(crate) struct Sweeps<'a> {
+/// A fresh anti-entropy pass on every server. When one has ended, its server holds all that was acknowledged
+/// before the request.
+pub(crate) struct AntiEntropyPasses<'a> {
     survey: &'a Survey,
-    /// By server, the number of the sweep to wait for.
+    /// By server, the number of the anti-entropy pass to wait for.
     goals: BTreeMap<ServerId, u64>,
     unasked: BTreeSet<ServerId>,
     unfinished: Vec<ServerId>,
 }
 
-impl<'a> Sweeps<'a> {
+impl<'a> AntiEntropyPasses<'a> {
     pub(crate) fn request(survey: &'a Survey) -> Self {
         let unasked = survey.servers.iter().copied().collect();
         Self { survey, goals: BTreeMap::new(), unasked, unfinished: survey.servers.clone() }
@@ -126,12 +127,12 @@ impl<'a> Sweeps<'a> {
     /// Finds out how far they have got, and gives the health of every server.
     pub(crate) fn poll(&mut self) -> Vec<Heard<Health>> {
         let asked = Vec::from_iter(self.unasked.iter().copied());
-        let numbers = self.survey.ask(&asked, &Query::Sweep, |answer| match answer {
-            Answer::Sweep(number) => Some(number),
+        let numbers = self.survey.ask(&asked, &Query::AntiEntropy, |answer| match answer {
+            Answer::AntiEntropy(number) => Some(number),
             _ => None,
         });
         for (server, number) in asked.into_iter().zip(numbers) {
-            // Any sweep that began after the request will do, so the lower number stands.
+            // Any anti-entropy pass that began after the request will do, so the lower number stands.
             let Ok(number) = number else { continue };
             self.goals.entry(server).and_modify(|goal| *goal = number.min(*goal)).or_insert(number);
             self.unasked.remove(&server);
@@ -139,10 +140,12 @@ impl<'a> Sweeps<'a> {
         let health = self.survey.health();
         self.unfinished.clear();
         for (&server, health) in self.survey.servers.iter().zip(&health) {
-            // A silent server may be restarting, and will then count its sweeps afresh.
+            // A silent server may be restarting, and will then count its anti-entropy passes afresh.
             self.unasked.extend(health.is_err().then_some(server));
             let has_ended = |(health, &goal): (&Health, &u64)| {
-                health.swept >= goal && health.loss.is_none() && health.participation == Participation::Voting
+                health.finished_pass >= goal
+                    && health.loss.is_none()
+                    && health.participation == Participation::Voting
             };
             if !health.as_ref().ok().zip(self.goals.get(&server)).is_some_and(has_ended) {
                 self.unfinished.push(server);
@@ -151,7 +154,7 @@ impl<'a> Sweeps<'a> {
         health
     }
 
-    /// The servers whose sweeps had not ended at the last [`poll`](Self::poll).
+    /// The servers whose anti-entropy passes had not ended at the last [`poll`](Self::poll).
     pub(crate) fn unfinished(&self) -> &[ServerId] {
         &self.unfinished
     }

@@ -1,6 +1,6 @@
 //! Figures and names, as the commands print them.
 
-use sixfold_proto::ServerId;
+use sixfold_protocol::ServerId;
 
 /// A size as people say it.
 pub(crate) fn size(bytes: u64) -> String {

@@ -11,15 +11,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sixfold_proto::head::Head;
-use sixfold_proto::record::{Change, Record, Spare};
-use sixfold_proto::runs::Cells;
-use sixfold_proto::{CELL, InodeId, ServerId, Stamp, VolumeId};
-use sixfold_store::{Done, Entry, FolderDisk, Identity, Job, Options, Store};
+use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::runs::Fragments;
+use sixfold_protocol::{FRAGMENT, InodeId, ServerId, Version, VolumeId};
+use sixfold_store::{Done, FolderDisk, Identity, Job, Options, Store, WalRecord};
 
-/// The cells of a 1 MiB write.
-const BULK_CELLS: u64 = 256;
-const BULK_RECORDS: u64 = 2048;
+/// The fragments of a 1 MiB write.
+const BULK_FRAGMENTS: u64 = 256;
+const BULK_ENTRIES: u64 = 2048;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().collect();
@@ -35,7 +35,7 @@ fn main() {
     }
 }
 
-/// One small record at a time, synced on the caller's thread.
+/// One small log entry at a time, synced on the caller's thread.
 fn lone(folder: &Path) {
     let (mut driver, mut times) = (Driver::open(folder), Vec::new());
     driver.inline = true;
@@ -48,7 +48,7 @@ fn lone(folder: &Path) {
     report("sync", times);
 }
 
-/// Records of one cell, 40 at a time, at random places in four files of `stripes` stripes. Then a
+/// Log entries of one fragment, 40 at a time, at random places in four files of `stripes` stripes. Then a
 /// restart and a scrub, after which the folder's size shows how much space came back.
 fn hot(folder: &Path, stripes: u64) {
     let (mut driver, mut times) = (Driver::open(folder), Vec::new());
@@ -69,7 +69,7 @@ fn hot(folder: &Path, stripes: u64) {
     }
 }
 
-/// So many stores at once each write 512 MiB, eight records at a time, and read it back on four threads.
+/// So many stores at once each write 512 MiB, eight log entries at a time, and read it back on four threads.
 fn bulk(folder: &Path, stores: u64) {
     let mut drivers: Vec<_> =
         (0..stores).map(|number| Driver::open(&folder.join(number.to_string()))).collect();
@@ -79,9 +79,9 @@ fn bulk(folder: &Path, stores: u64) {
         println!("{what}: {:.2} GB/s", (stores << 29) as f64 / start.elapsed().as_nanos() as f64);
     };
     time("write", |driver| {
-        for record in 0..BULK_RECORDS {
-            driver.write(inode(0), record * BULK_CELLS, BULK_CELLS);
-            if record % 8 == 7 {
+        for entry in 0..BULK_ENTRIES {
+            driver.write(inode(0), entry * BULK_FRAGMENTS, BULK_FRAGMENTS);
+            if entry % 8 == 7 {
                 driver.sync(inode(0));
             }
         }
@@ -91,13 +91,13 @@ fn bulk(folder: &Path, stores: u64) {
 }
 
 fn read_bulk(driver: &mut Driver) {
-    let at = driver.store.replica(inode(0)).unwrap().standing.saved;
-    let stripes = (0..BULK_RECORDS).map(|record| record * BULK_CELLS..(record + 1) * BULK_CELLS);
+    let at = driver.store.replica(inode(0)).unwrap().replica_state.committed;
+    let stripes = (0..BULK_ENTRIES).map(|entry| entry * BULK_FRAGMENTS..(entry + 1) * BULK_FRAGMENTS);
     let reads =
-        Mutex::new(stripes.map(|stripes| driver.store.cells(inode(0), at, stripes).unwrap().unwrap()));
+        Mutex::new(stripes.map(|stripes| driver.store.fragments(inode(0), at, stripes).unwrap().unwrap()));
     let load_all = || {
         for read in std::iter::from_fn(|| reads.lock().next()) {
-            assert_eq!(read.load().cells.count() as u64, BULK_CELLS);
+            assert_eq!(read.load().fragments.count() as u64, BULK_FRAGMENTS);
         }
     };
     thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(load_all))));
@@ -106,7 +106,7 @@ fn read_bulk(driver: &mut Driver) {
 /// Makes files of 100 bytes until there are `files`, and stops as if it had crashed.
 fn fill(folder: &Path, files: u64) {
     let (mut driver, mut times) = (Driver::open(folder), Vec::new());
-    driver.data = (0..CELL).map(|at| u8::from(at < 100)).collect();
+    driver.data = (0..FRAGMENT).map(|at| u8::from(at < 100)).collect();
     for first in (driver.store.stats().held.inodes..files).step_by(100) {
         let start = Instant::now();
         (first..first + 100).for_each(|file| driver.write(inode(file), 0, 1));
@@ -128,8 +128,8 @@ fn open(folder: &Path) {
     println!("opened {files} files in {:?}", driver.born.elapsed());
     for file in (0..50_000).map(|_| inode(fastrand::u64(..files))) {
         let start = Instant::now();
-        let at = driver.store.replica(file).unwrap().standing.saved;
-        assert_eq!(driver.store.cells(file, at, 0..1).unwrap().unwrap().load().cells.count(), 1);
+        let at = driver.store.replica(file).unwrap().replica_state.committed;
+        assert_eq!(driver.store.fragments(file, at, 0..1).unwrap().unwrap().load().fragments.count(), 1);
         times.push(start.elapsed());
     }
     report("read", times);
@@ -178,20 +178,23 @@ impl Driver {
             let next = move || queue.lock().recv().ok();
             thread::spawn(move || std::iter::from_fn(next).try_for_each(|job| finish.send(job.run()).ok()));
         }
-        let data = std::iter::repeat_with(|| fastrand::u8(..)).take(BULK_CELLS as usize * CELL).collect();
+        let data =
+            std::iter::repeat_with(|| fastrand::u8(..)).take(BULK_FRAGMENTS as usize * FRAGMENT).collect();
         Self { store, jobs, done, inline: false, born, ticked: born, data }
     }
 
-    /// Logs a record and the news that it is saved. A small one has a spare, as a client's would.
-    fn write(&mut self, inode: InodeId, first: u64, cells: u64) {
-        let prev = self.store.replica(inode).unwrap().standing.last;
-        let stamp = Stamp { seq: prev.seq + 1, ..prev };
-        let runs: Cells = [(first, self.data.slice(..cells as usize * CELL))].into_iter().collect();
-        let spare = if cells == 1 { Spare::Neighbour(runs.clone()) } else { Spare::None };
-        let change = Change { head: Head::initial(InodeId::ROOT), runs, ..Change::default() };
-        let record = Record { stamp, prev, members: [None; 6], change, spare };
-        self.store.log(inode, Entry::Accept(Arc::new(record))).unwrap();
-        self.store.log(inode, Entry::Saved(stamp)).unwrap();
+    /// Logs a log entry and the news that it is committed. A small one has a redundant fragment, as a client's
+    /// would.
+    fn write(&mut self, inode: InodeId, first: u64, fragments: u64) {
+        let prev = self.store.replica(inode).unwrap().replica_state.last;
+        let version = Version { seq: prev.seq + 1, ..prev };
+        let runs: Fragments =
+            [(first, self.data.slice(..fragments as usize * FRAGMENT))].into_iter().collect();
+        let redundancy = if fragments == 1 { Redundancy::Neighbour(runs.clone()) } else { Redundancy::None };
+        let change = Change { metadata: Metadata::initial(InodeId::ROOT), runs, ..Change::default() };
+        let entry = LogEntry { version, prev, members: [None; 6], change, redundancy };
+        self.store.log(inode, WalRecord::Accept(Arc::new(entry))).unwrap();
+        self.store.log(inode, WalRecord::Committed(version)).unwrap();
     }
 
     fn sync(&mut self, inode: InodeId) {
@@ -210,7 +213,7 @@ impl Driver {
     fn start_jobs(&mut self) {
         if self.ticked.elapsed() > Duration::from_millis(100) {
             self.ticked = Instant::now();
-            self.store.tick(sixfold_proto::Instant(0) + self.born.elapsed());
+            self.store.tick(sixfold_protocol::Instant(0) + self.born.elapsed());
         }
         self.done.try_iter().for_each(|done| self.store.handle_done(done).unwrap());
         while let Some(job) = self.store.poll_job() {

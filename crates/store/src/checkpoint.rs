@@ -1,40 +1,40 @@
-//! A checkpoint moves one layer to disk: first its cells, then all its rows in one atomic commit.
+//! A checkpoint moves one memtable to disk: first its fragments, then all its rows in one atomic commit.
 //!
-//! It overwrites nothing, so until the commit the old table and the log still give the same state.
-//! The commit also says where replay starts from now on, which is all that trimming the log takes.
+//! It overwrites nothing, so until the commit the old index and the WAL still give the same state.
+//! The commit also says where replay starts from now on, which is all that trimming the WAL takes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sixfold_proto::item::Key;
-use sixfold_proto::query::bucket_of;
-use sixfold_proto::{InodeId, wire};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::query::bucket_of;
+use sixfold_protocol::{InodeId, wire};
 
 use crate::disk::{BLOCK, Batch, FileName};
 use crate::error::Result;
-use crate::frame::Start;
-use crate::heap::Pack;
-use crate::layer::{Below, Dead, Delta, Layer};
+use crate::extent_store::Pack;
+use crate::memtable::{Below, Dead, Delta, Memtable};
 use crate::replicas::{Changed, Counts};
 use crate::row;
 use crate::span::{Place, Spans, merged};
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
+use crate::wal_batch::Start;
 
 /// What a restart needs to know of the last checkpoint.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Mark {
     /// Where replay starts.
     pub start: Start,
-    /// Entries up to this serial are in the table, although some reached the log after `start`.
+    /// WAL records up to this serial are in the index, although some reached the WAL after `start`.
     pub serial: u64,
-    /// The table accounts for every address below this one, as live or as dead.
-    pub heap_end: u64,
+    /// The index accounts for every address below this one, as live or as dead.
+    pub extent_store_end: u64,
     /// Dead blocks that may not have been punched out yet.
     pub freed: Vec<Range<u64>>,
-    /// The dead bytes in blocks that also have live cells.
+    /// The dead bytes in blocks that also have live fragments.
     pub stranded_bytes: u64,
     pub counts: Counts,
     /// The numbers of the rows in the queue of tombstones.
@@ -44,31 +44,32 @@ pub(crate) struct Mark {
 }
 
 pub(crate) struct Checkpoint {
-    pub layer: Arc<Layer>,
-    /// One for each of the layer's deltas.
+    pub memtable: Arc<Memtable>,
+    /// One for each of the memtable's deltas.
     pub changed: Vec<Changed>,
     pub tombstones: QueueChange,
-    /// Where the layer's cells go.
+    /// Where the memtable's fragments go.
     pub room: Range<u64>,
     pub mark: Mark,
-    /// The length to which the finished log file is cut, if a burst has made it longer.
-    pub log_kept_bytes: u64,
-    /// Set by `run`: the blocks that this checkpoint freed, the bytes of cells that it wrote, and the mark's new count.
+    /// The length to which the finished WAL file is cut, if a burst has made it longer.
+    pub wal_kept_bytes: u64,
+    /// Set by `run`: the blocks that this checkpoint freed, the bytes of fragments that it wrote, and the mark's
+    /// new count.
     pub freed: Vec<Range<u64>>,
     pub written_bytes: u64,
     pub stranded_bytes: u64,
 }
 
 impl Checkpoint {
-    /// All bulk cells below `mark.heap_end` must be synced. After an error it can be run again.
+    /// All bulk fragments below `mark.extent_store_end` must be synced. After an error it can be run again.
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let mut writes = Writes {
             storage,
             batch: Batch::new(),
             pack: Pack::at(self.room.start),
-            dead: self.layer.dead.clone(),
+            dead: self.memtable.dead.clone(),
         };
-        for ((&inode, delta), changed) in self.layer.deltas.iter().zip(&self.changed) {
+        for ((&inode, delta), changed) in self.memtable.deltas.iter().zip(&self.changed) {
             writes.add_inode(inode, changed);
             writes.add_items(inode, delta)?;
             writes.add_spans(inode, delta)?;
@@ -84,8 +85,8 @@ impl Checkpoint {
 
         writes.pack.write(storage)?;
         storage.commit(writes.batch)?;
-        if let Err(error) = storage.disk.shorten(FileName::Log(!mark.start.file), self.log_kept_bytes) {
-            tracing::warn!(%error, "cannot shorten the log");
+        if let Err(error) = storage.disk.shorten(FileName::Wal(!mark.start.file), self.wal_kept_bytes) {
+            tracing::warn!(%error, "cannot shorten the WAL");
         }
         Ok(())
     }
@@ -116,7 +117,7 @@ impl Writes<'_> {
             (row::tombstone(inode), filed.tombstone, filing.tombstone),
         ] {
             if had || has {
-                self.set(key, has.then(|| (inode, state.without_bulk_cells())));
+                self.set(key, has.then(|| (inode, state.without_bulk_fragments())));
             }
         }
         for (key, had, has) in [
@@ -166,7 +167,7 @@ impl Writes<'_> {
         Ok(())
     }
 
-    /// Returns the blocks that are now wholly dead. Those that are partly dead keep a count in the table.
+    /// Returns the blocks that are now wholly dead. Those that are partly dead keep a count in the index.
     fn count_dead(&mut self, stranded_bytes: &mut u64) -> Result<Vec<Range<u64>>> {
         let (mut freed, mut partly) = (Vec::new(), BTreeMap::<u64, u64>::new());
         for Range { start, end } in merged(std::mem::take(&mut self.dead)) {

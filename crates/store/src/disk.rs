@@ -9,7 +9,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use sixfold_proto::message::Space;
+use sixfold_protocol::message::Space;
 
 pub use self::folder::FolderDisk;
 pub use self::memory::{MemoryDisk, Snapshot};
@@ -25,13 +25,13 @@ pub enum FileName {
     Identity,
     /// The store's generations and its peers', and whether it has lost data.
     Superblock,
-    /// Exists if the table was found damaged.
+    /// Exists if the index was found damaged.
     Damaged,
-    /// One of the log's two files.
-    Log(bool),
-    /// A copy of one, from when the log was last found damaged.
-    DamagedLog(bool),
-    /// A part of the heap.
+    /// One of the WAL's two files.
+    Wal(bool),
+    /// A copy of one, from when the WAL was last found damaged.
+    DamagedWal(bool),
+    /// A part of the extent store.
     Segment(u64),
 }
 
@@ -41,8 +41,8 @@ impl fmt::Display for FileName {
             Self::Identity => write!(f, "identity"),
             Self::Superblock => write!(f, "superblock"),
             Self::Damaged => write!(f, "damaged"),
-            Self::Log(file) => write!(f, "log-{}", u8::from(file)),
-            Self::DamagedLog(file) => write!(f, "damaged-log-{}", u8::from(file)),
+            Self::Wal(file) => write!(f, "log-{}", u8::from(file)),
+            Self::DamagedWal(file) => write!(f, "damaged-log-{}", u8::from(file)),
             Self::Segment(number) => write!(f, "cells-{number:08}"),
         }
     }
@@ -75,9 +75,9 @@ pub trait Disk: Send + Sync + 'static {
     fn punch(&self, file: FileName, ranges: &[Range<u64>]) -> io::Result<bool>;
     /// Deletes a file.
     fn remove(&self, file: FileName) -> io::Result<()>;
-    /// Opens the table, or makes an empty one.
-    fn open_table(&self) -> Result<Box<dyn Table>>;
-    /// Moves all files and the closed table out of the way in one step, beside any that were set aside before.
+    /// Opens the index, or makes an empty one.
+    fn open_index(&self) -> Result<Box<dyn Index>>;
+    /// Moves all files and the closed index out of the way in one step, beside any that were set aside before.
     fn set_aside(&self) -> io::Result<()>;
     /// Deletes all that was set aside.
     fn discard_aside(&self) -> io::Result<()>;
@@ -91,14 +91,14 @@ pub type Batch = BTreeMap<Vec<u8>, Option<Bytes>>;
 pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes)>> + 'a>;
 
 /// An ordered map. Damage gives [`Damaged`](crate::StoreError::Damaged), never a wrong or missing row.
-pub trait Table: Send + Sync {
+pub trait Index: Send + Sync {
     /// One row's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
     /// The rows in a range that is not empty.
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_>;
     /// Makes all of a batch durable, or none of it.
     fn commit(&self, batch: Batch) -> Result<()>;
-    /// Does whatever keeps the table small and quick. It may run alongside a commit.
+    /// Does whatever keeps the index small and quick. It may run alongside a commit.
     fn compact(&self) -> Result<()>;
 }
 

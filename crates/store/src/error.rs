@@ -30,12 +30,12 @@ pub enum StoreError {
     /// The folder has this version of the format.
     #[error("the data folder has format {0}, and this program knows only format {FORMAT}", FORMAT = crate::identity::FORMAT)]
     Format(u32),
-    /// The table cannot be trusted. Drop the store and open it again: it will then set its files aside
+    /// The index cannot be trusted. Drop the store and open it again: it will then set its files aside
     /// and start empty, to be filled from the other servers.
     #[error("the store is damaged: {0}")]
     Damaged(String),
     /// The caller gave a key of this many bytes, which it should have refused itself. Nothing was changed.
-    #[error("a key has {0} bytes, and the table holds {KEY_BYTES_MAX} at most", KEY_BYTES_MAX = crate::storage::KEY_BYTES_MAX)]
+    #[error("a key has {0} bytes, and the index holds {KEY_BYTES_MAX} at most", KEY_BYTES_MAX = crate::storage::KEY_BYTES_MAX)]
     KeyTooLong(usize),
     /// The disk failed. Nothing that was waiting for it counts as synced.
     #[error("disk error: {0}")]

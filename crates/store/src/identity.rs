@@ -5,19 +5,19 @@
 
 use std::fmt;
 
-use sixfold_proto::{ServerId, VolumeId};
+use sixfold_protocol::{ServerId, VolumeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
 
-/// The version of all that a store writes, including the types of `sixfold_proto` that it keeps.
+/// The version of all that a store writes, including the types of `sixfold_protocol` that it keeps.
 pub(crate) const FORMAT: u32 = 5;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"sixfold\0");
 const SECTOR: usize = 512;
 
-/// Whom a store belongs to. The server also fixes which cell of each stripe the store holds.
+/// Whom a store belongs to. The server also fixes which fragment of each stripe the store holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
     /// The volume.
@@ -50,7 +50,7 @@ impl Identity {
             Some((_, found)) if found != self => Err(StoreError::Foreign { found, expected: self }),
             Some(_) => {
                 if *block != *self.block(FORMAT) {
-                    tracing::error!("the store's identity is damaged; restoring it from a spare copy");
+                    tracing::error!("the store's identity is damaged; restoring it from a redundant copy");
                     self.write(disk)?;
                 }
                 Ok(true)

@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use crate::checkpoint::Checkpoint;
 use crate::error::Result;
-use crate::frame::Frame;
-use crate::heap::Pack;
-use crate::layer::Layer;
+use crate::extent_store::Pack;
+use crate::memtable::Memtable;
 use crate::reclaim::Punch;
 use crate::scrub::Step;
 use crate::storage::Storage;
 use crate::superblock::Numbered;
+use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several may run at once and finish in any order.
 ///
-/// At most six background jobs and two of bulk cells are out at a time. None may hold up a group commit.
+/// At most six background jobs and two of bulk fragments are out at a time. None may hold up a group commit.
 pub struct Job {
     pub(crate) storage: Arc<Storage>,
     pub(crate) work: Work,
@@ -27,11 +27,11 @@ pub struct Done {
 }
 
 pub(crate) enum Work {
-    Frame(Frame),
+    WalBatch(WalBatch),
     Pack(Pack),
     Checkpoint(Box<Checkpoint>),
-    /// Also frees the last checkpoint's layer, which would take the store's own thread milliseconds.
-    Compact(Option<Arc<Layer>>),
+    /// Also frees the last checkpoint's memtable, which would take the store's own thread milliseconds.
+    Compact(Option<Arc<Memtable>>),
     Punch(Punch),
     Scrub(Step),
     Superblock(Box<Numbered>),
@@ -46,20 +46,20 @@ impl Job {
         Done { work: self.work, result }
     }
 
-    /// Whether this job is a group commit or bulk cells, which a writer is waiting for.
+    /// Whether this job is a group commit or bulk fragments, which a writer is waiting for.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.work, Work::Frame(_) | Work::Pack(_))
+        matches!(self.work, Work::WalBatch(_) | Work::Pack(_))
     }
 }
 
 impl Work {
     fn run(&mut self, storage: &Storage) -> Result<()> {
         match self {
-            Self::Frame(frame) => Ok(frame.write(storage)?),
+            Self::WalBatch(wal_batch) => Ok(wal_batch.write(storage)?),
             Self::Pack(pack) => Ok(pack.write(storage)?),
             Self::Checkpoint(checkpoint) => checkpoint.run(storage),
-            Self::Compact(layer) => {
-                *layer = None;
+            Self::Compact(memtable) => {
+                *memtable = None;
                 storage.compact()
             }
             Self::Punch(punch) => Ok(punch.run(&*storage.disk)?),

@@ -1,25 +1,23 @@
 //! One server's disk. `docs/STORAGE.md` has the layout and the reasons.
 //!
-//! An [`Entry`] goes two ways at once: into the **log**, which makes it durable, and into a **layer**
-//! in memory, which makes it visible. A **checkpoint** later moves a whole layer to the **heap**, which
-//! has the cells, and the **table**, which has everything else. Its part of the log is then reused.
+//! An [`WalRecord`] goes two ways at once: into the **WAL**, which makes it durable, and into a **memtable**
+//! in memory, which makes it visible. A **checkpoint** later moves a whole memtable to the **extent store**, which
+//! has the fragments, and the **index**, which has everything else. Its part of the WAL is then reused.
 //!
 //! The [`Store`] has no threads or clocks, and hands out each write as a [`Job`]. The same code thus
 //! runs on a [`FolderDisk`] in production and on a [`MemoryDisk`] in the simulator.
 
 mod checkpoint;
 mod disk;
-mod entry;
 mod error;
-mod frame;
-mod heap;
+mod extent_store;
 mod identity;
 mod job;
-mod layer;
-mod log;
+mod memtable;
 mod options;
 mod read;
 mod reclaim;
+mod record;
 mod recover;
 mod replicas;
 mod row;
@@ -31,16 +29,18 @@ mod store;
 mod superblock;
 mod tombstones;
 mod view;
+mod wal;
+mod wal_batch;
 
-pub use disk::{Batch, Cache, Disk, FileName, FolderDisk, MemoryDisk, Scan, Snapshot, Table};
-pub use entry::{Entry, Patch, Replica};
+pub use disk::{Batch, Cache, Disk, FileName, FolderDisk, Index, MemoryDisk, Scan, Snapshot};
 pub use error::StoreError;
 pub use identity::Identity;
 pub use job::{Done, Job};
-pub use log::Position;
 pub use options::Options;
 pub use read::Read;
+pub use record::{Patch, Replica, WalRecord};
 pub use recover::Format;
 pub use replicas::Counts;
 pub use store::{Stats, Store};
 pub use tombstones::TombstoneBatch;
+pub use wal::Position;

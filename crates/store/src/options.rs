@@ -5,21 +5,21 @@ use std::time::Duration;
 /// How a store spends memory, disk and time.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// A checkpoint begins when one of the two log files has this much in it.
-    pub log_bytes: u64,
-    /// A log file grows by this many zeros at a time, so that most syncs have no metadata to flush.
-    pub log_growth_bytes: u64,
+    /// A checkpoint begins when one of the two WAL files has this much in it.
+    pub wal_bytes: u64,
+    /// A WAL file grows by this many zeros at a time, so that most syncs have no metadata to flush.
+    pub wal_growth_bytes: u64,
     /// A checkpoint also begins when this many inodes have changed.
     pub changed_inodes: usize,
     /// And when nothing has been logged for this long.
     pub idle: Duration,
     /// And when the oldest change is this old, for only a checkpoint frees space.
     pub age: Duration,
-    /// A run of this many cells is bulk: it goes straight to the heap, not through the log.
-    pub bulk_cells: u64,
-    /// About this many replicas are kept in memory; more if the table lacks their changes.
+    /// A run of this many fragments is bulk: it goes straight to the extent store, not through the WAL.
+    pub bulk_fragments: u64,
+    /// About this many replicas are kept in memory; more if the index lacks their changes.
     pub cached_replicas: usize,
-    /// Room kept for takeovers, deletions and checkpoints; at most an eighth of the disk.
+    /// Room kept for recoveries, deletions and checkpoints; at most an eighth of the disk.
     pub reserve_bytes: u64,
     /// How fast the scrub reads.
     pub scrub_bytes_per_second: u64,
@@ -32,12 +32,12 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            log_bytes: 16 << 20,
-            log_growth_bytes: 1 << 20,
+            wal_bytes: 16 << 20,
+            wal_growth_bytes: 1 << 20,
             changed_inodes: 4096,
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
-            bulk_cells: 32,
+            bulk_fragments: 32,
             cached_replicas: 32_768,
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
@@ -51,12 +51,12 @@ impl Options {
     /// Limits so small that a short test meets them all.
     pub fn tiny() -> Self {
         Self {
-            log_bytes: 48 << 10,
-            log_growth_bytes: 8 << 10,
+            wal_bytes: 48 << 10,
+            wal_growth_bytes: 8 << 10,
             changed_inodes: 16,
             idle: Duration::from_millis(500),
             age: Duration::from_secs(2),
-            bulk_cells: 4,
+            bulk_fragments: 4,
             cached_replicas: 4,
             reserve_bytes: 1 << 20,
             scrub_bytes_per_second: 256 << 10,

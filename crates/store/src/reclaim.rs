@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::disk::{Disk, FileName};
-use crate::heap::{SEGMENT, segments};
+use crate::extent_store::{SEGMENT, segments};
 use crate::span::merged;
 
 /// While one lives, all blocks that were in use when it was made stay.
@@ -23,12 +23,12 @@ pub(crate) struct Reclaimer {
     /// How many of those are being punched.
     punching: usize,
     /// Nothing below this address will ever be written.
-    heap_end: u64,
+    extent_store_end: u64,
 }
 
 pub(crate) struct Punch {
     blocks: Vec<Range<u64>>,
-    heap_end: u64,
+    extent_store_end: u64,
 }
 
 impl Reclaimer {
@@ -36,9 +36,9 @@ impl Reclaimer {
         self.guard.clone()
     }
 
-    pub(crate) fn handle_checkpoint(&mut self, freed: Vec<Range<u64>>, heap_end: u64) {
+    pub(crate) fn handle_checkpoint(&mut self, freed: Vec<Range<u64>>, extent_store_end: u64) {
         self.waiting.push_back((std::mem::take(&mut self.guard), freed));
-        self.heap_end = heap_end;
+        self.extent_store_end = extent_store_end;
     }
 
     /// What a restart would have to punch.
@@ -60,7 +60,7 @@ impl Reclaimer {
             self.handle_punched();
             return None;
         }
-        Some(Punch { blocks, heap_end: self.heap_end })
+        Some(Punch { blocks, extent_store_end: self.extent_store_end })
     }
 
     pub(crate) fn handle_punched(&mut self) {
@@ -79,7 +79,7 @@ impl Punch {
             let file = pieces[0].0;
             let is_empty =
                 disk.punch(file, &pieces.iter().map(|piece| piece.1.clone()).collect::<Vec<_>>())?;
-            if is_empty && file < FileName::Segment(self.heap_end / SEGMENT) {
+            if is_empty && file < FileName::Segment(self.extent_store_end / SEGMENT) {
                 disk.remove(file)?;
             }
         }

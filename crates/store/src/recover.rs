@@ -1,6 +1,6 @@
-//! Opening a store: the table, then the log over it, then a checkpoint so that the log can start afresh.
+//! Opening a store: the index, then the WAL over it, then a checkpoint so that the WAL can start afresh.
 //!
-//! Damage never keeps a store from opening. A damaged log ends where the damage is, and a damaged table means
+//! Damage never keeps a store from opening. A damaged WAL ends where the damage is, and a damaged index means
 //! starting empty. Either way the superblock then says that the store has lost data.
 //!
 //! An empty disk is formatted only on request, since it is just as likely to be a mount point with nothing mounted.
@@ -9,38 +9,38 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sixfold_proto::InodeId;
-use sixfold_proto::generation::{Loss, Superblock};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::generation::{Loss, Superblock};
 
 use crate::checkpoint::Mark;
 use crate::disk::{Cache, Disk, FileName};
-use crate::entry::Logged;
 use crate::error::{Result, StoreError};
-use crate::frame::{Found, Start};
-use crate::heap::SEGMENT;
-use crate::layer::Layer;
+use crate::extent_store::SEGMENT;
+use crate::memtable::Memtable;
+use crate::record::Logged;
 use crate::replicas::Replicas;
 use crate::span::{Span, gaps, merged};
 use crate::state::State;
 use crate::storage::Storage;
 use crate::superblock::Numbered;
+use crate::wal_batch::{Found, Start};
 use crate::{Identity, Options, Store, read, row};
 
-/// How far beyond the heap's files the log may point, as it does when the last of them have been lost.
-const LOST_HEAP_BYTES_MAX: u64 = 1 << 36;
+/// How far beyond the extent store's files the WAL may point, as it does when the last of them have been lost.
+const LOST_EXTENT_STORE_BYTES_MAX: u64 = 1 << 36;
 
-/// A store's state as of the last good entry in its log.
+/// A store's state as of the last good WAL record in its WAL.
 pub(crate) struct Recovered {
     pub storage: Arc<Storage>,
     pub superblock: Numbered,
     pub replicas: Replicas,
-    /// What the log adds to the table.
-    pub layer: Layer,
+    /// What the WAL adds to the index.
+    pub memtable: Memtable,
     /// The last checkpoint's.
     pub mark: Mark,
-    pub log_start: Start,
-    pub log_lengths: [u64; 2],
-    pub heap_end: u64,
+    pub wal_start: Start,
+    pub wal_lengths: [u64; 2],
+    pub extent_store_end: u64,
 }
 
 /// What an empty disk is formatted as.
@@ -109,7 +109,7 @@ impl Recovered {
         let mark = match storage.get::<Mark>(&row::mark())? {
             Some(mark) => mark,
             None if is_new => Mark::default(),
-            None => return damaged("the table is empty, and the log is not"),
+            None => return damaged("the index is empty, and the WAL is not"),
         };
         let mut superblock = Numbered::read(&storage)?.unwrap_or_else(|| {
             let is_blank = is_new && mark.counts.inodes == 0;
@@ -120,13 +120,13 @@ impl Recovered {
         let found = Found::read(&storage)?;
         let replay = found.replay(mark.start)?;
         if replay.cut_short {
-            // Once the log has started afresh, nothing else would show the loss.
+            // Once the WAL has started afresh, nothing else would show the loss.
             superblock =
                 superblock.next(Superblock { loss: Some(Loss::Damaged), ..superblock.superblock.clone() });
             superblock.write(&storage)?;
-            tracing::error!("the log is damaged; going back to the last entry before the damage");
+            tracing::error!("the WAL is damaged; going back to the last WAL record before the damage");
             if let Err(error) = found.copy_aside(&*storage.disk) {
-                tracing::error!(%error, "cannot keep a copy of the damaged log");
+                tracing::error!(%error, "cannot keep a copy of the damaged WAL");
             }
         }
         let segments_end = files.iter().filter_map(|file| match file {
@@ -135,70 +135,76 @@ impl Recovered {
         });
         let mut recovered = Self {
             replicas: Replicas::open(storage.clone(), &mark, options.cached_replicas)?,
-            layer: Layer::default(),
-            heap_end: segments_end.fold(mark.heap_end, u64::max),
-            log_start: replay.next,
-            log_lengths: found.lengths(),
+            memtable: Memtable::default(),
+            extent_store_end: segments_end.fold(mark.extent_store_end, u64::max),
+            wal_start: replay.next,
+            wal_lengths: found.lengths(),
             storage,
             superblock,
             mark,
         };
         let with_bulk = recovered.storage.values::<InodeId>(row::all(row::Kind::Bulk));
         let mut with_bulk = with_bulk.collect::<Result<BTreeSet<_>>>()?;
-        recovered.replay(&replay.entries)?;
-        // The log may name cells that the last process wrote and did not live to sync.
-        let recent = FileName::Segment(recovered.mark.heap_end / SEGMENT);
+        recovered.replay(&replay.records)?;
+        // The WAL may name fragments that the last process wrote and did not live to sync.
+        let recent = FileName::Segment(recovered.mark.extent_store_end / SEGMENT);
         files
             .iter()
             .filter(|&&file| file >= recent)
             .try_for_each(|&file| recovered.storage.disk.sync(file))?;
-        with_bulk.extend(recovered.layer.deltas.keys());
+        with_bulk.extend(recovered.memtable.deltas.keys());
         for inode in with_bulk {
-            recovered.load_pending_cells(inode)?;
+            recovered.load_prepared_fragments(inode)?;
         }
         Ok(recovered)
     }
 
-    fn replay(&mut self, entries: &[&[u8]]) -> Result<()> {
+    fn replay(&mut self, records: &[&[u8]]) -> Result<()> {
         let mut placed: Vec<Range<u64>> = Vec::new();
-        for bytes in entries {
+        for bytes in records {
             let logged: Logged = self.storage.decode(bytes)?;
-            if !logged.is_sound(self.heap_end + LOST_HEAP_BYTES_MAX) {
-                return Err(self.storage.damaged("an entry in the log makes no sense".into()));
+            if !logged.is_sound(self.extent_store_end + LOST_EXTENT_STORE_BYTES_MAX) {
+                return Err(self.storage.damaged("a WAL record in the WAL makes no sense".into()));
             }
-            let Logged { serial, inode, entry, bulk } = logged;
+            let Logged { serial, inode, record, bulk } = logged;
             if serial > self.mark.serial {
                 placed.extend(bulk.iter().filter_map(Span::addresses));
-                self.replicas.update(inode, |state| state.apply(inode, entry, bulk, &mut self.layer))?;
+                self.replicas.update(inode, |state| state.apply(inode, record, bulk, &mut self.memtable))?;
             }
         }
-        // Cells were written for entries that never reached the log, or by a checkpoint that did not finish.
+        // Fragments were written for WAL records that never reached the WAL, or by a checkpoint that did not
+        // finish.
         let placed = merged(placed);
-        self.heap_end = self.heap_end.max(placed.last().map_or(0, |last| last.end.next_multiple_of(SEGMENT)));
-        self.layer.dead.extend(gaps(self.mark.heap_end..self.heap_end, placed.into_iter()));
+        self.extent_store_end =
+            self.extent_store_end.max(placed.last().map_or(0, |last| last.end.next_multiple_of(SEGMENT)));
+        self.memtable
+            .dead
+            .extend(gaps(self.mark.extent_store_end..self.extent_store_end, placed.into_iter()));
         Ok(())
     }
 
-    /// Makes pending records whole again. One with a bad cell is forgotten along with those after it,
-    /// as if the disk were older, for a takeover must be able to rely on all of a record that it is shown.
-    fn load_pending_cells(&mut self, inode: InodeId) -> Result<()> {
+    /// Makes prepared entries whole again. One with a bad fragment is forgotten along with those after it,
+    /// as if the disk were older, for a recovery must be able to rely on all of a log entry that it is shown.
+    fn load_prepared_fragments(&mut self, inode: InodeId) -> Result<()> {
         if !self.replicas.get(inode)?.has_bulk() {
             return Ok(());
         }
-        self.layer.deltas.entry(inode).or_default();
+        self.memtable.deltas.entry(inode).or_default();
         self.replicas.update(inode, |state: &mut State| {
-            let bad = state.replica.records_mut().zip(&state.bulk).position(|(record, bulk)| {
-                let cells = read::load(&self.storage, inode, bulk, Cache::Bypass);
-                let runs = &mut Arc::make_mut(record).change.runs;
-                bulk.iter().flat_map(|span| cells.within(span.stripes.clone())).for_each(|(first, run)| {
-                    runs.insert(first, run);
-                });
-                cells.count() as u64 != bulk.iter().map(Span::count).sum::<u64>()
+            let bad = state.replica.entries_mut().zip(&state.bulk).position(|(entry, bulk)| {
+                let fragments = read::load(&self.storage, inode, bulk, Cache::Bypass);
+                let runs = &mut Arc::make_mut(entry).change.runs;
+                bulk.iter().flat_map(|span| fragments.within(span.stripes.clone())).for_each(
+                    |(first, run)| {
+                        runs.insert(first, run);
+                    },
+                );
+                fragments.count() as u64 != bulk.iter().map(Span::count).sum::<u64>()
             });
             if let Some(count) = bad {
-                tracing::warn!(%inode, "a pending record's cells are torn or damaged; forgetting it");
+                tracing::warn!(%inode, "a prepared entry's fragments are torn or damaged; forgetting it");
                 let mut before = 0..count;
-                state.retain(&mut self.layer.dead, |_| before.next().is_some());
+                state.retain(&mut self.memtable.dead, |_| before.next().is_some());
             }
         })
     }

@@ -1,16 +1,16 @@
-//! The inodes in memory, and what is known about all inodes without reading the table.
+//! The inodes in memory, and what is known about all inodes without reading the index.
 //!
-//! An inode that is not in memory is exactly as the table has it, and has no records with bulk cells.
+//! An inode that is not in memory is exactly as the index has it, and has no log entries with bulk fragments.
 
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sixfold_proto::InodeId;
-use sixfold_proto::head::Life;
-use sixfold_proto::query::{BUCKETS, bucket_of};
-use sixfold_proto::record::Standing;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::query::{BUCKETS, bucket_of};
 
 use crate::checkpoint::Mark;
 use crate::error::Result;
@@ -47,7 +47,7 @@ pub struct Counts {
     pub files: u64,
     /// Those that are deleted, and not yet erased.
     pub tombstones: u64,
-    /// Roughly the memory that the heads and records of the unsettled ones take.
+    /// Roughly the memory that the metadata and log entries of the unsettled ones take.
     pub unsettled_bytes: u64,
     /// Those that are in quarantine.
     pub quarantined: u64,
@@ -56,7 +56,7 @@ pub struct Counts {
 impl Counts {
     fn of(inode: InodeId, state: &State) -> Self {
         let is_quarantined = state.replica.quarantined.is_some();
-        let is_file = matches!(state.replica.head.life, Life::Alive(_))
+        let is_file = matches!(state.replica.metadata.life, Life::Alive(_))
             && !is_quarantined
             && ![InodeId::ROOT, InodeId::VOLUME].contains(&inode);
         Self {
@@ -81,9 +81,9 @@ impl Counts {
 struct Cached {
     /// Shared with a checkpoint that is writing it.
     state: Arc<State>,
-    /// The table has the state once this many checkpoints have finished.
+    /// The index has the state once this many checkpoints have finished.
     due: u64,
-    /// The rows that the table has, once the last checkpoint that began has finished.
+    /// The rows that the index has, once the last checkpoint that began has finished.
     filed: Filing,
     used: bool,
 }
@@ -97,7 +97,7 @@ pub(crate) struct Changed {
 }
 
 impl Replicas {
-    /// Reads the digests of a table whose last checkpoint left `mark`.
+    /// Reads the digests of an index whose last checkpoint left `mark`.
     pub(crate) fn open(storage: Arc<Storage>, mark: &Mark, capacity: usize) -> Result<Self> {
         let mut digests = vec![0; BUCKETS];
         for row in storage.values::<(u16, u64)>(row::all(row::Kind::Digest)) {
@@ -144,10 +144,11 @@ impl Replicas {
         Ok(())
     }
 
-    pub(crate) fn inventory(&self, bucket: u16) -> Result<Vec<(InodeId, Standing)>> {
+    pub(crate) fn inventory(&self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
         let Some(&expected) = self.digests.get(usize::from(bucket)) else { return Ok(Vec::new()) };
-        let summary =
-            |inode, state: &State| state.is_listed().then(|| (state.replica.standing, state.digest(inode)));
+        let summary = |inode, state: &State| {
+            state.is_listed().then(|| (state.replica.replica_state, state.digest(inode)))
+        };
         let mut found = BTreeMap::new();
         for row in self.storage.values::<(InodeId, State)>(row::bucket(bucket)) {
             let (inode, state) = row?;
@@ -187,18 +188,18 @@ impl Replicas {
             self.thin();
         }
         let cached = match self.cache.entry(key) {
-            btree_map::Entry::Occupied(entry) => entry.into_mut(),
-            btree_map::Entry::Vacant(entry) => {
+            btree_map::Entry::Occupied(record) => record.into_mut(),
+            btree_map::Entry::Vacant(record) => {
                 let row = read_state(&self.storage, inode, self.counts.tombstones > 0)?;
                 let state = row.unwrap_or_else(|| State::absent(inode));
-                entry.insert(Cached { filed: state.filing(), state: Arc::new(state), due: 0, used: false })
+                record.insert(Cached { filed: state.filing(), state: Arc::new(state), due: 0, used: false })
             }
         };
         cached.used = true;
         Ok(cached)
     }
 
-    /// Looks at the next few inodes, and forgets those that the table has and that nobody has used
+    /// Looks at the next few inodes, and forgets those that the index has and that nobody has used
     /// since the hand last passed, unless they exist and there is room. Doing all at once would stop the
     /// server for milliseconds.
     fn thin(&mut self) {

@@ -1,10 +1,10 @@
-//! The keys of the table. Numbers are big-endian, so that they sort.
+//! The keys of the index. Numbers are big-endian, so that they sort.
 
 use std::ops::Range;
 
-use sixfold_proto::InodeId;
-use sixfold_proto::item::Key;
-use sixfold_proto::query::bucket_of;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::query::bucket_of;
 
 /// A key's first byte. Each comment gives the rest of the key, then the value.
 #[derive(Clone, Copy)]
@@ -16,7 +16,7 @@ pub(crate) enum Kind {
     Digest,
     /// An inode that is unsettled: the inode.
     Unsettled,
-    /// A block of the heap that is partly dead: how many of its bytes are.
+    /// A block of the extent store that is partly dead: how many of its bytes are.
     Dead,
     /// A bucket and an inode: the inode and its [`State`](crate::state::State).
     Inode,
@@ -24,7 +24,7 @@ pub(crate) enum Kind {
     Item,
     /// An inode and the stripe at which a span ends: the [`Span`](crate::span::Span).
     Span,
-    /// An inode whose pending records have bulk cells, which a restart must check: the inode.
+    /// An inode whose prepared entries have bulk fragments, which a restart must check: the inode.
     Bulk,
     /// A deleted inode: as for `Inode`. These are apart so that listing a bucket does not read them.
     Tombstone,

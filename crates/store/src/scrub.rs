@@ -1,19 +1,20 @@
-//! The scrub reads every row and every cell at a gentle pace, to find damage that no client runs into.
+//! The scrub reads every row and every fragment at a gentle pace, to find damage that no client runs into.
 //!
-//! It also finds **stragglers**: small spans that keep a block whose other cells have died. The store
+//! It also finds **stragglers**: small spans that keep a block whose other fragments have died. The store
 //! writes those again, close together, so that their blocks can be freed. A pass of the scrub can take weeks, so
 //! a store that runs short of room makes a pass of its own that reads only what it moves: it **repacks**.
 //!
-//! Repacking also empties whole regions of the heap that have many holes. A hole's two ends each keep part of a block,
-//! so moving only the spans beside it makes the hole larger and frees nothing. The gain comes when two holes meet.
+//! Repacking also empties whole regions of the extent store that have many holes. A hole's two ends each keep part
+//! of a block, so moving only the spans beside it makes the hole larger and frees nothing. The gain comes when two
+//! holes meet.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sixfold_proto::record::{Extent, Fragment};
-use sixfold_proto::runs::Cells;
-use sixfold_proto::{CELL, InodeId, Instant};
+use sixfold_protocol::entry::{Extent, FragmentRange};
+use sixfold_protocol::runs::Fragments;
+use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
@@ -52,9 +53,10 @@ pub(crate) struct Repacker {
     cursor: Option<Vec<u8>>,
     pub running: bool,
     overtaken: bool,
-    /// The dead bytes in blocks that also have live cells.
+    /// The dead bytes in blocks that also have live fragments.
     pub stranded_bytes: u64,
-    /// The least that those have been since the last pass ended. So much is beside cells that are not worth moving.
+    /// The least that those have been since the last pass ended. So much is beside fragments that are not worth
+    /// moving.
     unmovable_bytes: u64,
     /// What the latest pass has moved, and whether clients have written since it began. Their holes may lie behind it.
     moved_bytes: u64,
@@ -65,7 +67,7 @@ pub(crate) struct Step {
     pub repacks: bool,
     cursor: Vec<u8>,
     budget_bytes: u64,
-    stragglers: Vec<(InodeId, Fragment)>,
+    stragglers: Vec<(InodeId, FragmentRange)>,
     _guard: ReadGuard,
 }
 
@@ -93,13 +95,14 @@ impl Scrubber {
         self.overtaken = true;
     }
 
-    /// Returns stragglers that are worth moving, and are still as the table has them.
-    pub(crate) fn handle_step(&mut self, step: Step, options: &Options) -> Vec<(InodeId, Fragment)> {
+    /// Returns stragglers that are worth moving, and are still as the index has them.
+    pub(crate) fn handle_step(&mut self, step: Step, options: &Options) -> Vec<(InodeId, FragmentRange)> {
         (self.running, self.cursor) = (false, step.cursor);
         if self.cursor.is_empty() {
             self.next = self.next + options.scrub_rest;
         }
-        let count: usize = step.stragglers.iter().map(|(_, fragment)| fragment.extents.len()).sum();
+        let count: usize =
+            step.stragglers.iter().map(|(_, fragment_range)| fragment_range.extents.len()).sum();
         if self.overtaken || count < STRAGGLERS_MIN { Vec::new() } else { step.stragglers }
     }
 }
@@ -131,14 +134,14 @@ impl Repacker {
         self.unmovable_bytes = self.unmovable_bytes.min(stranded_bytes);
     }
 
-    /// Returns stragglers that are still as the table has them. A step that a checkpoint overtook is made again.
-    pub(crate) fn handle_step(&mut self, step: Step) -> Vec<(InodeId, Fragment)> {
+    /// Returns stragglers that are still as the index has them. A step that a checkpoint overtook is made again.
+    pub(crate) fn handle_step(&mut self, step: Step) -> Vec<(InodeId, FragmentRange)> {
         self.running = false;
         if self.overtaken {
             return Vec::new();
         }
         self.moved_bytes +=
-            step.stragglers.iter().map(|(_, it)| (it.cells.count() * CELL) as u64).sum::<u64>();
+            step.stragglers.iter().map(|(_, it)| (it.fragments.count() * FRAGMENT) as u64).sum::<u64>();
         self.cursor = Some(step.cursor).filter(|cursor| !cursor.is_empty());
         if self.cursor.is_none() {
             self.unmovable_bytes = self.stranded_bytes;
@@ -165,7 +168,7 @@ impl Step {
                     bytes += REPACK_ROW_BYTES;
                     continue;
                 }
-                // However few its cells, a span may cost a read of its own.
+                // However few its fragments, a span may cost a read of its own.
                 bytes += span.addresses().map_or(0, |stored| BLOCK.max(stored.end - stored.start));
                 spans.push((inode, span));
             }
@@ -180,22 +183,22 @@ impl Step {
 
     fn check(&mut self, storage: &Storage, inode: InodeId, spans: Vec<Span>) -> Result<()> {
         let good = read::load(storage, inode, &spans, Cache::Bypass);
-        let mut fragment = Fragment::default();
+        let mut fragment_range = FragmentRange::default();
         for span in spans {
-            let cells: Cells = good.within(span.stripes.clone()).collect();
-            if cells.count() as u64 == span.count() && (self.repacks || is_straggler(storage, &span)?) {
-                cells
-                    .iter()
-                    .for_each(|(first, run)| fragment.cells.insert(first, Bytes::copy_from_slice(run)));
-                fragment.extents.push(Extent { stripes: span.stripes, version: span.version });
+            let fragments: Fragments = good.within(span.stripes.clone()).collect();
+            if fragments.count() as u64 == span.count() && (self.repacks || is_straggler(storage, &span)?) {
+                fragments.iter().for_each(|(first, run)| {
+                    fragment_range.fragments.insert(first, Bytes::copy_from_slice(run))
+                });
+                fragment_range.extents.push(Extent { stripes: span.stripes, version: span.version });
             }
         }
-        self.stragglers.extend((!fragment.extents.is_empty()).then_some((inode, fragment)));
+        self.stragglers.extend((!fragment_range.extents.is_empty()).then_some((inode, fragment_range)));
         Ok(())
     }
 }
 
-/// For the regions of the heap that one step has looked at, the dead bytes in their partly dead blocks.
+/// For the regions of the extent store that one step has looked at, the dead bytes in their partly dead blocks.
 #[derive(Default)]
 struct Regions(BTreeMap<u64, u64>);
 

@@ -1,18 +1,18 @@
-//! Spans say where a file's cells are. The same type serves in memory, in the log and in the table.
+//! Spans say where a file's fragments are. The same type serves in memory, in the WAL and in the index.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sixfold_proto::CELL;
+use sixfold_protocol::FRAGMENT;
 
-/// In the heap, a checksum of this size comes before each cell.
+/// In the extent store, a checksum of this size comes before each fragment.
 pub(crate) const CHECKSUM: usize = 4;
-/// From one cell of a span in the heap to the next.
-pub(crate) const STRIDE: usize = CHECKSUM + CELL;
+/// From one fragment of a span in the extent store to the next.
+pub(crate) const STRIDE: usize = CHECKSUM + FRAGMENT;
 
-/// Neighbouring stripes of one version, whose cells lie together.
+/// Neighbouring stripes of one version, whose fragments lie together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub stripes: Range<u64>,
@@ -22,13 +22,13 @@ pub(crate) struct Span {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Place {
-    /// Nowhere: this hides what older layers have.
+    /// Nowhere: this hides what older memtables have.
     Hole,
-    /// The stripes have data, but this server lacks its cells.
+    /// The stripes have data, but this server lacks its fragments.
     Lost,
     Memory(Bytes),
-    /// Only `tail` bytes of the last cell are stored. The rest are zeros.
-    Heap {
+    /// Only `tail` bytes of the last fragment are stored. The rest are zeros.
+    ExtentStore {
         address: u64,
         tail: u16,
     },
@@ -39,22 +39,26 @@ impl Span {
         Self { stripes, version: 0, place: Place::Hole }
     }
 
-    pub(crate) fn in_memory(first: u64, version: u64, cells: Bytes) -> Self {
-        Self { stripes: first..first + (cells.len() / CELL) as u64, version, place: Place::Memory(cells) }
+    pub(crate) fn in_memory(first: u64, version: u64, fragments: Bytes) -> Self {
+        Self {
+            stripes: first..first + (fragments.len() / FRAGMENT) as u64,
+            version,
+            place: Place::Memory(fragments),
+        }
     }
 
     pub(crate) fn count(&self) -> u64 {
         self.stripes.end - self.stripes.start
     }
 
-    fn cells_in_memory(&self) -> u64 {
+    fn fragments_in_memory(&self) -> u64 {
         if matches!(self.place, Place::Memory(_)) { self.count() } else { 0 }
     }
 
-    /// The bytes of the heap that the span takes, if any.
+    /// The bytes of the extent store that the span takes, if any.
     pub(crate) fn addresses(&self) -> Option<Range<u64>> {
-        let Place::Heap { address, tail } = self.place else { return None };
-        Some(address..address + self.count() * STRIDE as u64 - (CELL as u64 - u64::from(tail)))
+        let Place::ExtentStore { address, tail } = self.place else { return None };
+        Some(address..address + self.count() * STRIDE as u64 - (FRAGMENT as u64 - u64::from(tail)))
     }
 
     /// The part within `stripes`, if any.
@@ -65,10 +69,12 @@ impl Span {
         }
         let (from, to) = (stripes.start - self.stripes.start, stripes.end - self.stripes.start);
         let place = match &self.place {
-            Place::Memory(cells) => Place::Memory(cells.slice(from as usize * CELL..to as usize * CELL)),
-            &Place::Heap { address, tail } => Place::Heap {
+            Place::Memory(fragments) => {
+                Place::Memory(fragments.slice(from as usize * FRAGMENT..to as usize * FRAGMENT))
+            }
+            &Place::ExtentStore { address, tail } => Place::ExtentStore {
                 address: address + from * STRIDE as u64,
-                tail: if to == self.count() { tail } else { CELL as u16 },
+                tail: if to == self.count() { tail } else { FRAGMENT as u16 },
             },
             nowhere => nowhere.clone(),
         };
@@ -80,11 +86,11 @@ impl Span {
 #[derive(Debug, Default)]
 pub(crate) struct Spans {
     by_end: BTreeMap<u64, Span>,
-    pub cells_in_memory: u64,
+    pub fragments_in_memory: u64,
 }
 
 impl Spans {
-    /// Lays `span` over the others, and adds to `dead` the bytes of the heap that it hides.
+    /// Lays `span` over the others, and adds to `dead` the bytes of the extent store that it hides.
     pub(crate) fn cover(&mut self, span: Span, dead: &mut Vec<Range<u64>>) {
         let Range { start, end } = span.stripes;
         if start >= end {
@@ -94,7 +100,7 @@ impl Spans {
             && old.stripes.start < end
             && let Some(old) = self.by_end.remove(&key)
         {
-            self.cells_in_memory -= old.cells_in_memory();
+            self.fragments_in_memory -= old.fragments_in_memory();
             dead.extend(old.clip(start..end).and_then(|hidden| hidden.addresses()));
             self.extend(old.clip(0..start).into_iter().chain(old.clip(end..u64::MAX)));
         }
@@ -112,11 +118,11 @@ impl Spans {
     }
 }
 
-/// Adds spans that overlap none of the others, unless they are the very same span in the heap.
+/// Adds spans that overlap none of the others, unless they are the very same span in the extent store.
 impl Extend<Span> for Spans {
     fn extend<I: IntoIterator<Item = Span>>(&mut self, spans: I) {
         for span in spans {
-            self.cells_in_memory += span.cells_in_memory();
+            self.fragments_in_memory += span.fragments_in_memory();
             self.by_end.insert(span.stripes.end, span);
         }
     }

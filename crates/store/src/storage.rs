@@ -1,6 +1,6 @@
-//! What a store shares with its jobs and reads: the disk, the table, and news of damage.
+//! What a store shares with its jobs and reads: the disk, the index, and news of damage.
 //!
-//! Every use of the table comes through here, so that damage to it is always remembered on disk.
+//! Every use of the index comes through here, so that damage to it is always remembered on disk.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,9 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use sixfold_proto::{InodeId, wire};
+use sixfold_protocol::{InodeId, wire};
 
-use crate::disk::{Batch, Disk, FileName, Table};
+use crate::disk::{Batch, Disk, FileName, Index};
 use crate::error::{Result, StoreError};
 use crate::row;
 use crate::span::Span;
@@ -19,7 +19,7 @@ use crate::span::Span;
 /// Damage that finds no room among the reports is found again by the next read or scrub.
 const REPORTS_MAX: usize = 4096;
 
-/// The table in a folder panics on a longer key. The limit is kept here, so that a table in memory has it too.
+/// The index in a folder panics on a longer key. The limit is kept here, so that an index in memory has it too.
 pub(crate) const KEY_BYTES_MAX: usize = u16::MAX as usize;
 
 pub(crate) fn check_key(bytes: usize) -> Result<()> {
@@ -28,32 +28,32 @@ pub(crate) fn check_key(bytes: usize) -> Result<()> {
 
 pub(crate) struct Storage {
     // Before `disk`, so that it is closed before the folder is unlocked.
-    table: Box<dyn Table>,
+    index: Box<dyn Index>,
     pub disk: Arc<dyn Disk>,
     /// Stands for the volume and server in every checksum, so that no other store's bytes pass.
     pub seed: u64,
-    pub bad_cells: Mutex<BadCells>,
+    pub bad_fragments: Mutex<BadFragments>,
 }
 
 #[derive(Default)]
-pub(crate) struct BadCells {
+pub(crate) struct BadFragments {
     pub reports: VecDeque<(InodeId, Range<u64>)>,
     pub count: u64,
 }
 
 impl Storage {
     pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
-        Ok(Self { table: disk.open_table()?, disk, seed, bad_cells: Mutex::default() })
+        Ok(Self { index: disk.open_index()?, disk, seed, bad_fragments: Mutex::default() })
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
         check_key(key.len())?;
-        self.checked(self.table.get(key))?.map(|value| self.decode(&value)).transpose()
+        self.checked(self.index.get(key))?.map(|value| self.decode(&value)).transpose()
     }
 
     pub(crate) fn scan(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Result<(Bytes, Bytes)>> {
         let refusal = check_key(keys.start.len().max(keys.end.len())).err();
-        let rows = (refusal.is_none() && !keys.is_empty()).then(|| self.table.scan(keys));
+        let rows = (refusal.is_none() && !keys.is_empty()).then(|| self.index.scan(keys));
         refusal.map(Err).into_iter().chain(rows.into_iter().flatten().map(|row| self.checked(row)))
     }
 
@@ -64,7 +64,7 @@ impl Storage {
         self.scan(keys).map(|row| self.decode(&row?.1))
     }
 
-    /// The whole of each span in the table that has any of `stripes`.
+    /// The whole of each span in the index that has any of `stripes`.
     pub(crate) fn spans(&self, inode: InodeId, stripes: Range<u64>) -> impl Iterator<Item = Result<Span>> {
         let spans = self.values::<Span>(row::spans_from(inode, stripes.start));
         spans.take_while(move |span| !matches!(span, Ok(span) if span.stripes.start >= stripes.end))
@@ -72,15 +72,15 @@ impl Storage {
 
     pub(crate) fn commit(&self, batch: Batch) -> Result<()> {
         batch.keys().try_for_each(|key| check_key(key.len()))?;
-        self.checked(self.table.commit(batch))
+        self.checked(self.index.commit(batch))
     }
 
     pub(crate) fn compact(&self) -> Result<()> {
-        self.checked(self.table.compact())
+        self.checked(self.index.compact())
     }
 
     pub(crate) fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
-        wire::decode(bytes).map_err(|error| self.damaged(format!("a row of the table is a {error}")))
+        wire::decode(bytes).map_err(|error| self.damaged(format!("a row of the index is a {error}")))
     }
 
     /// Leaves a note that makes the next [`Store::open`](crate::Store::open) start afresh.
@@ -91,8 +91,8 @@ impl Storage {
         StoreError::Damaged(why)
     }
 
-    pub(crate) fn report_bad_cells(&self, inode: InodeId, stripes: Range<u64>) {
-        let mut bad = self.bad_cells.lock();
+    pub(crate) fn report_bad_fragments(&self, inode: InodeId, stripes: Range<u64>) {
+        let mut bad = self.bad_fragments.lock();
         bad.count = bad.count.saturating_add(stripes.end - stripes.start);
         let report = (inode, stripes);
         if bad.reports.len() < REPORTS_MAX && !bad.reports.contains(&report) {

@@ -1,7 +1,7 @@
 //! The [`Superblock`] on disk: two blocks that are written in turn, so that a torn write leaves the one before.
 
-use sixfold_proto::generation::Superblock;
-use sixfold_proto::wire;
+use sixfold_protocol::generation::Superblock;
+use sixfold_protocol::wire;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::{BLOCK, Blocks, FileName};
@@ -49,8 +49,8 @@ impl Numbered {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_proto::generation::{Generation, History, Loss};
-    use sixfold_proto::{BootId, SET_SIZE};
+    use sixfold_protocol::generation::{Generation, History, Loss};
+    use sixfold_protocol::{BootId, SET_SIZE};
 
     use super::*;
 

@@ -1,4 +1,4 @@
-//! The queue of tombstones that wait to be erased. It is kept in the table.
+//! The queue of tombstones that wait to be erased. It is kept in the index.
 //!
 //! While a server of the set is down no tombstone can be erased, and days of deletions add up to millions. So
 //! memory holds only those that are newer than the last checkpoint. Each checkpoint appends them to the queue in
@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use sixfold_proto::InodeId;
+use sixfold_protocol::InodeId;
 
 use crate::error::Result;
 use crate::row;
@@ -27,9 +27,9 @@ pub struct TombstoneBatch {
 }
 
 pub(crate) struct TombstoneQueue {
-    /// The rows that are in the table and have not been dealt with.
+    /// The rows that are in the index and have not been dealt with.
     waiting: Range<u64>,
-    /// The rows that the table will have once the last checkpoint that began has finished.
+    /// The rows that the index will have once the last checkpoint that began has finished.
     written: Range<u64>,
     /// What the next checkpoint appends.
     pub fresh: BTreeSet<InodeId>,
@@ -39,7 +39,7 @@ pub(crate) struct TombstoneQueue {
 pub(crate) struct QueueChange {
     pub removed: Range<u64>,
     pub added: Vec<(u64, Vec<InodeId>)>,
-    /// The rows that the table then has.
+    /// The rows that the index then has.
     pub rows: Range<u64>,
 }
 

@@ -1,19 +1,19 @@
-//! One version of an inode's items and cells: the table, with the layers and pending records over it.
+//! One version of an inode's items and fragments: the index, with the memtables and prepared entries over it.
 //!
-//! A checkpoint may put its layer into the table at any moment. That changes nothing here, because a
-//! layer laid over itself is the same.
+//! A checkpoint may put its memtable into the index at any moment. That changes nothing here, because a
+//! memtable laid over itself is the same.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sixfold_proto::InodeId;
-use sixfold_proto::item::{Key, Page};
-use sixfold_proto::record::Record;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::item::{Key, Page};
 
 use crate::error::Result;
-use crate::layer::{Below, Delta, Layer};
+use crate::memtable::{Below, Delta, Memtable};
 use crate::row;
 use crate::span::{Place, Span, Spans, gaps};
 use crate::storage::Storage;
@@ -25,20 +25,20 @@ pub(crate) struct View<'a> {
     storage: &'a Storage,
     inode: InodeId,
     /// Oldest first.
-    layers: [Option<&'a Delta>; 2],
-    pending: Delta,
+    memtables: [Option<&'a Delta>; 2],
+    prepared: Delta,
 }
 
 impl<'a> View<'a> {
     pub(crate) fn new(
         storage: &'a Storage,
         inode: InodeId,
-        layers: [Option<&'a Layer>; 2],
-        records: &[Arc<Record>],
+        memtables: [Option<&'a Memtable>; 2],
+        entries: &[Arc<LogEntry>],
     ) -> Self {
-        let mut pending = Delta::default();
-        records.iter().for_each(|record| pending.apply(record, Vec::new(), &mut Vec::new()));
-        Self { storage, inode, layers: layers.map(|layer| layer?.deltas.get(&inode)), pending }
+        let mut prepared = Delta::default();
+        entries.iter().for_each(|entry| prepared.apply(entry, Vec::new(), &mut Vec::new()));
+        Self { storage, inode, memtables: memtables.map(|memtable| memtable?.deltas.get(&inode)), prepared }
     }
 
     /// The first items in `keys`. The page is empty only if there are none.
@@ -54,9 +54,9 @@ impl<'a> View<'a> {
     }
 
     /// The spans in `stripes` that are not holes, and the stripe up to which that is all of them. It
-    /// stops early rather than take more than `limit` spans from one layer.
+    /// stops early rather than take more than `limit` spans from one memtable.
     pub(crate) fn spans(&self, mut stripes: Range<u64>, limit: usize) -> Result<(Vec<Span>, u64)> {
-        let (deltas, shows_table) = self.deltas();
+        let (deltas, shows_index) = self.deltas();
         let mut spans = Spans::default();
         for delta in deltas {
             let mut newer = delta.spans.within(stripes.clone());
@@ -64,7 +64,7 @@ impl<'a> View<'a> {
             stripes.end = newer.next().map_or(stripes.end, |span| span.stripes.start);
         }
         let open = gaps(stripes.clone(), spans.within(stripes.clone()).map(|span| span.stripes));
-        if shows_table && let (Some(first), Some(last)) = (open.first(), open.last()) {
+        if shows_index && let (Some(first), Some(last)) = (open.first(), open.last()) {
             let mut stored = Spans::default();
             let mut rows = self.storage.spans(self.inode, first.start..last.end);
             for span in rows.by_ref().take(limit) {
@@ -79,9 +79,9 @@ impl<'a> View<'a> {
     }
 
     fn page(&self, mut keys: Range<Key>) -> Result<Page> {
-        let (deltas, shows_table) = self.deltas();
+        let (deltas, shows_index) = self.deltas();
         let mut items = BTreeMap::new();
-        if shows_table {
+        if shows_index {
             let rows = self.storage.scan(row::items(self.inode, &keys));
             let rows =
                 rows.map(|row| row.map(|(key, value)| (Key(key.slice(row::INODE_PREFIX..)), Some(value))));
@@ -100,9 +100,9 @@ impl<'a> View<'a> {
         })
     }
 
-    /// The deltas that show, oldest first, and whether the table shows under them.
+    /// The deltas that show, oldest first, and whether the index shows under them.
     fn deltas(&self) -> (Vec<&Delta>, bool) {
-        let mut deltas: Vec<&Delta> = self.layers.into_iter().flatten().chain([&self.pending]).collect();
+        let mut deltas: Vec<&Delta> = self.memtables.into_iter().flatten().chain([&self.prepared]).collect();
         let lowest = deltas.iter().rposition(|delta| delta.below != Below::Shown);
         deltas.drain(..lowest.unwrap_or(0));
         (deltas, lowest.is_none())

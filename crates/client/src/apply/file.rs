@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use sixfold_proto::head::{Attrs, Edit, Kind};
-use sixfold_proto::message::Want;
-use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, SetTime};
-use sixfold_proto::runs::stripes_of;
-use sixfold_proto::{Error, FILE_BYTES_MAX, STRIPE};
+use sixfold_protocol::message::Want;
+use sixfold_protocol::metadata::{Attrs, Edit, Kind};
+use sixfold_protocol::op::{Allocate, Outcome, ReadOp, SetAttrs, SetTime};
+use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::{Error, FILE_BYTES_MAX, STRIPE};
 
 use super::{Step, Stop, View, names, shown};
 
@@ -48,7 +48,7 @@ impl View<'_> {
             return Ok(obstacle);
         }
         // The answer shows the link count, which an intent may be about to change.
-        self.wait_for_intents(None, |edit| names::hides(edit, &Look::Stat))?;
+        self.wait_for_intents(None, |edit| names::hides(edit, &ReadOp::Stat))?;
         let mut attrs = self.attrs()?;
         if let Some(size) = set.size {
             self.file()?;
@@ -65,7 +65,7 @@ impl View<'_> {
             ..attrs
         });
         if set.changes_permissions() {
-            self.cache.permissions_changed_after = Some(self.cache.stamp);
+            self.cache.permissions_changed_after = Some(self.cache.version);
         }
         Ok(Outcome::Attrs(shown(attrs)))
     }
@@ -75,11 +75,11 @@ impl View<'_> {
     /// A rename that this directory has let through may not have committed yet, and must not do so after a `chmod`
     /// that forbids it. So the `chmod` waits for it, but only once no others can begin, or it might wait for ever.
     fn obstacle_to_new_permissions(&self, set: &SetAttrs) -> Step<Option<Outcome>> {
-        let head = &self.cache.head;
-        if head.permits != set.permits_ended {
-            return Ok(Some(Outcome::Permits(head.permits)));
+        let metadata = &self.cache.metadata;
+        if metadata.permits != set.permits_ended {
+            return Ok(Some(Outcome::Permits(metadata.permits)));
         }
-        let is_paused = head.intents.iter().any(|intent| intent.edits.contains(&Edit::PauseNames));
+        let is_paused = metadata.intents.iter().any(|intent| intent.edits.contains(&Edit::PauseNames));
         match self.wait_for_intents(None, |edit| matches!(edit, Edit::Name { .. })) {
             Err(_) if !is_paused => Ok(Some(Outcome::Busy)),
             waited => waited.map(|()| None),
@@ -88,7 +88,7 @@ impl View<'_> {
 
     pub(super) fn permit(&mut self) -> Step<Outcome> {
         let attrs = self.attrs()?;
-        self.head_mut().permits = self.cache.head.permits.wrapping_add(1);
+        self.metadata_mut().permits = self.cache.metadata.permits.wrapping_add(1);
         Ok(Outcome::Attrs(shown(attrs)))
     }
 
@@ -119,7 +119,7 @@ impl View<'_> {
     fn need(&mut self, parts: impl IntoIterator<Item = Range<u64>>) -> Step<()> {
         let wanted_before = self.wants.len();
         for part in parts {
-            self.wants.extend(self.cache.gaps(stripes_of(part)).into_iter().map(Want::Cells));
+            self.wants.extend(self.cache.gaps(stripes_of(part)).into_iter().map(Want::Fragments));
         }
         if self.wants.len() == wanted_before { Ok(()) } else { Err(Stop::Missing) }
     }
@@ -141,7 +141,7 @@ impl View<'_> {
             [self.cache.read(before), data, self.cache.read(after)].concat().into()
         };
         let (first, count) = (start / STRIPE_BYTES, whole.len() / STRIPE);
-        self.draft().runs.insert(first, whole.clone());
+        self.batch().runs.insert(first, whole.clone());
         self.cache.write_stripes(first, whole);
         self.cache.set_allocated(first..first + count as u64, true);
     }
@@ -168,7 +168,7 @@ impl View<'_> {
             self.overwrite(edge.start, vec![0; (edge.end - edge.start) as usize].into());
         }
         if !hole.is_empty() {
-            self.draft().punch(hole.clone());
+            self.batch().punch(hole.clone());
             self.cache.punch(hole.clone());
             self.cache.set_allocated(hole, false);
         }

@@ -1,11 +1,11 @@
-//! The advisory locks of `flock` and `fcntl`. They live in the head, so they are as durable as data.
+//! The advisory locks of `flock` and `fcntl`. They live in the metadata, so they are as durable as data.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use sixfold_proto::Error;
-use sixfold_proto::head::{FILE_LOCKS_MAX, FileLock, FileLockId, FileLockOwner};
-use sixfold_proto::op::Outcome;
+use sixfold_protocol::Error;
+use sixfold_protocol::metadata::{FILE_LOCKS_MAX, FileLock, FileLockId, FileLockOwner};
+use sixfold_protocol::op::Outcome;
 
 use super::{Step, View};
 
@@ -13,7 +13,7 @@ impl View<'_> {
     /// Stops a client whose locks were revoked from changing the file as though it still had them.
     pub(super) fn check_file_locks(&self, owners: &[FileLockOwner]) -> Step<()> {
         let holds =
-            |owner: &FileLockOwner| self.cache.head.file_locks.iter().any(|held| held.owner == *owner);
+            |owner: &FileLockOwner| self.cache.metadata.file_locks.iter().any(|held| held.owner == *owner);
         if owners.iter().all(holds) { Ok(()) } else { Err(Error::FileLockLost(self.inode).into()) }
     }
 
@@ -25,7 +25,7 @@ impl View<'_> {
                 && (held.exclusive || wanted.exclusive)
                 && overlap(&held.bytes, &wanted.bytes)
         };
-        self.cache.head.file_locks.iter().filter(conflicts).min_by_key(|held| held.bytes.start).cloned()
+        self.cache.metadata.file_locks.iter().filter(conflicts).min_by_key(|held| held.bytes.start).cloned()
     }
 
     pub(super) fn take_file_lock(&mut self, lock: &FileLock) -> Step<Outcome> {
@@ -57,14 +57,14 @@ impl View<'_> {
     }
 
     pub(super) fn revoke_file_locks(&mut self, ids: &BTreeSet<FileLockId>) -> Step<Outcome> {
-        let kept = self.cache.head.file_locks.iter().filter(|held| !ids.contains(&held.id()));
+        let kept = self.cache.metadata.file_locks.iter().filter(|held| !ids.contains(&held.id()));
         self.store_file_locks(kept.cloned().collect())
     }
 
     /// The file's locks, with `bytes` cut out of those of `owner`, and `serial` on the pieces that it keeps.
     fn file_locks_without(&self, owner: FileLockOwner, bytes: &Range<u64>, serial: u64) -> Vec<FileLock> {
         let (own, mut locks): (Vec<_>, Vec<_>) =
-            self.cache.head.file_locks.iter().cloned().partition(|held| held.owner == owner);
+            self.cache.metadata.file_locks.iter().cloned().partition(|held| held.owner == owner);
         for held in own {
             let Range { start, end } = held.bytes;
             let pieces = [start..end.min(bytes.start), start.max(bytes.end)..end];
@@ -79,8 +79,8 @@ impl View<'_> {
         if locks.len() > FILE_LOCKS_MAX {
             return Err(Error::TooManyFileLocks.into());
         }
-        if locks != self.cache.head.file_locks {
-            self.head_mut().file_locks = locks;
+        if locks != self.cache.metadata.file_locks {
+            self.metadata_mut().file_locks = locks;
         }
         Ok(Outcome::Done)
     }

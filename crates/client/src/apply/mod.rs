@@ -1,12 +1,12 @@
 //! What each operation means.
 //!
-//! An operation runs against the cache and writes to the draft of the next record. It first gathers
+//! An operation runs against the cache and writes to the batch of the next log entry. It first gathers
 //! everything that it needs, and may be held up there; once it has changed anything it cannot fail.
 
 mod file;
 mod file_lock;
 mod names;
-mod receipt;
+mod reply_cache;
 mod verdict;
 mod xattr;
 
@@ -14,15 +14,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use sixfold_proto::head::{Attrs, Edit, FileLockOwner, Head, Intent, Kind, Life};
-use sixfold_proto::identity::{Identity, Permissions};
-use sixfold_proto::item::{Entry, Family, Key, NAME_BYTES_MAX, Name};
-use sixfold_proto::message::{Mode, Want};
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::record::Draft;
-use sixfold_proto::{Error, InodeId, Instant, OpId, Result, STRIPE, WallTime, wire};
+use sixfold_protocol::entry::Batch;
+use sixfold_protocol::identity::{Identity, Permissions};
+use sixfold_protocol::item::{DirEntry, Family, Key, NAME_BYTES_MAX, Name};
+use sixfold_protocol::message::{Mode, Want};
+use sixfold_protocol::metadata::{Attrs, Edit, FileLockOwner, Intent, Kind, Life, Metadata};
+use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
+use sixfold_protocol::{Error, InodeId, Instant, OpId, Result, STRIPE, WallTime, wire};
 
-pub(crate) use self::receipt::Caller;
+pub(crate) use self::reply_cache::Caller;
 use crate::Timeout;
 use crate::cache::Cache;
 use crate::call::Call;
@@ -52,14 +52,14 @@ type Step<T> = std::result::Result<T, Stop>;
 
 /// What came of trying a call.
 pub(crate) enum Tried {
-    /// This is its answer, once the draft and all before it are saved.
+    /// This is its answer, once the batch and all before it are committed.
     Done(Result<Outcome>),
-    /// A receipt gave the same answer as before.
+    /// A cached reply gave the same answer as before.
     Repeated(Result<Outcome>),
     /// It must be tried again later.
     Waiting,
-    /// It has no receipt, and does not show that it is too young to have had one pruned.
-    BelowFloor,
+    /// It has no cached reply, and does not show that it is too young to have had one pruned.
+    BelowLowWaterMark,
 }
 
 /// An inode as one batch of operations sees it.
@@ -71,12 +71,12 @@ pub(crate) struct View<'a> {
     pub(crate) identity: Identity,
     /// Why new data is refused, if it is.
     pub(crate) lack_of_room: Option<Error>,
-    /// The `seq` of the newest record that is known to be saved.
-    pub(crate) saved: u64,
+    /// The `seq` of the newest log entry that is known to be committed.
+    pub(crate) committed: u64,
     pub(crate) cache: &'a mut Cache,
-    /// What the batch has changed, if anything. Its head is filled in when it is sent.
-    pub(crate) draft: Option<Draft>,
-    /// Whether the draft has been changed since this was last cleared.
+    /// What the batch has changed, if anything. Its metadata is filled in when it is sent.
+    pub(crate) batch: Option<Batch>,
+    /// Whether the batch has been changed since this was last cleared.
     pub(crate) changed: bool,
     /// What must be fetched before the waiting operations can run.
     pub(crate) wants: Vec<Want>,
@@ -84,22 +84,22 @@ pub(crate) struct View<'a> {
 
 impl View<'_> {
     pub(crate) fn run(&mut self, call: &mut Call, caller: Caller, sessions: &Sessions) -> Tried {
-        if call.is_update() && call.seen.is_none() {
-            return Tried::BelowFloor;
+        if call.is_write() && call.seen.is_none() {
+            return Tried::BelowLowWaterMark;
         }
-        let keeps_receipt = call.update().is_some_and(receipt::is_needed);
-        let receipt = match keeps_receipt.then(|| self.consult_receipt(call, caller)).transpose() {
-            Ok(receipt) => receipt,
+        let caches_reply = call.write_op().is_some_and(reply_cache::is_needed);
+        let reply_cache = match caches_reply.then(|| self.consult_reply_cache(call, caller)).transpose() {
+            Ok(reply_cache) => reply_cache,
             Err(tried) => return tried,
         };
-        if self.inode.is_directory() && !call.is_update() && call.earlier.is_none() {
-            call.earlier = Some(self.cache.head.intents.iter().map(|intent| intent.tx).collect());
+        if self.inode.is_directory() && !call.is_write() && call.earlier.is_none() {
+            call.earlier = Some(self.cache.metadata.intents.iter().map(|intent| intent.tx).collect());
         }
         self.identity = call.identity.clone();
         let step = match &call.op {
-            Op::Look(look) => self.look(look, call.earlier.as_deref()),
-            Op::Supposing(verdicts, look) => self.suppose(verdicts, look),
-            Op::Update(update, owners) => self.update(update, owners),
+            Op::Read(read_op) => self.read_op(read_op, call.earlier.as_deref()),
+            Op::Supposing(verdicts, read_op) => self.suppose(verdicts, read_op),
+            Op::Write(write_op, owners) => self.write_op(write_op, owners),
         };
         let blocker = call.blocker.take();
         call.blocked = false;
@@ -109,11 +109,11 @@ impl View<'_> {
             Err(Stop::Missing) => return Tried::Waiting,
             Err(Stop::Blocked(intent)) => {
                 let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(self.now, |(_, since)| since);
-                let sets = || intent.deciders.iter().map(|it| it.inode.set()).chain([self.inode.set()]);
-                let worth_waiting = match call.update() {
-                    Some(Update::Intend(own)) => !own.is_vote(),
+                let sets = || intent.primaries.iter().map(|it| it.inode.set()).chain([self.inode.set()]);
+                let worth_waiting = match call.write_op() {
+                    Some(WriteOp::Intend(own)) => !own.is_vote(),
                     Some(_) => true,
-                    // A look can get past an intent that nobody is able to resolve, so it does not wait.
+                    // A read can get past an intent that nobody is able to resolve, so it does not wait.
                     None => sets().all(|set| sessions.has_quorum(set, Mode::Exclusive)),
                 };
                 let is_overdue = |set| sessions.is_overdue(INTENT_PATIENCE, set, since, self.now);
@@ -124,57 +124,57 @@ impl View<'_> {
                 Ok(Outcome::Blocked(intent))
             }
         };
-        if let Some(receipt) = receipt {
-            self.leave_receipt(receipt, call, caller, &result);
+        if let Some(reply_cache) = reply_cache {
+            self.cache_reply(reply_cache, call, caller, &result);
         }
         Tried::Done(result)
     }
 
-    fn look(&mut self, look: &Look, earlier: Option<&[OpId]>) -> Step<Outcome> {
-        if let Look::StatBefore(tx) = look {
-            let laid = self.cache.head.intents.iter().map(|intent| intent.tx);
-            return self.look(&Look::Stat, Some(&laid.filter(|other| other != tx).collect::<Vec<_>>()));
+    fn read_op(&mut self, read_op: &ReadOp, earlier: Option<&[OpId]>) -> Step<Outcome> {
+        if let ReadOp::StatBefore(tx) = read_op {
+            let laid = self.cache.metadata.intents.iter().map(|intent| intent.tx);
+            return self.read_op(&ReadOp::Stat, Some(&laid.filter(|other| other != tx).collect::<Vec<_>>()));
         }
-        self.wait_for_intents(earlier, |edit| names::hides(edit, look))?;
-        if !matches!(look, Look::Committed(_)) {
+        self.wait_for_intents(earlier, |edit| names::hides(edit, read_op))?;
+        if !matches!(read_op, ReadOp::Committed(_)) {
             self.attrs()?;
         }
-        Ok(match look {
-            Look::Stat | Look::StatBefore(_) => Outcome::Attrs(shown(self.attrs()?)),
-            Look::Read(bytes) => Outcome::Bytes(self.read(bytes.clone())?),
-            Look::Lookup(name) => Outcome::Entry(self.search(name)?),
-            Look::List(after) => Outcome::Entries(self.list(*after)?),
-            Look::Parent => Outcome::Parent(self.parent()?),
-            Look::Target => Outcome::Bytes(self.item(&Family::Target.key(&[]))?.ok_or(Error::Invalid)?),
-            Look::Xattr(name) => Outcome::Bytes(self.xattr(name)?),
-            Look::Xattrs => Outcome::Names(self.xattr_names()?),
-            Look::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
-            Look::Turn(bid) => self.wait_for_turn(*bid)?,
-            Look::Committed(tx) => Outcome::Committed(self.has_committed(*tx)?),
+        Ok(match read_op {
+            ReadOp::Stat | ReadOp::StatBefore(_) => Outcome::Attrs(shown(self.attrs()?)),
+            ReadOp::Read(bytes) => Outcome::Bytes(self.read(bytes.clone())?),
+            ReadOp::Lookup(name) => Outcome::DirEntry(self.search(name)?),
+            ReadOp::List(after) => Outcome::DirEntries(self.list(*after)?),
+            ReadOp::Parent => Outcome::Parent(self.parent()?),
+            ReadOp::Target => Outcome::Bytes(self.item(&Family::Target.key(&[]))?.ok_or(Error::Invalid)?),
+            ReadOp::Xattr(name) => Outcome::Bytes(self.xattr(name)?),
+            ReadOp::Xattrs => Outcome::Names(self.xattr_names()?),
+            ReadOp::TestFileLock(lock) => self.conflict(lock).map_or(Outcome::Done, Outcome::Conflict),
+            ReadOp::Turn(bid) => self.wait_for_turn(*bid)?,
+            ReadOp::Committed(tx) => Outcome::Committed(self.has_committed(*tx)?),
         })
     }
 
-    fn update(&mut self, update: &Update, owners: &[FileLockOwner]) -> Step<Outcome> {
+    fn write_op(&mut self, write_op: &WriteOp, owners: &[FileLockOwner]) -> Step<Outcome> {
         self.check_file_locks(owners)?;
-        match update {
-            Update::Write { offset, data, drop_set_id } => self.write(*offset, data, *drop_set_id),
-            Update::SetAttrs(set) => self.set_attrs(set),
-            Update::Allocate(allocate) => self.allocate(allocate),
-            Update::SetXattr { name, value, exists } => self.set_xattr(name, value.clone(), *exists),
-            Update::TakeFileLock(lock) => self.take_file_lock(lock),
-            Update::FreeFileLock { owner, bytes, serial } => self.free_file_lock(*owner, bytes, *serial),
-            Update::RevokeFileLocks(ids) => self.revoke_file_locks(ids),
-            Update::Intend(intent) => self.intend(intent),
-            Update::Commit(commit, edits, seen) => self.commit(commit, edits, *seen),
-            Update::Decide(tx, seen) => self.decide(*tx, *seen),
-            Update::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
-            Update::Forget(txs) => Ok(self.forget(txs)),
-            Update::Permit => self.permit(),
-            Update::Reserve => self.reserve(),
-            Update::Reap { .. } if self.cache.is_blank() => Ok(Outcome::Done),
-            Update::Reap { was_born } => self.reap(*was_born),
-            Update::Prune { before, keep } => self.prune(*before, *keep),
-            Update::Hold | Update::Settle => Ok(Outcome::Done),
+        match write_op {
+            WriteOp::Write { offset, data, drop_set_id } => self.write(*offset, data, *drop_set_id),
+            WriteOp::SetAttrs(set) => self.set_attrs(set),
+            WriteOp::Allocate(allocate) => self.allocate(allocate),
+            WriteOp::SetXattr { name, value, exists } => self.set_xattr(name, value.clone(), *exists),
+            WriteOp::TakeFileLock(lock) => self.take_file_lock(lock),
+            WriteOp::FreeFileLock { owner, bytes, serial } => self.free_file_lock(*owner, bytes, *serial),
+            WriteOp::RevokeFileLocks(ids) => self.revoke_file_locks(ids),
+            WriteOp::Intend(intent) => self.intend(intent),
+            WriteOp::Commit(commit, edits, seen) => self.commit(commit, edits, *seen),
+            WriteOp::Decide(tx, seen) => self.decide(*tx, *seen),
+            WriteOp::Resolve(tx, committed) => Ok(self.resolve(*tx, *committed)),
+            WriteOp::Forget(txs) => Ok(self.forget(txs)),
+            WriteOp::Permit => self.permit(),
+            WriteOp::Reserve => self.reserve(),
+            WriteOp::CollectOrphan { .. } if self.cache.is_blank() => Ok(Outcome::Done),
+            WriteOp::CollectOrphan { was_born } => self.collect_orphan(*was_born),
+            WriteOp::Prune { before, keep } => self.prune(*before, *keep),
+            WriteOp::Hold | WriteOp::Settle => Ok(Outcome::Done),
         }
     }
 
@@ -183,12 +183,12 @@ impl View<'_> {
         let blocks = |intent: &&Intent| {
             intent.edits.iter().any(&in_the_way) && among.is_none_or(|txs| txs.contains(&intent.tx))
         };
-        let blocker = self.cache.head.intents.iter().find(blocks);
+        let blocker = self.cache.metadata.intents.iter().find(blocks);
         blocker.map_or(Ok(()), |intent| Err(Stop::Blocked(Box::new(intent.clone()))))
     }
 
     fn attrs(&self) -> Step<Attrs> {
-        if let Life::Alive(attrs) = self.cache.head.life {
+        if let Life::Alive(attrs) = self.cache.metadata.life {
             return Ok(attrs);
         }
         self.wait_for_intents(None, |_| true)?;
@@ -232,7 +232,7 @@ impl View<'_> {
     }
 
     /// An item's value. One that does not decode is an error: to take it for absent would let a name be made
-    /// twice, an update run twice, or a committed transaction be aborted.
+    /// twice, a write operation run twice, or a committed transaction be aborted.
     fn decode<T: DeserializeOwned>(&self, key: &Key, value: &[u8]) -> Result<T> {
         wire::decode(value).map_err(|_| self.damaged(key))
     }
@@ -242,26 +242,26 @@ impl View<'_> {
         Error::Damaged(self.inode)
     }
 
-    /// The draft, which from now on must be sent.
-    fn draft(&mut self) -> &mut Draft {
+    /// The batch, which from now on must be sent.
+    fn batch(&mut self) -> &mut Batch {
         self.changed = true;
-        self.draft.get_or_insert_default()
+        self.batch.get_or_insert_default()
     }
 
-    fn head_mut(&mut self) -> &mut Head {
-        self.draft();
-        &mut self.cache.head
+    fn metadata_mut(&mut self) -> &mut Metadata {
+        self.batch();
+        &mut self.cache.metadata
     }
 
     /// Stores new attributes, which moves the ctime.
     fn store_attrs(&mut self, attrs: Attrs) -> Attrs {
         let attrs = Attrs { ctime: self.wall, ..attrs };
-        self.head_mut().life = Life::Alive(attrs);
+        self.metadata_mut().life = Life::Alive(attrs);
         attrs
     }
 
     fn store_item(&mut self, key: Key, value: Option<Bytes>) {
-        self.draft().items.insert(key.clone(), value.clone());
+        self.batch().items.insert(key.clone(), value.clone());
         self.cache.write_item(key, value);
     }
 }
@@ -272,11 +272,14 @@ pub(crate) fn shown(attrs: Attrs) -> Attrs {
     if attrs.kind == Kind::Directory { Attrs { size: STRIPE as u64, ..attrs } } else { attrs }
 }
 
-/// What a stat of this head shows, unless it has to wait or fails.
-pub(crate) fn stat(head: &Head) -> Option<Attrs> {
-    let hidden =
-        head.intents.iter().flat_map(|intent| &intent.edits).any(|edit| names::hides(edit, &Look::Stat));
-    if let (Life::Alive(attrs), false) = (&head.life, hidden) { Some(shown(*attrs)) } else { None }
+/// What a stat of this metadata shows, unless it has to wait or fails.
+pub(crate) fn stat(metadata: &Metadata) -> Option<Attrs> {
+    let hidden = metadata
+        .intents
+        .iter()
+        .flat_map(|intent| &intent.edits)
+        .any(|edit| names::hides(edit, &ReadOp::Stat));
+    if let (Life::Alive(attrs), false) = (&metadata.life, hidden) { Some(shown(*attrs)) } else { None }
 }
 
 /// What a lookup finds under `key`, unless it has to wait or fails.
@@ -286,10 +289,10 @@ pub(crate) fn lookup(
     caller: &Identity,
     name: &Name,
     key: &Key,
-) -> Option<Option<Entry>> {
-    let mut edits = cache.head.intents.iter().flat_map(|intent| &intent.edits);
+) -> Option<Option<DirEntry>> {
+    let mut edits = cache.metadata.intents.iter().flat_map(|intent| &intent.edits);
     let hidden = edits.any(|edit| matches!(edit, Edit::Name { name: edited, .. } if edited == name));
-    let Life::Alive(attrs @ Attrs { kind: Kind::Directory, .. }) = &cache.head.life else { return None };
+    let Life::Alive(attrs @ Attrs { kind: Kind::Directory, .. }) = &cache.metadata.life else { return None };
     let plain = Check { caller, file: Permissions::of(dir, attrs) }.access(Rights::EXECUTE).is_ok()
         && name.len() <= NAME_BYTES_MAX;
     cache.item(key).filter(|_| plain && !hidden)?.map(|value| wire::decode(value)).transpose().ok()

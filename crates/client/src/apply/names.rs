@@ -3,11 +3,11 @@
 //! An edit is checked when its intent is laid, and from then on the intent holds off everything that
 //! could make the check untrue. So carrying it out needs no data and cannot fail.
 
-use sixfold_proto::head::{Attrs, Commit, Decider, Edit, Head, Intent, Kind, Life};
-use sixfold_proto::item::{Entry, Family, Key, Name};
-use sixfold_proto::op::{Listed, Look, Outcome};
-use sixfold_proto::validate::HEAD_BYTES_FULL;
-use sixfold_proto::{Error, FILE_BYTES_MAX, InodeId, OpId, WallTime, wire};
+use sixfold_protocol::item::{DirEntry, Family, Key, Name};
+use sixfold_protocol::metadata::{Attrs, Commit, Edit, Intent, Kind, Life, Metadata, Primary};
+use sixfold_protocol::op::{Listed, Outcome, ReadOp};
+use sixfold_protocol::validate::METADATA_BYTES_FULL;
+use sixfold_protocol::{Error, FILE_BYTES_MAX, InodeId, OpId, WallTime, wire};
 
 use super::{Step, Stop, View};
 use crate::permission::{Rights, inherited_group};
@@ -17,14 +17,14 @@ const SMALL_DIRECTORY: u64 = 500;
 const LISTED_MAX: usize = 256;
 const LINKS_MAX: u32 = 65_000;
 
-/// Whether a look must know if this edit happens.
-pub(super) fn hides(edit: &Edit, look: &Look) -> bool {
-    match (look, edit) {
+/// Whether a read must know if this edit happens.
+pub(super) fn hides(edit: &Edit, read_op: &ReadOp) -> bool {
+    match (read_op, edit) {
         _ if changes_nothing(edit) => false,
-        (Look::Lookup(wanted), Edit::Name { name, .. }) => wanted == name,
-        (Look::List(_), Edit::Name { .. }) => true,
-        (Look::Stat, Edit::Name { from, to, .. }) => subdirectories(from) != subdirectories(to),
-        (Look::Stat, _) => true,
+        (ReadOp::Lookup(wanted), Edit::Name { name, .. }) => wanted == name,
+        (ReadOp::List(_), Edit::Name { .. }) => true,
+        (ReadOp::Stat, Edit::Name { from, to, .. }) => subdirectories(from) != subdirectories(to),
+        (ReadOp::Stat, _) => true,
         _ => false,
     }
 }
@@ -53,21 +53,21 @@ fn changes_nothing(edit: &Edit) -> bool {
     )
 }
 
-fn subdirectories(entry: &Option<Entry>) -> u32 {
+fn subdirectories(entry: &Option<DirEntry>) -> u32 {
     entry.is_some_and(|entry| entry.kind == Kind::Directory).into()
 }
 
 impl View<'_> {
-    pub(super) fn search(&mut self, name: &Name) -> Step<Option<Entry>> {
+    pub(super) fn search(&mut self, name: &Name) -> Step<Option<DirEntry>> {
         self.directory()?;
         self.permission()?.access(Rights::EXECUTE)?;
         self.entry(name)
     }
 
-    fn entry(&mut self, name: &Name) -> Step<Option<Entry>> {
+    fn entry(&mut self, name: &Name) -> Step<Option<DirEntry>> {
         let key = Key::entry(name);
         let value = match self.directory()?.size {
-            ..=SMALL_DIRECTORY => self.item_among(&key, Family::Entry.keys())?,
+            ..=SMALL_DIRECTORY => self.item_among(&key, Family::DirEntry.keys())?,
             _ => self.item(&key)?,
         };
         Ok(value.map(|value| self.decode(&key, &value)).transpose()?)
@@ -89,29 +89,30 @@ impl View<'_> {
         if attrs.links == 0 {
             return Err(Error::NotFound.into());
         }
-        let mut edits = self.cache.head.intents.iter().flat_map(|intent| &intent.edits);
+        let mut edits = self.cache.metadata.intents.iter().flat_map(|intent| &intent.edits);
         Ok((!edits.any(|edit| matches!(edit, Edit::Parent(to) if *to != attrs.parent)))
             .then_some(attrs.parent))
     }
 
     pub(super) fn intend(&mut self, intent: &Intent) -> Step<Outcome> {
-        let is_fenced =
-            |decider: &Decider| decider.inode == self.inode && decider.seen < self.cache.head.fence;
-        if intent.is_vote() && intent.deciders.iter().any(is_fenced) {
-            return Ok(Outcome::Fenced(self.cache.head.fence));
+        let is_fenced = |primary: &Primary| {
+            primary.inode == self.inode && primary.seen < self.cache.metadata.abort_watermark
+        };
+        if intent.is_vote() && intent.primaries.iter().any(is_fenced) {
+            return Ok(Outcome::BelowAbortWatermark(self.cache.metadata.abort_watermark));
         }
         if !self.check(&intent.edits)? {
             return Ok(Outcome::Outdated);
         }
         // A directory's times move now, so that a stat need not wait for every change of a name.
         self.touch_directory(&intent.edits);
-        self.head_mut().intents.push(intent.clone());
+        self.metadata_mut().intents.push(intent.clone());
         Ok(Outcome::Done)
     }
 
     pub(super) fn commit(&mut self, commit: &Commit, edits: &[Edit], seen: u64) -> Step<Outcome> {
-        if seen < self.cache.head.fence {
-            return Ok(Outcome::Fenced(self.cache.head.fence));
+        if seen < self.cache.metadata.abort_watermark {
+            return Ok(Outcome::BelowAbortWatermark(self.cache.metadata.abort_watermark));
         }
         if !self.check(edits)? {
             return Ok(Outcome::Outdated);
@@ -119,14 +120,14 @@ impl View<'_> {
         self.touch_directory(edits);
         edits.iter().for_each(|edit| self.make(edit));
         if !commit.others.is_empty() {
-            self.head_mut().commits.push(commit.clone());
+            self.metadata_mut().commits.push(commit.clone());
         }
         Ok(Outcome::Done)
     }
 
     /// Intents are kept in the order in which they were laid. A bid that has been cleared away waits no more.
     pub(super) fn wait_for_turn(&self, bid: OpId) -> Step<Outcome> {
-        let intents = &self.cache.head.intents;
+        let intents = &self.cache.metadata.intents;
         let place = intents.iter().position(|intent| intent.tx == bid).unwrap_or(0);
         let ahead = intents[..place].iter().find(|intent| intent.edits == intents[place].edits);
         ahead.map_or(Ok(Outcome::Done), |intent| Err(Stop::Blocked(Box::new(intent.clone()))))
@@ -135,28 +136,29 @@ impl View<'_> {
     /// Resolves intents in a copy of the cache, and looks at that.
     ///
     /// The caller asks until it gets one answer twice, so a ctime must not come from the present.
-    pub(super) fn suppose(&mut self, verdicts: &[(OpId, bool)], look: &Look) -> Step<Outcome> {
-        let laid = |(tx, _): &(OpId, bool)| self.cache.head.intents.iter().find(|intent| intent.tx == *tx);
+    pub(super) fn suppose(&mut self, verdicts: &[(OpId, bool)], read_op: &ReadOp) -> Step<Outcome> {
+        let laid =
+            |(tx, _): &(OpId, bool)| self.cache.metadata.intents.iter().find(|intent| intent.tx == *tx);
         let Some(intents) = verdicts.iter().map(laid).collect::<Option<Vec<_>>>() else {
             return Ok(Outcome::Outdated);
         };
-        let ctime = if let Life::Alive(attrs) = self.cache.head.life { attrs.ctime } else { WallTime(0) };
+        let ctime = if let Life::Alive(attrs) = self.cache.metadata.life { attrs.ctime } else { WallTime(0) };
         let wall = intents.iter().map(|intent| intent.time).fold(ctime, WallTime::max);
         let (identity, cache) = (self.identity.clone(), &mut self.cache.clone());
         let mut view =
-            View { wall, identity, cache, draft: None, wants: Vec::new(), lack_of_room: None, ..*self };
+            View { wall, identity, cache, batch: None, wants: Vec::new(), lack_of_room: None, ..*self };
         verdicts.iter().for_each(|&(tx, committed)| _ = view.resolve(tx, committed));
-        let step = view.look(look, None);
+        let step = view.read_op(read_op, None);
         self.wants.append(&mut view.wants);
         if let Err(Stop::Blocked(intent)) = step { Ok(Outcome::Blocked(intent)) } else { step }
     }
 
     pub(super) fn resolve(&mut self, tx: OpId, committed: bool) -> Outcome {
-        if let Some(index) = self.cache.head.intents.iter().position(|intent| intent.tx == tx) {
-            let intent = self.head_mut().intents.remove(index);
+        if let Some(index) = self.cache.metadata.intents.iter().position(|intent| intent.tx == tx) {
+            let intent = self.metadata_mut().intents.remove(index);
             if committed {
                 intent.edits.iter().for_each(|edit| self.make(edit));
-            } else if self.cache.head.life == Life::Unborn {
+            } else if self.cache.metadata.life == Life::Unborn {
                 self.end_life();
             }
         }
@@ -171,8 +173,8 @@ impl View<'_> {
         ))
     }
 
-    pub(super) fn reap(&mut self, was_born: bool) -> Step<Outcome> {
-        let is_abandoned = match self.cache.head.life {
+    pub(super) fn collect_orphan(&mut self, was_born: bool) -> Step<Outcome> {
+        let is_abandoned = match self.cache.metadata.life {
             Life::Unborn => true,
             Life::Alive(attrs) => was_born && attrs.links == 0,
             Life::Gone => false,
@@ -186,8 +188,8 @@ impl View<'_> {
 
     /// It does nothing while a transaction may still need the inode.
     fn end_life(&mut self) {
-        if self.cache.head.intents.is_empty() && self.cache.head.commits.is_empty() {
-            *self.head_mut() = Head { life: Life::Gone, ..Head::default() };
+        if self.cache.metadata.intents.is_empty() && self.cache.metadata.commits.is_empty() {
+            *self.metadata_mut() = Metadata { life: Life::Gone, ..Metadata::default() };
         }
     }
 
@@ -199,13 +201,13 @@ impl View<'_> {
     /// Whether the names lead where the edits expect. Any other obstacle is an error.
     fn check(&mut self, edits: &[Edit]) -> Step<bool> {
         self.wait_for_intents(None, |laid| edits.iter().any(|edit| conflict(laid, edit)))?;
-        if wire::size(&self.cache.head) >= HEAD_BYTES_FULL {
+        if wire::size(&self.cache.metadata) >= METADATA_BYTES_FULL {
             return Err(Error::Stalled(self.inode).into());
         }
         for edit in edits {
             if let Edit::Birth { .. } = edit {
                 self.check_room()?;
-                if self.cache.head.life != Life::Unborn {
+                if self.cache.metadata.life != Life::Unborn {
                     return Err(Error::Gone(self.inode).into());
                 }
                 continue;
@@ -254,12 +256,12 @@ impl View<'_> {
     }
 
     fn has_bid(&self, name: &Name) -> bool {
-        let mut edits = self.cache.head.intents.iter().flat_map(|intent| &intent.edits);
+        let mut edits = self.cache.metadata.intents.iter().flat_map(|intent| &intent.edits);
         edits.any(|edit| matches!(edit, Edit::Bid(wanted) if wanted == name))
     }
 
     fn touch_directory(&mut self, edits: &[Edit]) {
-        if let Life::Alive(attrs) = self.cache.head.life
+        if let Life::Alive(attrs) = self.cache.metadata.life
             && edits.iter().any(|edit| matches!(edit, Edit::Name { from, to, .. } if from != to))
         {
             self.store_attrs(Attrs { mtime: self.wall, ..attrs });
@@ -267,9 +269,9 @@ impl View<'_> {
     }
 
     fn make(&mut self, edit: &Edit) {
-        match (edit, self.cache.head.life.clone()) {
+        match (edit, self.cache.metadata.life.clone()) {
             (Edit::Birth { attrs, target }, _) => {
-                self.head_mut().life = Life::Alive(*attrs);
+                self.metadata_mut().life = Life::Alive(*attrs);
                 if attrs.kind == Kind::Symlink {
                     self.store_item(Family::Target.key(&[]), Some(target.clone()));
                 }
@@ -280,7 +282,7 @@ impl View<'_> {
                 attrs.size = size.min(FILE_BYTES_MAX);
                 attrs.links =
                     attrs.links.saturating_add(subdirectories(to)).saturating_sub(subdirectories(from));
-                self.head_mut().life = Life::Alive(attrs);
+                self.metadata_mut().life = Life::Alive(attrs);
                 self.store_item(Key::entry(name), to.map(|entry| wire::encode(&entry).into()));
             }
             (Edit::Link, Life::Alive(attrs)) => {
@@ -302,7 +304,7 @@ impl View<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_proto::{ClientId, Instant, Stamp};
+    use sixfold_protocol::{ClientId, Instant, Version};
 
     use super::*;
     use crate::cache::Cache;
@@ -310,9 +312,9 @@ mod tests {
     #[test]
     fn a_stat_past_a_committed_intent_gives_one_answer_at_any_time() {
         let tx = OpId { client: ClientId::default(), counter: 1 };
-        let intents = vec![Intent { tx, deciders: Vec::new(), edits: vec![Edit::Link], time: WallTime(2) }];
+        let intents = vec![Intent { tx, primaries: Vec::new(), edits: vec![Edit::Link], time: WallTime(2) }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
-        let mut cache = Cache::new(Stamp::ZERO, Head { life, intents, ..Head::default() });
+        let mut cache = Cache::new(Version::ZERO, Metadata { life, intents, ..Metadata::default() });
         let [first, second] = [WallTime(3), WallTime(4)].map(|wall| {
             let (inode, now, cache, wants) = (InodeId::ROOT, Instant(0), &mut cache, Vec::new());
             let mut view = View {
@@ -321,13 +323,13 @@ mod tests {
                 wall,
                 identity: Default::default(),
                 lack_of_room: None,
-                saved: 0,
+                committed: 0,
                 cache,
-                draft: None,
+                batch: None,
                 changed: false,
                 wants,
             };
-            view.suppose(&[(tx, true)], &Look::Stat).ok()
+            view.suppose(&[(tx, true)], &ReadOp::Stat).ok()
         });
         assert!(matches!(first, Some(Outcome::Attrs(Attrs { links: 2, .. }))), "{first:?}");
         assert_eq!(first, second);

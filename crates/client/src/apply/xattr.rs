@@ -1,9 +1,9 @@
 //! Extended attributes.
 
 use bytes::Bytes;
-use sixfold_proto::Error;
-use sixfold_proto::item::{Family, Name};
-use sixfold_proto::op::Outcome;
+use sixfold_protocol::Error;
+use sixfold_protocol::item::{Family, Name};
+use sixfold_protocol::op::Outcome;
 
 use super::{Step, View};
 use crate::Rights;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use sixfold_proto::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant};
 
 use super::{Engine, TICK};
 use crate::inode::Inode;

@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
-use sixfold_proto::op::Look;
-use sixfold_proto::{Error, InodeId, Result};
+use sixfold_protocol::op::ReadOp;
+use sixfold_protocol::{Error, InodeId, Result};
 
 use super::take;
 use crate::Client;
@@ -61,7 +61,7 @@ impl Client {
                 return Ok(Ancestry::Inside(way));
             }
             way.push(ancestor);
-            let outcome = self.look(ancestor, Look::Parent).await?;
+            let outcome = self.read_op(ancestor, ReadOp::Parent).await?;
             let Some(parent) = take!(outcome, Parent)? else { return Ok(Ancestry::Unsettled(ancestor)) };
             ancestor = parent;
         }

@@ -7,14 +7,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use sixfold_proto::head::Edit;
-use sixfold_proto::item::Key;
-use sixfold_proto::{InodeId, Instant};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::Edit;
+use sixfold_protocol::{InodeId, Instant};
 
 use super::transaction::Begun;
 use crate::Client;
 
-/// Twice as many files get a head start as have gone in this time, so that they are used in time.
+/// Twice as many files get metadata start as have gone in this time, so that they are used in time.
 const PACE_OVER: Duration = Duration::from_millis(25);
 const AHEAD_MIN: usize = 4;
 const AHEAD_MAX: usize = 32;

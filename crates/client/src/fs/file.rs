@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use sixfold_proto::head::{Attrs, Edit};
-use sixfold_proto::identity::Permissions;
-use sixfold_proto::item::Name;
-use sixfold_proto::message::{Capacity, Space};
-use sixfold_proto::op::{Allocate, Look, Outcome, SetAttrs, Update};
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::{DATA_CELLS, Error, IO_BYTES_MAX, InodeId, OpId, Result, SetId};
+use sixfold_protocol::identity::Permissions;
+use sixfold_protocol::item::Name;
+use sixfold_protocol::message::{Capacity, Space};
+use sixfold_protocol::metadata::{Attrs, Edit};
+use sixfold_protocol::op::{Allocate, Outcome, ReadOp, SetAttrs, WriteOp};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{DATA_FRAGMENTS, Error, IO_BYTES_MAX, InodeId, OpId, Result, SetId};
 
 use super::names::nothing_changed;
 use super::take;
@@ -23,7 +23,7 @@ pub struct Open {
 
 impl Drop for Open {
     fn drop(&mut self) {
-        self.client.engine().pins.close(self.inode);
+        self.client.engine().open_refs.close(self.inode);
     }
 }
 
@@ -41,7 +41,7 @@ pub struct Write {
 impl Client {
     /// Keeps an inode in use. It costs no round trip.
     pub fn open(&self, inode: InodeId) -> Open {
-        self.engine().pins.open(inode);
+        self.engine().open_refs.open(inode);
         Open { client: self.clone(), inode }
     }
 
@@ -49,7 +49,7 @@ impl Client {
     pub async fn stat(&self, inode: InodeId) -> Result<Attrs> {
         let result = match self.stat_past_head_start(inode).await {
             Some(result) => result,
-            None => self.look(inode, Look::Stat).await,
+            None => self.read_op(inode, ReadOp::Stat).await,
         };
         take!(result?, Attrs)
     }
@@ -65,7 +65,7 @@ impl Client {
         if length > IO_BYTES_MAX {
             return Err(Error::ValueTooLarge);
         }
-        take!(self.look(inode, Look::Read(offset..offset.saturating_add(length as u64))).await?, Bytes)
+        take!(self.read_op(inode, ReadOp::Read(offset..offset.saturating_add(length as u64))).await?, Bytes)
     }
 
     /// Writes up to [`IO_BYTES_MAX`] bytes, atomically.
@@ -81,7 +81,7 @@ impl Client {
     /// Writes or appends, and returns the offset at which the bytes start.
     pub async fn write_with(&self, inode: InodeId, write: Write) -> Result<u64> {
         let Write { offset, data, drop_set_id } = write;
-        take!(self.update_under_file_locks(inode, Update::Write { offset, data, drop_set_id }).await?, Number)
+        take!(self.write_under_file_locks(inode, WriteOp::Write { offset, data, drop_set_id }).await?, Number)
     }
 
     /// Changes attributes, the size among them, and returns them all.
@@ -99,7 +99,7 @@ impl Client {
         pause: &mut Option<OpId>,
     ) -> Result<Attrs> {
         loop {
-            match self.update_under_file_locks(inode, Update::SetAttrs(set)).await? {
+            match self.write_under_file_locks(inode, WriteOp::SetAttrs(set)).await? {
                 Outcome::Permits(given) => {
                     set.permits_ended = given;
                     self.clear_side_lock(inode).await.map_err(nothing_changed)?;
@@ -115,22 +115,22 @@ impl Client {
 
     /// Grows a file, or zeroes part of it.
     pub async fn allocate(&self, inode: InodeId, allocate: Allocate) -> Result<()> {
-        self.update_under_file_locks(inode, Update::Allocate(allocate)).await.map(drop)
+        self.write_under_file_locks(inode, WriteOp::Allocate(allocate)).await.map(drop)
     }
 
     /// Where a symlink points.
     pub async fn read_link(&self, inode: InodeId) -> Result<Bytes> {
-        take!(self.look(inode, Look::Target).await?, Bytes)
+        take!(self.read_op(inode, ReadOp::Target).await?, Bytes)
     }
 
     /// The value of an extended attribute.
     pub async fn xattr(&self, inode: InodeId, name: Name) -> Result<Bytes> {
-        take!(self.look(inode, Look::Xattr(name)).await?, Bytes)
+        take!(self.read_op(inode, ReadOp::Xattr(name)).await?, Bytes)
     }
 
     /// The names of an inode's extended attributes.
     pub async fn xattrs(&self, inode: InodeId) -> Result<Vec<Name>> {
-        take!(self.look(inode, Look::Xattrs).await?, Names)
+        take!(self.read_op(inode, ReadOp::Xattrs).await?, Names)
     }
 
     /// Sets an extended attribute. `exists` says whether it must be there already, or must not.
@@ -141,14 +141,14 @@ impl Client {
         value: Bytes,
         exists: Option<bool>,
     ) -> Result<()> {
-        self.update_under_file_locks(inode, Update::SetXattr { name, value: Some(value), exists })
+        self.write_under_file_locks(inode, WriteOp::SetXattr { name, value: Some(value), exists })
             .await
             .map(drop)
     }
 
     /// Removes an extended attribute.
     pub async fn remove_xattr(&self, inode: InodeId, name: Name) -> Result<()> {
-        self.update_under_file_locks(inode, Update::SetXattr { name, value: None, exists: Some(true) })
+        self.write_under_file_locks(inode, WriteOp::SetXattr { name, value: None, exists: Some(true) })
             .await
             .map(drop)
     }
@@ -156,7 +156,7 @@ impl Client {
     /// What the volume holds, and has room for. A set is as small as its smallest disk.
     pub async fn space(&self) -> Result<Capacity> {
         let sets = self.engine().shared.config.sets as u16;
-        // No server counts the top directory, which exists without any record.
+        // No server counts the top directory, which exists without any log entry.
         let mut volume = Capacity { files: 1, ..Capacity::default() };
         for set in (0..sets).map(SetId) {
             let answers = join_all(set.servers().map(|server| self.ask(server, Query::Health))).await;
@@ -166,7 +166,7 @@ impl Client {
             });
             let disks = healths.clone().map(|health| health.space);
             let least = |bytes: fn(Space) -> u64| {
-                disks.clone().map(bytes).min().unwrap_or(0).saturating_mul(DATA_CELLS as u64)
+                disks.clone().map(bytes).min().unwrap_or(0).saturating_mul(DATA_FRAGMENTS as u64)
             };
             volume.total_bytes = volume.total_bytes.saturating_add(least(|disk| disk.total_bytes));
             volume.free_bytes = volume.free_bytes.saturating_add(least(|disk| disk.free_bytes));

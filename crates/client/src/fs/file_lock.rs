@@ -1,12 +1,12 @@
 //! `flock` and `fcntl` locks across machines.
 //!
 //! The client keeps a **lock state** for each owner, from its first lock on a file until it has unlocked
-//! its last byte. Each state has a token that is never used again, and the saved locks carry that token in
+//! its last byte. Each state has a token that is never used again, and the committed locks carry that token in
 //! place of the program's. A lock state fills the role of a stateid in NFSv4:
 //!
 //! - Every change to the file names all of this client's lock states on it, and is refused if one of them has
 //!   no locks where the change runs. So a machine whose locks were revoked cannot write on unaware.
-//! - A state is **lost** once its saved locks may differ from those that the program believes it has: they
+//! - A state is **lost** once its committed locks may differ from those that the program believes it has: they
 //!   were revoked, an unlock failed, or a lock ended as unknown. The client then gives up what is left, and
 //!   the servers revoke it. A lost state never recovers. It ends when the program has unlocked all its bytes.
 
@@ -19,14 +19,14 @@ use futures::lock::OwnedMutexGuard;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
-use sixfold_proto::head::{FileLock, FileLockOwner};
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{Error, InodeId, Result};
+use sixfold_protocol::metadata::{FileLock, FileLockOwner};
+use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
+use sixfold_protocol::{Error, InodeId, Result};
 
 use super::names::nothing_changed;
 use crate::{Client, Timeout};
 
-/// An unlock that has not been saved after this long is left to the servers. The call itself may go on
+/// An unlock that has not been committed after this long is left to the servers. The call itself may go on
 /// trying for much longer than other machines may be kept out.
 const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 
@@ -46,9 +46,9 @@ pub(super) type LockStates = FxHashMap<InodeId, Vec<Arc<LockState>>>;
 pub(super) struct LockState {
     /// The owner as the program names it.
     program: FileLockOwner,
-    /// The owner as the saved locks name it.
+    /// The owner as the committed locks name it.
     owner: FileLockOwner,
-    /// Held through each lock, test and unlock, so that they are saved in the order in which `belief` changes.
+    /// Held through each lock, test and unlock, so that they are committed in the order in which `belief` changes.
     turn: Arc<futures::lock::Mutex<()>>,
     belief: Mutex<Belief>,
 }
@@ -57,7 +57,7 @@ pub(super) struct LockState {
 struct Belief {
     /// What the program has been told that it holds.
     bytes: RangeSet<u64>,
-    /// The serial that the saved locks carry, or 0 if there are none.
+    /// The serial that the committed locks carry, or 0 if there are none.
     serial: u64,
     is_lost: bool,
     /// The unlock of its last bytes has begun.
@@ -95,15 +95,15 @@ impl Drop for Turn<'_> {
 }
 
 impl Turn<'_> {
-    /// Saves a lock or an unlock, which gives all the owner's locks the serial that `update` is handed.
-    async fn save(&self, update: impl FnOnce(u64) -> Update) -> Result<Outcome> {
+    /// Commits a lock or an unlock, which gives all the owner's locks the serial that `write_op` is handed.
+    async fn commit(&self, write_op: impl FnOnce(u64) -> WriteOp) -> Result<Outcome> {
         let Self { client, inode, state, .. } = self;
         if state.is_lost() {
             return Err(Error::FileLockLost(*inode));
         }
         let serial = client.engine().held_locks.issue();
         let owners = Vec::from_iter(state.holds_any().then_some(state.owner));
-        let result = client.call(*inode, Op::Update(update(serial), owners)).await;
+        let result = client.call(*inode, Op::Write(write_op(serial), owners)).await;
         match &result {
             Ok(Outcome::Done) => {
                 let replaced = std::mem::replace(&mut state.belief.lock().serial, serial);
@@ -130,8 +130,8 @@ impl Client {
         loop {
             // Without the turn, another thread could begin a new state for this program, whose lock the test would meet.
             let turn = self.take_turn(inode, lock.owner).await;
-            let test = Look::TestFileLock(FileLock { owner: turn.state.owner, ..lock.clone() });
-            let found = conflict(self.look(inode, test).await?);
+            let test = ReadOp::TestFileLock(FileLock { owner: turn.state.owner, ..lock.clone() });
+            let found = conflict(self.read_op(inode, test).await?);
             drop(turn);
             match found {
                 Some(other) if self.clear_own_unlocked(inode, &other).await => {}
@@ -181,12 +181,12 @@ impl Client {
     }
 
     /// Runs a change to a file, provided that this client has lost none of its locks on that file.
-    pub(super) async fn update_under_file_locks(&self, inode: InodeId, update: Update) -> Result<Outcome> {
+    pub(super) async fn write_under_file_locks(&self, inode: InodeId, write_op: WriteOp) -> Result<Outcome> {
         let mut states = self.local().file_locks.lock().get(&inode).cloned().unwrap_or_default();
         states.retain(|state| state.holds_any());
         while !states.iter().any(|state| state.is_lost()) {
             let owners = states.iter().map(|state| state.owner).collect();
-            match self.call(inode, Op::Update(update.clone(), owners)).await {
+            match self.call(inode, Op::Write(write_op.clone(), owners)).await {
                 Err(Error::FileLockLost(_)) => {}
                 result => return result,
             }
@@ -207,7 +207,7 @@ impl Client {
     /// Fences a change that leaves no intent on the file, as moving it does. Without file locks it costs nothing.
     pub(super) async fn check_file_locks_stand(&self, inode: InodeId) -> Result<()> {
         if self.lock_state(inode, LockState::holds_any).is_some() {
-            Box::pin(self.update_under_file_locks(inode, Update::Hold)).await.map_err(nothing_changed)?;
+            Box::pin(self.write_under_file_locks(inode, WriteOp::Hold)).await.map_err(nothing_changed)?;
         }
         Ok(())
     }
@@ -218,8 +218,8 @@ impl Client {
             return Err(Error::TooManyFileLocks);
         }
         let owner = turn.state.owner;
-        let take = |serial| Update::TakeFileLock(FileLock { owner, serial, ..lock.clone() });
-        let found = conflict(turn.save(take).await?);
+        let take = |serial| WriteOp::TakeFileLock(FileLock { owner, serial, ..lock.clone() });
+        let found = conflict(turn.commit(take).await?);
         if found.is_none() {
             turn.state.belief.lock().bytes.insert(lock.bytes.clone());
         }
@@ -236,7 +236,7 @@ impl Client {
         kept.remove(bytes.clone());
         let is_last = kept.is_empty();
         belief.lock().is_ending = is_last;
-        let result = match turn.save(|serial| Update::FreeFileLock { owner, bytes, serial }).await {
+        let result = match turn.commit(|serial| WriteOp::FreeFileLock { owner, bytes, serial }).await {
             Ok(_) => Ok(Unlocked::Cleanly),
             Err(Error::TooManyFileLocks) => return Err(Error::TooManyFileLocks),
             Err(Error::FileLockLost(_)) if is_last => Ok(Unlocked::AfterLoss),
@@ -286,7 +286,7 @@ impl Client {
                 true
             }
             Some(_) => false,
-            None => self.update(inode, Update::RevokeFileLocks([lock.id()].into())).await.is_ok(),
+            None => self.write_op(inode, WriteOp::RevokeFileLocks([lock.id()].into())).await.is_ok(),
         }
     }
 

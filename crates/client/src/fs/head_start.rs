@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
-use sixfold_proto::head::{Commit, Edit};
-use sixfold_proto::op::{Look, Outcome, Update};
-use sixfold_proto::{InodeId, OpId, Result};
+use sixfold_protocol::metadata::{Commit, Edit};
+use sixfold_protocol::op::{Outcome, ReadOp, WriteOp};
+use sixfold_protocol::{InodeId, OpId, Result};
 
 use super::transaction::Begun;
 use crate::{Client, Locking};
@@ -60,24 +60,24 @@ impl Client {
         evidence >= config.guess_after && config.locking != Locking::PerOp
     }
 
-    /// Stats a file if it has a head start, whose intent would hold up a plain look.
+    /// Stats a file if it has metadata start, whose intent would hold up a plain read.
     pub(super) async fn stat_past_head_start(&self, file: InodeId) -> Option<Result<Outcome>> {
         let tx = self.local().head_starts.lock().0.get(&file)?.begun.tx;
-        let result = self.look(file, Look::StatBefore(tx)).await;
-        // If an unlink has taken it meanwhile, it may have committed before the look.
+        let result = self.read_op(file, ReadOp::StatBefore(tx)).await;
+        // If an unlink has taken it meanwhile, it may have committed before the read.
         (result.is_err() || self.local().head_starts.lock().is_untaken(file, tx)).then_some(result)
     }
 
     pub(super) fn give_head_start(&self, dir: InodeId, file: InodeId, edit: Edit) {
         let (client, begun, (say_laid, laid)) = (self.clone(), self.begin(&[dir]), oneshot::channel());
-        let (tx, intend) = (begun.tx, Update::Intend(self.intent(&begun, vec![edit])));
+        let (tx, intend) = (begun.tx, WriteOp::Intend(self.intent(&begun, vec![edit])));
         match self.local().head_starts.lock().0.entry(file) {
             Entry::Vacant(entry) => entry.insert(HeadStart { dir, begun, laid }),
             // It has several names here.
             Entry::Occupied(_) => return,
         };
         self.spawn(async move {
-            let is_laid = client.update_under_file_locks(file, intend).await == Ok(Outcome::Done);
+            let is_laid = client.write_under_file_locks(file, intend).await == Ok(Outcome::Done);
             if let Some(say_laid) = is_laid.then_some(say_laid) {
                 _ = say_laid.send(());
                 client.sleep(UNUSED_MAX).await;

@@ -18,8 +18,8 @@ mod vote;
 
 use std::ops::Range;
 
-use sixfold_proto::Error;
-use sixfold_proto::op::Outcome;
+use sixfold_protocol::Error;
+use sixfold_protocol::op::Outcome;
 
 pub use self::file::{Open, Write};
 pub use self::file_lock::Unlocked;
@@ -35,7 +35,7 @@ pub(crate) struct Local {
     head_starts: parking_lot::Mutex<head_start::HeadStarts>,
     clearing: parking_lot::Mutex<clearing::Clearing>,
     permits: parking_lot::Mutex<permit::Permits>,
-    fences: parking_lot::Mutex<transaction::Fences>,
+    abort_watermarks: parking_lot::Mutex<transaction::AbortWatermarks>,
     pegs: parking_lot::Mutex<vote::Pegs>,
 }
 
@@ -43,7 +43,7 @@ pub(crate) struct Local {
 macro_rules! take {
     ($outcome:expr, $kind:ident) => {
         match $outcome {
-            sixfold_proto::op::Outcome::$kind(value) => Ok(value),
+            sixfold_protocol::op::Outcome::$kind(value) => Ok(value),
             other => Err($crate::fs::unexpected(other)),
         }
     };

@@ -1,12 +1,12 @@
 //! Looking names up, and making and removing them.
 
 use bytes::Bytes;
-use sixfold_proto::head::{Attrs, Edit, Kind};
-use sixfold_proto::identity::Permissions;
-use sixfold_proto::item::{Entry, Name, TARGET_BYTES_MAX};
-use sixfold_proto::message::Mode;
-use sixfold_proto::op::{Listed, Look, Update};
-use sixfold_proto::{Error, InodeId, Result, SetId};
+use sixfold_protocol::identity::Permissions;
+use sixfold_protocol::item::{DirEntry, Name, TARGET_BYTES_MAX};
+use sixfold_protocol::message::Mode;
+use sixfold_protocol::metadata::{Attrs, Edit, Kind};
+use sixfold_protocol::op::{Listed, ReadOp, WriteOp};
+use sixfold_protocol::{Error, InodeId, Result, SetId};
 
 use super::take;
 use super::transaction::Transaction;
@@ -74,7 +74,8 @@ impl Client {
     ///
     /// An entry that stays throughout a listing appears in it exactly once.
     pub async fn list(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
-        let listed = take!(self.look(dir, Look::List(after)).await.map_err(not_found_if_gone)?, Entries)?;
+        let listed =
+            take!(self.read_op(dir, ReadOp::List(after)).await.map_err(not_found_if_gone)?, DirEntries)?;
         if after == 0 {
             self.note_listing(dir);
         }
@@ -94,7 +95,7 @@ impl Client {
             let inode = self.new_inode(kind).await?;
             transaction.edit(inode, Edit::Birth { attrs, target: target.clone() });
             transaction
-                .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(Entry { inode, kind }) });
+                .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(DirEntry { inode, kind }) });
             transaction.edit(dir, Edit::RequireInheritedGroup(group));
             match self.transact(&transaction).await {
                 Ok(true) => return Ok((inode, shown(attrs))),
@@ -125,7 +126,8 @@ impl Client {
         let before = self.stat(inode).await.map_err(not_found_if_gone)?;
         let mut transaction = Transaction::default();
         transaction.edit(inode, Edit::Link);
-        transaction.edit(dir, Edit::Name { name, from: None, to: Some(Entry { inode, kind: before.kind }) });
+        transaction
+            .edit(dir, Edit::Name { name, from: None, to: Some(DirEntry { inode, kind: before.kind }) });
         if !self.transact(&transaction).await.map_err(not_found_if_gone)? {
             return Err(Error::Exists);
         }
@@ -167,18 +169,18 @@ impl Client {
     }
 
     /// What a name leads to, if anything. Unlike a lookup, it takes no lock on what it finds.
-    pub async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<Entry>> {
-        take!(self.look(dir, Look::Lookup(name.clone())).await.map_err(not_found_if_gone)?, Entry)
+    pub async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<DirEntry>> {
+        take!(self.read_op(dir, ReadOp::Lookup(name.clone())).await.map_err(not_found_if_gone)?, DirEntry)
     }
 
-    async fn existing(&self, dir: InodeId, name: &Name) -> Result<Entry> {
+    async fn existing(&self, dir: InodeId, name: &Name) -> Result<DirEntry> {
         self.entry(dir, name).await?.ok_or(Error::NotFound)
     }
 
     async fn new_inode(&self, kind: Kind) -> Result<InodeId> {
         let mut numbers = self.local().numbers.lock().await;
         if numbers.is_empty() {
-            let reserved = self.update(InodeId::VOLUME, Update::Reserve).await.map_err(nothing_changed)?;
+            let reserved = self.write_op(InodeId::VOLUME, WriteOp::Reserve).await.map_err(nothing_changed)?;
             let block = take!(reserved, Number)?;
             if block >= BLOCKS {
                 return Err(Error::Full(InodeId::VOLUME.set()));
@@ -205,20 +207,20 @@ pub(super) fn check_name(name: &[u8]) -> Result<()> {
     match name {
         b"" => Err(Error::NotFound),
         b"." | b".." => Err(Error::Invalid),
-        _ if name.len() > sixfold_proto::item::NAME_BYTES_MAX => Err(Error::NameTooLong),
+        _ if name.len() > sixfold_protocol::item::NAME_BYTES_MAX => Err(Error::NameTooLong),
         _ if name.contains(&b'/') || name.contains(&0) => Err(Error::Invalid),
         _ => Ok(()),
     }
 }
 
-pub(super) fn check_victim(found: Option<Entry>, expected: Option<InodeId>) -> Result<()> {
+pub(super) fn check_victim(found: Option<DirEntry>, expected: Option<InodeId>) -> Result<()> {
     match expected {
         Some(victim) if found.is_none_or(|entry| entry.inode != victim) => Err(Error::Gone(victim)),
         _ => Ok(()),
     }
 }
 
-pub(super) fn check_kind(entry: Entry, directory: bool) -> Result<()> {
+pub(super) fn check_kind(entry: DirEntry, directory: bool) -> Result<()> {
     match (entry.kind == Kind::Directory, directory) {
         (true, false) => Err(Error::IsDirectory),
         (false, true) => Err(Error::NotDirectory),

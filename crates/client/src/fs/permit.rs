@@ -1,8 +1,8 @@
-//! Knowing who may use a hot directory, without asking its combiner.
+//! Knowing who may use a hot directory, without asking its executor.
 //!
 //! The kernel wants a directory's attributes at each step of a path, if only to check permissions. Those of
 //! a hot one cannot be cached, for its times keep changing. Its mode, owner and group hardly ever do, so a
-//! client may have a **permit** to trust them for one tenure of the directory's side lock.
+//! client may have a **permit** to trust them for one lock term of the directory's side lock.
 //!
 //! The client takes the side lock first, and then has the directory count the permit. Whoever changes the
 //! mode, owner or group reads that count, takes the side lock from everybody, and makes the change only if
@@ -13,13 +13,13 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use sixfold_proto::head::Attrs;
-use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{InodeId, Instant, Result, TenureId};
+use sixfold_protocol::metadata::Attrs;
+use sixfold_protocol::op::{Outcome, WriteOp};
+use sixfold_protocol::{InodeId, Instant, Result, TermId};
 
 use crate::Client;
 
-/// A permit costs about as much as this many round trips to a combiner.
+/// A permit costs about as much as this many round trips to an executor.
 const MISSES_MIN: u32 = 4;
 /// A client asks no more often than this, so that a change of permissions soon finds the count unchanged.
 const ASK_EVERY: Duration = Duration::from_secs(5);
@@ -29,14 +29,14 @@ pub(super) type Permits = FxHashMap<InodeId, Permit>;
 
 #[derive(Default)]
 pub(super) struct Permit {
-    /// The tenure of the side lock, and the attributes that came with the permit.
-    given: Option<(TenureId, Attrs)>,
+    /// The lock term of the side lock, and the attributes that came with the permit.
+    given: Option<(TermId, Attrs)>,
     misses: u32,
     ask_at: Instant,
 }
 
 impl Client {
-    /// Whether an inode's calls go to a combiner at present, so that even a stat is a round trip.
+    /// Whether an inode's calls go to an executor at present, so that even a stat is a round trip.
     pub(super) fn is_hot(&self, inode: InodeId) -> bool {
         self.engine().with_held(inode, |inode, _| Some(inode.is_hot())) == Some(true)
     }
@@ -54,7 +54,7 @@ impl Client {
             return Ok(attrs);
         }
         let attrs = self.stat(inode).await?;
-        // Only now has a combiner vouched that others are changing it. Counting a permit is a change too, and
+        // Only now has an executor vouched that others are changing it. Counting a permit is a change too, and
         // would take the lock of a quiet directory from all its readers. A read-only client cannot make it.
         if self.is_hot_directory(inode) && !self.engine().shared.config.read_only {
             self.note_miss(inode);
@@ -62,26 +62,26 @@ impl Client {
         Ok(attrs)
     }
 
-    /// The tenure in which we share an inode's side lock. Our own exclusive tenure is no use: it would
+    /// The lock term in which we share an inode's side lock. Our own exclusive lock term is no use: it would
     /// carry on through our own change.
-    fn side_tenure(&self, inode: InodeId) -> Option<TenureId> {
-        self.engine().with_held(inode.side_lock(), |lock, cx| lock.shared_tenure(cx))
+    fn side_term(&self, inode: InodeId) -> Option<TermId> {
+        self.engine().with_held(inode.side_lock(), |lock, cx| lock.shared_term(cx))
     }
 
-    /// There is nothing in a side lock to see, but a look leaves us holding it.
+    /// There is nothing in a side lock to see, but a read leaves us holding it.
     async fn share_side_lock(&self, inode: InodeId) {
         _ = self.stat(inode.side_lock()).await;
     }
 
     /// Waits until no other client has a permit for this inode.
     pub(super) async fn clear_side_lock(&self, inode: InodeId) -> Result<()> {
-        self.update(inode.side_lock(), Update::Hold).await.map(drop)
+        self.write_op(inode.side_lock(), WriteOp::Hold).await.map(drop)
     }
 
     /// The attributes that came with a permit that still stands.
     fn permitted(&self, inode: InodeId) -> Option<Attrs> {
-        let (tenure, attrs) = self.local().permits.lock().get(&inode)?.given?;
-        (self.side_tenure(inode) == Some(tenure)).then_some(attrs)
+        let (term, attrs) = self.local().permits.lock().get(&inode)?.given?;
+        (self.side_term(inode) == Some(term)).then_some(attrs)
     }
 
     fn note_miss(&self, inode: InodeId) {
@@ -100,10 +100,10 @@ impl Client {
 
     async fn ask_for_permit(self, inode: InodeId) {
         self.share_side_lock(inode).await;
-        if let Some(tenure) = self.side_tenure(inode).filter(|_| self.is_hot_directory(inode))
-            && let Ok(Outcome::Attrs(attrs)) = self.update(inode, Update::Permit).await
+        if let Some(term) = self.side_term(inode).filter(|_| self.is_hot_directory(inode))
+            && let Ok(Outcome::Attrs(attrs)) = self.write_op(inode, WriteOp::Permit).await
         {
-            self.local().permits.lock().entry(inode).or_default().given = Some((tenure, attrs));
+            self.local().permits.lock().entry(inode).or_default().given = Some((term, attrs));
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Rename: one transaction over both directories, a directory that moves, and whatever is replaced.
 
 use futures::future::{join, join_all, try_join};
-use sixfold_proto::head::{Edit, Kind};
-use sixfold_proto::item::{Entry, Name};
-use sixfold_proto::op::{Op, SetAttrs, Update};
-use sixfold_proto::{Error, InodeId, OpId, Result};
+use sixfold_protocol::item::{DirEntry, Name};
+use sixfold_protocol::metadata::{Edit, Kind};
+use sixfold_protocol::op::{Op, SetAttrs, WriteOp};
+use sixfold_protocol::{Error, InodeId, OpId, Result};
 
 use super::names::{check_kind, check_name, check_victim, may_be_outdated, not_found_if_gone};
 use super::transaction::Transaction;
@@ -27,7 +27,7 @@ pub enum Rename {
 struct Side {
     dir: InodeId,
     name: Name,
-    entry: Option<Entry>,
+    entry: Option<DirEntry>,
 }
 
 /// The old name and the new one.
@@ -131,16 +131,16 @@ impl Client {
         }
         // Anything else that moves changes only its ctime, which need not wait for the commit.
         let is_hot = self.is_hot(from.dir) || self.is_hot(to.dir);
-        // A hot directory makes the rename wait for a combiner anyway. Then the file's combiner may as well
+        // A hot directory makes the rename wait for an executor anyway. Then the file's executor may as well
         // do this, which takes one message instead of six, and no lock.
-        let way = if is_hot { Way::Combiner } else { Way::Any };
-        let touch = Op::Update(Update::SetAttrs(SetAttrs::default()), Vec::new());
+        let way = if is_hot { Way::Executor } else { Way::Any };
+        let touch = Op::Write(WriteOp::SetAttrs(SetAttrs::default()), Vec::new());
         let ctimes = moves.iter().map(|(entry, ..)| self.call_by(way, entry.inode, touch.clone()));
         join(self.transact(&transaction), join_all(ctimes)).await.0
     }
 
     /// Whether both names are as seen at one moment. Looking again would not show that, since between
-    /// any two looks they may have been exchanged.
+    /// any two reads they may have been exchanged.
     async fn confirm(&self, sides: [&Side; 2]) -> Result<bool> {
         let mut transaction = Transaction::default();
         for Side { dir, name, entry } in sides {

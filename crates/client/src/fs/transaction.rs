@@ -14,28 +14,28 @@ use std::collections::BTreeMap;
 
 use futures::future::{join_all, try_join_all};
 use rustc_hash::FxHashMap;
-use sixfold_proto::head::{Commit, Decider, Edit, Intent};
-use sixfold_proto::message::Mode;
-use sixfold_proto::op::{Look, Op, Outcome, Update};
-use sixfold_proto::{Error, InodeId, OpId, Result};
+use sixfold_protocol::message::Mode;
+use sixfold_protocol::metadata::{Commit, Edit, Intent, Primary};
+use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
+use sixfold_protocol::{Error, InodeId, OpId, Result};
 
 use super::names::nothing_changed;
 use super::take;
 use super::vote::Voters;
 use crate::Client;
 
-/// A fence matters only to the next try, so forgetting them all costs a few transactions one more.
-const FENCES_MAX: usize = 1024;
+/// An abort watermark matters only to the next try, so forgetting them all costs a few transactions one more.
+const ABORT_WATERMARKS_MAX: usize = 1024;
 
-/// The fences that this client's transactions have met, by inode.
-pub(super) type Fences = FxHashMap<InodeId, u64>;
+/// The abort watermarks that this client's transactions have met, by inode.
+pub(super) type AbortWatermarks = FxHashMap<InodeId, u64>;
 
-/// One try at a transaction. Its intents and its commit must all show the same deciders, or whoever aborts it
-/// through an intent could raise a fence that its commit then passes.
+/// One try at a transaction. Its intents and its commit must all show the same primaries, or whoever aborts it
+/// through an intent could raise an abort watermark that its commit then passes.
 #[derive(Clone)]
 pub(super) struct Begun {
     pub(super) tx: OpId,
-    pub(super) deciders: Vec<Decider>,
+    pub(super) primaries: Vec<Primary>,
 }
 
 /// The one order of inodes: by rank, then by id.
@@ -81,7 +81,7 @@ impl Transaction {
             }
         }
         self.edit(dir, Edit::OwnerRequired);
-        // The intent of a head start lacks the new edit.
+        // The intent of metadata start lacks the new edit.
         self.head_start = None;
     }
 
@@ -102,7 +102,7 @@ impl Transaction {
         self.parts().filter(|(other, _)| *other == inode).flat_map(|(_, edits)| edits).cloned().collect()
     }
 
-    fn decider(&self) -> InodeId {
+    fn primary(&self) -> InodeId {
         self.edits.keys().next_back().map_or(InodeId::VOLUME, |(_, inode)| *inode)
     }
 }
@@ -127,18 +127,18 @@ impl Client {
         loop {
             tries += 1;
             let voters = (tries == 1).then(|| self.find_voters(transaction)).flatten();
-            let begin = || self.begin(&voters.map_or(vec![transaction.decider()], Voters::directories));
+            let begin = || self.begin(&voters.map_or(vec![transaction.primary()], Voters::directories));
             let begun = transaction.head_start.clone().filter(|_| tries == 1).unwrap_or_else(begin);
             let (tx, mut others) = (begun.tx, Vec::new());
             let outcome = self.attempt(transaction, &begun, voters, &mut others).await;
             let committed = matches!(outcome, Ok(Attempt::Ended(Outcome::Done)));
             // If the commit itself is in doubt, the intents stay for those who can reach its inode.
             if !matches!(outcome, Err(Error::Unknown { .. })) {
-                self.conclude_later(transaction.decider(), voters, Commit { tx, others }, committed);
+                self.conclude_later(transaction.primary(), voters, Commit { tx, others }, committed);
             }
             match outcome {
                 Ok(Attempt::Withdrawn(ancestor)) => self.give_way(ancestor, tries).await?,
-                Ok(Attempt::Ended(Outcome::Fenced(_) | Outcome::Blocked(_))) => {}
+                Ok(Attempt::Ended(Outcome::BelowAbortWatermark(_) | Outcome::Blocked(_))) => {}
                 Ok(Attempt::Ended(_)) => return Ok(committed),
                 Err(error) => return Err(error),
             }
@@ -154,34 +154,35 @@ impl Client {
     }
 
     /// Begins a try that these inodes are to decide, as young as all that this client knows of them.
-    pub(super) fn begin(&self, deciders: &[InodeId]) -> Begun {
-        let decider = |&inode| {
-            let fence = self.local().fences.lock().get(&inode).copied();
-            Decider { inode, seen: self.engine().seen(inode).max(fence).unwrap_or(0) }
+    pub(super) fn begin(&self, primaries: &[InodeId]) -> Begun {
+        let primary = |&inode| {
+            let abort_watermark = self.local().abort_watermarks.lock().get(&inode).copied();
+            Primary { inode, seen: self.engine().seen(inode).max(abort_watermark).unwrap_or(0) }
         };
-        Begun { tx: self.new_transaction_id(), deciders: deciders.iter().map(decider).collect() }
+        Begun { tx: self.new_transaction_id(), primaries: primaries.iter().map(primary).collect() }
     }
 
     pub(super) fn intent(&self, begun: &Begun, edits: Vec<Edit>) -> Intent {
         Intent {
             tx: begun.tx,
-            deciders: begun.deciders.clone(),
+            primaries: begun.primaries.clone(),
             edits,
             time: self.engine().shared.clock.wall(),
         }
     }
 
-    /// Remembers a fence for the next try, by when the engine may have dropped the inode from its cache.
-    pub(super) fn note_fence(&self, decider: InodeId, result: &Result<Outcome>) {
-        let Ok(Outcome::Fenced(fence)) = result else { return };
-        let fences = &mut *self.local().fences.lock();
-        if fences.len() >= FENCES_MAX {
-            fences.clear();
+    /// Remembers an abort watermark for the next try, by when the engine may have dropped the inode from its
+    /// cache.
+    pub(super) fn note_abort_watermark(&self, primary: InodeId, result: &Result<Outcome>) {
+        let Ok(Outcome::BelowAbortWatermark(abort_watermark)) = result else { return };
+        let abort_watermarks = &mut *self.local().abort_watermarks.lock();
+        if abort_watermarks.len() >= ABORT_WATERMARKS_MAX {
+            abort_watermarks.clear();
         }
-        fences.insert(decider, *fence);
+        abort_watermarks.insert(primary, *abort_watermark);
     }
 
-    fn conclude_later(&self, decider: InodeId, voters: Option<Voters>, commit: Commit, committed: bool) {
+    fn conclude_later(&self, primary: InodeId, voters: Option<Voters>, commit: Commit, committed: bool) {
         let client = self.clone();
         match voters {
             Some(voters) => self.spawn(async move {
@@ -190,71 +191,73 @@ impl Client {
                 }
             }),
             None if commit.others.is_empty() => {}
-            None => self.spawn(async move { _ = client.conclude(decider, commit, committed).await }),
+            None => self.spawn(async move { _ = client.conclude(primary, commit, committed).await }),
         }
     }
 
     /// Resolves a transaction's intents, after which its commit, if any, is no longer needed.
-    pub async fn conclude(&self, decider: InodeId, commit: Commit, committed: bool) -> Result<()> {
+    pub async fn conclude(&self, primary: InodeId, commit: Commit, committed: bool) -> Result<()> {
         self.resolve(&commit, committed).await?;
         if committed {
-            self.update(decider, Update::Forget(vec![commit.tx])).await?;
+            self.write_op(primary, WriteOp::Forget(vec![commit.tx])).await?;
         }
         Ok(())
     }
 
     async fn resolve(&self, commit: &Commit, committed: bool) -> Result<()> {
-        let resolve = |&inode| self.update(inode, Update::Resolve(commit.tx, committed));
+        let resolve = |&inode| self.write_op(inode, WriteOp::Resolve(commit.tx, committed));
         join_all(commit.others.iter().map(resolve)).await.into_iter().try_for_each(|result| result.map(drop))
     }
 
     /// Carries out or aborts an intent whose client seems to have died.
     pub async fn resolve_abandoned(&self, inode: InodeId, intent: &Intent) -> Result<()> {
-        let step = |update| Op::Update(update, Vec::new());
-        let decide = |decider: &Decider| step(Update::Decide(intent.tx, decider.seen));
+        let step = |write_op| Op::Write(write_op, Vec::new());
+        let decide = |primary: &Primary| step(WriteOp::Decide(intent.tx, primary.seen));
         let committed = self.verdict(intent, decide).await.map_err(nothing_changed)?;
         self.engine().shared.stats.transactions_aborted += u64::from(!committed);
-        let resolve = step(Update::Resolve(intent.tx, committed));
+        let resolve = step(WriteOp::Resolve(intent.tx, committed));
         self.call_once(inode, resolve).await.map(drop).map_err(nothing_changed)
     }
 
-    /// Whether every decider of an intent says yes to a question.
-    async fn verdict(&self, intent: &Intent, question: impl Fn(&Decider) -> Op) -> Result<bool> {
-        let ask = async |decider: &Decider| {
-            take!(self.call_once(decider.inode, question(decider)).await?, Committed)
+    /// Whether every primary of an intent says yes to a question.
+    async fn verdict(&self, intent: &Intent, question: impl Fn(&Primary) -> Op) -> Result<bool> {
+        let ask = async |primary: &Primary| {
+            take!(self.call_once(primary.inode, question(primary)).await?, Committed)
         };
-        Ok(!try_join_all(intent.deciders.iter().map(ask)).await?.contains(&false))
+        Ok(!try_join_all(intent.primaries.iter().map(ask)).await?.contains(&false))
     }
 
     /// Deals with an intent that has held `op` up for too long. Without an outcome, try `op` again.
     pub(crate) async fn get_past(&self, inode: InodeId, intent: Intent, op: &Op) -> Result<Option<Outcome>> {
-        let Op::Look(look) = op else { return self.resolve_abandoned(inode, &intent).await.map(|()| None) };
+        let Op::Read(read_op) = op else {
+            return self.resolve_abandoned(inode, &intent).await.map(|()| None);
+        };
         let writable =
             |inode: InodeId| self.engine().shared.sessions.has_quorum(inode.set(), Mode::Exclusive);
-        if intent.deciders.iter().map(|decider| decider.inode).chain([inode]).all(writable)
+        if intent.primaries.iter().map(|primary| primary.inode).chain([inode]).all(writable)
             && self.resolve_abandoned(inode, &intent).await.is_ok()
         {
             return Ok(None);
         }
-        self.look_past(inode, intent, look).await
+        self.read_past(inode, intent, read_op).await
     }
 
     /// Looks without resolving any intent, for four servers are enough to read but not to resolve.
     ///
     /// A transaction that has not committed still may, and a commit is forgotten once its intents are
     /// resolved. So an outcome stands only if a second round finds the same verdicts and intents.
-    async fn look_past(&self, inode: InodeId, intent: Intent, look: &Look) -> Result<Option<Outcome>> {
-        self.engine().shared.stats.looks_past_intents += 1;
+    async fn read_past(&self, inode: InodeId, intent: Intent, read_op: &ReadOp) -> Result<Option<Outcome>> {
+        self.engine().shared.stats.reads_past_intents += 1;
         let (mut intents, mut last_round) = (vec![intent], None);
         loop {
             let ask = async |intent: &Intent| {
                 Ok::<_, Error>((
                     intent.tx,
-                    self.verdict(intent, |_| Op::Look(Look::Committed(intent.tx))).await?,
+                    self.verdict(intent, |_| Op::Read(ReadOp::Committed(intent.tx))).await?,
                 ))
             };
             let verdicts = try_join_all(intents.iter().map(ask)).await?;
-            let supposing = Op::Supposing(verdicts.clone(), look.clone());
+            let supposing = Op::Supposing(verdicts.clone(), read_op.clone());
             match self.call_once(inode, supposing).await {
                 Ok(Outcome::Outdated) => return Ok(None),
                 Ok(Outcome::Blocked(another)) => intents.push(*another),
@@ -277,7 +280,7 @@ impl Client {
         for (inode, edits) in transaction.parts() {
             let loses_name = inode.is_directory()
                 && edits.iter().any(|edit| matches!(edit, Edit::Parent(_) | Edit::Unlink));
-            if begun.deciders.iter().any(|decider| decider.inode == inode) && !loses_name {
+            if begun.primaries.iter().any(|primary| primary.inode == inode) && !loses_name {
                 last_edits = edits.to_vec();
                 continue;
             }
@@ -286,8 +289,8 @@ impl Client {
                 self.engine().shared.stats.head_starts_used += 1;
                 continue;
             }
-            let intend = Update::Intend(self.intent(begun, edits.to_vec()));
-            let outcome = self.update_under_file_locks(inode, intend).await.map_err(nothing_changed)?;
+            let intend = WriteOp::Intend(self.intent(begun, edits.to_vec()));
+            let outcome = self.write_under_file_locks(inode, intend).await.map_err(nothing_changed)?;
             if outcome != Outcome::Done {
                 others.pop();
                 return Ok(Attempt::Ended(outcome));
@@ -307,10 +310,10 @@ impl Client {
         if let Some(voters) = voters {
             return self.vote(transaction, begun, voters, others).await.map(Attempt::Ended);
         }
-        let Decider { inode: decider, seen } = begun.deciders[0];
-        let commit = Update::Commit(Commit { tx, others: others.clone() }, last_edits, seen);
-        let result = self.update(decider, commit).await;
-        self.note_fence(decider, &result);
+        let Primary { inode: primary, seen } = begun.primaries[0];
+        let commit = WriteOp::Commit(Commit { tx, others: others.clone() }, last_edits, seen);
+        let result = self.write_op(primary, commit).await;
+        self.note_abort_watermark(primary, &result);
         result.map(Attempt::Ended)
     }
 }

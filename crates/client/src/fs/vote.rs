@@ -1,18 +1,18 @@
 //! Deciding a rename between two directories in one round trip.
 //!
 //! Neither directory waits to hear of the other's intent. Both get theirs at once, and each is a **vote**: the
-//! transaction has committed as soon as both are saved. Votes are laid outside the one order, so one that meets
-//! another's intent is refused instead of waiting. The transaction then starts again, a step at a time.
+//! transaction has committed as soon as both are committed. Votes are laid outside the one order, so one that
+//! meets another's intent is refused instead of waiting. The transaction then starts again, a step at a time.
 //!
 //! A directory must remember its vote until every intent is resolved. So that no message is needed to say when
 //! that is, it hangs the commit on a **peg**: an item that the client numbers, and later uses again.
 
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
-use sixfold_proto::head::{Commit, Edit};
-use sixfold_proto::message::Mode;
-use sixfold_proto::op::{Op, Outcome, Update};
-use sixfold_proto::{Error, InodeId, Result};
+use sixfold_protocol::message::Mode;
+use sixfold_protocol::metadata::{Commit, Edit};
+use sixfold_protocol::op::{Op, Outcome, WriteOp};
+use sixfold_protocol::{Error, InodeId, Result};
 
 use super::transaction::{Begun, Transaction};
 use crate::{Client, Locking};
@@ -74,12 +74,12 @@ impl Client {
             let others = transaction.parts().map(|(inode, _)| inode).filter(|inode| *inode != dir).collect();
             let mut edits = transaction.edits_of(dir);
             edits.push(Edit::Vote { peg, commit: Commit { tx: begun.tx, others } });
-            let intend = Update::Intend(self.intent(begun, edits));
-            (dir, self.call_once(dir, Op::Update(intend, Vec::new())).await)
+            let intend = WriteOp::Intend(self.intent(begun, edits));
+            (dir, self.call_once(dir, Op::Write(intend, Vec::new())).await)
         };
         let mut verdict = Ok(Outcome::Done);
         for (dir, result) in join_all(voters.0.map(vote)).await {
-            self.note_fence(dir, &result);
+            self.note_abort_watermark(dir, &result);
             laid.extend((weight(&result) < Weight::Obstacle).then_some(dir));
             verdict = std::cmp::max_by_key(verdict, result, weight);
         }
@@ -101,7 +101,7 @@ fn weight(result: &Result<Outcome>) -> Weight {
     match result {
         Ok(Outcome::Done) => Weight::Laid,
         Err(Error::Unknown { .. }) => Weight::InDoubt,
-        Ok(Outcome::Blocked(_) | Outcome::Fenced(_)) => Weight::Obstacle,
+        Ok(Outcome::Blocked(_) | Outcome::BelowAbortWatermark(_)) => Weight::Obstacle,
         _ => Weight::Refusal,
     }
 }

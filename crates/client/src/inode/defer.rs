@@ -1,4 +1,4 @@
-//! Changes that nobody is waiting for ride on the next record, instead of costing one of their own.
+//! Changes that nobody is waiting for ride on the next log entry, instead of costing one of their own.
 //!
 //! Resolving an intent or forgetting a commit only writes down what is decided already. Others may see
 //! it at once, and if it is lost it can be done again. So the first write to a new file carries the
@@ -6,28 +6,28 @@
 
 use std::time::Duration;
 
-use sixfold_proto::Instant;
-use sixfold_proto::op::Update;
-use sixfold_proto::record::Draft;
+use sixfold_protocol::Instant;
+use sixfold_protocol::entry::Batch;
+use sixfold_protocol::op::WriteOp;
 
 use super::commit::STALL_MAX;
 use super::{Context, Inode, Results};
 use crate::cache::Cache;
 use crate::call::Call;
 
-/// How long such a change waits for a record to ride on.
+/// How long such a change waits for a log entry to ride on.
 const DEFER_MAX: Duration = Duration::from_millis(30);
 
-/// Changes that are in the cache, but in no record yet.
+/// Changes that are in the cache, but in no log entry yet.
 pub(super) struct Deferred {
-    pub(super) draft: Draft,
-    /// The calls that made them, which are answered once they are saved.
+    pub(super) batch: Batch,
+    /// The calls that made them, which are answered once they are committed.
     pub(super) results: Results,
     pub(super) since: Instant,
 }
 
 pub(super) fn can_wait(call: &Call) -> bool {
-    matches!(call.update(), Some(Update::Resolve(..) | Update::Forget(_)))
+    matches!(call.write_op(), Some(WriteOp::Resolve(..) | WriteOp::Forget(_)))
 }
 
 impl Inode {
@@ -43,21 +43,21 @@ impl Inode {
 
     /// Sends what has waited long enough, or is in the way of a handoff.
     pub(super) fn send_deferred_if_due(&mut self, cx: &mut Context) {
-        let recalled = self.tenure.as_ref().is_some_and(|tenure| tenure.is_recalled());
+        let recalled = self.term.as_ref().is_some_and(|term| term.is_recalled());
         let Some(since) = self.deferred.as_ref().map(|deferred| deferred.since) else { return };
         if cx.is_overdue(STALL_MAX, self.id, since) {
-            // No record can be sent. Back in the queue, the calls will find out why.
+            // No log entry can be sent. Back in the queue, the calls will find out why.
             self.release(cx);
         } else if (recalled || cx.now - since >= DEFER_MAX)
             && let Some(members) = self.members(cx)
             && let Some(deferred) = self.deferred.take()
         {
-            self.send_draft(cx, deferred.draft, members);
-            self.answer_when_saved(cx, deferred.results);
+            self.send_batch(cx, deferred.batch, members);
+            self.answer_when_committed(cx, deferred.results);
         }
     }
 
-    /// The tenure is over, so the calls must run again.
+    /// The lock term is over, so the calls must run again.
     pub(super) fn drop_deferred(&mut self) {
         if let Some(deferred) = self.deferred.take() {
             self.cache = Cache::default();

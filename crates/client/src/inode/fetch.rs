@@ -8,12 +8,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use sixfold_proto::head::Life;
-use sixfold_proto::message::{Data, InodeRequest, Needed, Want};
-use sixfold_proto::op::{Look, Op, Update};
-use sixfold_proto::record::{Extent, Fragment};
-use sixfold_proto::runs::stripes_of;
-use sixfold_proto::{CELL, DATA_CELLS, FILE_BYTES_MAX, InodeId, Instant, SET_SIZE, STRIPE, Stamp, code};
+use sixfold_protocol::entry::{Extent, FragmentRange};
+use sixfold_protocol::message::{Data, InodeRequest, Needed, Want};
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::op::{Op, ReadOp, WriteOp};
+use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::{
+    DATA_FRAGMENTS, FILE_BYTES_MAX, FRAGMENT, InodeId, Instant, SET_SIZE, STRIPE, Version, code,
+};
 
 use super::{Context, Inode};
 use crate::Locking;
@@ -34,7 +36,7 @@ pub(super) struct Fetches {
 
 struct Fetch {
     serial: u64,
-    at: Stamp,
+    at: Version,
     want: Want,
     sent_at: Instant,
     asked: [Asked; SET_SIZE],
@@ -49,12 +51,12 @@ enum Asked {
     InVain,
 }
 
-/// Cells that came with a grant.
+/// Fragments that came with a grant.
 pub(super) struct Offer {
     pub(super) slot: usize,
-    pub(super) at: Stamp,
+    pub(super) at: Version,
     pub(super) stripes: Range<u64>,
-    pub(super) fragment: Fragment,
+    pub(super) fragment_range: FragmentRange,
 }
 
 impl Fetches {
@@ -88,40 +90,52 @@ impl Fetch {
     }
 }
 
-/// Whole stripes, and their extents, from the fragments that each slot has given, if those are enough.
+/// Whole stripes, and their extents, from the fragment ranges that each slot has given, if those are enough.
 fn decode<'a>(
     inode: InodeId,
     stripes: &Range<u64>,
-    of_slot: impl Fn(usize) -> Option<&'a Fragment>,
+    of_slot: impl Fn(usize) -> Option<&'a FragmentRange>,
 ) -> Option<(Bytes, &'a [Extent])> {
-    let fragments = inode.slots().map(of_slot);
-    let first =
-        fragments.iter().flatten().next().filter(|_| fragments.iter().flatten().count() >= DATA_CELLS)?;
+    let fragment_ranges = inode.slots().map(of_slot);
+    let first = fragment_ranges
+        .iter()
+        .flatten()
+        .next()
+        .filter(|_| fragment_ranges.iter().flatten().count() >= DATA_FRAGMENTS)?;
     let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
-    for piece in even_pieces(stripes, fragments.into_iter().flatten()) {
+    for piece in even_pieces(stripes, fragment_ranges.into_iter().flatten()) {
         let count = (piece.end - piece.start) as usize;
         // They all read one version of the inode, so they must agree on the piece's.
         let version = first.version(piece.start);
-        let agreeing =
-            fragments.map(|fragment| fragment.filter(|fragment| fragment.version(piece.start) == version));
+        let agreeing = fragment_ranges.map(|fragment_range| {
+            fragment_range.filter(|fragment_range| fragment_range.version(piece.start) == version)
+        });
         if version.is_some() {
-            let runs = agreeing.map(|fragment| Some(fragment?.cells.within(piece.clone()).next()?.1));
-            for at in (0..count * CELL).step_by(CELL) {
-                let cells = runs.each_ref().map(|run| run.as_ref()?.get(at..at + CELL));
-                code::decode(cells, &mut bytes).then_some(())?;
+            let runs = agreeing
+                .map(|fragment_range| Some(fragment_range?.fragments.within(piece.clone()).next()?.1));
+            for at in (0..count * FRAGMENT).step_by(FRAGMENT) {
+                let fragments = runs.each_ref().map(|run| run.as_ref()?.get(at..at + FRAGMENT));
+                code::decode(fragments, &mut bytes).then_some(())?;
             }
         } else {
-            agreeing.iter().flatten().nth(DATA_CELLS - 1)?;
+            agreeing.iter().flatten().nth(DATA_FRAGMENTS - 1)?;
             bytes.resize(bytes.len() + count * STRIPE, 0);
         }
     }
     Some((bytes.into(), &first.extents))
 }
 
-/// Cuts `stripes` wherever an extent or a run of cells begins or ends in any of the fragments.
-fn even_pieces<'a>(stripes: &Range<u64>, fragments: impl Iterator<Item = &'a Fragment>) -> Vec<Range<u64>> {
-    let spans = fragments.flat_map(|fragment| {
-        fragment.extents.iter().map(|extent| extent.stripes.clone()).chain(fragment.cells.spans())
+/// Cuts `stripes` wherever an extent or a run of fragments begins or ends in any of the fragment ranges.
+fn even_pieces<'a>(
+    stripes: &Range<u64>,
+    fragment_ranges: impl Iterator<Item = &'a FragmentRange>,
+) -> Vec<Range<u64>> {
+    let spans = fragment_ranges.flat_map(|fragment_range| {
+        fragment_range
+            .extents
+            .iter()
+            .map(|extent| extent.stripes.clone())
+            .chain(fragment_range.fragments.spans())
     });
     let inner = spans.flat_map(|span| [span.start, span.end]).filter(|edge| stripes.contains(edge));
     let edges: BTreeSet<u64> = inner.chain([stripes.start, stripes.end]).collect();
@@ -132,17 +146,22 @@ impl Inode {
     /// Starts to fetch whatever part of `want` is not on its way already.
     pub(super) fn fetch(&mut self, cx: &mut Context, want: Want) {
         let under_way = || self.fetches.under_way.iter().map(|fetch| &fetch.want);
-        let Want::Cells(stripes) = want else {
+        let Want::Fragments(stripes) = want else {
             if under_way().all(|other| *other != want) {
                 self.start_fetch(cx, want, 1);
             }
             return;
         };
-        let coming = under_way()
-            .filter_map(|want| if let Want::Cells(stripes) = want { Some(stripes.clone()) } else { None });
+        let coming = under_way().filter_map(|want| {
+            if let Want::Fragments(stripes) = want { Some(stripes.clone()) } else { None }
+        });
         for gap in coming.collect::<RangeSet<u64>>().gaps(&stripes) {
             for start in gap.clone().step_by(FETCH_STRIPES as usize) {
-                self.start_fetch(cx, Want::Cells(start..gap.end.min(start + FETCH_STRIPES)), DATA_CELLS);
+                self.start_fetch(
+                    cx,
+                    Want::Fragments(start..gap.end.min(start + FETCH_STRIPES)),
+                    DATA_FRAGMENTS,
+                );
             }
         }
     }
@@ -150,11 +169,11 @@ impl Inode {
     /// What the first call will need, if that is little enough to come with the grants.
     pub(super) fn first_needed(&self, cx: &Context) -> Option<Needed> {
         let bytes = match &self.queue.front().filter(|_| cx.config.locking != Locking::PerOp)?.op {
-            Op::Update(Update::Write { offset: None, .. }, _) => return Some(Needed::Tail),
-            Op::Update(Update::Write { offset: Some(offset), data, .. }, _) => {
+            Op::Write(WriteOp::Write { offset: None, .. }, _) => return Some(Needed::Tail),
+            Op::Write(WriteOp::Write { offset: Some(offset), data, .. }, _) => {
                 *offset..offset.saturating_add(data.len() as u64)
             }
-            Op::Look(Look::Read(bytes)) => bytes.clone(),
+            Op::Read(ReadOp::Read(bytes)) => bytes.clone(),
             _ => return None,
         };
         let stripes = stripes_of(bytes);
@@ -162,11 +181,12 @@ impl Inode {
     }
 
     pub(super) fn take_offers(&mut self, mut offers: Vec<Offer>) {
-        offers.retain(|offer| offer.at == self.cache.stamp);
+        offers.retain(|offer| offer.at == self.cache.version);
         let Some(Offer { stripes, .. }) = offers.first() else { return };
         let offer = |slot| offers.iter().find(|offer| offer.slot == slot && offer.stripes == *stripes);
         if !stripes.is_empty()
-            && let Some((bytes, extents)) = decode(self.id, stripes, |slot| Some(&offer(slot)?.fragment))
+            && let Some((bytes, extents)) =
+                decode(self.id, stripes, |slot| Some(&offer(slot)?.fragment_range))
         {
             self.cache.fill_stripes(stripes.start, bytes);
             self.cache.fill_allocation(stripes.clone(), extents);
@@ -175,21 +195,23 @@ impl Inode {
 
     /// Keeps ahead of a sequential reader by eight times as much as it has read.
     pub(super) fn read_ahead(&mut self, cx: &mut Context, op: &Op) {
-        let (Op::Look(Look::Read(bytes)), Life::Alive(attrs)) = (op, &self.cache.head.life) else { return };
+        let (Op::Read(ReadOp::Read(bytes)), Life::Alive(attrs)) = (op, &self.cache.metadata.life) else {
+            return;
+        };
         let streak = &mut self.fetches.streak;
         // A read that has to wait comes here twice.
         let goes_on = streak.end == bytes.start || (streak.end == bytes.end && streak.start <= bytes.start);
         *streak = if goes_on { streak.start } else { bytes.start }..bytes.end;
         let sequential = streak.start < bytes.start || bytes.start == 0;
-        let keeps_lock = cx.config.locking != Locking::PerOp
-            && self.tenure.as_ref().is_some_and(|tenure| !tenure.is_recalled());
+        let keeps_lock =
+            cx.config.locking != Locking::PerOp && self.term.as_ref().is_some_and(|term| !term.is_recalled());
         if sequential && keeps_lock {
             let reach = (streak.end.saturating_sub(streak.start).saturating_mul(8)).min(READ_AHEAD_MAX);
             // Whole steps only, so that small reads do not make small fetches.
             let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
             let end = (bytes.end.saturating_add(reach) / step * step).min(attrs.size);
             for gap in self.cache.gaps(stripes_of(bytes.end..end)) {
-                self.fetch(cx, Want::Cells(gap));
+                self.fetch(cx, Want::Fragments(gap));
             }
         }
     }
@@ -209,7 +231,7 @@ impl Inode {
             }
             if fetch.awaits(cx, self.id) {
                 self.fetches.under_way.push(fetch);
-            } else if fetch.at == self.cache.stamp && self.pipeline.is_empty() {
+            } else if fetch.at == self.cache.version && self.pipeline.is_empty() {
                 // Too few have this version, or their copies are damaged. Look at the inode afresh.
                 return self.give_up_try(cx);
             }
@@ -224,7 +246,7 @@ impl Inode {
             let next = self.fetches.streak.end;
             self.cache.shed(stripes_of(next..next.saturating_add(READ_AHEAD_MAX)));
             // Only the cache knew what has been written since those began.
-            self.fetches.under_way.retain(|fetch| fetch.at == self.cache.stamp);
+            self.fetches.under_way.retain(|fetch| fetch.at == self.cache.version);
         }
     }
 
@@ -235,11 +257,11 @@ impl Inode {
     }
 
     fn start_fetch(&mut self, cx: &mut Context, want: Want, servers: usize) {
-        let Some(tenure) = &self.tenure else { return };
+        let Some(term) = &self.term else { return };
         cx.stats.fetches += 1;
         let mut fetch = Fetch {
             serial: cx.ids.serial(),
-            at: self.cache.stamp,
+            at: self.cache.version,
             want,
             sent_at: cx.now,
             asked: Default::default(),
@@ -249,7 +271,7 @@ impl Inode {
             slots.rotate_left((cx.config.id.0 % SET_SIZE as u64) as usize);
         }
         slots.sort_by_key(|&slot| {
-            (!cx.sessions[self.id.set().server(slot)].is_answering(), !tenure.is_in_step(slot))
+            (!cx.sessions[self.id.set().server(slot)].is_answering(), !term.is_in_step(slot))
         });
         slots[..servers].iter().for_each(|&slot| fetch.ask(cx, self.id, slot));
         self.fetches.under_way.push(fetch);
@@ -257,15 +279,15 @@ impl Inode {
 
     fn fill_cache(&mut self, fetch: &mut Fetch) -> bool {
         match &fetch.want {
-            Want::Cells(stripes) => {
-                let fragment = |slot: usize| {
-                    if let Asked::Gave(Data::Cells(fragment)) = &fetch.asked[slot] {
-                        Some(fragment)
+            Want::Fragments(stripes) => {
+                let fragment_range = |slot: usize| {
+                    if let Asked::Gave(Data::Fragments(fragment_range)) = &fetch.asked[slot] {
+                        Some(fragment_range)
                     } else {
                         None
                     }
                 };
-                decode(self.id, stripes, fragment)
+                decode(self.id, stripes, fragment_range)
                     .map(|(bytes, extents)| {
                         self.cache.fill_stripes(stripes.start, bytes);
                         self.cache.fill_allocation(stripes.clone(), extents);

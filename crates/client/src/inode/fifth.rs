@@ -1,9 +1,9 @@
-//! Four servers in step are enough to read, but a write needs a fifth. A holder that has only four
-//! prompts the laggards to catch up, and takes over if a stray record or promise keeps one out.
+//! Four servers in sync are enough to read, but a write needs a fifth. A holder that has only four
+//! prompts the laggards to catch up, and takes over if a stray log entry or promise keeps one out.
 
-use sixfold_proto::head::Life;
-use sixfold_proto::message::{InodeRequest, Mode};
-use sixfold_proto::{SET_SIZE, WRITE_QUORUM};
+use sixfold_protocol::message::{InodeRequest, Mode};
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::{SET_SIZE, WRITE_QUORUM};
 
 use super::{Context, Inode};
 use crate::Timeout;
@@ -13,36 +13,37 @@ const PROMPT_EVERY: Timeout = Timeout::new(100, 1);
 
 impl Inode {
     pub(super) fn gather_fifth(&mut self, cx: &mut Context) {
-        let Some(tenure) = self.tenure.as_ref().filter(|tenure| tenure.is_serving()) else { return };
-        if tenure.count_in_step() >= WRITE_QUORUM {
-            self.pipeline.note_saved(tenure.start, false);
+        let Some(term) = self.term.as_ref().filter(|term| term.is_serving()) else { return };
+        if term.count_in_step() >= WRITE_QUORUM {
+            self.pipeline.note_committed(term.start, false);
         }
         let has_work = !self.queue.is_empty() || self.deferred.is_some();
-        let may_write = tenure.lock.mode == Mode::Exclusive && self.cache.head.life != Life::Gone;
+        let may_write = term.lock.mode == Mode::Exclusive && self.cache.metadata.life != Life::Gone;
         if !(has_work && may_write) {
             return;
         }
-        let short = tenure.members(cx).iter().flatten().count() < WRITE_QUORUM;
-        let kept_out = short && tenure.answering(cx).any(|(_, held)| tenure.is_astray(held));
-        if (self.needs_takeover || kept_out) && self.pipeline.is_empty() {
-            self.begin_takeover(cx);
+        let short = term.members(cx).iter().flatten().count() < WRITE_QUORUM;
+        let kept_out = short && term.answering(cx).any(|(_, held)| term.has_diverged(held));
+        if (self.needs_recovery || kept_out) && self.pipeline.is_empty() {
+            self.begin_recovery(cx);
         } else if short {
             self.prompt_laggards(cx);
         }
     }
 
-    /// A laggard hears of saved stamps with each record, but now no record can be sent.
+    /// A laggard hears of committed versions with each log entry, but now no log entry can be sent.
     fn prompt_laggards(&mut self, cx: &mut Context) {
-        let Some(tenure) = &mut self.tenure else { return };
-        let saved = self.pipeline.saved();
-        let news = if saved >= tenure.start { InodeRequest::Saved(saved) } else { InodeRequest::CatchUp };
+        let Some(term) = &mut self.term else { return };
+        let committed = self.pipeline.committed();
+        let news =
+            if committed >= term.start { InodeRequest::Committed(committed) } else { InodeRequest::CatchUp };
         for slot in 0..SET_SIZE {
-            let lags = tenure.seats[slot].held.is_some() && !tenure.is_in_step(slot);
-            if lags && cx.now >= tenure.seats[slot].prompt_at {
-                self.trouble.note_setback(cx.now);
-                tenure.seats[slot].prompt_at = cx.now + cx.sessions.allow(PROMPT_EVERY, tenure.set, cx.now);
+            let lags = term.followers[slot].held.is_some() && !term.is_in_step(slot);
+            if lags && cx.now >= term.followers[slot].prompt_at {
+                self.failure_streak.note_failed_attempt(cx.now);
+                term.followers[slot].prompt_at = cx.now + cx.sessions.allow(PROMPT_EVERY, term.set, cx.now);
                 cx.sessions.send_about(self.id, slot, news.clone());
-                if news != InodeRequest::CatchUp && tenure.is_partial(slot) {
+                if news != InodeRequest::CatchUp && term.is_partial(slot) {
                     cx.sessions.send_about(self.id, slot, InodeRequest::CatchUp);
                 }
             }

@@ -1,48 +1,48 @@
-//! One inode as a client holds it: the calls that wait, the lock, the cache, and records in flight.
+//! One inode as a client holds it: the calls that wait, the lock, the cache, and log entries in flight.
 //!
 //! Replies only note facts. [`Inode::advance`] then does whatever those facts allow, in the order in
 //! which a write travels: `acquire` gets the lock, `serve` runs calls under it, `commit` sees their
-//! record saved, and `turn` lets the lock go when somebody else asks. On a hot inode, `relay` hands the
-//! calls to a server instead, where `combine` puts them in the queue of that server's combiner.
+//! log entry committed, and `turn` lets the lock go when somebody else asks. On a hot inode, `forward` hands the
+//! calls to a server instead, where `forward` puts them in the queue of that server's executor.
 //!
-//! Off that path, `fetch` fills the cache, `takeover` settles what a dead holder left, and `fifth` brings
-//! in the server that a write lacks. `pace` moves relays on from a lost combiner, and `patience` says when to give up.
-//! `defer` saves round trips, and `per_op` is the yardstick.
+//! Off that path, `fetch` fills the cache, `recovery` settles what a dead holder left, and `fifth` brings in the
+//! server that a write lacks. `pace` moves forwarded requests on from a lost executor, and `patience` says when to
+//! give up. `defer` saves round trips, and `per_op` is the yardstick.
 
 mod acquire;
-mod combine;
 mod commit;
 mod defer;
+mod execute;
 mod fetch;
 mod fifth;
+mod forward;
 mod pace;
 mod patience;
 mod per_op;
-mod relay;
+mod recovery;
 mod serve;
-mod takeover;
-mod tenure;
+mod term;
 mod turn;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use sixfold_proto::head::Life;
-use sixfold_proto::item::{Entry, Family, Key};
-use sixfold_proto::message::{InodeReply, InodeRequest};
-use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{GrantId, InodeId, Instant, Result, SET_SIZE, Stamp, Ticket, WallTime, wire};
+use sixfold_protocol::item::{DirEntry, Family, Key};
+use sixfold_protocol::message::{InodeReply, InodeRequest};
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::op::{Outcome, WriteOp};
+use sixfold_protocol::{GrantId, InodeId, Instant, Result, SET_SIZE, Ticket, Version, WallTime, wire};
 
-use self::combine::Heat;
 use self::commit::Pipeline;
 use self::defer::Deferred;
+use self::execute::Contention;
 use self::fetch::Fetches;
-use self::patience::Trouble;
+pub use self::forward::FORWARD_OVER_AFTER;
+use self::forward::Forwards;
+pub(crate) use self::forward::START_WITHIN;
+use self::patience::FailureStreak;
 use self::per_op::PerOp;
-pub use self::relay::RELAY_OVER_AFTER;
-use self::relay::Relays;
-pub(crate) use self::relay::START_WITHIN;
-use self::tenure::Tenure;
+use self::term::Term;
 use crate::cache::Cache;
 use crate::call::Call;
 use crate::ids::Ids;
@@ -54,10 +54,10 @@ const HELD_UP: Duration = Duration::from_millis(100);
 /// About what an inode's queue and maps take once they have held anything at all.
 const COLLECTIONS_BYTES: usize = 2048;
 
-/// For each server, the grant under which it can accept a record.
+/// For each server, the grant under which it can accept a log entry.
 type Members = [Option<GrantId>; SET_SIZE];
 
-/// Calls that have run, with the answers that they get once their record is saved.
+/// Calls that have run, with the answers that they get once their log entry is committed.
 type Results = Vec<(Call, Result<Outcome>)>;
 
 /// What an inode may use of the engine while it advances.
@@ -83,20 +83,20 @@ pub(crate) struct Inode {
     pub(crate) used_at: Instant,
     /// Calls that have not run yet, or must run again.
     queue: VecDeque<Call>,
-    tenure: Option<Box<Tenure>>,
+    term: Option<Box<Term>>,
     /// Our place in the lock's queue. A try that fails keeps it.
     ticket: Option<Ticket>,
-    /// No new request for the lock, and no relay, goes out before this.
+    /// No new request for the lock, and no forwarded request, goes out before this.
     retry_at: Instant,
-    /// The next tenure must begin with a takeover.
-    needs_takeover: bool,
-    trouble: Trouble,
+    /// The next lock term must begin with a recovery.
+    needs_recovery: bool,
+    failure_streak: FailureStreak,
     cache: Cache,
     fetches: Fetches,
     deferred: Option<Box<Deferred>>,
     pipeline: Pipeline,
-    relays: Relays,
-    heat: Heat,
+    forwards: Forwards,
+    contention: Contention,
     per_op: PerOp,
 }
 
@@ -106,27 +106,27 @@ impl Inode {
             id,
             used_at: Instant(0),
             queue: VecDeque::new(),
-            tenure: None,
+            term: None,
             ticket: None,
             retry_at: Instant(0),
-            needs_takeover: false,
-            trouble: Trouble::default(),
+            needs_recovery: false,
+            failure_streak: FailureStreak::default(),
             cache: Cache::default(),
             fetches: Fetches::default(),
             deferred: None,
             pipeline: Pipeline::default(),
-            relays: Relays::default(),
-            heat: Heat::default(),
+            forwards: Forwards::default(),
+            contention: Contention::default(),
             per_op: PerOp::default(),
         }
     }
 
     pub(crate) fn submit(&mut self, call: Call) {
-        match call.update() {
+        match call.write_op() {
             // It unblocks others, which should then run in the same batch and in their own order.
-            Some(Update::Resolve(..)) => self.queue.push_front(call),
-            update => {
-                self.needs_takeover |= update == Some(&Update::Settle);
+            Some(WriteOp::Resolve(..)) => self.queue.push_front(call),
+            write_op => {
+                self.needs_recovery |= write_op == Some(&WriteOp::Settle);
                 self.queue.push_back(call);
             }
         }
@@ -135,9 +135,9 @@ impl Inode {
     pub(crate) fn handle_reply(&mut self, cx: &mut Context, slot: usize, reply: InodeReply) {
         match reply {
             InodeReply::Fetched(serial, data) => self.fetches.handle_data(serial, slot, data),
-            InodeReply::Relayed(serial, relayed) => self.handle_relayed(cx, serial, relayed),
-            InodeReply::Hot(tenure) => self.handle_hot(cx, slot, tenure),
-            InodeReply::TicketTooOld(tenure, ticket) => self.handle_ticket_too_old(cx, slot, tenure, ticket),
+            InodeReply::Forwarded(serial, forwarded) => self.handle_forwarded(cx, serial, forwarded),
+            InodeReply::Hot(term) => self.handle_hot(cx, slot, term),
+            InodeReply::TicketTooOld(term, ticket) => self.handle_ticket_too_old(cx, slot, term, ticket),
             InodeReply::Released => self.per_op.handle_released(),
             reply => {
                 self.pipeline.handle_reply(slot, &reply);
@@ -148,10 +148,10 @@ impl Inode {
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         self.commit(cx);
-        self.take_back_relays(cx);
-        self.decline_guests(cx);
+        self.take_back_forwards(cx);
+        self.decline_remote_callers(cx);
         self.expire(cx);
-        self.relay(cx);
+        self.forward(cx);
         self.acquire(cx);
         self.collect_fetches(cx);
         self.serve(cx);
@@ -166,8 +166,8 @@ impl Inode {
         let own = self.queue.iter().chain(self.pipeline.calls()).chain(self.per_op.calls());
         let own = own.map(|call| call.arrived_at).min();
         for slot in 0..SET_SIZE {
-            // A relayed call waits only for its combiner, which watches the other five itself.
-            let oldest = self.relays.calls_at(slot).map(|call| call.arrived_at).chain(own).min();
+            // A forwarded call waits only for its executor, which watches the other five itself.
+            let oldest = self.forwards.calls_at(slot).map(|call| call.arrived_at).chain(own).min();
             if let Some(since) = oldest.filter(|&since| cx.now - since >= HELD_UP) {
                 cx.sessions.probe(self.id.set().server(slot), since, cx.now);
             }
@@ -177,58 +177,57 @@ impl Inode {
 
     /// Whether time alone can give it something to do.
     pub(crate) fn is_busy(&self) -> bool {
-        let unsettled =
-            self.tenure.as_ref().is_some_and(|tenure| !tenure.is_serving() || tenure.is_recalled());
+        let unsettled = self.term.as_ref().is_some_and(|term| !term.is_serving() || term.is_recalled());
         self.has_calls() || unsettled || self.deferred.is_some() || !self.fetches.is_empty()
     }
 
     pub(crate) fn is_ours(&self) -> bool {
-        self.tenure.as_ref().is_some_and(|tenure| tenure.is_serving())
+        self.term.as_ref().is_some_and(|term| term.is_serving())
     }
 
-    /// The `seq` of the newest record that we know to be saved, unless we know nothing of the inode.
+    /// The `seq` of the newest log entry that we know to be committed, unless we know nothing of the inode.
     pub(crate) fn seen(&self) -> Option<u64> {
-        let saved = self.pipeline.saved();
-        (saved != Stamp::ZERO || self.is_ours()).then_some(saved.seq).max(self.relays.seen)
+        let committed = self.pipeline.committed();
+        (committed != Version::ZERO || self.is_ours()).then_some(committed.seq).max(self.forwards.seen)
     }
 
     /// Whether nothing is likely to want it again, because it is gone, or nameless and no longer ours.
     pub(crate) fn is_deleted(&self) -> bool {
-        match self.cache.head.life {
+        match self.cache.metadata.life {
             Life::Unborn => false,
-            Life::Alive(attrs) => attrs.links == 0 && self.tenure.is_none(),
+            Life::Alive(attrs) => attrs.links == 0 && self.term.is_none(),
             Life::Gone => true,
         }
     }
 
     /// Roughly the memory that it takes.
     pub(crate) fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Tenure>() + COLLECTIONS_BYTES + self.cache.bytes
+        size_of::<Self>() + size_of::<Term>() + COLLECTIONS_BYTES + self.cache.bytes
     }
 
     /// What a directory's entries from `from` on led to when last seen. It is good only for a guess.
     pub(crate) fn entries_at_hand(&self, from: Key, limit: usize) -> Vec<InodeId> {
-        let keys = from..Family::Entry.keys().end;
-        let entries = self.cache.items(&keys).0.filter_map(|(_, value)| wire::decode::<Entry>(value).ok());
+        let keys = from..Family::DirEntry.keys().end;
+        let entries = self.cache.items(&keys).0.filter_map(|(_, value)| wire::decode::<DirEntry>(value).ok());
         entries.take(limit).map(|entry| entry.inode).collect()
     }
 
     fn has_calls(&self) -> bool {
         !self.queue.is_empty()
             || !self.pipeline.is_empty()
-            || !self.relays.is_empty()
+            || !self.forwards.is_empty()
             || self.per_op.has_calls()
     }
 
-    /// Answers a call whose result is saved.
+    /// Answers a call whose result is committed.
     fn finish(&mut self, cx: &mut Context, call: Call, result: Result<Outcome>) {
         match cx.config.locking {
-            Locking::PerOp => self.per_op.hold_back(call, result),
+            Locking::PerOp => self.per_op.backpressure(call, result),
             _ => self.answer(cx, call, result),
         }
     }
 
-    /// A guest is also told how far the log has come, for its next update or transaction to name.
+    /// A remote caller is also told how far the log has come, for its next write operation or transaction to name.
     fn answer(&self, cx: &mut Context, mut call: Call, result: Result<Outcome>) {
         call.seen = self.seen();
         call.answer(cx, result);

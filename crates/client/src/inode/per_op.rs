@@ -1,20 +1,20 @@
 //! `--locking per-op`: the way that eager locking replaces, kept as the yardstick.
 //!
-//! Each update takes five round trips on the ordinary commit path: lock, a record that marks the
-//! inode as being changed, the update, a record for version and size, and unlock. Nothing is cached
+//! Each write operation takes five round trips on the ordinary commit path: lock, a log entry that marks the
+//! inode as being changed, the write operation, a log entry for version and size, and unlock. Nothing is cached
 //! from one operation to the next.
 
 use std::time::Duration;
 
-use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::record::Draft;
-use sixfold_proto::{Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
+use sixfold_protocol::entry::Batch;
+use sixfold_protocol::op::{Outcome, WriteOp};
+use sixfold_protocol::{Instant, Result, SET_SIZE, SetId, WRITE_QUORUM};
 
 use super::{Context, Inode, Members, Results};
 use crate::cache::Cache;
 use crate::call::Call;
 
-/// The result is saved already, so a slow unlock is not worth a long wait.
+/// The result is committed already, so a slow unlock is not worth a long wait.
 const UNLOCK_MAX: Duration = Duration::from_millis(300);
 
 /// How far the present operation has come.
@@ -51,7 +51,7 @@ impl PerOp {
         matches!(self.step, Step::Update | Step::Unlock)
     }
 
-    pub(super) fn hold_back(&mut self, call: Call, result: Result<Outcome>) {
+    pub(super) fn backpressure(&mut self, call: Call, result: Result<Outcome>) {
         self.results.push((call, result));
     }
 
@@ -81,8 +81,8 @@ impl PerOp {
 }
 
 /// A transaction is one operation, so of all its steps only the commit is marked.
-fn is_marked(update: &Update) -> bool {
-    !matches!(update, Update::Intend(_) | Update::Decide(..) | Update::Resolve(..) | Update::Forget(_))
+fn is_marked(write_op: &WriteOp) -> bool {
+    !matches!(write_op, WriteOp::Intend(_) | WriteOp::Decide(..) | WriteOp::Resolve(..) | WriteOp::Forget(_))
 }
 
 impl Inode {
@@ -93,7 +93,7 @@ impl Inode {
             let members = self.members(cx);
             self.per_op.step = match (self.per_op.step, members) {
                 (Step::Mark, Some(members))
-                    if self.queue.iter().find_map(Call::update).is_some_and(is_marked) =>
+                    if self.queue.iter().find_map(Call::write_op).is_some_and(is_marked) =>
                 {
                     self.send_mark(cx, members);
                     Step::Write
@@ -114,10 +114,10 @@ impl Inode {
         }
     }
 
-    /// A record that changes nothing. It must not start the history of a deleted inode again.
+    /// A log entry that changes nothing. It must not start the history of a deleted inode again.
     fn send_mark(&mut self, cx: &mut Context, members: Members) {
         if !self.cache.is_blank() {
-            self.send_draft(cx, Draft::default(), members);
+            self.send_batch(cx, Batch::default(), members);
         }
     }
 }

@@ -1,5 +1,5 @@
-use sixfold_proto::identity::{KnownPrivileges, Namespace};
-use sixfold_proto::{InodeId, SetId, WallTime};
+use sixfold_protocol::identity::{KnownPrivileges, Namespace};
+use sixfold_protocol::{InodeId, SetId, WallTime};
 
 use super::Rights as R;
 use super::*;

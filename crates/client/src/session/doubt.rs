@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use sixfold_proto::machine::Action;
-use sixfold_proto::{Instant, SET_SIZE, ServerId, WRITE_QUORUM};
+use sixfold_protocol::machine::Action;
+use sixfold_protocol::{Instant, SET_SIZE, ServerId, WRITE_QUORUM};
 
 use super::{LISTEN_AGAIN_AFTER, Sessions, Timeout};
 

@@ -4,13 +4,13 @@
 //! the work is done again, and the queue grows. So each is as short as an idle set allows, but never
 //! shorter than a few times the set's **lag**. One slow server makes no lag, for the set can do without it.
 //!
-//! That is not enough, since a lease and a relay must end in a fixed time. So while a queue stands at the
-//! servers, new calls are **held back** in their clients, where waiting costs nothing.
+//! That is not enough, since a lease and a forwarded request must end in a fixed time. So while a queue stands at
+//! the servers, new calls are **held back** in their clients, where waiting costs nothing.
 
 use std::time::Duration;
 
-use sixfold_proto::time::{LEASE_MAX, Peak};
-use sixfold_proto::{Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::time::{LEASE_MAX, Peak};
+use sixfold_protocol::{Instant, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use super::{Session, Sessions};
 
@@ -18,7 +18,7 @@ use super::{Session, Sessions};
 const LAG_MAX: Duration = Duration::from_millis(1500);
 /// Losing a server may hold others up for a second at most, so a client inside one has a short lease.
 const HOSTED_LEASE: Timeout = Timeout::new(450, 3);
-/// In a busy set, the server that combines the hottest inode may have a queue this many times the others'.
+/// In a busy set, the server that executes for the hottest inode may have a queue this many times the others'.
 /// One that is further behind them is not busy, but faulty.
 const SKEW_MAX: u32 = 4;
 /// A lag is over, as far as pings go, once they are this many times quicker.
@@ -27,8 +27,8 @@ const SUDDEN_MIN: Duration = Duration::from_millis(100);
 /// A server is overloaded while its queue stays longer than this.
 const QUEUE_MAX: Duration = Duration::from_millis(250);
 /// Calls are then held back for up to this many times the excess.
-const HOLD_BACK_TIMES: u32 = 32;
-const HOLD_BACK_MAX: Duration = Duration::from_secs(30);
+const BACKPRESSURE_TIMES: u32 = 32;
+const BACKPRESSURE_MAX: Duration = Duration::from_secs(30);
 /// A disk that has been at one sync for this long is not busy. It hangs.
 const HANGS_AFTER: Duration = Duration::from_secs(5);
 
@@ -88,8 +88,8 @@ impl Lateness {
     }
 }
 
-fn hold_back_for(queue: Duration) -> Duration {
-    (queue.saturating_sub(QUEUE_MAX) * HOLD_BACK_TIMES).min(HOLD_BACK_MAX)
+fn backpressure_delay(queue: Duration) -> Duration {
+    (queue.saturating_sub(QUEUE_MAX) * BACKPRESSURE_TIMES).min(BACKPRESSURE_MAX)
 }
 
 impl Session {
@@ -99,8 +99,8 @@ impl Session {
     }
 
     /// The longest that work for this very server should be held back.
-    pub(crate) fn hold_back(&self) -> Duration {
-        hold_back_for(self.lateness.queue())
+    pub(crate) fn backpressure(&self) -> Duration {
+        backpressure_delay(self.lateness.queue())
     }
 }
 
@@ -144,7 +144,7 @@ impl Sessions {
         timeout.under(self[server].lateness.queue().clamp(lag, lag * SKEW_MAX))
     }
 
-    /// The same, but by standing queues alone. Pongs that a partition held up say nothing about now.
+    /// The same, but by replica state queues alone. Pongs that a partition held up say nothing about now.
     pub(super) fn allow_queue(&self, timeout: Timeout, server: ServerId) -> Duration {
         let lag = self.fifth(server.set(), Lateness::queue);
         timeout.under(self[server].lateness.queue().max(lag))
@@ -158,12 +158,12 @@ impl Sessions {
     }
 
     /// The longest that new work for a set should be held back.
-    pub(crate) fn hold_back(&self, set: SetId) -> Duration {
+    pub(crate) fn backpressure(&self, set: SetId) -> Duration {
         let longest = self.answering(set).map(Lateness::queue).max().unwrap_or_default();
         if longest <= QUEUE_MAX {
             return Duration::ZERO;
         }
-        hold_back_for(longest.min(self.fifth(set, Lateness::queue) * SKEW_MAX))
+        backpressure_delay(longest.min(self.fifth(set, Lateness::queue) * SKEW_MAX))
     }
 
     /// The worst measure among the five best servers that answer.

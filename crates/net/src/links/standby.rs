@@ -4,8 +4,8 @@
 //! is resending gets a **standby**: a second connection, which says nothing. The link is ended only if the
 //! standby has got through and it still has not. An outage that strikes both therefore costs no session.
 
-use sixfold_proto::ServerId;
-use sixfold_proto::machine::LinkId;
+use sixfold_protocol::ServerId;
+use sixfold_protocol::machine::LinkId;
 
 use super::{Dial, Links};
 use crate::channel::Channel;

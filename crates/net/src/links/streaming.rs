@@ -1,7 +1,7 @@
 //! Finding the links that carry large messages, and passing a link from one thread to another.
 
 use mio::Token;
-use sixfold_proto::machine::LinkId;
+use sixfold_protocol::machine::LinkId;
 
 use super::{Link, Links};
 use crate::intake::Taps;

@@ -7,16 +7,16 @@ use std::sync::{Arc, Weak};
 use std::thread;
 
 use mio::Events;
-use sixfold_proto::access::Role;
-use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::{Clock, Instant};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::{Clock, Instant};
 
-use super::{ALARM, ERRANDS, Runtime, Shared, TIDY_EVERY};
+use super::{ALARM, QUEUED_TASKS, Runtime, Shared, TIDY_EVERY};
+use crate::acceptor::Doorstop;
 use crate::channel::Channel;
-use crate::door::Doorstop;
 use crate::intake::Taps;
-use crate::lane::{Lane, Mail};
-use crate::lanes::Lanes;
+use crate::io_thread::{IoThread, Mail};
+use crate::io_threads::IoThreads;
 use crate::links::Links;
 use crate::quota::Quotas;
 use crate::system::Alarm;
@@ -26,9 +26,9 @@ pub(super) struct Node<M> {
     pub(super) machine: M,
     pub(super) volume_file: Option<PathBuf>,
     /// Only a server has one.
-    pub(super) door: Option<Doorstop>,
+    pub(super) acceptor: Option<Doorstop>,
     pub(super) links: Links,
-    pub(super) lanes: Arc<Lanes>,
+    pub(super) io_threads: Arc<IoThreads>,
     quotas: Quotas,
     alarm: Alarm,
     tidy_at: Instant,
@@ -41,7 +41,7 @@ impl<M: Machine + 'static> Node<M> {
     pub(super) fn new(
         machine: M,
         links: Links,
-        lanes: Arc<Lanes>,
+        io_threads: Arc<IoThreads>,
         alarm: Alarm,
         this: Weak<Shared<M>>,
     ) -> Self {
@@ -49,9 +49,9 @@ impl<M: Machine + 'static> Node<M> {
         Self {
             machine,
             volume_file: None,
-            door: None,
+            acceptor: None,
             links,
-            lanes,
+            io_threads,
             quotas: Quotas::default(),
             alarm,
             tidy_at,
@@ -65,7 +65,7 @@ impl<M: Machine + 'static> Node<M> {
         for event in events {
             match event.token() {
                 ALARM => self.handle_alarm(),
-                ERRANDS => {}
+                QUEUED_TASKS => {}
                 _ => self.links.handle_ready(event),
             }
         }
@@ -77,23 +77,26 @@ impl<M: Machine + 'static> Node<M> {
         more
     }
 
-    /// Other servers stay with the machine, and clients go to a lane.
+    /// Other servers stay with the machine, and clients go to an I/O thread.
     pub(super) fn admit(&mut self, channel: Channel, address: SocketAddr) {
         let share = self.quotas.admit(channel.peer.credential);
         if matches!(channel.peer.role, Role::Server(_)) {
             return self.links.admit(channel, address, share);
         }
-        self.lanes.next_home().post(Mail::Admit(Box::new(channel), address, share));
+        self.io_threads.next_home().post(Mail::Admit(Box::new(channel), address, share));
     }
 
-    /// A combiner only replies through its server's lanes. The server looks after them.
-    fn post_to_lanes(&self, mail: impl Fn() -> Mail) {
-        self.lanes.iter().filter(|_| self.door.is_some()).for_each(|lane| lane.post(mail()));
+    /// An executor only replies through its server's I/O threads. The server looks after them.
+    fn post_to_io_threads(&self, mail: impl Fn() -> Mail) {
+        self.io_threads
+            .iter()
+            .filter(|_| self.acceptor.is_some())
+            .for_each(|io_thread| io_thread.post(mail()));
     }
 
     /// The file is synced on the spot: changes are rare, and whoever is told of one may rely on it.
     pub(super) fn adopt(&mut self, volume: Volume) {
-        // Two lanes may have heard the same news.
+        // Two I/O threads may have heard the same news.
         if !volume.supersedes(&self.links.access.volume) {
             return;
         }
@@ -102,7 +105,7 @@ impl<M: Machine + 'static> Node<M> {
             tracing::error!(%error, "after a restart, this server will have to hear of the change again");
         }
         self.machine.handle(Event::Grown(volume.open_sets()));
-        self.post_to_lanes(|| Mail::Adopt(volume.clone()));
+        self.post_to_io_threads(|| Mail::Adopt(volume.clone()));
         self.links.adopt(volume);
     }
 
@@ -112,7 +115,7 @@ impl<M: Machine + 'static> Node<M> {
         if now >= self.tidy_at {
             self.tidy_at = now + TIDY_EVERY;
             self.links.tidy();
-            self.post_to_lanes(|| Mail::Tidy);
+            self.post_to_io_threads(|| Mail::Tidy);
         }
     }
 
@@ -132,7 +135,7 @@ impl<M: Machine + 'static> Node<M> {
     }
 
     fn act(&mut self, action: Action) {
-        let Some(action) = self.lanes.route(action) else { return };
+        let Some(action) = self.io_threads.route(action) else { return };
         self.links.act(action, |id, server, access| {
             // A writer can name inodes on thousands of sets that do not exist, and each is called again and again.
             if access.volume.address(server).is_none() {
@@ -149,8 +152,8 @@ impl<M: Machine + 'static> Node<M> {
 }
 
 impl<M> Drop for Node<M> {
-    /// The lanes' connections close when their threads end.
+    /// The I/O threads' connections close when their threads end.
     fn drop(&mut self) {
-        self.lanes.iter().for_each(Lane::wake);
+        self.io_threads.iter().for_each(IoThread::wake);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use sixfold_proto::{InodeId, Instant};
+use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::Store;
 
 use crate::sync_point::SyncPoint;
@@ -24,15 +24,17 @@ pub(crate) struct Backlog {
     /// One for each that is whole again, but would not be after a power cut.
     syncing: Vec<SyncPoint>,
     pub(super) damaged: BTreeMap<InodeId, RangeSet<u64>>,
-    /// Those of the damaged that all five peers together could not rebuild. They get one more try after each sweep.
+    /// Those of the damaged that all five peers together could not rebuild. They get one more try after each
+    /// anti-entropy pass.
     unrepairable: BTreeSet<InodeId>,
-    /// How many copies the last sweep left alone, although the peers show that they should not be here.
+    /// How many copies the last anti-entropy pass left alone, although the peers show that they should not be
+    /// here.
     pub(crate) disputed: u64,
     /// When a copy was last put in quarantine.
     pub(super) quarantined_at: Instant,
-    /// Buckets that a sweep which has had to repair something has still to go through.
+    /// Buckets that an anti-entropy pass which has had to repair something has still to go through.
     pub(super) buckets_left: usize,
-    /// The numbers of the last sweep that was asked for, that began, and that finished.
+    /// The numbers of the last anti-entropy pass that was asked for, that began, and that finished.
     pub(super) requested: u64,
     pub(super) begun: u64,
     pub(super) finished: u64,
@@ -61,13 +63,13 @@ impl Backlog {
 
     pub(crate) fn note_damage(&mut self, inode: InodeId, stripes: Range<u64>) {
         if !stripes.is_empty() {
-            tracing::warn!(%inode, ?stripes, "cells have failed their checksums, and will be rebuilt");
+            tracing::warn!(%inode, ?stripes, "fragments have failed their checksums, and will be rebuilt");
             self.damaged.entry(inode).or_default().insert(stripes);
             self.want(inode, false);
         }
     }
 
-    pub(super) fn note_mended(&mut self, inode: InodeId, stripes: Range<u64>) {
+    pub(super) fn note_fragments_repaired(&mut self, inode: InodeId, stripes: Range<u64>) {
         let damaged = self.damaged.entry(inode).or_default();
         damaged.remove(stripes);
         if damaged.is_empty() {
@@ -79,11 +81,11 @@ impl Backlog {
         if is_repairable {
             self.unrepairable.remove(&inode);
         } else if self.unrepairable.insert(inode) {
-            tracing::error!(%inode, "too few cells are left to rebuild some stripes of this file, and reading them fails");
+            tracing::error!(%inode, "too few fragments are left to rebuild some stripes of this file, and reading them fails");
         }
     }
 
-    /// Whether the inode's parked records may yet be of use to a repair.
+    /// Whether the inode's buffered entries may yet be of use to a repair.
     pub(crate) fn is_repairing(&self, inode: InodeId) -> bool {
         self.behind.contains(&inode) && self.repairing.contains(&inode)
     }
@@ -120,13 +122,13 @@ impl Backlog {
         self.syncing.retain_mut(|point| !point.is_synced(store));
     }
 
-    /// Returns the number of a sweep that has not begun yet.
-    pub(crate) fn request_sweep(&mut self) -> u64 {
+    /// Returns the number of an anti-entropy pass that has not begun yet.
+    pub(crate) fn request_anti_entropy(&mut self) -> u64 {
         self.requested = self.begun + 1;
         self.requested
     }
 
-    pub(crate) fn swept(&self) -> u64 {
+    pub(crate) fn finished_pass(&self) -> u64 {
         self.finished
     }
 

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use sixfold_proto::item::{Key, Page};
-use sixfold_proto::message::{Data, Want};
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::record::{Extent, Fragment};
-use sixfold_proto::runs::Stripes;
-use sixfold_proto::{CELL, DATA_CELLS, InodeId, SET_SIZE, ServerId, Stamp, code};
-use sixfold_store::{Entry, Patch};
+use sixfold_protocol::entry::{Extent, FragmentRange};
+use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::message::{Data, Want};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::runs::Stripes;
+use sixfold_protocol::{DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code};
+use sixfold_store::{Patch, WalRecord};
 
-use super::{Healer, Result, Setback};
+use super::{Healer, Result, RetryReason};
 use crate::core::{self, Core};
 
 /// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
@@ -21,16 +21,21 @@ const STEP: u64 = 128;
 pub(super) struct Pass<'a> {
     healer: &'a Healer,
     inode: InodeId,
-    target: Stamp,
+    target: Version,
     sources: Vec<ServerId>,
     /// The newest version that any source has read from.
-    horizon: Stamp,
+    horizon: Version,
     /// The sources that answer are all that there will ever be.
     is_salvage: bool,
 }
 
 impl<'a> Pass<'a> {
-    pub(super) fn new(healer: &'a Healer, inode: InodeId, target: Stamp, mut sources: Vec<ServerId>) -> Self {
+    pub(super) fn new(
+        healer: &'a Healer,
+        inode: InodeId,
+        target: Version,
+        mut sources: Vec<ServerId>,
+    ) -> Self {
         // Listings come from the first source, which should not be the same for every inode.
         let first = inode.scatter() as usize % sources.len();
         sources.rotate_left(first);
@@ -41,8 +46,8 @@ impl<'a> Pass<'a> {
         Self { is_salvage, ..self }
     }
 
-    /// Returns the horizon. The copy then equals the target in all that no record up to there has touched.
-    pub(super) async fn all_that_differs(mut self) -> Result<Stamp> {
+    /// Returns the horizon. The copy then equals the target in all that no log entry up to there has touched.
+    pub(super) async fn all_that_differs(mut self) -> Result<Version> {
         let mut keys = Key::all();
         while keys.start < keys.end {
             keys.start = self.copy_items(keys.clone()).await?;
@@ -54,46 +59,47 @@ impl<'a> Pass<'a> {
         Ok(self.horizon)
     }
 
-    /// Replaces cells by ones of the same version. A stripe that has moved on has no need of it.
-    pub(super) async fn mend(mut self, stripes: Range<u64>) -> Result<()> {
+    /// Replaces fragments by ones of the same version. A stripe that has moved on has no need of it.
+    pub(super) async fn repair_fragments(mut self, stripes: Range<u64>) -> Result<()> {
         let inode = self.inode;
         let ours = self.healer.with_core(|core| core.versions(inode, stripes.clone()))?;
         let mut is_whole = true;
         for step in steps(&ours.iter().map(|(stripes, _)| stripes.clone()).collect()) {
-            let mut fragment = self.rebuild(step.clone()).await?.fragment;
-            is_whole &= lost_stripes(&fragment).is_empty();
+            let mut fragment_range = self.rebuild(step.clone()).await?.fragment_range;
+            is_whole &= lost_stripes(&fragment_range).is_empty();
             self.healer.with_core(|core| {
                 let ours = core.versions(inode, step.clone())?;
-                let has_moved_on = |stripe: &u64| ours.get(stripe).copied() != fragment.version(*stripe);
+                let has_moved_on =
+                    |stripe: &u64| ours.get(stripe).copied() != fragment_range.version(*stripe);
                 let moved_on: Vec<u64> = step.filter(has_moved_on).collect();
-                moved_on.into_iter().for_each(|stripe| fragment.cells.remove(stripe..stripe + 1));
-                let extents = fragment.cells.spans().flat_map(|span| {
+                moved_on.into_iter().for_each(|stripe| fragment_range.fragments.remove(stripe..stripe + 1));
+                let extents = fragment_range.fragments.spans().flat_map(|span| {
                     ours.overlapping(span.clone())
                         .map(move |(stripes, &version)| Extent { stripes: clip(stripes, &span), version })
                 });
-                fragment.extents = extents.collect();
-                core.stats.mended_cells += fragment.cells.count() as u64;
-                core.store.log(inode, Entry::Patch(Patch { fragment, ..Patch::default() }))
+                fragment_range.extents = extents.collect();
+                core.stats.repaired_fragments += fragment_range.fragments.count() as u64;
+                core.store.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))
             })?;
             self.pace().await?;
         }
-        is_whole.then_some(()).ok_or(Setback::Unrepairable)
+        is_whole.then_some(()).ok_or(RetryReason::Unrepairable)
     }
 
     /// Copies the first page of `keys`, and returns where it ended.
     async fn copy_items(&mut self, keys: Range<Key>) -> Result<Key> {
         let Data::Items(Page { items, end }) = self.ask_one(Want::Items(keys.clone())).await? else {
-            return Err(Setback::TooFewSources);
+            return Err(RetryReason::TooFewSources);
         };
         let mut changes: BTreeMap<Key, _> =
             items.into_iter().map(|(key, value)| (key, Some(value))).collect();
         let mut rest = keys.start..end.clone();
         while rest.start < rest.end {
             let ours = self.healer.with_core(|core| {
-                let saved = core.store.replica(self.inode)?.standing.saved;
-                core.store.items(self.inode, saved, rest.clone())
+                let committed = core.store.replica(self.inode)?.replica_state.committed;
+                core.store.items(self.inode, committed, rest.clone())
             })?;
-            let ours = ours.ok_or(Setback::Moved)?;
+            let ours = ours.ok_or(RetryReason::Moved)?;
             for (key, value) in ours.items {
                 if *changes.entry(key.clone()).or_insert(None) == Some(value) {
                     changes.remove(&key);
@@ -108,7 +114,7 @@ impl<'a> Pass<'a> {
     /// Copies what differs among the first extents from `from` on, and returns where those ended.
     async fn copy_stripes(&mut self, from: u64) -> Result<u64> {
         let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
-            return Err(Setback::TooFewSources);
+            return Err(RetryReason::TooFewSources);
         };
         let mut surplus = self.healer.with_core(|core| core.versions(self.inode, from..end))?;
         let mut wanted = RangeSet::new();
@@ -123,48 +129,54 @@ impl<'a> Pass<'a> {
         self.apply(Patch { holes, ..Patch::default() }).await?;
         for step in steps(&wanted) {
             let patch = self.rebuild(step).await?;
-            let lost = lost_stripes(&patch.fragment);
+            let lost = lost_stripes(&patch.fragment_range);
             self.apply(patch).await?;
             lost.into_iter().for_each(|lost| self.healer.core.lock().backlog.note_damage(self.inode, lost));
         }
         Ok(end)
     }
 
-    /// What each source has of these stripes, by the index of its cells.
-    async fn gather(&mut self, stripes: Range<u64>) -> [Option<Fragment>; SET_SIZE] {
-        let mut fragments: [Option<Fragment>; SET_SIZE] = Default::default();
-        let query = Query::Copy(self.inode, self.target, Want::Cells(stripes));
+    /// What each source has of these stripes, by the index of its fragments.
+    async fn gather(&mut self, stripes: Range<u64>) -> [Option<FragmentRange>; SET_SIZE] {
+        let mut fragment_ranges: [Option<FragmentRange>; SET_SIZE] = Default::default();
+        let query = Query::Copy(self.inode, self.target, Want::Fragments(stripes));
         for (server, answer) in self.healer.ask_each(&self.sources, query).await {
-            if let Answer::Copied(at, Data::Cells(fragment)) = answer {
+            if let Answer::Copied(at, Data::Fragments(fragment_range)) = answer {
                 self.horizon = self.horizon.max(at);
-                fragments[self.inode.cell_index(server.slot())] = Some(fragment);
+                fragment_ranges[self.inode.fragment_index(server.slot())] = Some(fragment_range);
             }
         }
-        fragments
+        fragment_ranges
     }
 
-    /// Works this server's cells out from the others'. A stripe of which too few cells are left gets its version and
-    /// no cell, so that reading it is an error, and the rest of the file and of the store can still be repaired.
+    /// Works this server's fragments out from the others'. A stripe of which too few fragments are left gets its
+    /// version and no fragment, so that reading it is an error, and the rest of the file and of the store can
+    /// still be repaired.
     async fn rebuild(&mut self, stripes: Range<u64>) -> Result<Patch> {
-        let fragments = self.gather(stripes.clone()).await;
+        let fragment_ranges = self.gather(stripes.clone()).await;
         let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
-        let has_heard_all = self.is_salvage || fragments.iter().flatten().count() == SET_SIZE - 1;
+        let has_heard_all = self.is_salvage || fragment_ranges.iter().flatten().count() == SET_SIZE - 1;
         let mut run = Vec::new();
         let mut run_start = stripes.start;
         for stripe in stripes.clone() {
-            let seen: Vec<Option<u64>> =
-                fragments.iter().flatten().map(|fragment| fragment.version(stripe)).collect();
+            let seen: Vec<Option<u64>> = fragment_ranges
+                .iter()
+                .flatten()
+                .map(|fragment_range| fragment_range.version(stripe))
+                .collect();
             let votes = |version: Option<u64>| seen.iter().filter(|other| **other == version).count();
-            let agreed = seen.iter().copied().find(|version| votes(*version) >= DATA_CELLS);
+            let agreed = seen.iter().copied().find(|version| votes(*version) >= DATA_FRAGMENTS);
             match agreed {
-                Some(Some(version)) if code::decode(cells_of(&fragments, stripe, version), &mut run) => {
+                Some(Some(version))
+                    if code::decode(fragments_of(&fragment_ranges, stripe, version), &mut run) =>
+                {
                     versions.insert(stripe..stripe + 1, version);
                     continue;
                 }
                 Some(None) => patch.holes.push(stripe..stripe + 1),
-                // The sources disagree, so a record after the target has touched it, and will again here.
+                // The sources disagree, so a log entry after the target has touched it, and will again here.
                 _ if seen.iter().any(|version| *version != seen[0]) => {}
-                _ => match seen.first().filter(|_| has_heard_all).ok_or(Setback::TooFewSources)? {
+                _ => match seen.first().filter(|_| has_heard_all).ok_or(RetryReason::TooFewSources)? {
                     Some(version) => versions.insert(stripe..stripe + 1, *version),
                     None => patch.holes.push(stripe..stripe + 1),
                 },
@@ -172,9 +184,9 @@ impl<'a> Pass<'a> {
             whole.insert(std::mem::replace(&mut run_start, stripe + 1), std::mem::take(&mut run).into());
         }
         whole.insert(run_start, run.into());
-        patch.fragment = Fragment {
+        patch.fragment_range = FragmentRange {
             extents: versions.into_iter().map(|(stripes, version)| Extent { stripes, version }).collect(),
-            cells: code::encode(&whole, self.inode.cell_index(self.healer.id.slot())),
+            fragments: code::encode(&whole, self.inode.fragment_index(self.healer.id.slot())),
         };
         Ok(patch)
     }
@@ -188,11 +200,11 @@ impl<'a> Pass<'a> {
             }
             self.sources.rotate_left(1);
         }
-        Err(Setback::TooFewSources)
+        Err(RetryReason::TooFewSources)
     }
 
     async fn apply(&self, patch: Patch) -> Result<()> {
-        if patch.items.is_empty() && patch.holes.is_empty() && patch.fragment.extents.is_empty() {
+        if patch.items.is_empty() && patch.holes.is_empty() && patch.fragment_range.extents.is_empty() {
             return Ok(());
         }
         self.pace().await?;
@@ -202,8 +214,8 @@ impl<'a> Pass<'a> {
                 .iter()
                 .map(|(key, value)| key.0.len() + value.as_ref().map_or(0, |value| value.len()))
                 .sum();
-            core.stats.repaired_bytes += (items + patch.fragment.cells.count() * CELL) as u64;
-            core.store.log(self.inode, Entry::Patch(patch))
+            core.stats.repaired_bytes += (items + patch.fragment_range.fragments.count() * FRAGMENT) as u64;
+            core.store.log(self.inode, WalRecord::Patch(patch))
         })
     }
 
@@ -217,10 +229,10 @@ impl<'a> Pass<'a> {
 impl Core {
     /// The versions of this server's stripes, as applied.
     fn versions(&mut self, inode: InodeId, mut stripes: Range<u64>) -> core::Result<RangeMap<u64, u64>> {
-        let saved = self.store.replica(inode)?.standing.saved;
+        let committed = self.store.replica(inode)?.replica_state.committed;
         let mut versions = RangeMap::new();
         while !stripes.is_empty()
-            && let Some((extents, end)) = self.store.extents(inode, saved, stripes.start)?
+            && let Some((extents, end)) = self.store.extents(inode, committed, stripes.start)?
         {
             let clipped = extents.into_iter().map(|extent| (clip(&extent.stripes, &stripes), extent.version));
             versions.extend(clipped.filter(|(stripes, _)| !stripes.is_empty()));
@@ -230,21 +242,24 @@ impl Core {
     }
 }
 
-/// The stripes to which a fragment gives a version and no cell.
-fn lost_stripes(fragment: &Fragment) -> RangeSet<u64> {
-    let mut lost: RangeSet<u64> = fragment.extents.iter().map(|extent| extent.stripes.clone()).collect();
-    fragment.cells.spans().for_each(|span| lost.remove(span));
+/// The stripes to which a fragment range gives a version and no fragment.
+fn lost_stripes(fragment_range: &FragmentRange) -> RangeSet<u64> {
+    let mut lost: RangeSet<u64> =
+        fragment_range.extents.iter().map(|extent| extent.stripes.clone()).collect();
+    fragment_range.fragments.spans().for_each(|span| lost.remove(span));
     lost
 }
 
-/// The cells of one version of a stripe, from the fragments that have it.
-fn cells_of(
-    fragments: &[Option<Fragment>; SET_SIZE],
+/// The fragments of one version of a stripe, from the fragment ranges that have it.
+fn fragments_of(
+    fragment_ranges: &[Option<FragmentRange>; SET_SIZE],
     stripe: u64,
     version: u64,
 ) -> [Option<&[u8]>; SET_SIZE] {
-    let has_version = |fragment: &&Fragment| fragment.version(stripe) == Some(version);
-    fragments.each_ref().map(|fragment| fragment.as_ref().filter(has_version)?.cells.get(stripe))
+    let has_version = |fragment_range: &&FragmentRange| fragment_range.version(stripe) == Some(version);
+    fragment_ranges
+        .each_ref()
+        .map(|fragment_range| fragment_range.as_ref().filter(has_version)?.fragments.get(stripe))
 }
 
 /// Ranges of at most [`STEP`] stripes that cover `wanted`. Near neighbours share one.

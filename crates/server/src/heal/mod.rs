@@ -1,15 +1,15 @@
 //! Healing: everything that a server does of its own accord.
 //!
-//! `sweep` finds the inodes on which this server is behind, `repair` copies what it missed,
-//! `chores` finishes what dead clients began, and `tombstones` erases what is left of deleted inodes.
+//! `anti_entropy` finds the inodes on which this server is behind, `repair` copies what it missed,
+//! `gc` finishes what dead clients began, and `tombstones` erases what is left of deleted inodes.
 //! `quarantine` keeps aside what the peers have forgotten. All are async tasks of a client in the server.
 
+mod anti_entropy;
 mod backlog;
-mod chores;
 mod copy;
+mod gc;
 mod quarantine;
 mod repair;
-mod sweep;
 mod tombstones;
 
 use std::sync::Arc;
@@ -20,9 +20,9 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sixfold_client::Client;
-use sixfold_proto::generation::Greeting;
-use sixfold_proto::query::{Answer, Inspected, Query};
-use sixfold_proto::{InodeId, ServerId};
+use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::{InodeId, ServerId};
 use sixfold_store::StoreError;
 
 pub(crate) use self::backlog::Backlog;
@@ -36,12 +36,12 @@ type View = (ServerId, Inspected);
 
 /// Why a piece of healing has to be tried again later.
 #[derive(Debug, thiserror::Error)]
-enum Setback {
+enum RetryReason {
     #[error("too few servers can supply it")]
     TooFewSources,
     #[error("the inode has moved on, or will not keep still")]
     Moved,
-    #[error("too few cells are left to rebuild a stripe")]
+    #[error("too few fragments are left to rebuild a stripe")]
     Unrepairable,
     #[error("this server has more than its peers, and leaves that alone")]
     Disputed,
@@ -51,7 +51,7 @@ enum Setback {
     Disk,
 }
 
-type Result<T> = std::result::Result<T, Setback>;
+type Result<T> = std::result::Result<T, RetryReason>;
 
 #[derive(Clone)]
 pub(crate) struct Healer {
@@ -64,8 +64,8 @@ impl Healer {
     pub(crate) fn start(core: Arc<Mutex<Core>>, client: Client) -> Self {
         let id = core.lock().id;
         let healer = Self { core, client, id };
-        healer.client.spawn(healer.clone().sweep_for_ever());
-        healer.client.spawn(healer.clone().do_chores_for_ever());
+        healer.client.spawn(healer.clone().run_anti_entropy());
+        healer.client.spawn(healer.clone().run_gc());
         healer.client.spawn(healer.clone().erase_tombstones_for_ever());
         healer.client.spawn(healer.clone().end_quarantines_for_ever());
         healer
@@ -97,16 +97,16 @@ impl Healer {
     fn with_core<T>(&self, work: impl FnOnce(&mut Core) -> std::result::Result<T, StoreError>) -> Result<T> {
         let core = &mut *self.core.lock();
         if core.failure.is_some() {
-            return Err(Setback::Disk);
+            return Err(RetryReason::Disk);
         }
         work(core).map_err(|error| {
             core.failure = Some(error);
-            Setback::Disk
+            RetryReason::Disk
         })
     }
 
     fn check_room(&self) -> Result<()> {
-        self.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(Setback::Full)
+        self.with_core(|core| Ok(core.store.has_room()))?.then_some(()).ok_or(RetryReason::Full)
     }
 
     async fn wait_until_synced(&self, mut point: SyncPoint) -> Result<()> {
@@ -154,7 +154,7 @@ impl Healer {
             let Some((server, Answer::Inspected(inspected))) = answer else { continue };
             let peering = &self.core.lock().peering;
             for (views, mut view) in all.iter_mut().zip(inspected) {
-                view.standing.partial |= !view.voter.is_some_and(|boot| peering.believes(server, boot));
+                view.replica_state.partial |= !view.voter.is_some_and(|boot| peering.believes(server, boot));
                 views.push((server, view));
             }
         }

@@ -8,16 +8,17 @@
 
 use std::time::Duration;
 
-use sixfold_proto::InodeId;
-use sixfold_proto::query::{INSPECT_MAX, Salvage};
-use sixfold_store::Entry;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::query::{INSPECT_MAX, Salvage};
+use sixfold_store::WalRecord;
 
 use super::repair::{has_no_trace, is_forgotten};
 use super::{Healer, Result};
 use crate::core::{self, Core};
 
-/// A store that is not known to have lost data should hold no forgotten inode at all, but for the odd first record
-/// that arrived late. Beyond this many in one run the peers are the likelier to be wrong, and it keeps its copies.
+/// A store that is not known to have lost data should hold no forgotten inode at all, but for the odd first log
+/// entry that arrived late. Beyond this many in one run the peers are the likelier to be wrong, and it keeps its
+/// copies.
 pub(crate) const QUARANTINES_MAX: u64 = 1000;
 const POLL: Duration = Duration::from_secs(1);
 
@@ -25,19 +26,19 @@ impl Core {
     /// Returns false if the copy has to stay as it is.
     pub(super) fn quarantine(&mut self, inode: InodeId) -> core::Result<bool> {
         let replica = self.store.replica(inode)?;
-        if has_no_trace(&replica.standing) || replica.quarantined.is_some() || replica.is_tombstone() {
+        if has_no_trace(&replica.replica_state) || replica.quarantined.is_some() || replica.is_tombstone() {
             return Ok(true);
         }
         let (count, salvage) = (self.stats.quarantines + 1, self.peering.salvage);
         let is_expected = self.peering.loss().is_some() || salvage == Some(Salvage::Run);
-        if salvage == Some(Salvage::Prepare) || count > QUARANTINES_MAX && !is_expected {
+        if salvage == Some(Salvage::RequestPromise) || count > QUARANTINES_MAX && !is_expected {
             return Ok(false);
         }
         if count <= QUARANTINES_MAX || count.is_multiple_of(QUARANTINES_MAX) {
             tracing::warn!(%inode, count, "the peers have no trace of this inode; keeping its copy in quarantine");
         }
         (self.stats.quarantines, self.backlog.quarantined_at) = (count, self.now);
-        self.log_synced(inode, Entry::Quarantine, None)?;
+        self.wal_synced(inode, WalRecord::Quarantine, None)?;
         self.note_caught_up(inode);
         Ok(true)
     }
@@ -45,7 +46,7 @@ impl Core {
     pub(super) fn restore(&mut self, inode: InodeId) -> core::Result<()> {
         if self.store.replica(inode)?.quarantined.is_some() {
             tracing::info!(%inode, "restoring a copy from quarantine");
-            self.log_synced(inode, Entry::Restore, None)?;
+            self.wal_synced(inode, WalRecord::Restore, None)?;
             self.note_caught_up(inode);
         }
         Ok(())
@@ -70,11 +71,11 @@ impl Healer {
         let mut from = InodeId(0);
         loop {
             let (inodes, restores) = self.with_core(|core| {
-                let restores = core.peering.salvage == Some(Salvage::Prepare);
+                let restores = core.peering.salvage == Some(Salvage::RequestPromise);
                 let has_work =
                     core.store.stats().held.quarantined > 0 && (restores || core.may_erase_quarantined());
                 let inodes =
-                    if has_work { core.store.quarantined_in_table(from, INSPECT_MAX)? } else { Vec::new() };
+                    if has_work { core.store.quarantined_in_index(from, INSPECT_MAX)? } else { Vec::new() };
                 Ok((inodes, restores))
             })?;
             if restores {
@@ -96,7 +97,7 @@ impl Healer {
                     continue;
                 }
                 if is_forgotten(&views) {
-                    core.store.log(inode, Entry::Erase)?;
+                    core.store.log(inode, WalRecord::Erase)?;
                 } else {
                     core.backlog.want(inode, false);
                 }

@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use sixfold_proto::head::Life;
-use sixfold_proto::query::INSPECT_MAX;
-use sixfold_proto::{InodeId, SET_SIZE};
-use sixfold_store::Entry;
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::query::INSPECT_MAX;
+use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_store::WalRecord;
 
-use super::chores::SECOND_LOOK;
+use super::gc::REINSPECT_AFTER;
 use super::repair::has_no_trace;
 use super::{Healer, Result, View};
 
@@ -43,9 +43,9 @@ impl Healer {
         if batch.inodes.is_empty() {
             return Ok(());
         }
-        // A slow peer has no trace of an inode whose first record is still on its way. If the tombstones went
+        // A slow peer has no trace of an inode whose first log entry is still on its way. If the tombstones went
         // now, that peer would be left with a stale copy, which repair could tell only by the others' lack.
-        self.client.sleep(self.client.allow(SECOND_LOOK, self.id.set())).await;
+        self.client.sleep(self.client.allow(REINSPECT_AFTER, self.id.set())).await;
         for piece in std::mem::take(&mut batch.inodes).chunks(INSPECT_MAX) {
             self.await_every_peer().await;
             let kept = self.erase_where_peers_agree(piece).await?;
@@ -61,13 +61,13 @@ impl Healer {
         let views = self.inspect(inodes, |_| false).await;
         self.with_core(|core| {
             let mut kept = Vec::new();
-            core.stats.chore_looks += inodes.len() as u64;
+            core.stats.gc_inspections += inodes.len() as u64;
             for (&inode, views) in inodes.iter().zip(views) {
                 if !core.store.replica(inode)?.is_tombstone() {
                     continue;
                 }
                 if no_peer_needs_it(&views) && core.store.has_room() {
-                    core.store.log(inode, Entry::Erase)?;
+                    core.store.log(inode, WalRecord::Erase)?;
                 } else {
                     kept.push(inode);
                 }
@@ -78,6 +78,6 @@ impl Healer {
 }
 
 fn no_peer_needs_it(views: &[View]) -> bool {
-    let knows = |(_, view): &&View| view.head.life == Life::Gone || has_no_trace(&view.standing);
+    let knows = |(_, view): &&View| view.metadata.life == Life::Gone || has_no_trace(&view.replica_state);
     views.iter().filter(knows).count() == SET_SIZE - 1
 }

@@ -1,10 +1,10 @@
 //! An evicted client may not have heard, so the server must treat it as it would any silent one.
 
-use sixfold_proto::ClientId;
-use sixfold_proto::machine::LinkId;
-use sixfold_proto::message::{Lease, Reply, Request};
-use sixfold_proto::query::Query;
-use sixfold_proto::time::LEASE_MAX;
+use sixfold_protocol::ClientId;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Lease, Reply, Request};
+use sixfold_protocol::query::Query;
+use sixfold_protocol::time::LEASE_MAX;
 
 use crate::rig::{Replies, Rig, granted, lock};
 

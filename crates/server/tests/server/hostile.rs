@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request};
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::record::{Record, Standing};
-use sixfold_proto::validate::STEP_MAX;
-use sixfold_proto::{CELL, InodeId, SetId, Stamp};
+use sixfold_protocol::entry::{LogEntry, ReplicaState};
+use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::validate::STEP_MAX;
+use sixfold_protocol::{FRAGMENT, InodeId, SetId, Version};
 use sixfold_server::Limits;
 
-use crate::rig::{INODE, Replies, Rig, answers, barrier, granted, lock, record};
+use crate::rig::{INODE, Replies, Rig, answers, entry, granted, lock, recovery_entry};
 
 const HONEST: u64 = 1;
 /// A client of another credential.
@@ -21,8 +21,8 @@ fn rig() -> Rig {
     rig
 }
 
-fn append(record: Record, saved: Stamp) -> Request {
-    Request::Inode(INODE, InodeRequest::Append { record: record.into(), saved })
+fn append(entry: LogEntry, committed: Version) -> Request {
+    Request::Inode(INODE, InodeRequest::Append { entry: entry.into(), committed })
 }
 
 fn lock_on(number: usize) -> Request {
@@ -30,11 +30,11 @@ fn lock_on(number: usize) -> Request {
     Request::Inode(InodeId::new(1 + number as u64, SetId(0), false), request)
 }
 
-fn standing(rig: &mut Rig) -> Standing {
+fn replica_state(rig: &mut Rig) -> ReplicaState {
     rig.sync();
     let answers = answers(rig.send(HONEST, Request::Query(0, Query::Inspect(vec![INODE]))));
     let [Answer::Inspected(copies)] = &answers[..] else { panic!("{answers:?}") };
-    copies[0].standing
+    copies[0].replica_state
 }
 
 fn refusal(replies: &Replies) -> Option<&str> {
@@ -48,49 +48,52 @@ fn is_promised(replies: &Replies) -> bool {
 }
 
 #[test]
-fn nobody_writes_or_prepares_under_another_sessions_grant() {
+fn nobody_writes_or_gets_a_promise_under_another_sessions_grant() {
     let mut rig = rig();
     let grant = granted(&rig.send(HONEST, lock(HONEST))).unwrap();
-    rig.send(HOSTILE, append(record(Stamp::ZERO, Some(grant)), Stamp::ZERO));
-    rig.send(HOSTILE, Request::Inode(INODE, InodeRequest::Prepare { grant, epoch: 5 }));
-    assert_eq!(standing(&mut rig), Standing::default());
+    rig.send(HOSTILE, append(entry(Version::ZERO, Some(grant)), Version::ZERO));
+    rig.send(HOSTILE, Request::Inode(INODE, InodeRequest::RequestPromise { grant, epoch: 5 }));
+    assert_eq!(replica_state(&mut rig), ReplicaState::default());
 }
 
 #[test]
 fn one_message_cannot_use_up_an_inodes_epochs() {
     let mut rig = rig();
     let grant = granted(&rig.send(HOSTILE, lock(HOSTILE))).unwrap();
-    let prepare = |epoch| Request::Inode(INODE, InodeRequest::Prepare { grant, epoch });
-    rig.send(HOSTILE, prepare(u64::MAX));
+    let request_promise = |epoch| Request::Inode(INODE, InodeRequest::RequestPromise { grant, epoch });
+    rig.send(HOSTILE, request_promise(u64::MAX));
     assert!(!is_promised(&rig.sync()));
-    let stamp = Stamp { epoch: u64::MAX, ..barrier(None).stamp };
-    rig.send(HOSTILE, append(Record { stamp, ..barrier(Some(grant)) }, stamp));
-    assert_eq!(standing(&mut rig), Standing { promised: STEP_MAX, ..Standing::default() });
+    let version = Version { epoch: u64::MAX, ..recovery_entry(None).version };
+    rig.send(HOSTILE, append(LogEntry { version, ..recovery_entry(Some(grant)) }, version));
+    assert_eq!(replica_state(&mut rig), ReplicaState { promised: STEP_MAX, ..ReplicaState::default() });
 
-    rig.send(HOSTILE, prepare(STEP_MAX + 1));
+    rig.send(HOSTILE, request_promise(STEP_MAX + 1));
     assert!(is_promised(&rig.sync()));
 }
 
 #[test]
-fn a_barrier_cannot_leap_by_building_on_a_version_that_never_was() {
+fn a_recovery_entry_cannot_leap_by_building_on_a_version_that_never_was() {
     let mut rig = rig();
-    let first = barrier(None);
-    rig.send(HOSTILE, append(first.clone(), first.stamp));
-    // Stamps are ordered by their epochs first, so this one seems older than the saved one.
-    let prev = Stamp { epoch: 0, seq: u64::MAX - 1, ..Stamp::ZERO };
-    let stamp = Stamp { epoch: 2, seq: u64::MAX, ..Stamp::ZERO };
-    rig.send(HOSTILE, append(Record { stamp, prev, ..first.clone() }, stamp));
-    assert_eq!(standing(&mut rig).saved, first.stamp);
+    let first = recovery_entry(None);
+    rig.send(HOSTILE, append(first.clone(), first.version));
+    // Versions are ordered by their epochs first, so this one seems older than the committed one.
+    let prev = Version { epoch: 0, seq: u64::MAX - 1, ..Version::ZERO };
+    let version = Version { epoch: 2, seq: u64::MAX, ..Version::ZERO };
+    rig.send(HOSTILE, append(LogEntry { version, prev, ..first.clone() }, version));
+    assert_eq!(replica_state(&mut rig).committed, first.version);
 }
 
 #[test]
-fn news_of_a_stamp_that_never_existed_holds_an_inode_up_only_for_a_while() {
+fn news_of_a_version_that_never_existed_holds_an_inode_up_only_for_a_while() {
     let mut rig = rig();
-    rig.send(HOSTILE, Request::Inode(INODE, InodeRequest::Saved(Stamp { epoch: u64::MAX, ..Stamp::ZERO })));
+    rig.send(
+        HOSTILE,
+        Request::Inode(INODE, InodeRequest::Committed(Version { epoch: u64::MAX, ..Version::ZERO })),
+    );
     rig.pass(Duration::from_secs(4));
-    let record = record(Stamp::ZERO, granted(&rig.send(HONEST, lock(HONEST))));
-    rig.send(HONEST, append(record.clone(), Stamp::ZERO));
-    assert_eq!(standing(&mut rig).last, record.stamp);
+    let entry = entry(Version::ZERO, granted(&rig.send(HONEST, lock(HONEST))));
+    rig.send(HONEST, append(entry.clone(), Version::ZERO));
+    assert_eq!(replica_state(&mut rig).last, entry.version);
 }
 
 #[test]
@@ -115,25 +118,25 @@ fn promises_on_inodes_that_do_not_exist_take_only_so_many_rows() {
     for number in 0..4 * limit {
         let Request::Inode(inode, _) = lock_on(number) else { unreachable!() };
         let grant = granted(&rig.send(HOSTILE, lock_on(number))).unwrap();
-        rig.send(HOSTILE, Request::Inode(inode, InodeRequest::Prepare { grant, epoch: 1 }));
+        rig.send(HOSTILE, Request::Inode(inode, InodeRequest::RequestPromise { grant, epoch: 1 }));
     }
     assert_eq!(rig.server.health().inodes, limit as u64);
 }
 
 #[test]
-fn records_that_never_settle_take_only_so_much_memory() {
+fn entries_that_never_settle_take_only_so_much_memory() {
     let mut rig = Rig::with_limits(Limits { unsettled_bytes: 1 << 20, ..Limits::tiny() });
     rig.hello(HOSTILE, HOSTILE);
-    let mut send = |number, saved: bool| {
+    let mut send = |number, committed: bool| {
         let Request::Inode(inode, _) = lock_on(number) else { unreachable!() };
-        let mut record = record(Stamp::ZERO, granted(&rig.send(HOSTILE, lock_on(number))));
-        record.change.runs.insert(0, vec![7; 100 * CELL].into());
-        let saved = if saved { record.stamp } else { Stamp::ZERO };
-        rig.send(HOSTILE, Request::Inode(inode, InodeRequest::Append { record: record.into(), saved }));
+        let mut entry = entry(Version::ZERO, granted(&rig.send(HOSTILE, lock_on(number))));
+        entry.change.runs.insert(0, vec![7; 100 * FRAGMENT].into());
+        let committed = if committed { entry.version } else { Version::ZERO };
+        rig.send(HOSTILE, Request::Inode(inode, InodeRequest::Append { entry: entry.into(), committed }));
         rig.sync();
         rig.server.health().inodes
     };
-    // Records that are saved take no room.
+    // Log entries that are committed take no room.
     assert_eq!((0..50).map(|number| send(number, true)).max(), Some(50));
     assert_eq!((50..100).map(|number| send(number, false)).max(), Some(61));
 }

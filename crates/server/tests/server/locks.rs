@@ -1,21 +1,21 @@
-//! Which polite requests count as a fight, and how far a client can bend the queue.
+//! Which requests that prefer forwarding count as a fight, and how far a client can bend the queue.
 
 use std::time::Duration;
 
-use sixfold_proto::Ticket;
-use sixfold_proto::machine::{Event, LinkId, Machine};
-use sixfold_proto::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
-use sixfold_proto::time::{DEAF_MAX, LEASE_MAX};
+use sixfold_protocol::Ticket;
+use sixfold_protocol::machine::{Event, LinkId, Machine};
+use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
+use sixfold_protocol::time::{DEAF_MAX, LEASE_MAX};
 
 use crate::rig::{INODE, Rig, granted, lock};
 
-/// How many of ten polite requests that arrive together are turned away.
+/// How many of ten requests that prefer forwarding that arrive together are turned away.
 fn turned_away(rig: &mut Rig, mode: Mode) -> usize {
     (10..20).for_each(|client| drop(rig.hello(client, client)));
     for client in 10..20 {
         let mut request = lock(client);
         if let Request::Inode(_, InodeRequest::Lock(lock)) = &mut request {
-            (lock.mode, lock.polite) = (mode, true);
+            (lock.mode, lock.prefers_forwarding) = (mode, true);
         }
         rig.server.handle(Event::Request(LinkId(client), request));
     }

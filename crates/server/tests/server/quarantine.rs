@@ -1,29 +1,29 @@
 //! A store keeps what its peers have no trace of, and stops believing them if that is too much.
 
-use sixfold_proto::head::Head;
-use sixfold_proto::message::{InodeRequest, Request};
-use sixfold_proto::query::{Answer, Inspected, Query};
-use sixfold_proto::record::Standing;
-use sixfold_proto::{BootId, InodeId, SetId, Stamp};
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::message::{InodeRequest, Request};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::{BootId, InodeId, SetId, Version};
 
-use crate::rig::{PEERS_BOOT, Rig, record};
+use crate::rig::{PEERS_BOOT, Rig, entry};
 
 const WRITER: u64 = 1;
 
-/// Saves a record on a new inode, and has all five peers answer that they have never heard of that inode.
+/// Commits a log entry on a new inode, and has all five peers answer that they have never heard of that inode.
 fn be_contradicted(rig: &mut Rig, number: u64, voter: Option<BootId>) {
-    let (inode, record) = (InodeId::new(number, SetId(0), true), record(Stamp::ZERO, None));
+    let (inode, entry) = (InodeId::new(number, SetId(0), true), entry(Version::ZERO, None));
     rig.send(
         WRITER,
-        Request::Inode(inode, InodeRequest::Append { saved: record.stamp, record: record.into() }),
+        Request::Inode(inode, InodeRequest::Append { committed: entry.version, entry: entry.into() }),
     );
     rig.send(WRITER, Request::Inode(inode, InodeRequest::CatchUp));
     let nothing = Inspected {
-        standing: Standing::default(),
+        replica_state: ReplicaState::default(),
         voter,
-        head: Head::initial(inode),
-        barrier_head: None,
-        pinned: false,
+        metadata: Metadata::initial(inode),
+        recovery_entry_metadata: None,
+        referenced: false,
         absent: Vec::new(),
         given_up: Vec::new(),
     };

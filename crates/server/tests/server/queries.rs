@@ -2,34 +2,34 @@
 
 use std::sync::Arc;
 
-use sixfold_proto::Stamp;
-use sixfold_proto::message::{InodeRequest, Request, Want};
-use sixfold_proto::query::{Answer, BUCKETS, Query, bucket_of};
-use sixfold_proto::record::Record;
+use sixfold_protocol::Version;
+use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::message::{InodeRequest, Request, Want};
+use sixfold_protocol::query::{Answer, BUCKETS, Query, bucket_of};
 
-use crate::rig::{INODE, Rig, answers, barrier, granted, lock, record};
+use crate::rig::{INODE, Rig, answers, entry, granted, lock, recovery_entry};
 
 const WRITER: u64 = 1;
 
-fn append(rig: &mut Rig, record: Record, saved: Stamp) {
-    rig.send(WRITER, Request::Inode(INODE, InodeRequest::Append { record: Arc::new(record), saved }));
+fn append(rig: &mut Rig, entry: LogEntry, committed: Version) {
+    rig.send(WRITER, Request::Inode(INODE, InodeRequest::Append { entry: Arc::new(entry), committed }));
 }
 
 #[test]
-fn no_answer_shows_a_record_before_it_is_synced() {
-    let stamp = barrier(None).stamp;
+fn no_answer_shows_an_entry_before_it_is_synced() {
+    let version = recovery_entry(None).version;
     for query in [
         Query::Compare(vec![0; BUCKETS]),
         Query::Inventory(vec![bucket_of(INODE)]),
         Query::Inspect(vec![INODE]),
-        Query::Barrier(INODE),
-        Query::Copy(INODE, stamp, Want::Extents(0)),
-        Query::Copy(INODE, stamp, Want::Cells(0..1)),
+        Query::RecoveryEntry(INODE),
+        Query::Copy(INODE, version, Want::Extents(0)),
+        Query::Copy(INODE, version, Want::Fragments(0..1)),
     ] {
         let mut rig = Rig::new();
         rig.hello(WRITER, WRITER);
         let grant = granted(&rig.send(WRITER, lock(WRITER)));
-        append(&mut rig, barrier(grant), Stamp::ZERO);
+        append(&mut rig, recovery_entry(grant), Version::ZERO);
         let request = Request::Query(0, query);
         assert_eq!(answers(rig.send(WRITER, request.clone())), []);
         let held_back = answers(rig.sync());
@@ -39,30 +39,30 @@ fn no_answer_shows_a_record_before_it_is_synced() {
 }
 
 #[test]
-fn later_records_neither_show_in_an_answer_nor_delay_it() {
+fn later_entries_neither_show_in_an_answer_nor_delay_it() {
     let mut rig = Rig::new();
     rig.hello(WRITER, WRITER);
     let grant = granted(&rig.send(WRITER, lock(WRITER)));
-    let first = record(Stamp::ZERO, grant);
-    append(&mut rig, first.clone(), Stamp::ZERO);
+    let first = entry(Version::ZERO, grant);
+    append(&mut rig, first.clone(), Version::ZERO);
     assert_eq!(answers(rig.send(WRITER, Request::Query(0, Query::Inspect(vec![INODE])))), []);
 
-    let replies = rig.sync_while(|rig| append(rig, record(first.stamp, grant), Stamp::ZERO));
+    let replies = rig.sync_while(|rig| append(rig, entry(first.version, grant), Version::ZERO));
     let [Answer::Inspected(copies)] = &answers(replies)[..] else { panic!("no answer") };
-    assert_eq!(copies[0].standing.last, first.stamp);
+    assert_eq!(copies[0].replica_state.last, first.version);
 }
 
 #[test]
-fn a_sweep_is_not_over_before_what_it_compared_is_synced() {
+fn an_anti_entropy_pass_is_not_over_before_what_it_compared_is_synced() {
     let mut rig = Rig::new();
     rig.hello(WRITER, WRITER);
-    // The record is learned, so no acknowledgement waits for its sync.
-    let missed = record(Stamp::ZERO, None);
-    append(&mut rig, missed.clone(), missed.stamp);
+    // The log entry is learned, so no acknowledgement waits for its sync.
+    let missed = entry(Version::ZERO, None);
+    append(&mut rig, missed.clone(), missed.version);
     for peer in 1..=5 {
         rig.answer(peer, |query| matches!(query, Query::Compare(_)).then_some(Answer::Buckets(Vec::new())));
     }
-    assert_eq!(rig.server.health().swept, 0);
+    assert_eq!(rig.server.health().finished_pass, 0);
     rig.sync();
-    assert_eq!(rig.server.health().swept, 1);
+    assert_eq!(rig.server.health().finished_pass, 1);
 }

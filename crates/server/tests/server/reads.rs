@@ -1,9 +1,9 @@
 //! What a server does with reads that its disk does not get to.
 
-use sixfold_proto::message::{InodeReply, InodeRequest, Reply, Request, Want};
-use sixfold_proto::{CELL, Stamp};
+use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request, Want};
+use sixfold_protocol::{FRAGMENT, Version};
 
-use crate::rig::{INODE, Replies, Rig, granted, lock, record};
+use crate::rig::{INODE, Replies, Rig, entry, granted, lock};
 
 /// How many fetches were refused, and how many served.
 fn fetched(replies: &Replies) -> [usize; 2] {
@@ -15,13 +15,13 @@ fn fetched(replies: &Replies) -> [usize; 2] {
 fn reads_do_not_pile_up_without_end_behind_a_slow_disk() {
     let mut rig = Rig::new();
     rig.hello(1, 1);
-    let mut record = record(Stamp::ZERO, granted(&rig.send(1, lock(1))));
-    record.change.runs.insert(0, vec![7; 64 * CELL].into());
-    let at = record.stamp;
-    rig.send(1, Request::Inode(INODE, InodeRequest::Append { record: record.into(), saved: at }));
+    let mut entry = entry(Version::ZERO, granted(&rig.send(1, lock(1))));
+    entry.change.runs.insert(0, vec![7; 64 * FRAGMENT].into());
+    let at = entry.version;
+    rig.send(1, Request::Inode(INODE, InodeRequest::Append { entry: entry.into(), committed: at }));
     (0..3).for_each(|_| drop(rig.sync()));
 
-    let fetch = || Request::Inode(INODE, InodeRequest::Fetch { serial: 0, at, want: Want::Cells(0..1) });
+    let fetch = || Request::Inode(INODE, InodeRequest::Fetch { serial: 0, at, want: Want::Fragments(0..1) });
     let [refused, _] = fetched(&(0..20_000).flat_map(|_| rig.send(1, fetch())).collect());
     assert!(refused > 0);
     assert_eq!(fetched(&rig.sync()), [0, 20_000 - refused]);

@@ -1,39 +1,44 @@
 //! Writers may be waiting for a laggard to be their fifth server, so it waits for no peer that it
 //! can do without.
 
-use sixfold_proto::head::Head;
-use sixfold_proto::item::Page;
-use sixfold_proto::message::{Data, InodeRequest, Request, Want};
-use sixfold_proto::query::{Answer, Inspected, Query};
-use sixfold_proto::record::Standing;
-use sixfold_proto::{ServerId, Stamp, TenureId};
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::item::Page;
+use sixfold_protocol::message::{Data, InodeRequest, Request, Want};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::{ServerId, TermId, Version};
 
-use crate::rig::{INODE, PEERS_BOOT, Rig, answers, barrier};
+use crate::rig::{INODE, PEERS_BOOT, Rig, answers, recovery_entry};
 
 const HOLDER: u64 = 1;
-const MISSED: Stamp = Stamp { epoch: 0, seq: 1, tenure: TenureId(1) };
+const MISSED: Version = Version { epoch: 0, seq: 1, term: TermId(1) };
 
-fn at(stamp: Stamp) -> Standing {
-    Standing { saved: stamp, last: stamp, ..Standing::default() }
+fn at(version: Version) -> ReplicaState {
+    ReplicaState { committed: version, last: version, ..ReplicaState::default() }
 }
 
-fn holding_barrier() -> Standing {
-    Standing { last: barrier(None).stamp, barrier: true, promised: 1, ..Standing::default() }
+fn holding_recovery_entry() -> ReplicaState {
+    ReplicaState {
+        last: recovery_entry(None).version,
+        recovery_entry: true,
+        promised: 1,
+        ..ReplicaState::default()
+    }
 }
 
 /// Tells the server to catch up, and has these peers say where they stand, in this order.
-fn prompt(rig: &mut Rig, peers: &[(u16, Standing)]) {
+fn prompt(rig: &mut Rig, peers: &[(u16, ReplicaState)]) {
     rig.hello(HOLDER, HOLDER);
     rig.send(HOLDER, Request::Inode(INODE, InodeRequest::CatchUp));
-    for &(peer, standing) in peers {
-        let head = Head::initial(INODE);
-        let barrier_head = standing.barrier.then(|| head.clone());
+    for &(peer, replica_state) in peers {
+        let metadata = Metadata::initial(INODE);
+        let recovery_entry_metadata = replica_state.recovery_entry.then(|| metadata.clone());
         let copy = Inspected {
             voter: Some(PEERS_BOOT),
-            standing,
-            head,
-            barrier_head,
-            pinned: false,
+            replica_state,
+            metadata,
+            recovery_entry_metadata,
+            referenced: false,
             absent: Vec::new(),
             given_up: Vec::new(),
         };
@@ -43,10 +48,10 @@ fn prompt(rig: &mut Rig, peers: &[(u16, Standing)]) {
     }
 }
 
-/// Answers every request for the barrier, and for the contents of an inode that is empty.
+/// Answers every request for the recovery entry, and for the contents of an inode that is empty.
 fn supply(rig: &mut Rig) {
     let supplied = |query: &Query| match query {
-        Query::Barrier(_) => Some(Answer::Barrier(barrier(None).into())),
+        Query::RecoveryEntry(_) => Some(Answer::RecoveryEntry(recovery_entry(None).into())),
         Query::Copy(_, at, Want::Items(keys)) => {
             Some(Answer::Copied(*at, Data::Items(Page { items: Vec::new(), end: keys.end.clone() })))
         }
@@ -58,11 +63,11 @@ fn supply(rig: &mut Rig) {
     }
 }
 
-fn synced_standing(rig: &mut Rig) -> Standing {
+fn synced_replica_state(rig: &mut Rig) -> ReplicaState {
     rig.sync();
     let replies = rig.send(HOLDER, Request::Query(0, Query::Inspect(vec![INODE])));
     let [Answer::Inspected(copies)] = &answers(replies)[..] else { panic!("no answer") };
-    copies[0].standing
+    copies[0].replica_state
 }
 
 #[test]
@@ -70,25 +75,25 @@ fn a_repair_goes_on_once_four_peers_agree() {
     let mut rig = Rig::new();
     prompt(&mut rig, &[1, 2, 3, 4].map(|peer| (peer, at(MISSED))));
     supply(&mut rig);
-    assert_eq!(synced_standing(&mut rig), at(MISSED));
+    assert_eq!(synced_replica_state(&mut rig), at(MISSED));
 }
 
 #[test]
 fn a_repair_waits_for_a_fifth_peer_that_may_have_the_fourth_copy() {
-    let (mut rig, held) = (Rig::new(), holding_barrier());
-    prompt(&mut rig, &[(1, at(Stamp::ZERO)), (2, held), (3, held), (4, held), (5, held)]);
+    let (mut rig, held) = (Rig::new(), holding_recovery_entry());
+    prompt(&mut rig, &[(1, at(Version::ZERO)), (2, held), (3, held), (4, held), (5, held)]);
     supply(&mut rig);
-    assert_eq!(synced_standing(&mut rig).saved, held.last);
+    assert_eq!(synced_replica_state(&mut rig).committed, held.last);
 }
 
 #[test]
 fn a_repair_does_not_wait_for_a_peer_that_has_just_restarted() {
     let mut rig = Rig::with_starting_peer(Some(ServerId(5)));
-    // A record is on its way, so the other four do not agree.
-    let ahead = Standing { last: Stamp { seq: 2, ..MISSED }, ..at(MISSED) };
+    // A log entry is on its way, so the other four do not agree.
+    let ahead = ReplicaState { last: Version { seq: 2, ..MISSED }, ..at(MISSED) };
     prompt(&mut rig, &[(1, ahead), (2, at(MISSED)), (3, at(MISSED)), (4, at(MISSED))]);
     supply(&mut rig);
-    assert_eq!(synced_standing(&mut rig), at(MISSED));
+    assert_eq!(synced_replica_state(&mut rig), at(MISSED));
 }
 
 #[test]
@@ -102,14 +107,14 @@ fn a_repaired_inode_counts_as_behind_until_it_is_synced() {
     assert_eq!(rig.server.health().behind, 0);
 }
 
-/// If it did, the server would make itself partial, although the version before the barrier may need it.
+/// If it did, the server would make itself partial, although the version before the recovery entry may need it.
 #[test]
-fn a_partial_copy_does_not_show_that_a_barrier_is_saved() {
-    let (mut rig, held) = (Rig::new(), holding_barrier());
-    let partial = Standing { partial: true, ..at(held.last) };
+fn a_partial_copy_does_not_show_that_a_recovery_entry_is_committed() {
+    let (mut rig, held) = (Rig::new(), holding_recovery_entry());
+    let partial = ReplicaState { partial: true, ..at(held.last) };
     prompt(&mut rig, &[(1, partial), (2, held), (3, held), (4, held), (5, held)]);
-    assert!(!synced_standing(&mut rig).partial);
+    assert!(!synced_replica_state(&mut rig).partial);
     supply(&mut rig);
-    assert_eq!(synced_standing(&mut rig).saved, held.last);
-    assert_eq!(rig.server.stats().barriers_learned, 1);
+    assert_eq!(synced_replica_state(&mut rig).committed, held.last);
+    assert_eq!(rig.server.stats().recovery_entries_learned, 1);
 }

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sixfold_proto::generation::{Greeting, Superblock};
-use sixfold_proto::head::Head;
-use sixfold_proto::machine::{Action, Event, LinkId, Machine};
-use sixfold_proto::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
-use sixfold_proto::query::{Answer, Query};
-use sixfold_proto::record::{Change, Record, Spare};
-use sixfold_proto::time::{LEASE_MAX, ManualClock};
-use sixfold_proto::{
-    BootId, ClientId, GrantId, InodeId, SET_SIZE, ServerId, Stamp, TenureId, Ticket, VolumeId,
+use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
+use sixfold_protocol::generation::{Greeting, Superblock};
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::time::{LEASE_MAX, ManualClock};
+use sixfold_protocol::{
+    BootId, ClientId, GrantId, InodeId, SET_SIZE, ServerId, TermId, Ticket, Version, VolumeId,
 };
 use sixfold_server::{Config, Limits, Server};
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
@@ -140,8 +140,8 @@ impl Rig {
 }
 
 pub(crate) fn lock(client: u64) -> Request {
-    let (tenure, ticket) = (TenureId(client), Ticket(0));
-    let lock = Lock { tenure, ticket, mode: Mode::Exclusive, polite: false, cells: None };
+    let (term, ticket) = (TermId(client), Ticket(0));
+    let lock = Lock { term, ticket, mode: Mode::Exclusive, prefers_forwarding: false, fragments: None };
     Request::Inode(INODE, InodeRequest::Lock(lock))
 }
 
@@ -157,15 +157,15 @@ pub(crate) fn answers(replies: Replies) -> Vec<Answer> {
     replies.into_iter().filter_map(answer).collect()
 }
 
-/// The record after `prev`, which changes nothing.
-pub(crate) fn record(prev: Stamp, grant: Option<GrantId>) -> Record {
-    let change = Change { head: Head::initial(INODE), ..Change::default() };
-    let stamp = Stamp { seq: prev.seq + 1, ..prev };
-    Record { stamp, prev, members: [grant; SET_SIZE], change, spare: Spare::None }
+/// The log entry after `prev`, which changes nothing.
+pub(crate) fn entry(prev: Version, grant: Option<GrantId>) -> LogEntry {
+    let change = Change { metadata: Metadata::initial(INODE), ..Change::default() };
+    let version = Version { seq: prev.seq + 1, ..prev };
+    LogEntry { version, prev, members: [grant; SET_SIZE], change, redundancy: Redundancy::None }
 }
 
-/// A barrier that is the inode's first record.
-pub(crate) fn barrier(grant: Option<GrantId>) -> Record {
-    let stamp = Stamp { epoch: 1, seq: 1, ..Stamp::ZERO };
-    Record { stamp, spare: Spare::Whole(Default::default()), ..record(Stamp::ZERO, grant) }
+/// A recovery entry that is the inode's first log entry.
+pub(crate) fn recovery_entry(grant: Option<GrantId>) -> LogEntry {
+    let version = Version { epoch: 1, seq: 1, ..Version::ZERO };
+    LogEntry { version, redundancy: Redundancy::Whole(Default::default()), ..entry(Version::ZERO, grant) }
 }

@@ -21,14 +21,14 @@ use clap::value_parser;
 use rustix::process::{getegid, geteuid};
 use sixfold_client::Locking;
 use sixfold_net::{Access, Connection, Options, Volume, random, replace_file};
-use sixfold_proto::access::Role;
-use sixfold_proto::head::Attrs;
-use sixfold_proto::op::SetAttrs;
-use sixfold_proto::{InodeId, SET_SIZE, ServerId, VolumeId};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::metadata::Attrs;
+use sixfold_protocol::op::SetAttrs;
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
 
 use super::node::{self, Node};
 use crate::mount::clear_dead_mount;
-use crate::setup::Office;
+use crate::setup::AdminDir;
 use crate::survey::Survey;
 
 const FIRST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7400);
@@ -192,7 +192,7 @@ impl Cluster {
         );
         if old.is_none() {
             fs::write(self.new_file(), "").context("cannot note that the volume is new")?;
-            Office::create(&self.volume_file(), volume)?;
+            AdminDir::create(&self.volume_file(), volume)?;
         } else if old.as_ref() != Some(&volume) {
             volume.save(&self.volume_file())?;
         }

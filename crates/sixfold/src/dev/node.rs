@@ -124,9 +124,9 @@ impl Node {
 
 /// Whether the text of /proc/PID/status shows a SIGKILL on its way.
 fn is_being_killed(status: &str) -> bool {
-    let pending =
+    let prepared =
         status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
-    pending.is_some_and(|signals| signals >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+    prepared.is_some_and(|signals| signals >> (Signal::KILL.as_raw() - 1) & 1 == 1)
 }
 
 /// Says whether every thread of the process has ended by the deadline.

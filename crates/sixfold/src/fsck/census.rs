@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use serde::Serialize;
-use sixfold_proto::head::{Attrs, Head, Life};
-use sixfold_proto::op::Listed;
-use sixfold_proto::query::{Answer, BUCKETS, INSPECT_MAX, Query};
-use sixfold_proto::record::Standing;
-use sixfold_proto::{InodeId, SET_SIZE, ServerId, SetId};
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::metadata::{Attrs, Life, Metadata};
+use sixfold_protocol::op::Listed;
+use sixfold_protocol::query::{Answer, BUCKETS, INSPECT_MAX, Query};
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId};
 
 use crate::paths::list_all;
 use crate::process::Progress;
@@ -27,12 +27,12 @@ pub(super) struct Census {
 
 pub(super) struct Stored {
     /// By slot.
-    pub(super) standings: [Standing; SET_SIZE],
+    pub(super) replica_states: [ReplicaState; SET_SIZE],
     /// From the newest whole copy.
-    pub(super) head: Head,
+    pub(super) metadata: Metadata,
     pub(super) open: bool,
     /// A directory's entries, as a client lists them.
-    pub(super) listing: sixfold_proto::Result<Vec<Listed>>,
+    pub(super) listing: sixfold_protocol::Result<Vec<Listed>>,
 }
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -46,7 +46,7 @@ pub(super) struct Totals {
 
 impl Stored {
     pub(super) fn attrs(&self) -> Option<&Attrs> {
-        if let Life::Alive(attrs) = &self.head.life { Some(attrs) } else { None }
+        if let Life::Alive(attrs) = &self.metadata.life { Some(attrs) } else { None }
     }
 
     pub(super) fn entries(&self) -> &[Listed] {
@@ -61,12 +61,12 @@ impl Census {
         let is_first = before.is_empty();
         for set in survey.sets() {
             let mut stale = Vec::new();
-            for (inode, standings) in inventory(survey, set, progress)? {
-                let stored = before.remove(&inode).filter(|stored| stored.standings == standings);
+            for (inode, replica_states) in inventory(survey, set, progress)? {
+                let stored = before.remove(&inode).filter(|stored| stored.replica_states == replica_states);
                 self.changed.extend((stored.is_none() && !is_first).then_some(inode));
-                match stored.filter(|stored| !stored.head.has_chores() && stored.listing.is_ok()) {
+                match stored.filter(|stored| !stored.metadata.needs_gc() && stored.listing.is_ok()) {
                     Some(stored) => _ = self.inodes.insert(inode, stored),
-                    None => stale.push((inode, standings)),
+                    None => stale.push((inode, replica_states)),
                 }
             }
             for (index, batch) in stale.chunks(INSPECT_MAX).enumerate() {
@@ -94,7 +94,12 @@ impl Census {
         totals
     }
 
-    fn read(&mut self, survey: &Survey, set: SetId, batch: &[(InodeId, [Standing; SET_SIZE])]) -> Result<()> {
+    fn read(
+        &mut self,
+        survey: &Survey,
+        set: SetId,
+        batch: &[(InodeId, [ReplicaState; SET_SIZE])],
+    ) -> Result<()> {
         let inodes: Vec<_> = batch.iter().map(|(inode, _)| *inode).collect();
         let by_slot = ask_set(survey, set, &Query::Inspect(inodes.clone()), |answer| match answer {
             Answer::Inspected(copies) => Some(copies),
@@ -106,14 +111,15 @@ impl Census {
             };
             join_all(inodes.into_iter().map(list)).await
         });
-        for (index, (&(inode, standings), listing)) in batch.iter().zip(listings).enumerate() {
+        for (index, (&(inode, replica_states), listing)) in batch.iter().zip(listings).enumerate() {
             let copies = || by_slot.iter().filter_map(|copies| copies.get(index));
-            let Some(newest) = copies().max_by_key(|copy| (!copy.standing.partial, copy.standing.saved))
+            let Some(newest) =
+                copies().max_by_key(|copy| (!copy.replica_state.partial, copy.replica_state.committed))
             else {
                 bail!("set {set} says nothing of inode {inode}");
             };
-            let (head, open) = (newest.head.clone(), copies().any(|copy| copy.pinned));
-            self.inodes.insert(inode, Stored { standings, head, open, listing });
+            let (metadata, open) = (newest.metadata.clone(), copies().any(|copy| copy.referenced));
+            self.inodes.insert(inode, Stored { replica_states, metadata, open, listing });
         }
         Ok(())
     }
@@ -124,8 +130,8 @@ fn inventory(
     survey: &Survey,
     set: SetId,
     progress: &mut Progress,
-) -> Result<BTreeMap<InodeId, [Standing; SET_SIZE]>> {
-    let mut inodes = BTreeMap::<_, [Standing; SET_SIZE]>::new();
+) -> Result<BTreeMap<InodeId, [ReplicaState; SET_SIZE]>> {
+    let mut inodes = BTreeMap::<_, [ReplicaState; SET_SIZE]>::new();
     // The root exists before anything has been stored about it.
     inodes.extend((set == InodeId::ROOT.set()).then(|| (InodeId::ROOT, Default::default())));
     for buckets in (0..BUCKETS as u16).collect::<Vec<_>>().chunks(BUCKETS_AT_ONCE) {

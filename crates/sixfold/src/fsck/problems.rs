@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
-use sixfold_proto::head::Attrs;
-use sixfold_proto::item::Name;
-use sixfold_proto::{InodeId, Stamp};
+use sixfold_protocol::item::Name;
+use sixfold_protocol::metadata::Attrs;
+use sixfold_protocol::{InodeId, Version};
 
 use super::census::{Census, Stored};
 use crate::words::name_servers;
@@ -52,7 +52,7 @@ impl Problem {
         (self.inode, self.kind, is_particular.then(|| self.detail.clone()))
     }
 
-    /// A directory's head, its entries and its name are read at different moments, so they agree only if it
+    /// A directory's metadata, its entries and its name are read at different moments, so they agree only if it
     /// keeps still.
     pub(super) fn is_blurred(&self, census: &Census) -> bool {
         let compares = matches!(
@@ -88,13 +88,13 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
 /// What the servers should have tidied or healed.
 fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
-    for intent in &stored.head.intents {
-        let deciders =
-            Vec::from_iter(intent.deciders.iter().map(|decider| format!("inode {}", decider.inode)));
-        let detail = format!("waits for {} to decide {:?}", deciders.join(" and "), intent.tx);
+    for intent in &stored.metadata.intents {
+        let primaries =
+            Vec::from_iter(intent.primaries.iter().map(|primary| format!("inode {}", primary.inode)));
+        let detail = format!("waits for {} to decide {:?}", primaries.join(" and "), intent.tx);
         found.push((Kind::LeftoverIntent, detail));
     }
-    for commit in &stored.head.commits {
+    for commit in &stored.metadata.commits {
         found.push((Kind::LeftoverCommit, format!("has not forgotten {:?}", commit.tx)));
     }
     if stored.attrs().is_none_or(|attrs| attrs.links == 0 && !stored.open) {
@@ -102,12 +102,15 @@ fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
         found
             .push((Kind::LeakedSpace, format!("is neither linked nor open, but is kept with {bytes} bytes")));
     }
-    let newest = stored.standings.iter().map(|standing| standing.last).max().unwrap_or(Stamp::ZERO);
-    let copies = inode.set().servers().zip(stored.standings);
-    let (servers, stamps): (Vec<_>, Vec<_>) =
-        copies.filter(|(_, at)| at.partial || at.saved != newest).map(|(id, at)| (id, at.saved)).unzip();
+    let newest =
+        stored.replica_states.iter().map(|replica_state| replica_state.last).max().unwrap_or(Version::ZERO);
+    let copies = inode.set().servers().zip(stored.replica_states);
+    let (servers, versions): (Vec<_>, Vec<_>) = copies
+        .filter(|(_, at)| at.partial || at.committed != newest)
+        .map(|(id, at)| (id, at.committed))
+        .unzip();
     if !servers.is_empty() {
-        let detail = format!("is behind on {}, at {stamps:?}; try `sixfold heal`", name_servers(servers));
+        let detail = format!("is behind on {}, at {versions:?}; try `sixfold heal`", name_servers(servers));
         found.push((Kind::UnequalCopies, detail));
     }
     found

@@ -2,10 +2,10 @@
 
 use anyhow::{Result, bail, ensure};
 use sixfold_net::credential_path;
-use sixfold_proto::access::Role;
+use sixfold_protocol::access::Role;
 
 use super::risk::{self, Consent};
-use super::{Args, Office};
+use super::{AdminDir, Args};
 use crate::process::say;
 
 #[derive(clap::Subcommand)]
@@ -30,55 +30,55 @@ pub(crate) enum Command {
 }
 
 pub(crate) fn run(args: Args<Command>) -> Result<()> {
-    let mut office = Office::open(&args.volume)?;
+    let mut admin_dir = AdminDir::open(&args.volume)?;
     match args.command {
         Command::Issue { name, role } => {
             let path = credential_path(&args.volume, &name);
-            match issue(&office, &name, role)? {
+            match issue(&admin_dir, &name, role)? {
                 true => say(format_args!("Wrote {}.", path.display())),
                 false => {
                     say(format_args!("Kept {}, which is a good {role} credential already.", path.display()))
                 }
             }
         }
-        Command::Revoke { name, consent } => revoke(&mut office, &name, consent)?,
+        Command::Revoke { name, consent } => revoke(&mut admin_dir, &name, consent)?,
         Command::List => {
-            for name in office.names()? {
-                let badge = office.badge(&name)?;
-                let note = if office.volume.has_revoked(badge.credential) { " (revoked)" } else { "" };
-                say(format_args!("{}  {:10} {name}{note}", badge.credential, badge.role.to_string()));
+            for name in admin_dir.names()? {
+                let principal = admin_dir.principal(&name)?;
+                let note = if admin_dir.volume.has_revoked(principal.credential) { " (revoked)" } else { "" };
+                say(format_args!("{}  {:10} {name}{note}", principal.credential, principal.role.to_string()));
             }
         }
     }
     Ok(())
 }
 
-fn issue(office: &Office, name: &str, role: Role) -> Result<bool> {
+fn issue(admin_dir: &AdminDir, name: &str, role: Role) -> Result<bool> {
     if let Role::Server(server) = role {
-        ensure!(office.volume.address(server).is_some(), "the volume has no server {server}");
+        ensure!(admin_dir.volume.address(server).is_some(), "the volume has no server {server}");
         // Two processes that both passed for one server could each grant the same lock.
-        if let Some((other, _)) = office.good_credentials(role)?.iter().find(|(other, _)| other != name) {
+        if let Some((other, _)) = admin_dir.good_credentials(role)?.iter().find(|(other, _)| other != name) {
             bail!(
                 "server {server} has the credential {other}; use `sixfold volume replace` to give it another"
             );
         }
     }
-    office.issue(name, role)
+    admin_dir.issue(name, role)
 }
 
-fn revoke(office: &mut Office, name: &str, consent: Consent) -> Result<()> {
-    let (badge, held) = (office.badge(name)?, office.synchronize()?);
+fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> {
+    let (principal, held) = (admin_dir.principal(name)?, admin_dir.synchronize()?);
     // A server's credential is of use only in its own set.
-    let server = if let Role::Server(server) = badge.role { Some(server) } else { None };
-    let server = server.filter(|&server| office.volume.address(server).is_some());
-    let mut sets = office.open_sets();
+    let server = if let Role::Server(server) = principal.role { Some(server) } else { None };
+    let server = server.filter(|&server| admin_dir.volume.address(server).is_some());
+    let mut sets = admin_dir.open_sets();
     sets.retain(|&set| server.is_none_or(|server| server.set() == set));
-    if !office.volume.has_revoked(badge.credential) {
-        let loss = server.map(|server| risk::of_losing(office, server)).transpose()?.flatten();
+    if !admin_dir.volume.has_revoked(principal.credential) {
+        let loss = server.map(|server| risk::of_losing(admin_dir, server)).transpose()?.flatten();
         consent.ask(risk::of_going_unheard(&held, &sets, server).into_iter().chain(loss))?;
-        office.adopt(office.volume.with_revoked(badge.credential))?;
+        admin_dir.adopt(admin_dir.volume.with_revoked(principal.credential))?;
     }
-    office.publish(&sets)?;
+    admin_dir.publish(&sets)?;
     if let Some(server) = server {
         say(format_args!("Server {server} is shut out. Next: `sixfold volume replace {server} HOST`."));
     }

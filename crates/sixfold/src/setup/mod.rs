@@ -2,14 +2,14 @@
 //!
 //! Every command checks first, and asks if it finds a `risk`. If it then fails or is killed, running it again finishes it.
 
+mod admin_dir;
 pub(crate) mod credential;
-mod office;
 mod risk;
 pub(crate) mod volume;
 
 use std::path::PathBuf;
 
-pub(crate) use self::office::Office;
+pub(crate) use self::admin_dir::AdminDir;
 
 #[derive(clap::Args)]
 pub(crate) struct Args<C: clap::Subcommand> {

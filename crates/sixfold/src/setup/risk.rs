@@ -5,15 +5,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use sixfold_proto::{READ_QUORUM, ServerId, SetId, WRITE_QUORUM};
+use sixfold_protocol::{READ_QUORUM, ServerId, SetId, WRITE_QUORUM};
 
-use super::Office;
-use super::office::Held;
+use super::AdminDir;
+use super::admin_dir::Held;
 use crate::survey::{Absence, POLL_EVERY, Survey};
 use crate::words::name_servers;
 
-/// Long enough for a server that has just started to answer, and to finish its first sweep of a level disk.
-const LEVEL_PATIENCE: Duration = Duration::from_secs(5);
+/// Long enough for a server that has just started to answer, and to finish its first anti-entropy pass of an
+/// in-sync disk.
+const IN_SYNC_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args, Clone, Copy)]
 #[group(skip)]
@@ -64,9 +65,9 @@ pub(super) fn of_going_unheard(held: &Held, sets: &[SetId], leaving: Option<Serv
 }
 
 /// What a set could no longer do if one of its servers were shut out for good.
-pub(super) fn of_losing(office: &Office, leaving: ServerId) -> Result<Option<String>> {
-    let (set, survey, started) = (leaving.set(), Survey::start(&office.access()?)?, Instant::now());
-    if !office.open_sets().contains(&set) {
+pub(super) fn of_losing(admin_dir: &AdminDir, leaving: ServerId) -> Result<Option<String>> {
+    let (set, survey, started) = (leaving.set(), Survey::start(&admin_dir.access()?)?, Instant::now());
+    if !admin_dir.open_sets().contains(&set) {
         return Ok(None);
     }
     let unfit = loop {
@@ -74,9 +75,9 @@ pub(super) fn of_losing(office: &Office, leaving: ServerId) -> Result<Option<Str
         let health = |server: &ServerId| &healths[usize::from(server.0)];
         let others = set.servers().filter(|&server| server != leaving);
         let unfit: Vec<_> =
-            others.filter(|server| !health(server).as_ref().is_ok_and(|it| it.is_level())).collect();
+            others.filter(|server| !health(server).as_ref().is_ok_and(|it| it.is_in_sync())).collect();
         let is_final = unfit.iter().all(|server| matches!(health(server), Err(Absence::Refused(_))));
-        if is_final || started.elapsed() >= LEVEL_PATIENCE {
+        if is_final || started.elapsed() >= IN_SYNC_PATIENCE {
             break unfit;
         }
         thread::sleep(POLL_EVERY);
@@ -90,7 +91,7 @@ pub(super) fn of_losing(office: &Office, leaving: ServerId) -> Result<Option<Str
         }
     };
     Ok(Some(format!(
-        "without server {leaving}, set {set} has {left} servers that are up and level (not {}). It {loss}",
+        "without server {leaving}, set {set} has {left} servers that are up and in sync (not {}). It {loss}",
         name_servers(unfit)
     )))
 }

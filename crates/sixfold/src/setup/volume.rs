@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use sixfold_net::{Volume, credential_path, random};
-use sixfold_proto::access::Role;
-use sixfold_proto::{SET_SIZE, ServerId, SetId, VolumeId};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::{SET_SIZE, ServerId, SetId, VolumeId};
 
 use super::risk::{self, Consent};
-use super::{Args, Office};
+use super::{AdminDir, Args};
 use crate::access::address;
 use crate::process::say;
 use crate::survey::POLL_EVERY;
@@ -58,15 +58,15 @@ pub(crate) enum Command {
 pub(crate) fn run(Args { volume: file, command }: Args<Command>) -> Result<()> {
     match command {
         Command::Create { addresses } => create(&file, &addresses),
-        Command::Show => show(Office::open(&file)?),
+        Command::Show => show(AdminDir::open(&file)?),
         Command::Replace { server, address, consent } => replace(&file, ServerId(server), address, consent),
         Command::AddSet { addresses, consent } => add_set(&file, &addresses, consent),
-        Command::Open { consent } => open(Office::open(&file)?, consent),
+        Command::Open { consent } => open(AdminDir::open(&file)?, consent),
     }
 }
 
 fn create(file: &Path, addresses: &[String]) -> Result<()> {
-    let volume = Office::create(file, Volume::new(VolumeId(random()), addresses)?)?.volume;
+    let volume = AdminDir::create(file, Volume::new(VolumeId(random()), addresses)?)?.volume;
     say(format_args!("Made volume {}.", volume.id()));
     introduce(file, &volume, volume.servers());
     let client = credential_path(file, Role::Client);
@@ -74,8 +74,8 @@ fn create(file: &Path, addresses: &[String]) -> Result<()> {
     Ok(())
 }
 
-fn show(mut office: Office) -> Result<()> {
-    let (held, volume) = (office.synchronize()?, &office.volume);
+fn show(mut admin_dir: AdminDir) -> Result<()> {
+    let (held, volume) = (admin_dir.synchronize()?, &admin_dir.volume);
     say(format_args!("Volume {}, version {}.", volume.id(), volume.version()));
     for ((server, address), held) in volume.servers().zip(volume.addresses()).zip(held) {
         let state = held.map_or_else(|cause| cause, |theirs| format!("has version {}", theirs.version()));
@@ -86,68 +86,68 @@ fn show(mut office: Office) -> Result<()> {
 }
 
 fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> Result<()> {
-    let (mut office, index, role) = (Office::open(file)?, usize::from(server.0), Role::Server(server));
-    let held = office.synchronize()?;
+    let (mut admin_dir, index, role) = (AdminDir::open(file)?, usize::from(server.0), Role::Server(server));
+    let held = admin_dir.synchronize()?;
     let old = held.get(index).with_context(|| format!("the volume has no server {server}"))?;
     ensure!(old.is_err(), "server {server} is still running; stop it first");
-    let mut addresses = office.volume.addresses().to_vec();
+    let mut addresses = admin_dir.volume.addresses().to_vec();
     addresses[index] = address;
-    let revoked = office.good_credentials(role)?.into_iter().map(|(_, badge)| badge.credential);
-    let next = revoked.fold(office.volume.with_addresses(&addresses)?, |next, old| next.with_revoked(old));
+    let revoked = admin_dir.good_credentials(role)?.into_iter().map(|(_, principal)| principal.credential);
+    let next = revoked.fold(admin_dir.volume.with_addresses(&addresses)?, |next, old| next.with_revoked(old));
     // The old server can be shut out only by its credential, which is known from this file alone.
-    office.badge(&role.to_string())?;
-    office.can_keep(&role.to_string(), role)?;
+    admin_dir.principal(&role.to_string())?;
+    admin_dir.can_keep(&role.to_string(), role)?;
 
     // The old server must be shut out of its set before there can be a new one, unless the operator vouches for that.
-    let sets = Vec::from_iter(office.open_sets().into_iter().filter(|&set| set == server.set()));
+    let sets = Vec::from_iter(admin_dir.open_sets().into_iter().filter(|&set| set == server.set()));
     let unheard = risk::of_going_unheard(&held, &sets, Some(server));
     let must_hear = if unheard.is_empty() { &sets[..] } else { &[] };
-    consent.ask(unheard.into_iter().chain(risk::of_losing(&office, server)?))?;
-    office.adopt(next)?;
-    office.publish(must_hear).context("the new server has no credential yet; run this command again")?;
-    office.issue(&role.to_string(), role)?;
-    introduce(file, &office.volume, [server]);
+    consent.ask(unheard.into_iter().chain(risk::of_losing(&admin_dir, server)?))?;
+    admin_dir.adopt(next)?;
+    admin_dir.publish(must_hear).context("the new server has no credential yet; run this command again")?;
+    admin_dir.issue(&role.to_string(), role)?;
+    introduce(file, &admin_dir.volume, [server]);
     say("It fills itself from the others; `sixfold heal` shows how far it is.");
     Ok(())
 }
 
 fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
-    let mut office = Office::open(file)?;
-    let (held, sets) = (office.synchronize()?, office.open_sets());
+    let mut admin_dir = AdminDir::open(file)?;
+    let (held, sets) = (admin_dir.synchronize()?, admin_dir.open_sets());
     // An earlier try may have added the set, and stopped before it had made the credentials.
-    let mut waiting = office.volume.addresses().chunks(SET_SIZE).enumerate().skip(sets.len());
+    let mut waiting = admin_dir.volume.addresses().chunks(SET_SIZE).enumerate().skip(sets.len());
     let begun = waiting.find(|(_, theirs)| *theirs == addresses).map(|(set, _)| set);
-    let added = SetId(begun.unwrap_or(office.volume.sets()) as u16);
+    let added = SetId(begun.unwrap_or(admin_dir.volume.sets()) as u16);
     if begun.is_none() {
-        let grown = office.volume.with_addresses(&[office.volume.addresses(), addresses].concat())?;
+        let grown = admin_dir.volume.with_addresses(&[admin_dir.volume.addresses(), addresses].concat())?;
         for role in added.servers().map(Role::Server) {
-            office.can_keep(&role.to_string(), role)?;
+            admin_dir.can_keep(&role.to_string(), role)?;
         }
         consent.ask(risk::of_going_unheard(&held, &sets, None))?;
-        office.adopt(grown)?;
+        admin_dir.adopt(grown)?;
     }
     for role in added.servers().map(Role::Server) {
-        office.issue(&role.to_string(), role)?;
+        admin_dir.issue(&role.to_string(), role)?;
     }
-    introduce(file, &office.volume, added.servers());
+    introduce(file, &admin_dir.volume, added.servers());
     say("Then run `sixfold volume open`.");
-    office.publish(&sets)
+    admin_dir.publish(&sets)
 }
 
-fn open(mut office: Office, consent: Consent) -> Result<()> {
+fn open(mut admin_dir: AdminDir, consent: Consent) -> Result<()> {
     let started = Instant::now();
     let held = loop {
-        let (held, volume) = (office.synchronize()?, &office.volume);
+        let (held, volume) = (admin_dir.synchronize()?, &admin_dir.volume);
         let mut waiting = volume.servers().zip(&held).skip(volume.open_sets() * SET_SIZE);
         let Some((server, Err(cause))) = waiting.find(|(_, held)| held.is_err()) else { break held };
         ensure!(started.elapsed() < START_PATIENCE, "server {server} is not ready: {cause}");
         thread::sleep(POLL_EVERY);
     };
-    if office.volume.open_sets() < office.volume.sets() {
-        consent.ask(risk::of_going_unheard(&held, &office.open_sets(), None))?;
-        office.adopt(office.volume.with_sets_open())?;
+    if admin_dir.volume.open_sets() < admin_dir.volume.sets() {
+        consent.ask(risk::of_going_unheard(&held, &admin_dir.open_sets(), None))?;
+        admin_dir.adopt(admin_dir.volume.with_sets_open())?;
     }
-    office.publish(&office.open_sets())?;
+    admin_dir.publish(&admin_dir.open_sets())?;
     say("Every set is open.");
     Ok(())
 }

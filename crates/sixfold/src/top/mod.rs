@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
-use sixfold_proto::activity::Usage;
+use sixfold_protocol::activity::Usage;
 
 use self::sample::Sampler;
 use crate::access::Inquiry;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use serde::Serialize;
-use sixfold_proto::activity::{Activity, Usage};
-use sixfold_proto::histogram::Histogram;
-use sixfold_proto::{InodeId, ServerId};
+use sixfold_protocol::activity::{Activity, Usage};
+use sixfold_protocol::histogram::Histogram;
+use sixfold_protocol::{InodeId, ServerId};
 
 use crate::callers::Callers;
 use crate::survey::{Heard, Survey};
@@ -62,7 +62,7 @@ pub(super) struct Server {
 
 #[derive(Serialize)]
 pub(super) struct Work {
-    pub(super) records: f64,
+    pub(super) entries: f64,
     pub(super) recalls: f64,
     pub(super) flushes: f64,
     pub(super) mean_flush: Option<f64>,
@@ -153,7 +153,7 @@ impl Work {
         let rate = |count: fn(&Activity) -> u64| count(now).saturating_sub(count(before)) as f64 / span;
         let flushes = rate(|at| at.flushes.count());
         Self {
-            records: rate(|at| at.records),
+            entries: rate(|at| at.entries),
             recalls: rate(|at| at.recalls),
             flushes,
             mean_flush: (flushes > 0.0).then(|| rate(|at| at.flushes.sum) / flushes / 1e6),

@@ -28,7 +28,7 @@ pub(super) fn draw(frame: &mut Frame, sample: &Sample) {
     let mut servers: Vec<_> = sample.servers.iter().collect();
     servers.sort_by_key(|server| server.work.as_ref().map(|work| work.behind == 0));
     let header =
-        ["id", "records/s", "flushes/s", "flush", "recalls/s", "waiters", "longest", "behind", "free"];
+        ["id", "entries/s", "flushes/s", "flush", "recalls/s", "waiters", "longest", "behind", "free"];
     frame.render_widget(table("Servers", header, servers.into_iter().map(server)), areas[3]);
 }
 
@@ -82,7 +82,7 @@ fn server(Server { id, work, .. }: &Server) -> Row<'static> {
     let Some(work) = work else { return row([id.to_string(), "down".into()]).red() };
     let row = row([
         id.to_string(),
-        rate(work.records),
+        rate(work.entries),
         rate(work.flushes),
         time(work.mean_flush),
         rate(work.recalls),

@@ -7,7 +7,7 @@ use std::thread;
 
 use crate::support::{Cluster, Node, eventually};
 
-/// A line that says who wrote it and when. The lengths vary, so that lines straddle cells and stripes.
+/// A line that says who wrote it and when. The lengths vary, so that lines straddle fragments and stripes.
 fn line(writer: usize, number: usize) -> String {
     format!("{writer} {number} {}\n", "x".repeat((writer * 131 + number * 37) % 700))
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use sixfold_net::Volume;
-use sixfold_proto::access::Role;
+use sixfold_protocol::access::Role;
 
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold, unshare};
 

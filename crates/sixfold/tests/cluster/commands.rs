@@ -15,7 +15,7 @@ fn is_mounted(cluster: &Cluster, mount: usize) -> bool {
 }
 
 #[test]
-fn status_and_heal_succeed_only_when_every_server_is_up_and_level() {
+fn status_and_heal_succeed_only_when_every_server_is_up_and_in_sync() {
     let cluster = Cluster::up("--mounts 0");
     cluster.tool("heal --wait 120").succeeded();
     assert!(cluster.tool("status").succeeded().contains("Your data is safe"));
@@ -36,7 +36,7 @@ fn status_and_heal_succeed_only_when_every_server_is_up_and_level() {
     cluster.signal(Node::Server(8), Signal::STOP);
     let report: Value = serde_json::from_slice(&cluster.tool("status --json").output.stdout).unwrap();
     assert_eq!(report["condition"], "read-only");
-    assert_eq!(report["sets"][1]["servers"][2]["level"], false);
+    assert_eq!(report["sets"][1]["servers"][2]["in_sync"], false);
 
     cluster.signal(Node::Server(8), Signal::CONT);
     cluster.dev("start --servers").succeeded();

@@ -9,20 +9,20 @@ use std::thread;
 
 use sixfold_client::{Client, Config};
 use sixfold_net::{Access, Connection, Options, Runtime, SystemClock};
-use sixfold_proto::access::Role;
-use sixfold_proto::{Error, InodeId};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::{Error, InodeId};
 
 use crate::support::{BASE_PORT, Cluster, Node, eventually, noise, sixfold};
 
 /// Reads a file in the top directory.
-async fn read(client: &Client, name: String) -> sixfold_proto::Result<Vec<u8>> {
+async fn read(client: &Client, name: String) -> sixfold_protocol::Result<Vec<u8>> {
     let (inode, _) = client.lookup(InodeId::ROOT, name.into()).await?;
     Ok(client.read(inode, 0, 1 << 20).await?.into())
 }
 
 /// A client that knows of one set only, and takes itself for a writer whatever its credential says.
 fn naive_client(access: &Access) -> Runtime<Client> {
-    let config = Config::new(access.volume().id(), 1, access.badge().client_id(1));
+    let config = Config::new(access.volume().id(), 1, access.principal().client_id(1));
     Runtime::start(Client::new(config, Arc::new(SystemClock)), access).unwrap()
 }
 
@@ -107,7 +107,7 @@ fn a_read_only_client_reads_after_a_writer_died_in_mid_write_with_two_servers() 
     let mut file = File::create(cluster.path(0, "file")).unwrap();
     file.write_all(b"old").unwrap();
     cluster.tool("heal").succeeded();
-    // A record reaches servers 0 to 2 only, so no four servers agree on the file.
+    // A log entry reaches servers 0 to 2 only, so no four servers agree on the file.
     let (absent, before) = ([3, 4, 5].map(Node::Server), cluster.log(Node::Client(0)).len());
     file.write_all(b"er").unwrap();
     absent.into_iter().for_each(|server| cluster.pause(server));
@@ -122,7 +122,7 @@ fn a_read_only_client_reads_after_a_writer_died_in_mid_write_with_two_servers() 
     let client = reader.client().clone();
     let text = reader.block_on(async move { read(&client, "file".into()).await }).unwrap();
     assert!(text == b"older" || text == b"older and newer", "{text:?}");
-    assert!(reader.client().stats().relayed > 0, "no takeover was needed, so this showed nothing");
+    assert!(reader.client().stats().forwarded > 0, "no recovery was needed, so this showed nothing");
 }
 
 #[test]

@@ -41,10 +41,10 @@ fn scribble(folder: &Path) {
 }
 
 #[test]
-fn a_server_that_finds_its_table_damaged_starts_afresh_and_heals() {
+fn a_server_that_finds_its_index_damaged_starts_afresh_and_heals() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     write_files(&cluster, "");
-    // A restart moves everything from the log to the table.
+    // A restart moves everything from the log to the index.
     cluster.dev("down").succeeded();
     cluster.dev("up").succeeded();
 
@@ -53,7 +53,7 @@ fn a_server_that_finds_its_table_damaged_starts_afresh_and_heals() {
     scribble(&cluster.data(0).join("sixfold-store/table"));
     cluster.signal(Node::Server(0), Signal::CONT);
     // So small a table may be wholly cached. But each pause brings a checkpoint, and after a few of those
-    // the table merges its files, which it reads from the disk. The first files are not written again, so that
+    // the index merges its files, which it reads from the disk. The first files are not written again, so that
     // only healing can bring them back.
     eventually("the damage is found", || {
         write_files(&cluster, "later-");

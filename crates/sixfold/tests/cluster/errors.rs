@@ -11,8 +11,8 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
-use sixfold_proto::access::Role;
-use sixfold_proto::wire::VERSION;
+use sixfold_protocol::access::Role;
+use sixfold_protocol::wire::VERSION;
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold, unshare};
 

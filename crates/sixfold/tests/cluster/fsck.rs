@@ -7,11 +7,11 @@ use std::thread;
 
 use serde_json::Value;
 use sixfold_net::{Connection, Options};
-use sixfold_proto::access::Role;
-use sixfold_proto::head::{Commit, Decider, Edit, Intent, Kind};
-use sixfold_proto::item::Entry;
-use sixfold_proto::op::{Outcome, Update};
-use sixfold_proto::{InodeId, OpId, SetId, WallTime};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::item::DirEntry;
+use sixfold_protocol::metadata::{Commit, Edit, Intent, Kind, Primary};
+use sixfold_protocol::op::{Outcome, WriteOp};
+use sixfold_protocol::{InodeId, OpId, SetId, WallTime};
 
 use crate::support::{Cluster, Node};
 
@@ -28,26 +28,26 @@ impl Vandal {
         OpId { client: self.0.client().id(), counter: 1 }
     }
 
-    fn intend_to_link(&self, inode: InodeId, decider: InodeId) {
-        let deciders = vec![Decider { inode: decider, seen: 0 }];
-        let intent = Intent { tx: self.tx(), deciders, edits: vec![Edit::Link], time: WallTime(0) };
-        self.update(inode, Update::Intend(intent));
+    fn intend_to_link(&self, inode: InodeId, primary: InodeId) {
+        let primaries = vec![Primary { inode: primary, seen: 0 }];
+        let intent = Intent { tx: self.tx(), primaries, edits: vec![Edit::Link], time: WallTime(0) };
+        self.write_op(inode, WriteOp::Intend(intent));
     }
 
-    fn update(&self, inode: InodeId, update: Update) {
+    fn write_op(&self, inode: InodeId, write_op: WriteOp) {
         let client = self.0.client().clone();
-        assert_eq!(self.0.block_on(async move { client.update(inode, update).await }), Ok(Outcome::Done));
+        assert_eq!(self.0.block_on(async move { client.write_op(inode, write_op).await }), Ok(Outcome::Done));
     }
 
     fn edit(&self, inode: InodeId, edit: Edit) {
-        self.update(
+        self.write_op(
             inode,
-            Update::Commit(Commit { tx: self.tx(), others: Vec::new() }, vec![edit], u64::MAX),
+            WriteOp::Commit(Commit { tx: self.tx(), others: Vec::new() }, vec![edit], u64::MAX),
         );
     }
 
     fn point(&self, dir: InodeId, name: &'static str, from: Option<InodeId>, to: Option<InodeId>) {
-        let entry = |inode: InodeId| Entry {
+        let entry = |inode: InodeId| DirEntry {
             inode,
             kind: if inode.is_directory() { Kind::Directory } else { Kind::File },
         };
@@ -88,9 +88,9 @@ fn every_planted_fault_is_reported_and_nothing_else() {
     vandal.point(home, "dangling", None, Some(nowhere));
     vandal.intend_to_link(intended, nowhere);
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
-    vandal.update(
+    vandal.write_op(
         leaked,
-        Update::Commit(Commit { tx: vandal.tx(), others: vec![nowhere] }, vec![Edit::Unlink], u64::MAX),
+        WriteOp::Commit(Commit { tx: vandal.tx(), others: vec![nowhere] }, vec![Edit::Unlink], u64::MAX),
     );
 
     let report = report(&cluster, "--wait 15");
@@ -146,7 +146,7 @@ fn renames_under_way_are_no_fault_and_hide_none() {
         });
         let checks = scope.spawn(|| {
             let sound = cluster.tool("fsck");
-            // A client that vanishes leaves its last record pending, until the servers settle it.
+            // A client that vanishes leaves its last log entry prepared, until the servers settle it.
             Vandal::new(&cluster).edit(surplus, Edit::Link);
             let left_behind = cluster.tool("fsck --wait 15");
             let vandal = Vandal::new(&cluster);

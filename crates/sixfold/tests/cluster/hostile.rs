@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use sixfold_client::{Client, Config};
 use sixfold_net::{Access, Runtime, SystemClock};
-use sixfold_proto::access::Role;
-use sixfold_proto::item::Key;
-use sixfold_proto::machine::{Action, Event, Machine};
-use sixfold_proto::message::{InodeRequest, Relay, Reply, Request, Want};
-use sixfold_proto::op::{Look, Op};
-use sixfold_proto::{ClientId, InodeId, Instant, OpId, SET_SIZE, Stamp};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::message::{Forward, InodeRequest, Reply, Request, Want};
+use sixfold_protocol::op::{Op, ReadOp};
+use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, Version};
 
 use crate::support::{Cluster, Node};
 
 const PATIENCE: Duration = Duration::from_secs(60);
-/// The table's library cannot hold a key of over 65,535 bytes.
+/// The index's library cannot hold a key of over 65,535 bytes.
 const OVERSIZED: usize = 70_000;
 
 /// An ordinary client, whose requests are changed on their way out.
@@ -33,7 +33,7 @@ impl Tamperer {
         access: &Access,
         tamper: fn(ClientId, &mut Request),
     ) -> (Runtime<Self>, Receiver<Option<String>>) {
-        let id = access.badge().client_id(1);
+        let id = access.principal().client_id(1);
         let config = Config { read_only: true, ..Config::new(access.volume().id(), 1, id) };
         let (client, (endings, ended)) = (Client::new(config, Arc::new(SystemClock)), mpsc::channel());
         (Runtime::start(Self { client, tamper, endings }, access).unwrap(), ended)
@@ -65,7 +65,7 @@ impl Machine for Tamperer {
 fn refusal_of(tamper: fn(ClientId, &mut Request)) -> String {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "file"), "before").unwrap();
-    // A server that starts moves its log into its table, which is where a long key does harm.
+    // A server that starts moves its log into its index, which is where a long key does harm.
     cluster.kill((0..SET_SIZE).map(Node::Server));
     cluster.dev("start --servers").succeeded();
     let (runtime, endings) = Tamperer::start(&cluster.access(Role::ReadOnly), tamper);
@@ -80,13 +80,13 @@ fn refusal_of(tamper: fn(ClientId, &mut Request)) -> String {
 }
 
 #[test]
-fn no_server_dies_of_a_relayed_look_at_an_oversized_name() {
+fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
     let reason = refusal_of(|client, request| {
         if let Request::Inode(_, request @ InodeRequest::Fetch { .. }) = request {
-            *request = InodeRequest::Relay(Box::new(Relay {
+            *request = InodeRequest::Forward(Box::new(Forward {
                 serial: 0,
                 id: OpId { client, counter: 1 },
-                op: Op::Look(Look::Xattr(vec![b'x'; OVERSIZED].into())),
+                op: Op::Read(ReadOp::Xattr(vec![b'x'; OVERSIZED].into())),
                 identity: Default::default(),
                 in_doubt: false,
                 confirmed: 0,
@@ -102,7 +102,7 @@ fn no_server_dies_of_a_relayed_look_at_an_oversized_name() {
 fn no_server_dies_of_a_fetch_with_an_oversized_key() {
     let reason = refusal_of(|_, request| {
         if let Request::Inode(inode, InodeRequest::Fetch { at, want, .. }) = request {
-            (*inode, *at) = (InodeId(1 << 40), Stamp::ZERO);
+            (*inode, *at) = (InodeId(1 << 40), Version::ZERO);
             *want = Want::Items(Key(vec![1; OVERSIZED].into())..Key(vec![2].into()));
         }
     });

@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 
 use sixfold_net::{Credential, Volume};
-use sixfold_proto::access::Role;
+use sixfold_protocol::access::Role;
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually};
 
@@ -53,8 +53,9 @@ fn volume(cluster: &Cluster) -> Volume {
 
 /// Whether a credential is for this volume, and not revoked.
 fn is_good(cluster: &Cluster, name: &str) -> bool {
-    let (badge, volume) = (Credential::load(&cluster.credential(name)).unwrap().badge(), volume(cluster));
-    badge.volume == volume.id() && !volume.has_revoked(badge.credential)
+    let (principal, volume) =
+        (Credential::load(&cluster.credential(name)).unwrap().principal(), volume(cluster));
+    principal.volume == volume.id() && !volume.has_revoked(principal.credential)
 }
 
 fn assert_complete(cluster: &Cluster) {
@@ -107,10 +108,10 @@ fn changing_a_volume_can_be_interrupted_anywhere() {
 
     cluster.tool("heal --wait 120").succeeded();
     cluster.kill([Node::Server(5)]);
-    let badge = || Credential::load(&cluster.credential("server-5")).unwrap().badge();
-    let old = std::cell::Cell::new(badge());
+    let principal = || Credential::load(&cluster.credential("server-5")).unwrap().principal();
+    let old = std::cell::Cell::new(principal());
     let replace = || {
-        old.set(badge());
+        old.set(principal());
         format!("volume replace 5 {}:{}", cluster.host, BASE_PORT + 5)
     };
     interrupt_at_every_step(&cluster, replace, || {

@@ -6,9 +6,9 @@ use std::thread;
 
 use serde_json::Value;
 use sixfold_net::{Connection, Options};
-use sixfold_proto::access::Role;
-use sixfold_proto::query::Query;
-use sixfold_proto::{ClientId, Error, InodeId, ServerId};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::query::Query;
+use sixfold_protocol::{ClientId, Error, InodeId, ServerId};
 
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold};
 

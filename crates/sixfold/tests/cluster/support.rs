@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 use sixfold_net::Access;
-use sixfold_proto::access::Role;
+use sixfold_protocol::access::Role;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_sixfold");
 pub(crate) const BASE_PORT: u16 = 27400;

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use crate::support::{Cluster, Node, Ran, noise};
 
-/// Either side of a cell, a stripe and the largest single write.
+/// Either side of a fragment, a stripe and the largest single write.
 const SIZES: [usize; 12] =
     [0, 1, 1023, 1024, 1025, 4095, 4096, 4097, 70_001, 1 << 20, (1 << 20) + 1, 3_333_333];
 

@@ -11,10 +11,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, SeekFrom, StatxFlags};
 use rustix::io::Errno;
-use sixfold_proto::message::Space;
+use sixfold_protocol::message::Space;
 
-use super::lsm::LsmTable;
-use super::{BLOCK, Cache, Disk, FileName, Table};
+use super::lsm::LsmIndex;
+use super::{BLOCK, Cache, Disk, FileName, Index};
 use crate::error::{Result, StoreError};
 
 /// All files are one level down, so that one rename sets them aside.
@@ -31,8 +31,8 @@ pub struct FolderDisk {
     direct: AtomicBool,
     /// The files whose names are known to be synced.
     named: Mutex<BTreeSet<FileName>>,
-    /// The log file that was last written, unless that is going on now.
-    open_log: Mutex<Option<(FileName, File)>>,
+    /// The WAL file that was last written, unless that is going on now.
+    open_wal: Mutex<Option<(FileName, File)>>,
 }
 
 impl FolderDisk {
@@ -50,8 +50,8 @@ impl FolderDisk {
             Err(TryLockError::WouldBlock) => return Err(StoreError::InUse(path)),
             locked => locked.map_err(io::Error::from)?,
         }
-        let (named, open_log) = Default::default();
-        let disk = Self { path, lock, direct: AtomicBool::new(true), named, open_log };
+        let (named, open_wal) = Default::default();
+        let disk = Self { path, lock, direct: AtomicBool::new(true), named, open_wal };
         for entry in fs::read_dir(&disk.path)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
@@ -77,9 +77,9 @@ impl FolderDisk {
         self.live().join(file.to_string())
     }
 
-    /// Only the log is worth keeping open. If somebody has deleted it, a write must not seem to succeed.
+    /// Only the WAL is worth keeping open. If somebody has deleted it, a write must not seem to succeed.
     fn open_to_write(&self, file: FileName) -> io::Result<File> {
-        let kept = self.open_log.lock().take_if(|(name, _)| *name == file);
+        let kept = self.open_wal.lock().take_if(|(name, _)| *name == file);
         if let Some((_, opened)) = kept.filter(|(_, opened)| has_name(opened)) {
             return Ok(opened);
         }
@@ -112,13 +112,13 @@ impl Drop for FolderDisk {
 
 impl Disk for FolderDisk {
     fn files(&self) -> io::Result<Vec<FileName>> {
-        use FileName::{Damaged, DamagedLog, Identity, Log, Segment, Superblock};
+        use FileName::{Damaged, DamagedWal, Identity, Segment, Superblock, Wal};
         let mut files = Vec::new();
         for entry in fs::read_dir(self.live())? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             let number = name.rsplit('-').next().and_then(|digits| digits.parse().ok()).unwrap_or(0);
             let candidates =
-                [Segment(number), Identity, Superblock, Damaged, Log(number == 1), DamagedLog(number == 1)];
+                [Segment(number), Identity, Superblock, Damaged, Wal(number == 1), DamagedWal(number == 1)];
             files.extend(candidates.into_iter().find(|file| file.to_string() == name));
         }
         Ok(files)
@@ -132,7 +132,7 @@ impl Disk for FolderDisk {
         let Some(opened) = if_found(self.open_file(file, File::options().read(true), cache))? else {
             return Ok(());
         };
-        // What lies next in the heap is usually another file's, and clients read ahead by themselves.
+        // What lies next in the extent store is usually another file's, and clients read ahead by themselves.
         rustix::fs::fadvise(&opened, 0, None, Advice::Random)?;
         while !buffer.is_empty() {
             let count = opened.read_at(buffer, offset)?;
@@ -155,8 +155,8 @@ impl Disk for FolderDisk {
             File::open(self.live())?.sync_all().map_err(unsynced)?;
             self.named.lock().insert(file);
         }
-        if let FileName::Log(_) = file {
-            *self.open_log.lock() = Some((file, opened));
+        if let FileName::Wal(_) = file {
+            *self.open_wal.lock() = Some((file, opened));
         }
         Ok(())
     }
@@ -194,17 +194,17 @@ impl Disk for FolderDisk {
         if_found(fs::remove_file(self.path_of(file))).map(drop)
     }
 
-    fn open_table(&self) -> Result<Box<dyn Table>> {
-        let table = LsmTable::open(&self.live().join("table"))?;
+    fn open_index(&self) -> Result<Box<dyn Index>> {
+        let index = LsmIndex::open(&self.live().join("table"))?;
         File::open(self.live())?.sync_all()?;
-        Ok(Box::new(table))
+        Ok(Box::new(index))
     }
 
     fn set_aside(&self) -> io::Result<()> {
         let mut names = (1..).map(|number| self.path.join(format!("{ASIDE}.{number}")));
         fs::rename(self.live(), names.find(|name| !name.exists()).expect("some number is free"))?;
         self.named.lock().clear();
-        *self.open_log.lock() = None;
+        *self.open_wal.lock() = None;
         self.make_live()
     }
 

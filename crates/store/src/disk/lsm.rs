@@ -1,4 +1,4 @@
-//! The table in a folder: an LSM tree from `lsm-tree`, which has no threads or log of its own.
+//! The index in a folder: an LSM tree from `lsm-tree`, which has no threads or log of its own.
 //!
 //! The library checks each block that it reads. It trusts its list of files, though, and one count in
 //! each file, so those are checked here first.
@@ -18,7 +18,7 @@ use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounte
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Batch, Scan, Table};
+use super::{Batch, Index, Scan};
 use crate::error::{Result, StoreError};
 
 /// The library leaves the blocks of deleted files in its cache, which so fills up whatever its size. The
@@ -32,7 +32,7 @@ const RUNS_MAX: usize = 32;
 /// No file of the tree has anything like this many sections.
 const SECTIONS_MAX: u32 = 1000;
 
-pub(super) struct LsmTable {
+pub(super) struct LsmIndex {
     tree: AnyTree,
     commits: SequenceNumberCounter,
     reader: Mutex<Arc<Reader>>,
@@ -72,19 +72,19 @@ impl Reader {
     }
 }
 
-impl LsmTable {
+impl LsmIndex {
     pub(super) fn open(folder: &Path) -> Result<Self> {
         check_manifest(folder)?;
         check_section_counts(folder)?;
         let commits = SequenceNumberCounter::default();
-        // With indexes and filters in parts that share the cache, memory does not grow with the table.
+        // With indexes and filters in parts that share the cache, memory does not grow with the index.
         let config = Config::new(folder, commits.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(true));
         let opened = catch_unwind(AssertUnwindSafe(|| config.open()));
         let tree =
-            opened.map_err(|_| StoreError::Damaged("the table cannot be parsed".into()))?.map_err(reading)?;
+            opened.map_err(|_| StoreError::Damaged("the index cannot be parsed".into()))?.map_err(reading)?;
         commits.set(tree.get_highest_seqno().map_or(1, |last| last + 1));
         let (publishing, compacting) = Default::default();
         Ok(Self { reader: Mutex::new(Reader::of(&tree)), publishing, compacting, tree, commits })
@@ -113,7 +113,7 @@ impl LsmTable {
     }
 }
 
-impl Table for LsmTable {
+impl Index for LsmIndex {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         (self.reader().get)(key).map_err(reading)
     }
@@ -149,7 +149,7 @@ fn check_manifest(folder: &Path) -> Result<()> {
     if !current.try_exists()? {
         // Without it the library makes a new tree, and would trip over the files of an old one.
         let has_files = fs::read_dir(folder.join("tables")).is_ok_and(|mut files| files.next().is_some());
-        return if has_files { Err(StoreError::Damaged("the table has no manifest".into())) } else { Ok(()) };
+        return if has_files { Err(StoreError::Damaged("the index has no manifest".into())) } else { Ok(()) };
     }
     let current = fs::read(current).map_err(StoreError::reading)?;
     if let Some((number, rest)) = current.split_first_chunk() {
@@ -158,7 +158,7 @@ fn check_manifest(folder: &Path) -> Result<()> {
             return Ok(());
         }
     }
-    Err(StoreError::Damaged("the table's manifest fails its checksum".into()))
+    Err(StoreError::Damaged("the index's manifest fails its checksum".into()))
 }
 
 /// A file's last 16 bytes locate its list of sections, which starts with a tag and a count. The library
@@ -181,11 +181,11 @@ fn check_section_counts(folder: &Path) -> Result<()> {
 fn reading(error: lsm_tree::Error) -> StoreError {
     match error {
         lsm_tree::Error::Io(error) => StoreError::reading(error),
-        other => StoreError::Damaged(format!("the table cannot be read: {other}")),
+        other => StoreError::Damaged(format!("the index cannot be read: {other}")),
     }
 }
 
-/// A write that fails leaves the old table as good as it was.
+/// A write that fails leaves the old index as good as it was.
 fn writing(error: lsm_tree::Error) -> StoreError {
     match error {
         lsm_tree::Error::Io(error) if error.raw_os_error().is_some() => StoreError::Io(error),
@@ -197,58 +197,58 @@ fn writing(error: lsm_tree::Error) -> StoreError {
 mod tests {
     use super::*;
 
-    fn rows(table: &LsmTable, keys: impl Iterator<Item = u8>) -> Result<Vec<Option<Bytes>>> {
-        let scanned = table.scan(vec![0]..vec![u8::MAX]).map(|row| row.map(|(_, value)| Some(value)));
-        scanned.chain(keys.map(|key| table.get(&[key]))).collect()
+    fn rows(index: &LsmIndex, keys: impl Iterator<Item = u8>) -> Result<Vec<Option<Bytes>>> {
+        let scanned = index.scan(vec![0]..vec![u8::MAX]).map(|row| row.map(|(_, value)| Some(value)));
+        scanned.chain(keys.map(|key| index.get(&[key]))).collect()
     }
 
     #[test]
     fn commits_survive_when_compaction_falls_behind() {
         let folder = tempfile::tempdir().unwrap();
-        let table = LsmTable::open(folder.path()).unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
         let value = |commit: u16| Some(Bytes::from(commit.to_string()));
-        (0..=300).for_each(|commit| table.commit([(vec![1], value(commit))].into()).unwrap());
-        drop(table);
-        assert_eq!(LsmTable::open(folder.path()).unwrap().get(&[1]).unwrap(), value(300));
+        (0..=300).for_each(|commit| index.commit([(vec![1], value(commit))].into()).unwrap());
+        drop(index);
+        assert_eq!(LsmIndex::open(folder.path()).unwrap().get(&[1]).unwrap(), value(300));
     }
 
     #[test]
     fn compaction_does_not_turn_damage_into_missing_rows() {
         for tenths in 0..9 {
             let folder = tempfile::tempdir().unwrap();
-            let table = LsmTable::open(folder.path()).unwrap();
+            let index = LsmIndex::open(folder.path()).unwrap();
             for commit in 0..8 {
                 let row = |key: u8| (vec![key], Some(Bytes::from(vec![key; 2000])));
-                table.commit((commit..160).step_by(8).map(row).collect()).unwrap();
+                index.commit((commit..160).step_by(8).map(row).collect()).unwrap();
             }
             let path = folder.path().join("tables/3");
             let mut bytes = fs::read(&path).unwrap();
             let at = bytes.len() * tenths / 10;
             bytes[at] ^= 1;
             fs::write(path, bytes).unwrap();
-            assert!(matches!(table.compact(), Err(StoreError::Damaged(_))));
-            assert!(matches!(rows(&table, 0..0), Err(StoreError::Damaged(_))));
+            assert!(matches!(index.compact(), Err(StoreError::Damaged(_))));
+            assert!(matches!(rows(&index, 0..0), Err(StoreError::Damaged(_))));
         }
     }
 
     #[test]
     fn no_flipped_bit_gives_a_wrong_or_missing_row() {
         let folder = tempfile::tempdir().unwrap();
-        let table = LsmTable::open(folder.path()).unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
         for commit in 1..3 {
             let row = |key: u8| (vec![key], (key != commit).then(|| Bytes::from(vec![commit, key])));
-            table.commit((commit..9).map(row).collect()).unwrap();
+            index.commit((commit..9).map(row).collect()).unwrap();
         }
-        let expected = rows(&table, 0..10).unwrap();
-        drop(table);
-        let in_folder = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-        drop(LsmTable::open(folder.path()).unwrap());
+        let expected = rows(&index, 0..10).unwrap();
+        drop(index);
+        let in_folder = |folder: &Path| fs::read_dir(folder).unwrap().map(|record| record.unwrap().path());
+        drop(LsmIndex::open(folder.path()).unwrap());
         for path in in_folder(folder.path()).chain(in_folder(&folder.path().join("tables"))) {
             let Ok(good) = fs::read(&path) else { continue };
             let file = fs::File::options().write(true).open(&path).unwrap();
             for (at, flip) in (0..good.len()).flat_map(|at| [(at, 1), (at, 128)]) {
                 file.write_all_at(&[good[at] ^ flip], at as u64).unwrap();
-                match LsmTable::open(folder.path()).and_then(|table| rows(&table, 0..10)) {
+                match LsmIndex::open(folder.path()).and_then(|index| rows(&index, 0..10)) {
                     Ok(seen) => assert_eq!(seen, expected, "{path:?} at {at}"),
                     Err(error) => {
                         assert!(matches!(error, StoreError::Damaged(_)), "{path:?} at {at}: {error}")

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use sixfold_proto::message::Space;
+use sixfold_protocol::message::Space;
 
-use super::{BLOCK, Batch, Cache, Disk, FileName, Scan, Table};
+use super::{BLOCK, Batch, Cache, Disk, FileName, Index, Scan};
 use crate::error::{Result, StoreError};
 
 const SECTOR: usize = 512;
@@ -90,18 +90,18 @@ impl MemoryDisk {
         drive.syncs_left = None;
     }
 
-    /// Flips a bit in a quarter of the blocks or rows of each of the identity, the log, the heap and the
-    /// table that the seed picks.
+    /// Flips a bit in a quarter of the blocks or rows of each of the identity, the WAL, the extent store and the
+    /// index that the seed picks.
     pub fn flip_bits(&self, seed: u64) {
         let mut rng = Rng::with_seed(seed);
-        let [identity, log, heap, table] = [(); 4].map(|()| rng.bool());
+        let [identity, wal, extent_store, index] = [(); 4].map(|()| rng.bool());
         self.flip_bits_in(rng.u64(..), |file| match file {
-            FileName::Segment(_) => heap,
+            FileName::Segment(_) => extent_store,
             FileName::Identity => identity,
-            _ => log,
+            _ => wal,
         });
         let contents = &mut self.0.lock().contents;
-        contents.bad_rows.extend(contents.rows.keys().filter(|_| table && rng.u8(..4) == 0).cloned());
+        contents.bad_rows.extend(contents.rows.keys().filter(|_| index && rng.u8(..4) == 0).cloned());
     }
 
     /// Flips a bit in a quarter of the blocks of the chosen files.
@@ -130,7 +130,7 @@ impl MemoryDisk {
         *drive = Drive { contents: snapshot.clone(), capacity: drive.capacity, ..Drive::default() };
     }
 
-    /// How many rows of the table have been looked up or scanned.
+    /// How many rows of the index have been looked up or scanned.
     pub fn rows_read(&self) -> u64 {
         self.0.lock().rows_read
     }
@@ -244,7 +244,7 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn open_table(&self) -> Result<Box<dyn Table>> {
+    fn open_index(&self) -> Result<Box<dyn Index>> {
         Ok(Box::new(self.clone()))
     }
 
@@ -262,7 +262,7 @@ impl Disk for MemoryDisk {
     }
 }
 
-impl Table for MemoryDisk {
+impl Index for MemoryDisk {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         let Drive { contents, rows_read, .. } = &mut *self.0.lock();
         *rows_read += 1;

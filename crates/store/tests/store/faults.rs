@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sixfold_proto::head::Life;
-use sixfold_proto::item::{Family, Key};
-use sixfold_proto::message::Space;
-use sixfold_proto::record::{Change, Fragment};
-use sixfold_proto::{CELL, InodeId, Instant};
-use sixfold_store::{Disk, Entry, FileName, Job, MemoryDisk, Options, Patch, Store, StoreError};
+use sixfold_protocol::entry::{Change, FragmentRange};
+use sixfold_protocol::item::{Family, Key};
+use sixfold_protocol::message::Space;
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::{FRAGMENT, InodeId, Instant};
+use sixfold_store::{Disk, FileName, Job, MemoryDisk, Options, Patch, Store, StoreError, WalRecord};
 
 use crate::model::stripes_of;
 use crate::support::*;
@@ -18,7 +18,7 @@ fn open(disk: &MemoryDisk) -> Store {
     Store::open_or_format(
         disk.clone(),
         IDENTITY,
-        Options { log_bytes: 1 << 20, ..Options::tiny() },
+        Options { wal_bytes: 1 << 20, ..Options::tiny() },
         sixfold_store::Format::New,
     )
     .unwrap()
@@ -30,75 +30,79 @@ fn new() -> (MemoryDisk, Store, Instant) {
 }
 
 fn append(store: &mut Store, seqs: Range<u64>) {
-    seqs.for_each(|seq| sync(store, FILE, Entry::Learn(write(seq, seq - 1..seq))));
+    seqs.for_each(|seq| sync(store, FILE, WalRecord::Learn(write(seq, seq - 1..seq))));
 }
 
-/// The log file that the first checkpoint chose.
-const LOG: FileName = FileName::Log(true);
+/// The WAL file that the first checkpoint chose.
+const WAL: FileName = FileName::Wal(true);
 
 #[test]
 fn a_batch_shares_one_sync_and_writes_no_row() {
     let (_, mut store, mut now) = new();
-    (1..=20).for_each(|seq| store.log(FILE, Entry::Accept(write(seq, 0..1))).unwrap());
+    (1..=20).for_each(|seq| store.log(FILE, WalRecord::Accept(write(seq, 0..1))).unwrap());
     run_jobs(&mut store);
-    sync(&mut store, FILE, Entry::Saved(stamp(20)));
-    assert_eq!((store.stats().syncs, store.stats().table_writes), (1, 0));
+    sync(&mut store, FILE, WalRecord::Committed(version(20)));
+    assert_eq!((store.stats().syncs, store.stats().index_writes), (1, 0));
     rest(&mut store, &mut now);
-    assert_eq!((store.stats().table_writes, store.stats().heap_bytes), (1, 4096), "overwrites coalesce");
+    assert_eq!(
+        (store.stats().index_writes, store.stats().extent_store_bytes),
+        (1, 4096),
+        "overwrites coalesce"
+    );
 }
 
 #[test]
-fn a_drained_store_remembers_what_is_saved() {
+fn a_drained_store_remembers_what_is_committed() {
     let (disk, mut store, _) = new();
-    sync(&mut store, FILE, Entry::Accept(write(1, 0..1)));
-    sync(&mut store, FILE, Entry::Saved(stamp(1)));
+    sync(&mut store, FILE, WalRecord::Accept(write(1, 0..1)));
+    sync(&mut store, FILE, WalRecord::Committed(version(1)));
     assert!(!store.drain());
     run_jobs(&mut store);
     assert!(store.drain());
     drop(store);
-    assert_eq!(saved(&mut open(&disk), FILE), stamp(1));
+    assert_eq!(committed(&mut open(&disk), FILE), version(1));
 }
 
 #[test]
-fn bulk_cells_are_written_once_and_hold_up_only_their_own_inode() {
+fn bulk_fragments_are_written_once_and_hold_up_only_their_own_inode() {
     let (_, mut store, mut now) = new();
-    store.log(FILE, Entry::Learn(write(1, 0..1024))).unwrap();
+    store.log(FILE, WalRecord::Learn(write(1, 0..1024))).unwrap();
     let slow = store.poll_job().unwrap();
-    sync(&mut store, FILE, Entry::Promise(1));
-    sync(&mut store, OTHER, Entry::Promise(1));
+    sync(&mut store, FILE, WalRecord::Promise(1));
+    sync(&mut store, OTHER, WalRecord::Promise(1));
     assert!(store.position(FILE).is_some() && store.position(OTHER).is_none());
     store.handle_done(slow.run()).unwrap();
     rest(&mut store, &mut now);
     assert!(store.position(FILE).is_none());
-    assert!(store.stats().heap_bytes + store.stats().log_bytes < 1050 * CELL as u64);
+    assert!(store.stats().extent_store_bytes + store.stats().wal_bytes < 1050 * FRAGMENT as u64);
 }
 
 #[test]
-fn bulk_records_that_arrive_during_a_write_share_the_next_one_and_one_frame() {
+fn bulk_entries_that_arrive_during_a_write_share_the_next_one_and_one_wal_batch() {
     let (_, mut store, jobs) = accepting_bulk();
-    store.log(OTHER, Entry::Accept(write(2, 0..16))).unwrap();
+    store.log(OTHER, WalRecord::Accept(write(2, 0..16))).unwrap();
     for job in jobs {
         assert!(store.poll_job().is_none());
         store.handle_done(job.run()).unwrap();
     }
-    store.log(FILE, Entry::Accept(write(3, 0..16))).unwrap();
+    store.log(FILE, WalRecord::Accept(write(3, 0..16))).unwrap();
     let jobs: Vec<_> = std::iter::from_fn(|| store.poll_job()).collect();
     assert_eq!(jobs.len(), 2);
     jobs.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
     assert!(store.position(FILE).is_none() && store.position(OTHER).is_none());
 }
 
-/// A store that has just accepted a bulk record, and the jobs for its entry and for its cells.
+/// A store that has just accepted a bulk entry, and the jobs for its WAL record and for its fragments.
 fn accepting_bulk() -> (MemoryDisk, Store, [Job; 2]) {
     let (disk, mut store, _) = new();
     append(&mut store, 1..2);
-    store.log(FILE, Entry::Accept(write(2, 0..100))).unwrap();
+    store.log(FILE, WalRecord::Accept(write(2, 0..100))).unwrap();
     let jobs = [(); 2].map(|()| store.poll_job().expect("both syncs run at once"));
     (disk, store, jobs)
 }
 
 #[test]
-fn a_bulk_record_counts_only_when_both_its_entry_and_its_cells_are_synced() {
+fn a_bulk_entry_counts_only_when_both_its_record_and_its_fragments_are_synced() {
     for first in [0, 1] {
         let (disk, mut store, mut jobs) = accepting_bulk();
         jobs.rotate_left(first);
@@ -107,36 +111,36 @@ fn a_bulk_record_counts_only_when_both_its_entry_and_its_cells_are_synced() {
         assert!(store.position(FILE).is_some());
         let restarted = MemoryDisk::new();
         restarted.restore(&disk.snapshot());
-        assert_eq!(open(&restarted).replica(FILE).unwrap().standing.last, stamp(1));
+        assert_eq!(open(&restarted).replica(FILE).unwrap().replica_state.last, version(1));
 
         store.handle_done(second.run()).unwrap();
         assert!(store.position(FILE).is_none());
-        assert_eq!(open(&disk).replica(FILE).unwrap().pending, [write(2, 0..100)]);
+        assert_eq!(open(&disk).replica(FILE).unwrap().prepared, [write(2, 0..100)]);
     }
 }
 
 #[test]
-fn unsynced_cells_that_a_restart_has_shown_survive_a_power_cut() {
-    let (disk, _, [entry, cells]) = accepting_bulk();
-    entry.run();
+fn unsynced_fragments_that_a_restart_has_shown_survive_a_power_cut() {
+    let (disk, _, [record, fragments]) = accepting_bulk();
+    record.run();
     disk.fail_syncs(true);
-    cells.run();
+    fragments.run();
     disk.fail_syncs(false);
     for seed in 0..4 {
-        assert_eq!(open(&disk).replica(FILE).unwrap().standing.last, stamp(2));
+        assert_eq!(open(&disk).replica(FILE).unwrap().replica_state.last, version(2));
         disk.power_cut(seed);
     }
 }
 
 #[test]
-fn the_log_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
+fn the_wal_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
     let mut store =
         Store::open_or_format(MemoryDisk::new(), IDENTITY, Options::tiny(), sixfold_store::Format::New)
             .unwrap();
     let (mut slow, mut seq) = (Vec::new(), 0);
     while store.has_room() {
         seq += 1;
-        store.log(FILE, Entry::Learn(write(seq, 0..1))).unwrap();
+        store.log(FILE, WalRecord::Learn(write(seq, 0..1))).unwrap();
         while let Some(job) = store.poll_job() {
             if job.is_urgent() { store.handle_done(job.run()).unwrap() } else { slow.push(job) }
         }
@@ -148,63 +152,63 @@ fn the_log_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
 }
 
 #[test]
-fn a_failed_sync_is_never_taken_for_saved() {
+fn a_failed_sync_is_never_taken_for_committed() {
     for stripes in [0..1, 0..100] {
         let (disk, mut store, _) = new();
         disk.fail_syncs(true);
-        store.log(FILE, Entry::Accept(write(1, stripes))).unwrap();
+        store.log(FILE, WalRecord::Accept(write(1, stripes))).unwrap();
         let done = store.poll_job().unwrap().run();
         assert!(matches!(store.handle_done(done), Err(StoreError::Io(_))));
         disk.fail_syncs(false);
-        sync(&mut store, FILE, Entry::Promise(1));
+        sync(&mut store, FILE, WalRecord::Promise(1));
         assert_eq!(store.poll_synced(), None);
     }
 }
 
 #[test]
-fn entries_after_damage_to_the_log_never_come_back() {
+fn records_after_damage_to_the_wal_never_come_back() {
     let (disk, mut store, _) = new();
     append(&mut store, 1..6);
-    disk.write(LOG, 2 * 4096, &[0; 4096]).unwrap();
-    assert_eq!(saved(&mut open(&disk), FILE), stamp(2));
-    assert!(disk.length(FileName::DamagedLog(true)).unwrap() > 0);
-    // New frames end right where the old fourth and fifth begin, in one file and then in the other.
+    disk.write(WAL, 2 * 4096, &[0; 4096]).unwrap();
+    assert_eq!(committed(&mut open(&disk), FILE), version(2));
+    assert!(disk.length(FileName::DamagedWal(true)).unwrap() > 0);
+    // New WAL batches end right where the old fourth and fifth begin, in one file and then in the other.
     for epoch in 0..3 {
         let mut store = open(&disk);
-        assert_eq!(saved(&mut store, FILE), stamp(2));
-        (0..3).for_each(|_| sync(&mut store, OTHER, Entry::Promise(epoch)));
+        assert_eq!(committed(&mut store, FILE), version(2));
+        (0..3).for_each(|_| sync(&mut store, OTHER, WalRecord::Promise(epoch)));
     }
 }
 
 #[test]
-fn frames_in_the_other_log_file_never_continue_a_later_run() {
+fn wal_batches_in_the_other_wal_file_never_continue_a_later_run() {
     let disk = MemoryDisk::new();
     let mut store =
         Store::open_or_format(disk.clone(), IDENTITY, Options::tiny(), sixfold_store::Format::New).unwrap();
-    // No checkpoint runs, so both files have frames that replay needs.
+    // No checkpoint runs, so both files have WAL batches that replay needs.
     for seq in 1..20 {
-        store.log(FILE, Entry::Learn(write(seq, 0..1))).unwrap();
+        store.log(FILE, WalRecord::Learn(write(seq, 0..1))).unwrap();
         let jobs: Vec<_> = std::iter::from_fn(|| store.poll_job()).filter(Job::is_urgent).collect();
         jobs.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
     }
-    disk.write(LOG, 2 * 4096, &[0; 4096]).unwrap();
+    disk.write(WAL, 2 * 4096, &[0; 4096]).unwrap();
     let damaged = disk.snapshot();
-    for frames in 0..20 {
+    for wal_batches in 0..20 {
         disk.restore(&damaged);
         let mut store = open(&disk);
-        (1..=frames).for_each(|epoch| sync(&mut store, FILE, Entry::Promise(epoch)));
-        let standing = open(&disk).replica(FILE).unwrap().standing;
-        assert_eq!((standing.saved, standing.promised), (stamp(2), frames));
+        (1..=wal_batches).for_each(|epoch| sync(&mut store, FILE, WalRecord::Promise(epoch)));
+        let replica_state = open(&disk).replica(FILE).unwrap().replica_state;
+        assert_eq!((replica_state.committed, replica_state.promised), (version(2), wal_batches));
     }
 }
 
 #[test]
-fn a_table_that_is_older_than_the_log_is_not_used() {
+fn an_index_that_is_older_than_the_wal_is_not_used() {
     let (disk, mut store, mut now) = new();
     append(&mut store, 1..3);
     rest(&mut store, &mut now);
-    let table = disk.open_table().unwrap();
-    let old = table
+    let index = disk.open_index().unwrap();
+    let old = index
         .scan(vec![0]..vec![255])
         .map(Result::unwrap)
         .map(|(key, row)| (key.to_vec(), Some(row)))
@@ -213,66 +217,70 @@ fn a_table_that_is_older_than_the_log_is_not_used() {
         append(&mut store, seq..seq + 1);
         rest(&mut store, &mut now);
     }
-    table.commit(old).unwrap();
+    index.commit(old).unwrap();
     assert_eq!(open(&disk).stats().held.inodes, 0);
 }
 
 #[test]
-fn the_scrub_finds_bad_cells_and_a_patch_mends_them() {
+fn the_scrub_finds_bad_fragments_and_a_patch_repairs_them() {
     let (disk, mut store, mut now) = new();
-    sync(&mut store, FILE, Entry::Learn(write(1, 0..100)));
+    sync(&mut store, FILE, WalRecord::Learn(write(1, 0..100)));
     rest(&mut store, &mut now);
     let extents = read(&mut store, FILE, 0..100).extents;
-    disk.flip_bits_in(1, is_heap);
+    disk.flip_bits_in(1, is_extent_store);
     rest(&mut store, &mut now);
     let bad: Vec<_> = std::iter::from_fn(|| store.poll_damaged()).collect();
     assert!(!bad.is_empty());
-    assert_eq!(read(&mut store, FILE, 0..100).extents, extents, "a bad cell is not a hole");
+    assert_eq!(read(&mut store, FILE, 0..100).extents, extents, "a bad fragment is not a hole");
     for (inode, stripes) in bad {
-        let mut fragment = Fragment { extents: extents.clone(), ..Fragment::default() };
-        fragment.cells.insert(stripes.start, cells(stripes.clone(), 1));
-        fragment.extents[0].stripes = stripes;
-        sync(&mut store, inode, Entry::Patch(Patch { fragment, ..Patch::default() }));
+        let mut fragment_range = FragmentRange { extents: extents.clone(), ..FragmentRange::default() };
+        fragment_range.fragments.insert(stripes.start, fragments(stripes.clone(), 1));
+        fragment_range.extents[0].stripes = stripes;
+        sync(&mut store, inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }));
     }
-    assert_eq!(joined(&read(&mut open(&disk), FILE, 0..100)), cells(0..100, 1));
+    assert_eq!(joined(&read(&mut open(&disk), FILE, 0..100)), fragments(0..100, 1));
 }
 
 #[test]
-fn a_read_keeps_its_cells_when_the_file_is_deleted() {
+fn a_read_keeps_its_fragments_when_the_file_is_deleted() {
     let (disk, mut store, mut now) = new();
-    sync(&mut store, FILE, Entry::Learn(write(1, 0..100)));
-    let read = store.cells(FILE, stamp(1), 0..100).unwrap().unwrap();
+    sync(&mut store, FILE, WalRecord::Learn(write(1, 0..100)));
+    let read = store.fragments(FILE, version(1), 0..100).unwrap().unwrap();
     assert!(read.needs_disk());
     sync(&mut store, FILE, delete(2));
     rest(&mut store, &mut now);
-    assert_eq!(joined(&read.load()), cells(0..100, 1));
+    assert_eq!(joined(&read.load()), fragments(0..100, 1));
     rest(&mut store, &mut now);
-    assert_eq!(disk.used_bytes(is_heap), 0);
+    assert_eq!(disk.used_bytes(is_extent_store), 0);
 }
 
 #[test]
-fn files_take_little_more_than_their_cells() {
+fn files_take_little_more_than_their_fragments() {
     let (disk, mut store, mut now) = new();
     append(&mut store, 1..2001);
     rest(&mut store, &mut now);
-    let appended = disk.used_bytes(is_heap);
-    assert!(appended < 2000 * CELL as u64 * 102 / 100);
+    let appended = disk.used_bytes(is_extent_store);
+    assert!(appended < 2000 * FRAGMENT as u64 * 102 / 100);
 
-    let mut cell = vec![0; CELL];
-    cell[..100].fill(1);
-    let runs = [(0, Bytes::from(cell))].into_iter().collect();
-    let small = record(1, Change { head: alive(), runs, ..Change::default() });
-    (10..1010).for_each(|number| store.log(InodeId(number << 12), Entry::Learn(small.clone())).unwrap());
+    let mut fragment = vec![0; FRAGMENT];
+    fragment[..100].fill(1);
+    let runs = [(0, Bytes::from(fragment))].into_iter().collect();
+    let small = entry(1, Change { metadata: alive(), runs, ..Change::default() });
+    (10..1010).for_each(|number| store.log(InodeId(number << 12), WalRecord::Learn(small.clone())).unwrap());
     rest(&mut store, &mut now);
-    assert!(disk.used_bytes(is_heap) - appended < 1000 * 110);
+    assert!(disk.used_bytes(is_extent_store) - appended < 1000 * 110);
 }
 
 /// A file of 400 stripes from which three in every four have been punched out.
 fn thinned() -> (MemoryDisk, Store, Instant) {
     let (disk, mut store, now) = new();
     let holes = (0..100).map(|group| 4 * group + 1..4 * group + 4).collect();
-    sync(&mut store, FILE, Entry::Learn(write(1, 0..400)));
-    sync(&mut store, FILE, Entry::Learn(record(2, Change { head: alive(), holes, ..Change::default() })));
+    sync(&mut store, FILE, WalRecord::Learn(write(1, 0..400)));
+    sync(
+        &mut store,
+        FILE,
+        WalRecord::Learn(entry(2, Change { metadata: alive(), holes, ..Change::default() })),
+    );
     drop(store);
     let options = Options { scrub_bytes_per_second: 1 << 30, ..Options::tiny() };
     let mut store =
@@ -285,24 +293,24 @@ fn thinned() -> (MemoryDisk, Store, Instant) {
 fn blocks_that_are_mostly_dead_come_back_too() {
     let (disk, mut store, mut now) = thinned();
     let before = stripes_of(&read(&mut store, FILE, 0..400));
-    assert!(disk.used_bytes(is_heap) > 390 * CELL as u64);
+    assert!(disk.used_bytes(is_extent_store) > 390 * FRAGMENT as u64);
     (0..2).for_each(|_| rest(&mut store, &mut now));
-    assert!(disk.used_bytes(is_heap) < 110 * CELL as u64);
+    assert!(disk.used_bytes(is_extent_store) < 110 * FRAGMENT as u64);
     assert_eq!(stripes_of(&read(&mut store, FILE, 0..400)), before);
 }
 
 #[test]
-fn moving_cells_never_undoes_a_write() {
+fn moving_fragments_never_undoes_a_write() {
     for is_checkpointed in [false, true] {
         let (_, mut store, mut now) = thinned();
         store.tick(now);
         let scrubbed = store.poll_job().unwrap().run();
-        sync(&mut store, FILE, Entry::Learn(write(3, 0..1)));
+        sync(&mut store, FILE, WalRecord::Learn(write(3, 0..1)));
         if is_checkpointed {
             rest(&mut store, &mut now);
         }
         store.handle_done(scrubbed).unwrap();
-        assert_eq!(joined(&read(&mut store, FILE, 0..1)), cells(0..1, 3));
+        assert_eq!(joined(&read(&mut store, FILE, 0..1)), fragments(0..1, 3));
     }
 }
 
@@ -314,7 +322,7 @@ fn a_full_disk_keeps_a_reserve_for_deleting() {
     let mut seq = 0;
     while store.space().free_bytes > 0 {
         seq += 1;
-        sync(&mut store, FILE, Entry::Learn(write(seq, seq * 100..seq * 100 + 100)));
+        sync(&mut store, FILE, WalRecord::Learn(write(seq, seq * 100..seq * 100 + 100)));
         assert!(store.has_room() && store.position(FILE).is_none());
     }
     sync(&mut store, FILE, delete(seq + 1));
@@ -326,27 +334,27 @@ fn a_full_disk_keeps_a_reserve_for_deleting() {
 fn a_write_that_finds_the_disk_full_waits_for_room() {
     let (disk, mut store, mut now) = new();
     disk.set_capacity(100 << 10);
-    sync(&mut store, FILE, Entry::Learn(write(1, 0..200)));
+    sync(&mut store, FILE, WalRecord::Learn(write(1, 0..200)));
     rest(&mut store, &mut now);
     assert!(!store.has_room() && store.position(FILE).is_some());
     disk.set_capacity(16 << 20);
     rest(&mut store, &mut now);
     assert!(store.has_room() && store.position(FILE).is_none());
-    assert_eq!(joined(&read(&mut open(&disk), FILE, 0..200)), cells(0..200, 1));
+    assert_eq!(joined(&read(&mut open(&disk), FILE, 0..200)), fragments(0..200, 1));
 }
 
 #[test]
 fn pages_of_items_and_extents_leave_nothing_out() {
     let (_, mut store, mut now) = new();
-    let key = |number: u64| Family::Entry.key(&number.to_be_bytes());
+    let key = |number: u64| Family::DirEntry.key(&number.to_be_bytes());
     let log = |store: &mut Store, seq, numbers: Vec<u64>, present: bool| {
-        let mut change = Change { head: alive(), ..Change::default() };
+        let mut change = Change { metadata: alive(), ..Change::default() };
         for number in numbers {
             change.items.insert(key(number), present.then(Bytes::new));
             change.punch(2 * number..2 * number + 1);
-            change.runs.insert(2 * number, cells(0..present.into(), 1));
+            change.runs.insert(2 * number, fragments(0..present.into(), 1));
         }
-        store.log(FILE, Entry::Learn(record(seq, change))).unwrap();
+        store.log(FILE, WalRecord::Learn(entry(seq, change))).unwrap();
     };
     log(&mut store, 1, (0..9000).step_by(2).collect(), true);
     rest(&mut store, &mut now);
@@ -356,7 +364,7 @@ fn pages_of_items_and_extents_leave_nothing_out() {
 
     let (mut keys, mut seen) = (Key::all(), Vec::new());
     while !keys.is_empty() {
-        let page = store.items(FILE, stamp(3), keys.clone()).unwrap().unwrap();
+        let page = store.items(FILE, version(3), keys.clone()).unwrap().unwrap();
         assert!((1..=512).contains(&page.items.len()));
         seen.extend(page.items.into_iter().map(|(key, _)| key));
         keys.start = page.end;
@@ -365,7 +373,7 @@ fn pages_of_items_and_extents_leave_nothing_out() {
 
     let (mut from, mut seen) = (0, Vec::new());
     while from < u64::MAX {
-        let (extents, end) = store.extents(FILE, stamp(3), from).unwrap().unwrap();
+        let (extents, end) = store.extents(FILE, version(3), from).unwrap().unwrap();
         assert!(extents.len() < expected.len());
         seen.extend(extents.into_iter().map(|extent| extent.stripes.start / 2));
         from = end;
@@ -378,7 +386,7 @@ fn listing_every_bucket_reads_no_tombstone() {
     let (disk, mut store, mut now) = new();
     (2..2000).for_each(|number| store.log(InodeId(number << 12), delete(1)).unwrap());
     rest(&mut store, &mut now);
-    let buckets = 0..sixfold_proto::query::BUCKETS as u16;
+    let buckets = 0..sixfold_protocol::query::BUCKETS as u16;
     let (mut store, before) = (open(&disk), disk.rows_read());
     assert!(buckets.clone().all(|bucket| store.inventory(bucket).unwrap().is_empty()));
     assert_eq!(disk.rows_read() - before, buckets.len() as u64);
@@ -392,7 +400,7 @@ fn a_tombstone_that_goes_to_the_back_of_the_queue_is_not_lost_in_a_crash() {
         rest(&mut store, &mut now);
         let mut batch = store.oldest_tombstones(10).unwrap();
         assert_eq!(batch.inodes, [FILE, OTHER]);
-        sync(&mut store, batch.inodes.remove(0), Entry::Erase);
+        sync(&mut store, batch.inodes.remove(0), WalRecord::Erase);
         store.requeue_tombstones(batch);
         if checkpoints {
             rest(&mut store, &mut now);
@@ -407,7 +415,7 @@ fn a_tombstone_that_goes_to_the_back_of_the_queue_is_not_lost_in_a_crash() {
 fn write_while_there_is_room(count: u64, mut stripes: impl FnMut(u64) -> Range<u64>) -> u64 {
     let (disk, mut now) = (MemoryDisk::new(), Instant(0));
     disk.set_capacity(32 << 20);
-    let options = Options { log_bytes: 1 << 20, log_growth_bytes: 8 << 10, ..Options::default() };
+    let options = Options { wal_bytes: 1 << 20, wal_growth_bytes: 8 << 10, ..Options::default() };
     let mut store = Store::open_or_format(disk, IDENTITY, options, sixfold_store::Format::New).unwrap();
     for seq in 1..=count {
         for waited in 0.. {
@@ -419,7 +427,7 @@ fn write_while_there_is_room(count: u64, mut stripes: impl FnMut(u64) -> Range<u
             }
             store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
         }
-        store.log(FILE, Entry::Learn(write(seq, stripes(seq - 1)))).unwrap();
+        store.log(FILE, WalRecord::Learn(write(seq, stripes(seq - 1)))).unwrap();
         if seq % 32 == 0 {
             now = now + std::time::Duration::from_millis(1);
             store.tick(now);
@@ -434,8 +442,8 @@ fn large_overwrites_never_fill_a_disk() {
     assert_eq!(write_while_there_is_room(2000, |index| index % 64 * 128..(index % 64 + 1) * 128), 2000);
 }
 
-/// The file takes 24 of the 26 MiB that there are for cells. Four cells are a little more than a block, so
-/// overwriting them frees none, and moving only the cells beside the hole just makes the hole larger.
+/// The file takes 24 of the 26 MiB that there are for fragments. Four fragments are a little more than a block, so
+/// overwriting them frees none, and moving only the fragments beside the hole just makes the hole larger.
 #[test]
 fn small_random_overwrites_never_fill_a_disk() {
     for length in [1, 4, 9, 32] {
@@ -455,19 +463,19 @@ fn a_large_deletion_is_freed_within_seconds_although_the_store_is_never_quiet() 
         Store::open_or_format(disk.clone(), IDENTITY, Options::default(), sixfold_store::Format::New)
             .unwrap();
     let mut large = Arc::unwrap_or_clone(write(1, 0..20_000));
-    if let Life::Alive(attrs) = &mut large.change.head.life {
+    if let Life::Alive(attrs) = &mut large.change.metadata.life {
         attrs.stripes = 20_000;
     }
-    sync(&mut store, FILE, Entry::Learn(large.into()));
+    sync(&mut store, FILE, WalRecord::Learn(large.into()));
     rest(&mut store, &mut now);
     sync(&mut store, FILE, delete(2));
     for seq in 1..=4 {
-        sync(&mut store, OTHER, Entry::Learn(write(seq, 0..1)));
+        sync(&mut store, OTHER, WalRecord::Learn(write(seq, 0..1)));
         now = now + std::time::Duration::from_secs(1);
         store.tick(now);
     }
     run_jobs(&mut store);
-    assert!(disk.used_bytes(is_heap) < 1 << 20);
+    assert!(disk.used_bytes(is_extent_store) < 1 << 20);
 }
 
 #[test]

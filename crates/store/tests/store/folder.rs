@@ -5,10 +5,10 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use sixfold_proto::item::Key;
-use sixfold_proto::record::Change;
-use sixfold_proto::{InodeId, Instant, ServerId, Stamp, VolumeId};
-use sixfold_store::{Entry, FolderDisk, Identity, MemoryDisk, Options, Store, StoreError};
+use sixfold_protocol::entry::Change;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
+use sixfold_store::{FolderDisk, Identity, MemoryDisk, Options, Store, StoreError, WalRecord};
 use tempfile::{TempDir, tempdir};
 
 use crate::support::*;
@@ -22,7 +22,7 @@ fn open(folder: &TempDir) -> Store {
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let paths = fs::read_dir(folder).unwrap().map(|record| record.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
@@ -30,7 +30,7 @@ fn contents(folder: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
     files(folder.path()).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn heap_bytes(folder: &TempDir) -> u64 {
+fn extent_store_bytes(folder: &TempDir) -> u64 {
     let segments = files(folder.path()).into_iter().filter(|path| path.to_string_lossy().contains("cells-"));
     segments.map(|path| path.metadata().unwrap().blocks() * 512).sum()
 }
@@ -39,11 +39,11 @@ fn inodes() -> impl Iterator<Item = InodeId> {
     (2..1000).map(|number| InodeId(number << 12))
 }
 
-/// A folder whose table has many blocks.
+/// A folder whose index has many blocks.
 fn filled() -> TempDir {
     let folder = tempdir().unwrap();
     let mut store = open(&folder);
-    inodes().for_each(|inode| store.log(inode, Entry::Learn(write(1, 0..2))).unwrap());
+    inodes().for_each(|inode| store.log(inode, WalRecord::Learn(write(1, 0..2))).unwrap());
     rest(&mut store, &mut Instant(0));
     folder
 }
@@ -72,12 +72,12 @@ fn a_folder_with_other_files_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_folder_that_is_deleted_under_a_running_store_saves_nothing_more() {
+fn a_folder_that_is_deleted_under_a_running_store_commits_nothing_more() {
     let folder = tempdir().unwrap();
     let mut store = open(&folder);
-    sync(&mut store, FILE, Entry::Learn(write(1, 0..1)));
+    sync(&mut store, FILE, WalRecord::Learn(write(1, 0..1)));
     fs::remove_dir_all(folder.path().join("sixfold-store")).unwrap();
-    store.log(FILE, Entry::Learn(write(2, 0..1))).unwrap();
+    store.log(FILE, WalRecord::Learn(write(2, 0..1))).unwrap();
     let done = store.poll_job().unwrap().run();
     assert!(store.handle_done(done).is_err());
 }
@@ -91,12 +91,12 @@ fn a_store_with_bits_flipped_all_over_starts_and_keeps_the_damaged_files() {
     }
     let stranger = Identity { server: ServerId(4), ..IDENTITY };
     assert!(matches!(open_as(&folder, stranger), Err(StoreError::Foreign { .. })));
-    let damaged = heap_bytes(&folder);
+    let damaged = extent_store_bytes(&folder);
     let mut store = open(&folder);
-    assert_eq!((store.stats().held.inodes, heap_bytes(&folder)), (0, damaged));
-    sync(&mut store, FILE, Entry::Learn(write(1, 0..1)));
+    assert_eq!((store.stats().held.inodes, extent_store_bytes(&folder)), (0, damaged));
+    sync(&mut store, FILE, WalRecord::Learn(write(1, 0..1)));
     drop(store);
-    assert_eq!(saved(&mut open(&folder), FILE), stamp(1));
+    assert_eq!(committed(&mut open(&folder), FILE), version(1));
 }
 
 #[test]
@@ -109,12 +109,13 @@ fn damage_found_while_running_is_remembered_for_the_next_start() {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(path, bytes).unwrap();
-    let found = inodes()
-        .find_map(|inode| store.replica(inode).map(|it| assert_eq!(it.standing.saved, stamp(1))).err());
+    let found = inodes().find_map(|inode| {
+        store.replica(inode).map(|it| assert_eq!(it.replica_state.committed, version(1))).err()
+    });
     assert!(matches!(found, Some(StoreError::Damaged(_))));
     drop(store);
     let mut store = open(&folder);
-    assert!(inodes().all(|inode| saved(&mut store, inode) == Stamp::ZERO));
+    assert!(inodes().all(|inode| committed(&mut store, inode) == Version::ZERO));
 }
 
 #[test]
@@ -122,28 +123,31 @@ fn a_file_that_spans_segments_reads_back_and_its_space_returns_to_the_host() {
     let (folder, mut now) = (tempdir().unwrap(), Instant(0));
     let mut store = open(&folder);
     let part = |seq: u64| (seq - 1) * 10_000..seq * 10_000;
-    (1..=27).for_each(|seq| sync(&mut store, FILE, Entry::Learn(write(seq, part(seq)))));
-    assert!((1..=27).all(|seq| joined(&read(&mut store, FILE, part(seq))) == cells(part(seq), seq)));
-    assert!(heap_bytes(&folder) > 256 << 20);
+    (1..=27).for_each(|seq| sync(&mut store, FILE, WalRecord::Learn(write(seq, part(seq)))));
+    assert!((1..=27).all(|seq| joined(&read(&mut store, FILE, part(seq))) == fragments(part(seq), seq)));
+    assert!(extent_store_bytes(&folder) > 256 << 20);
     sync(&mut store, FILE, delete(28));
     rest(&mut store, &mut now);
-    assert!(heap_bytes(&folder) <= 4096);
+    assert!(extent_store_bytes(&folder) <= 4096);
     assert!(!folder.path().join("sixfold-store/cells-00000000").exists());
 }
 
 #[test]
-fn a_key_that_the_table_cannot_hold_is_an_error_in_a_folder_and_in_memory_alike() {
+fn a_key_that_the_index_cannot_hold_is_an_error_in_a_folder_and_in_memory_alike() {
     let folder = tempdir().unwrap();
     let in_memory =
         Store::open_or_format(MemoryDisk::new(), IDENTITY, Options::tiny(), sixfold_store::Format::New)
             .unwrap();
     for mut store in [open(&folder), in_memory] {
         let long = Key(vec![1; 70_000].into());
-        let listed = store.items(FILE, Stamp::ZERO, long.clone()..Key::all().end);
+        let listed = store.items(FILE, Version::ZERO, long.clone()..Key::all().end);
         assert!(matches!(listed, Err(StoreError::KeyTooLong(_))), "{listed:?}");
-        let change = Change { head: alive(), items: [(long, None)].into(), ..Change::default() };
-        assert!(matches!(store.log(FILE, Entry::Learn(record(1, change))), Err(StoreError::KeyTooLong(_))));
+        let change = Change { metadata: alive(), items: [(long, None)].into(), ..Change::default() };
+        assert!(matches!(
+            store.log(FILE, WalRecord::Learn(entry(1, change))),
+            Err(StoreError::KeyTooLong(_))
+        ));
         rest(&mut store, &mut Instant(0));
-        assert_eq!(saved(&mut store, FILE), Stamp::ZERO);
+        assert_eq!(committed(&mut store, FILE), Version::ZERO);
     }
 }

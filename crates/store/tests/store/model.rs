@@ -5,122 +5,139 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sixfold_proto::head::{Head, Life};
-use sixfold_proto::item::Key;
-use sixfold_proto::record::{Fragment, Record, Standing};
-use sixfold_proto::{CELL, InodeId, Stamp};
-use sixfold_store::{Entry, Replica};
+use sixfold_protocol::entry::{FragmentRange, LogEntry, ReplicaState};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{FRAGMENT, InodeId, Version};
+use sixfold_store::{Replica, WalRecord};
 
-/// Each stripe's version, and its cell unless that is missing.
+/// Each stripe's version, and its fragment unless that is missing.
 pub(crate) type Stripes = BTreeMap<u64, (u64, Option<Bytes>)>;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Model {
     pub exists: bool,
-    pub saved: Stamp,
+    pub committed: Version,
     pub promised: u64,
     pub partial: bool,
-    pub quarantined: Option<Standing>,
-    pub head: Head,
-    /// The shelved records, then the pending ones.
-    pub records: Vec<Arc<Record>>,
+    pub quarantined: Option<ReplicaState>,
+    pub metadata: Metadata,
+    /// The superseded entries, then the prepared ones.
+    pub entries: Vec<Arc<LogEntry>>,
     pub items: BTreeMap<Key, Bytes>,
     pub stripes: Stripes,
 }
 
-pub(crate) fn stripes_of(fragment: &Fragment) -> Stripes {
-    let stripes =
-        fragment.extents.iter().flat_map(|extent| extent.stripes.clone().map(|at| (at, extent.version)));
-    stripes.map(|(at, version)| (at, (version, fragment.cells.get(at).map(Bytes::copy_from_slice)))).collect()
+pub(crate) fn stripes_of(fragment_range: &FragmentRange) -> Stripes {
+    let stripes = fragment_range
+        .extents
+        .iter()
+        .flat_map(|extent| extent.stripes.clone().map(|at| (at, extent.version)));
+    stripes
+        .map(|(at, version)| (at, (version, fragment_range.fragments.get(at).map(Bytes::copy_from_slice))))
+        .collect()
 }
 
 impl Model {
     pub(crate) fn new(inode: InodeId) -> Self {
-        Self { head: Head::initial(inode), ..Self::default() }
+        Self { metadata: Metadata::initial(inode), ..Self::default() }
     }
 
-    pub(crate) fn last(&self) -> Stamp {
-        self.records.last().map_or(self.saved, |record| record.stamp)
+    pub(crate) fn last(&self) -> Version {
+        self.entries.last().map_or(self.committed, |entry| entry.version)
     }
 
     pub(crate) fn replica(&self) -> Replica {
-        let Self { saved, promised, partial, .. } = *self;
-        let pending = self.way_to(self.last()).expect("the last record leads back to the saved one");
-        let shelved = self.records[..self.records.len() - pending.len()].to_vec();
-        let barrier = pending.iter().any(|record| record.is_barrier());
-        let standing = Standing { saved, last: self.last(), barrier, promised, partial };
-        Replica { standing, head: self.head.clone(), pending, shelved, quarantined: self.quarantined }
+        let Self { committed, promised, partial, .. } = *self;
+        let prepared = self.way_to(self.last()).expect("the last log entry leads back to the committed one");
+        let superseded = self.entries[..self.entries.len() - prepared.len()].to_vec();
+        let recovery_entry = prepared.iter().any(|entry| entry.is_recovery_entry());
+        let replica_state = ReplicaState { committed, last: self.last(), recovery_entry, promised, partial };
+        Replica {
+            replica_state,
+            metadata: self.metadata.clone(),
+            prepared,
+            superseded,
+            quarantined: self.quarantined,
+        }
     }
 
     pub(crate) fn is_listed(&self) -> bool {
-        (self.last() != Stamp::ZERO || self.partial)
-            && self.head.life != Life::Gone
+        (self.last() != Version::ZERO || self.partial)
+            && self.metadata.life != Life::Gone
             && self.quarantined.is_none()
     }
 
     pub(crate) fn is_unsettled(&self) -> bool {
-        let undecided = !self.records.is_empty() || self.promised > self.last().epoch;
-        let is_tombstone = self.head.life == Life::Gone && !self.partial;
+        let undecided = !self.entries.is_empty() || self.promised > self.last().epoch;
+        let is_tombstone = self.metadata.life == Life::Gone && !self.partial;
         self.exists
             && !is_tombstone
             && self.quarantined.is_none()
-            && (undecided || self.partial || self.head.has_chores())
+            && (undecided || self.partial || self.metadata.needs_gc())
     }
 
-    pub(crate) fn after(mut self, inode: InodeId, entry: &Entry) -> Self {
+    pub(crate) fn after(mut self, inode: InodeId, record: &WalRecord) -> Self {
         self.exists = true;
-        match entry {
-            Entry::Accept(record) => self.records.push(record.clone()),
-            Entry::Saved(stamp) => self.way_to(*stamp).iter().flatten().for_each(|record| self.save(record)),
-            Entry::Learn(record) => self.save(record),
-            Entry::Promise(epoch) => self.promised = self.promised.max(*epoch),
-            Entry::Partial => {
-                self.records.retain(|record| record.is_barrier());
+        match record {
+            WalRecord::Accept(entry) => self.entries.push(entry.clone()),
+            WalRecord::Committed(version) => {
+                self.way_to(*version).iter().flatten().for_each(|entry| self.commit(entry))
+            }
+            WalRecord::Learn(entry) => self.commit(entry),
+            WalRecord::Promise(epoch) => self.promised = self.promised.max(*epoch),
+            WalRecord::Partial => {
+                self.entries.retain(|entry| entry.is_recovery_entry());
                 self.partial = true;
             }
-            Entry::Patch(patch) => self.write(&patch.items, &patch.holes, stripes_of(&patch.fragment)),
-            Entry::Whole(stamp, head) => {
-                self.records.retain(|_| head.life != Life::Gone);
-                self.partial = false;
-                self.set_head(*stamp, head);
+            WalRecord::Patch(patch) => {
+                self.write(&patch.items, &patch.holes, stripes_of(&patch.fragment_range))
             }
-            Entry::Quarantine => (self.quarantined, self.partial) = (Some(self.replica().standing), true),
-            Entry::Restore => self.partial = self.quarantined.take().unwrap().partial,
-            Entry::Erase => return Self::new(inode),
+            WalRecord::Whole(version, metadata) => {
+                self.entries.retain(|_| metadata.life != Life::Gone);
+                self.partial = false;
+                self.set_metadata(*version, metadata);
+            }
+            WalRecord::Quarantine => {
+                (self.quarantined, self.partial) = (Some(self.replica().replica_state), true)
+            }
+            WalRecord::Restore => self.partial = self.quarantined.take().unwrap().partial,
+            WalRecord::Erase => return Self::new(inode),
         }
-        let ahead = |record: &&Arc<Record>| record.stamp > self.saved && self.way_to(record.stamp).is_some();
-        self.records = self.records.iter().filter(ahead).cloned().collect();
+        let ahead =
+            |entry: &&Arc<LogEntry>| entry.version > self.committed && self.way_to(entry.version).is_some();
+        self.entries = self.entries.iter().filter(ahead).cloned().collect();
         Self { promised: self.promised.max(self.last().epoch), ..self }
     }
 
-    /// The records to apply to reach `stamp`, if it can be reached.
-    fn way_to(&self, stamp: Stamp) -> Option<Vec<Arc<Record>>> {
-        if stamp == self.saved {
+    /// The log entries to apply to reach `version`, if it can be reached.
+    fn way_to(&self, version: Version) -> Option<Vec<Arc<LogEntry>>> {
+        if version == self.committed {
             return Some(Vec::new());
         }
-        let record = self.records.iter().find(|record| record.stamp == stamp && stamp > self.saved)?;
-        let mut way = if record.is_barrier() { Vec::new() } else { self.way_to(record.prev)? };
-        way.push(record.clone());
+        let entry = self.entries.iter().find(|entry| entry.version == version && version > self.committed)?;
+        let mut way = if entry.is_recovery_entry() { Vec::new() } else { self.way_to(entry.prev)? };
+        way.push(entry.clone());
         Some(way)
     }
 
-    fn save(&mut self, record: &Record) {
-        let change = &record.change;
-        let cells = change
+    fn commit(&mut self, entry: &LogEntry) {
+        let change = &entry.change;
+        let fragments = change
             .runs
             .iter()
-            .flat_map(|(first, run)| (first..).zip(run.chunks(CELL).map(|c| run.slice_ref(c))));
+            .flat_map(|(first, run)| (first..).zip(run.chunks(FRAGMENT).map(|c| run.slice_ref(c))));
         self.write(
             &change.items,
             &change.holes,
-            cells.map(|(at, cell)| (at, (record.stamp.stripe_version(), Some(cell)))).collect(),
+            fragments.map(|(at, fragment)| (at, (entry.version.stripe_version(), Some(fragment)))).collect(),
         );
-        self.set_head(record.stamp, &change.head);
+        self.set_metadata(entry.version, &change.metadata);
     }
 
-    fn set_head(&mut self, stamp: Stamp, head: &Head) {
-        (self.saved, self.head) = (stamp, head.clone());
-        if head.life == Life::Gone {
+    fn set_metadata(&mut self, version: Version, metadata: &Metadata) {
+        (self.committed, self.metadata) = (version, metadata.clone());
+        if metadata.life == Life::Gone {
             (self.items, self.stripes) = Default::default();
         }
     }

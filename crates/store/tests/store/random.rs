@@ -2,19 +2,21 @@
 //!
 //! `STORE_SEEDS=100000` runs more seeds.
 
-mod entries;
+mod records;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sixfold_proto::item::Key;
-use sixfold_proto::query::bucket_of;
-use sixfold_proto::{InodeId, Instant};
-use sixfold_store::{Done, Entry, FolderDisk, Job, MemoryDisk, Options, Position, Read, Store, StoreError};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::query::bucket_of;
+use sixfold_protocol::{InodeId, Instant};
+use sixfold_store::{
+    Done, FolderDisk, Job, MemoryDisk, Options, Position, Read, Store, StoreError, WalRecord,
+};
 
 use crate::model::{Model, Stripes, stripes_of};
-use crate::support::{IDENTITY, is_heap, rest, run_jobs};
+use crate::support::{IDENTITY, is_extent_store, rest, run_jobs};
 
 const INODES: u64 = 8;
 
@@ -61,7 +63,7 @@ fn what_was_synced_survives_power_cuts_and_all_space_comes_back() {
             run = run.restart(|| open(&disk));
         }
         run.erase_all();
-        assert_eq!(disk.used_bytes(is_heap), 0);
+        assert_eq!(disk.used_bytes(is_extent_store), 0);
     }
 }
 
@@ -103,18 +105,18 @@ fn flipped_bits_leave_an_older_state_and_never_a_wrong_one() {
             assert!(
                 history.states.iter().any(|state| is_damaged_copy(seen, state)),
                 "{:?}",
-                seen.replica().standing
+                seen.replica().replica_state
             );
         }
     }
 }
 
-/// Whether `seen` is `state` with, at worst, cells missing and its last pending records forgotten.
+/// Whether `seen` is `state` with, at worst, fragments missing and its last prepared entries forgotten.
 fn is_damaged_copy(seen: &Model, state: &Model) -> bool {
     let mut state = Model { exists: seen.exists, ..state.clone() };
-    state.records.truncate(seen.records.len());
-    for (stripe, (_, cell)) in &mut state.stripes {
-        cell.take_if(|_| seen.stripes.get(stripe).is_some_and(|(_, cell)| cell.is_none()));
+    state.entries.truncate(seen.entries.len());
+    for (stripe, (_, fragment)) in &mut state.stripes {
+        fragment.take_if(|_| seen.stripes.get(stripe).is_some_and(|(_, fragment)| fragment.is_none()));
     }
     state == *seen
 }
@@ -122,21 +124,21 @@ fn is_damaged_copy(seen: &Model, state: &Model) -> bool {
 /// All that the store shows of an inode.
 fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
     let replica = store.replica(inode)?.clone();
-    let (standing, at) = (replica.standing, replica.standing.saved);
+    let (replica_state, at) = (replica.replica_state, replica.replica_state.committed);
     let seen = Model {
-        exists: standing.last.seq > 0 || store.is_unsettled(inode)?,
-        saved: at,
-        promised: standing.promised,
-        partial: standing.partial,
+        exists: replica_state.last.seq > 0 || store.is_unsettled(inode)?,
+        committed: at,
+        promised: replica_state.promised,
+        partial: replica_state.partial,
         quarantined: replica.quarantined,
-        head: replica.head.clone(),
-        records: [&replica.shelved[..], &replica.pending].concat(),
+        metadata: replica.metadata.clone(),
+        entries: [&replica.superseded[..], &replica.prepared].concat(),
         items: store.items(inode, at, Key::all())?.unwrap().items.into_iter().collect(),
-        stripes: stripes_of(&store.cells(inode, at, 0..u64::MAX)?.unwrap().load()),
+        stripes: stripes_of(&store.fragments(inode, at, 0..u64::MAX)?.unwrap().load()),
     };
     assert_eq!(seen.replica(), replica);
     assert_eq!(store.is_unsettled(inode)?, seen.is_unsettled());
-    assert_eq!(store.inventory(bucket_of(inode))?.contains(&(inode, standing)), seen.is_listed());
+    assert_eq!(store.inventory(bucket_of(inode))?.contains(&(inode, replica_state)), seen.is_listed());
     Ok(seen)
 }
 
@@ -184,10 +186,10 @@ impl Run {
 
     fn log(&mut self, inode: InodeId) {
         let history = self.histories.get_mut(&inode).unwrap();
-        let entry = entries::entry(&mut self.rng, history.last());
-        history.states.push(history.last().clone().after(inode, &entry));
-        let (before, is_news) = (self.store.position(inode), matches!(entry, Entry::Saved(_)));
-        self.store.log(inode, entry).unwrap();
+        let record = records::record(&mut self.rng, history.last());
+        history.states.push(history.last().clone().after(inode, &record));
+        let (before, is_news) = (self.store.position(inode), matches!(record, WalRecord::Committed(_)));
+        self.store.log(inode, record).unwrap();
         if is_news {
             assert_eq!(self.store.position(inode), before);
         } else {
@@ -209,18 +211,18 @@ impl Run {
         }
     }
 
-    /// Reads part of the saved version or of a shelved or pending one.
+    /// Reads part of the committed version or of a superseded or prepared one.
     fn begin_read(&mut self, inode: InodeId) {
         let model = self.histories[&inode].last().clone();
-        let at = model.records.get(self.rng.usize(..3)).map_or(model.saved, |record| record.stamp);
-        let model = model.after(inode, &Entry::Saved(at));
+        let at = model.entries.get(self.rng.usize(..3)).map_or(model.committed, |entry| entry.version);
+        let model = model.after(inode, &WalRecord::Committed(at));
 
-        let keys = entries::key(&mut self.rng)..entries::key(&mut self.rng);
+        let keys = records::key(&mut self.rng)..records::key(&mut self.rng);
         let page = self.store.items(inode, at, keys.clone()).unwrap().unwrap();
         assert_eq!(page.items, Vec::from_iter(model.items.into_iter().filter(|(key, _)| keys.contains(key))));
         assert_eq!(page.end, keys.end);
 
-        let stripes = entries::stripes(&mut self.rng);
+        let stripes = records::stripes(&mut self.rng);
         let (extents, end) = self.store.extents(inode, at, stripes.start).unwrap().unwrap();
         let versions =
             extents.iter().flat_map(|extent| extent.stripes.clone().map(|at| (at, extent.version)));
@@ -228,7 +230,7 @@ impl Run {
         assert_eq!(end, u64::MAX);
 
         let expected = model.stripes.into_iter().filter(|(stripe, _)| stripes.contains(stripe)).collect();
-        self.reads.push((self.store.cells(inode, at, stripes).unwrap().unwrap(), expected));
+        self.reads.push((self.store.fragments(inode, at, stripes).unwrap().unwrap(), expected));
     }
 
     fn finish_a_read(&mut self) {
@@ -246,7 +248,7 @@ impl Run {
             assert!(
                 history.states[history.synced..].contains(&seen),
                 "inode {inode}: {:?}",
-                seen.replica().standing
+                seen.replica().replica_state
             );
             run.histories.insert(inode, History::of(seen));
         }
@@ -259,7 +261,7 @@ impl Run {
                 .map(|(inode, _)| *inode)
                 .collect()
         };
-        assert_eq!(run.store.unsettled_in_table(InodeId(0), usize::MAX).unwrap(), those(Model::is_unsettled));
+        assert_eq!(run.store.unsettled_in_index(InodeId(0), usize::MAX).unwrap(), those(Model::is_unsettled));
         let tombstones = those(|model| model.replica().is_tombstone());
         let queued = run.store.oldest_tombstones(usize::MAX).unwrap().inodes;
         assert!(tombstones.iter().all(|inode| queued.contains(inode)));
@@ -268,7 +270,7 @@ impl Run {
     }
 
     fn erase_all(mut self) {
-        self.histories.keys().for_each(|&inode| self.store.log(inode, Entry::Erase).unwrap());
+        self.histories.keys().for_each(|&inode| self.store.log(inode, WalRecord::Erase).unwrap());
         run_jobs(&mut self.store);
         rest(&mut self.store, &mut self.now);
         assert!(self.store.digests().iter().all(|&digest| digest == 0));

@@ -5,49 +5,52 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sixfold_proto::head::{Head, Life};
-use sixfold_proto::record::{Change, Fragment, Record, Spare};
-use sixfold_proto::{CELL, InodeId, Instant, ServerId, Stamp, TenureId, VolumeId};
-use sixfold_store::{Entry, FileName, Identity, Store};
+use sixfold_protocol::entry::{Change, FragmentRange, LogEntry, Redundancy};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId, TermId, Version, VolumeId};
+use sixfold_store::{FileName, Identity, Store, WalRecord};
 
 pub(crate) const IDENTITY: Identity = Identity { volume: VolumeId(7), server: ServerId(3) };
 pub(crate) const FILE: InodeId = InodeId(2 << 12);
 pub(crate) const OTHER: InodeId = InodeId(3 << 12);
 
-pub(crate) fn is_heap(file: FileName) -> bool {
+pub(crate) fn is_extent_store(file: FileName) -> bool {
     matches!(file, FileName::Segment(_))
 }
 
-pub(crate) fn stamp(seq: u64) -> Stamp {
-    Stamp { epoch: 0, seq, tenure: TenureId(1) }
+pub(crate) fn version(seq: u64) -> Version {
+    Version { epoch: 0, seq, term: TermId(1) }
 }
 
-pub(crate) fn alive() -> Head {
-    Head::initial(InodeId::ROOT)
+pub(crate) fn alive() -> Metadata {
+    Metadata::initial(InodeId::ROOT)
 }
 
-/// Cells without a zero in them, that tell their stripe and version.
-pub(crate) fn cells(stripes: Range<u64>, seq: u64) -> Bytes {
-    stripes.flat_map(|stripe| [((stripe * 31 + seq) % 255 + 1) as u8; CELL]).collect()
+/// Fragments without a zero in them, that tell their stripe and version.
+pub(crate) fn fragments(stripes: Range<u64>, seq: u64) -> Bytes {
+    stripes.flat_map(|stripe| [((stripe * 31 + seq) % 255 + 1) as u8; FRAGMENT]).collect()
 }
 
-pub(crate) fn record(seq: u64, change: Change<CELL>) -> Arc<Record> {
-    Arc::new(Record {
-        stamp: stamp(seq),
-        prev: stamp(seq - 1),
+pub(crate) fn entry(seq: u64, change: Change<FRAGMENT>) -> Arc<LogEntry> {
+    Arc::new(LogEntry {
+        version: version(seq),
+        prev: version(seq - 1),
         members: [None; 6],
         change,
-        spare: Spare::None,
+        redundancy: Redundancy::None,
     })
 }
 
-pub(crate) fn write(seq: u64, stripes: Range<u64>) -> Arc<Record> {
-    let runs = [(stripes.start, cells(stripes, seq))].into_iter().collect();
-    record(seq, Change { head: alive(), runs, ..Change::default() })
+pub(crate) fn write(seq: u64, stripes: Range<u64>) -> Arc<LogEntry> {
+    let runs = [(stripes.start, fragments(stripes, seq))].into_iter().collect();
+    entry(seq, Change { metadata: alive(), runs, ..Change::default() })
 }
 
-pub(crate) fn delete(seq: u64) -> Entry {
-    Entry::Learn(record(seq, Change { head: Head { life: Life::Gone, ..alive() }, ..Change::default() }))
+pub(crate) fn delete(seq: u64) -> WalRecord {
+    WalRecord::Learn(entry(
+        seq,
+        Change { metadata: Metadata { life: Life::Gone, ..alive() }, ..Change::default() },
+    ))
 }
 
 pub(crate) fn run_jobs(store: &mut Store) {
@@ -56,9 +59,9 @@ pub(crate) fn run_jobs(store: &mut Store) {
     }
 }
 
-/// Logs an entry and syncs it.
-pub(crate) fn sync(store: &mut Store, inode: InodeId, entry: Entry) {
-    store.log(inode, entry).unwrap();
+/// Logs a WAL record and syncs it.
+pub(crate) fn sync(store: &mut Store, inode: InodeId, record: WalRecord) {
+    store.log(inode, record).unwrap();
     run_jobs(store);
 }
 
@@ -71,16 +74,16 @@ pub(crate) fn rest(store: &mut Store, now: &mut Instant) {
     }
 }
 
-pub(crate) fn saved(store: &mut Store, inode: InodeId) -> Stamp {
-    store.replica(inode).unwrap().standing.saved
+pub(crate) fn committed(store: &mut Store, inode: InodeId) -> Version {
+    store.replica(inode).unwrap().replica_state.committed
 }
 
-pub(crate) fn read(store: &mut Store, inode: InodeId, stripes: Range<u64>) -> Fragment {
-    let at = saved(store, inode);
-    store.cells(inode, at, stripes).unwrap().unwrap().load()
+pub(crate) fn read(store: &mut Store, inode: InodeId, stripes: Range<u64>) -> FragmentRange {
+    let at = committed(store, inode);
+    store.fragments(inode, at, stripes).unwrap().unwrap().load()
 }
 
-/// A fragment's cells, one after the other.
-pub(crate) fn joined(fragment: &Fragment) -> Bytes {
-    fragment.cells.iter().flat_map(|(_, run)| run.clone()).collect()
+/// A range's fragments, one after the other.
+pub(crate) fn joined(fragment_range: &FragmentRange) -> Bytes {
+    fragment_range.fragments.iter().flat_map(|(_, run)| run.clone()).collect()
 }

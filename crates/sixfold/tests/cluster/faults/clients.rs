@@ -6,16 +6,16 @@ use std::thread;
 use std::time::Instant;
 
 use rustix::process::Signal;
-use sixfold_client::RELAY_OVER_AFTER;
-use sixfold_proto::SET_SIZE;
+use sixfold_client::FORWARD_OVER_AFTER;
+use sixfold_protocol::SET_SIZE;
 
 use super::cluster_for_load;
 use super::history::MOUNT_DIED;
 use super::load::{BUSY, Load};
 use crate::support::{Cluster, Node};
 
-/// With no combiner, the clients themselves hold every lock.
-const MODES: [&str; 2] = ["--locking eager", "--locking combine"];
+/// With no executor, the clients themselves hold every lock.
+const MODES: [&str; 2] = ["--locking eager", "--locking forward"];
 
 #[test]
 fn the_others_carry_on_as_clients_are_killed() {
@@ -74,7 +74,7 @@ fn a_call_on_a_killed_mount_fails_only_once_it_can_no_longer_take_effect() {
     let writer = thread::spawn(move || log.write_all(b"line").map_err(|_| Instant::now()));
     let killed_at = Instant::now();
     cluster.kill([Node::Client(0)]);
-    assert!(writer.join().unwrap().unwrap_err() - killed_at >= RELAY_OVER_AFTER);
+    assert!(writer.join().unwrap().unwrap_err() - killed_at >= FORWARD_OVER_AFTER);
 }
 
 /// Its servers are paused, so the write is surely sent, unanswered, and able to land.
@@ -88,5 +88,5 @@ fn a_call_on_a_mount_that_is_told_to_stop_fails_no_sooner() {
     cluster.signal(Node::Client(0), Signal::TERM);
     let failed_at = writer.join().unwrap().unwrap_err();
     (0..SET_SIZE).for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
-    assert!(failed_at - told_at >= RELAY_OVER_AFTER);
+    assert!(failed_at - told_at >= FORWARD_OVER_AFTER);
 }

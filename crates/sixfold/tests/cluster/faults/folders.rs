@@ -11,7 +11,7 @@ use crate::support::{Cluster, Node, Ran, eventually, noise, sixfold};
 
 const FILES: u64 = 20;
 /// Longer than the servers take to compare their stores, and to act on what they find.
-const SWEEP: Duration = Duration::from_secs(13);
+const ANTI_ENTROPY_PASS: Duration = Duration::from_secs(13);
 
 fn write_files(cluster: &Cluster, prefix: &str) {
     for seed in 0..FILES {
@@ -34,7 +34,7 @@ fn shelf(cluster: &Cluster, server: usize, label: &str) -> PathBuf {
     cluster.data(server).with_extension(label)
 }
 
-/// Restarts servers on the folders that are shelved as `next`, or on none, and shelves their own as `own`.
+/// Restarts servers on the folders that are superseded as `next`, or on none, and supersedes their own as `own`.
 fn swap(cluster: &Cluster, servers: &[usize], own: &str, next: &str) {
     cluster.kill(servers.iter().copied().map(Node::Server));
     for &server in servers {
@@ -64,7 +64,7 @@ fn cluster_with_old_copies(servers: &[usize]) -> Cluster {
 }
 
 fn assert_stopped(cluster: &Cluster) {
-    std::thread::sleep(SWEEP);
+    std::thread::sleep(ANTI_ENTROPY_PASS);
     cluster.tool("status").failed_with(&["is stopped", "put their newest data folders back", "--salvage 0"]);
     let error = fs::metadata(cluster.path(0, "new0")).unwrap_err();
     assert_eq!(Errno::from_io_error(&error), Some(Errno::IO));
@@ -107,7 +107,7 @@ fn two_empty_folders_beside_a_server_that_was_down_destroy_nothing() {
     cluster.kill([Node::Server(5)]);
     write_files(&cluster, "new");
     swap(&cluster, &[0, 1], "right", "none");
-    std::thread::sleep(SWEEP);
+    std::thread::sleep(ANTI_ENTROPY_PASS);
     cluster.tool("status").failed_with(&["is read-only", "servers 0, 1", "newest data folders"]);
     swap(&cluster, &[0, 1], "wrong", "right");
     cluster.tool("heal --wait 120").succeeded();

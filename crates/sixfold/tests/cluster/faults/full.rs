@@ -45,14 +45,14 @@ fn full_disks_give_enospc_and_deleting_makes_room() {
     const DELETED: u64 = 8;
     let cluster = cluster_on_small_disks();
     let failure = (0..1000).find_map(|piece| Some((piece, write_piece(&cluster, piece).err()?)));
-    let (saved, error) = failure.expect("the disks never filled");
+    let (committed, error) = failure.expect("the disks never filled");
     assert_eq!(error.kind(), ErrorKind::StorageFull);
-    assert!(saved > DELETED * PIECES_PER_FILE, "full after only {saved} pieces");
-    assert_holds(&cluster, 0..saved);
+    assert!(committed > DELETED * PIECES_PER_FILE, "full after only {committed} pieces");
+    assert_holds(&cluster, 0..committed);
 
     (0..DELETED).for_each(|file| fs::remove_file(cluster.path(0, &file.to_string())).unwrap());
-    let end = saved + DELETED * PIECES_PER_FILE / 2;
-    for piece in saved..end {
+    let end = committed + DELETED * PIECES_PER_FILE / 2;
+    for piece in committed..end {
         eventually("there is room", || {
             write_piece(&cluster, piece)
                 .map_err(|error| assert_eq!(error.kind(), ErrorKind::StorageFull))

@@ -62,7 +62,7 @@ fn an_old_disk_brings_back_nothing_old() {
     assert!(!cluster.path(1, "deleted").try_exists().unwrap());
 }
 
-/// A cluster with one file, of which a server that is down has many damaged cells.
+/// A cluster with one file, of which a server that is down has many damaged fragments.
 fn cluster_with_flipped_bits() -> Cluster {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "file"), noise(1, MIB)).unwrap();

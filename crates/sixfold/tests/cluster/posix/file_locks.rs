@@ -13,7 +13,7 @@ use nix::libc::{self, F_RDLCK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FallocateFlags, FlockOperation, XattrFlags, fallocate, fcntl_lock, flock, fsetxattr};
 use rustix::io::Errno;
 use rustix::process::Signal;
-use sixfold_proto::time::PIN_LEASE;
+use sixfold_protocol::time::OPEN_REF_LEASE;
 
 use super::{errno, open, shell, together};
 use crate::support::{Cluster, Node, eventually};
@@ -120,7 +120,7 @@ fn locks_last_as_long_as_their_machine_and_no_longer() {
     let cluster = Cluster::up("--sets 1");
     let (ours, theirs) = (open(&cluster, 0), open(&cluster, 1));
     BOTH_KINDS.iter().for_each(|lock| lock(&ours, TRY).unwrap());
-    thread::sleep(2 * PIN_LEASE);
+    thread::sleep(2 * OPEN_REF_LEASE);
     assert_eq!(BOTH_KINDS.map(|lock| lock(&theirs, TRY)), [Err(Errno::AGAIN); 2]);
 
     cluster.kill([Node::Client(0)]);
@@ -264,7 +264,7 @@ fn neither_unlocking_nor_converting_splits_locks_beyond_the_limit() {
     let set = |file: &File, kind, start, length| {
         fcntl(file, FcntlArg::F_OFD_SETLK(&range(kind, start, length))).map(drop)
     };
-    // Many owners work at once, so that their unlocks share records.
+    // Many owners work at once, so that their unlocks share log entries.
     let files = together(OWNERS, |index| {
         let (file, start) = (open(&cluster, 0), 1000 * index as i64);
         set(&file, F_WRLCK, start, 900).unwrap();

@@ -73,7 +73,7 @@ fn a_stat_of_a_hot_inode_is_never_stale() {
 }
 
 #[test]
-fn files_that_a_crowd_reads_through_combiners_are_never_stale() {
+fn files_that_a_crowd_reads_through_executors_are_never_stale() {
     const MOUNTS: usize = 10;
     let cluster = Cluster::up(&format!("--sets 1 --mounts {MOUNTS}"));
     fs::create_dir(cluster.path(0, "dir")).unwrap();
@@ -92,16 +92,16 @@ fn a_stat_of_a_hot_file_never_takes_back_another_threads_growth() {
     let cluster = Cluster::up("--sets 1 --mounts 4");
     let path = |mount| cluster.path(mount, "file");
     let here = File::create(path(0)).unwrap();
-    let (saved, shrunk) = (AtomicU64::new(0), AtomicU64::new(0));
+    let (committed, shrunk) = (AtomicU64::new(0), AtomicU64::new(0));
     let kernels_size = || {
         statx(&here, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
     };
     together(8, |role| {
-        while let size @ ..STEPS = saved.load(Ordering::SeqCst) {
+        while let size @ ..STEPS = committed.load(Ordering::SeqCst) {
             match role {
                 0 => {
                     here.write_all_at(b"x", size).unwrap();
-                    saved.store(size + 1, Ordering::SeqCst);
+                    committed.store(size + 1, Ordering::SeqCst);
                 }
                 1..4 => File::options().write(true).open(path(role)).unwrap().write_all(b"x").unwrap(),
                 4 => _ = shrunk.fetch_add((kernels_size() < size).into(), Ordering::SeqCst),

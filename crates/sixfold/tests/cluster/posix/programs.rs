@@ -11,7 +11,7 @@ fn make_source_tree(cluster: &Cluster) {
     shell(
         &cluster.dir,
         &format!(
-            "cp -r {crates:?} source; cd source; ln proto/Cargo.toml twin; ln -s proto/src shortcut
+            "cp -r {crates:?} source; cd source; ln protocol/Cargo.toml twin; ln -s protocol/src shortcut
              truncate -s 5M sparse; echo end >> sparse; mkdir empty; chmod 555 sparse"
         ),
     );

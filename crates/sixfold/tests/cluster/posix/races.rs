@@ -209,13 +209,13 @@ fn a_stat_sees_another_mounts_growth_while_its_own_is_extending_the_file() {
     let cluster = cluster();
     let here = File::create(cluster.path(0, "file")).unwrap();
     let there = File::options().write(true).open(cluster.path(1, "file")).unwrap();
-    let (saved, stale) = (AtomicU64::new(0), AtomicU64::new(0));
+    let (committed, stale) = (AtomicU64::new(0), AtomicU64::new(0));
     together(4, |role| {
-        while let size @ ..STEPS = saved.load(Ordering::SeqCst) {
+        while let size @ ..STEPS = committed.load(Ordering::SeqCst) {
             match role {
                 0 => {
                     there.write_all_at(b"x", size).unwrap();
-                    saved.store(size + 1, Ordering::SeqCst);
+                    committed.store(size + 1, Ordering::SeqCst);
                 }
                 1 => fallocate(&here, FallocateFlags::empty(), 0, size + 1).unwrap(),
                 _ => _ = stale.fetch_add((here.metadata().unwrap().len() < size).into(), Ordering::SeqCst),

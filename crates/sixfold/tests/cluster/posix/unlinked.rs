@@ -5,9 +5,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
 
 use sixfold_net::Connection;
-use sixfold_proto::access::Role;
-use sixfold_proto::time::PIN_LEASE;
-use sixfold_proto::{Error, InodeId};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::time::OPEN_REF_LEASE;
+use sixfold_protocol::{Error, InodeId};
 
 use super::shell;
 use crate::support::{Cluster, Node, eventually, noise};
@@ -42,7 +42,7 @@ fn a_file_that_another_machine_removes_or_replaces_lives_until_it_is_closed() {
     let cluster = Cluster::up("--sets 1");
     let files = ["removed", "replaced"].map(|name| open_elsewhere(&cluster, name));
     shell(&cluster.path(0, ""), "rm removed; echo new > draft; mv draft replaced");
-    thread::sleep(2 * PIN_LEASE);
+    thread::sleep(2 * OPEN_REF_LEASE);
 
     for file in files {
         assert_eq!(file.metadata().unwrap().nlink(), 0);

@@ -1,0 +1,178 @@
+//! What becomes of the log entries that a dead holder left prepared.
+
+use std::collections::BTreeSet;
+
+use sixfold_protocol::entry::{Batch, LogEntry, Redundancy};
+use sixfold_protocol::message::Promise;
+use sixfold_protocol::runs::{Fragments, Stripes};
+use sixfold_protocol::{FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM, code};
+
+/// A reader who saw four servers without a log entry has shown it to be absent. It is then on two at
+/// most, for ever, so a log entry on three has never been shown absent.
+const KEEP_QUORUM: usize = SET_SIZE - READ_QUORUM + 1;
+
+/// By slot, what each server that answered told the recovery.
+pub type Promises = [Option<Promise>; SET_SIZE];
+
+/// What the recovery entry must say.
+#[derive(Debug, PartialEq)]
+pub struct Verdict {
+    /// The newest version known to be committed.
+    pub base: Version,
+    /// The committed version that the recovery entry builds on. Older than `base` only if it repeats another.
+    pub prev: Version,
+    /// The last log entry that it stands in for.
+    pub tip: Version,
+    /// All that the kept entries do.
+    pub batch: Batch,
+    /// It repeats the recovery entry of an earlier recovery.
+    pub adopted: bool,
+    /// It drops a log entry.
+    pub drops: bool,
+}
+
+impl Verdict {
+    /// How many of those who answered have the version that the recovery entry builds on.
+    pub(crate) fn acceptors(&self, promises: &Promises) -> usize {
+        let ready = |promise: &&Promise| {
+            promise.committed >= self.prev || promise.prepared.iter().any(|entry| entry.version == self.prev)
+        };
+        promises.iter().flatten().filter(ready).count()
+    }
+}
+
+/// The verdict, or `None` if more servers must answer first.
+pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
+    let answers = || promises.iter().flatten();
+    let prepared = || answers().flat_map(|promise| &promise.prepared);
+    let newest =
+        answers().max_by_key(|promise| promise.committed).filter(|_| answers().count() >= READ_QUORUM)?;
+    let base = newest.committed;
+
+    // An earlier recovery may have decided already. If it has, its recovery entry is the latest in sight.
+    let recovery_entry =
+        prepared().filter(|entry| entry.version.epoch > base.epoch).max_by_key(|entry| entry.version);
+    if let Some(entry) = recovery_entry
+        && let Redundancy::Whole(stripes) = &entry.redundancy
+    {
+        let batch = entry.change.with_runs(stripes.clone());
+        return Some(Verdict {
+            base,
+            prev: entry.prev,
+            tip: entry.version,
+            batch,
+            adopted: true,
+            drops: false,
+        });
+    }
+
+    let (mut tip, mut batch) = (base, Batch { metadata: newest.metadata.clone(), ..Batch::default() });
+    loop {
+        let successors: BTreeSet<Version> =
+            prepared().filter(|entry| entry.prev == tip).map(|entry| entry.version).collect();
+        let copies = successors.iter().map(|&version| Copies::of(version, promises));
+        match copies.clone().find_map(|copies| copies.kept(inode, promises)) {
+            Some((version, change)) => {
+                tip = version;
+                batch.absorb(change);
+            }
+            None if copies.clone().any(|copies| copies.may_be_committed(promises)) => return None,
+            None => {
+                let drops = !successors.is_empty();
+                return Some(Verdict { base, prev: base, tip, batch, adopted: false, drops });
+            }
+        }
+    }
+}
+
+/// By slot, the shares of one log entry.
+struct Copies<'a>([Option<&'a LogEntry>; SET_SIZE]);
+
+impl<'a> Copies<'a> {
+    fn of(version: Version, promises: &'a Promises) -> Self {
+        Self(promises.each_ref().map(|promise| {
+            promise.as_ref()?.prepared.iter().map(|entry| &**entry).find(|entry| entry.version == version)
+        }))
+    }
+
+    fn holders(&self) -> impl Iterator<Item = &'a LogEntry> {
+        self.0.into_iter().flatten()
+    }
+
+    /// The log entry in whole stripes, if it is to be kept.
+    fn kept(&self, inode: InodeId, promises: &Promises) -> Option<(Version, Batch)> {
+        let entry = self.holders().nth(KEEP_QUORUM - 1)?;
+        let mut fragments: [Option<&Fragments>; SET_SIZE] = [None; SET_SIZE];
+        for (slot, promise) in promises.iter().enumerate() {
+            // Three holders of a bulk entry need the fragments of a fourth server, which may not be a member.
+            let mut shares =
+                promise.iter().flat_map(|promise| promise.prepared.iter().chain(&promise.buffered));
+            let Some(share) = shares.find(|share| share.version == entry.version) else { continue };
+            let index = inode.fragment_index(slot);
+            fragments[index] = Some(&share.change.runs);
+            if let Redundancy::Neighbour(redundancy) = &share.redundancy {
+                fragments[(index + 1) % SET_SIZE] = Some(redundancy);
+            }
+        }
+        let mut stripes = Stripes::default();
+        for span in entry.change.runs.spans() {
+            let mut bytes = Vec::new();
+            for stripe in span.clone() {
+                code::decode(fragments.map(|fragments| fragments?.get(stripe)), &mut bytes).then_some(())?;
+            }
+            stripes.insert(span.start, bytes.into());
+        }
+        Some((entry.version, entry.change.with_runs(stripes)))
+    }
+
+    /// Whether five members may have synced the log entry. A member that lacks it but has restarted
+    /// since cannot tell "never had it" from "lost it".
+    fn may_be_committed(&self, promises: &Promises) -> bool {
+        let members = self.holders().next().map_or([None; SET_SIZE], |entry| entry.members);
+        let (mut silent, mut restarted) = (0, 0);
+        for slot in (0..SET_SIZE).filter(|&slot| self.0[slot].is_none()) {
+            match (members[slot], &promises[slot]) {
+                (Some(_), None) => silent += 1,
+                (Some(grant), Some(promise)) if grant.boot != promise.boot => restarted += 1,
+                _ => {}
+            }
+        }
+        self.holders().count() + silent + FORGETFUL_MAX.min(restarted) >= WRITE_QUORUM
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sixfold_protocol::metadata::Metadata;
+    use sixfold_protocol::{BootId, GrantId, STRIPE};
+
+    use super::*;
+
+    #[test]
+    fn a_bulk_entry_on_three_of_four_servers_is_kept_if_the_fourth_has_it_buffered() {
+        let (inode, boot, version) = (InodeId(1), BootId(1), Version { seq: 1, ..Version::ZERO });
+        let batch = Batch { runs: [(0, vec![7; STRIPE].into())].into_iter().collect(), ..Batch::default() };
+        let members = std::array::from_fn(|slot| (slot > 0).then_some(GrantId { boot, serial: 0 }));
+        let mut promises: Promises = std::array::from_fn(|slot| {
+            let change = batch.with_runs(code::encode(&batch.runs, inode.fragment_index(slot)));
+            let share = vec![Arc::new(LogEntry {
+                version,
+                prev: Version::ZERO,
+                members,
+                change,
+                redundancy: Redundancy::None,
+            })];
+            let (prepared, buffered) =
+                if members[slot].is_some() { (share, vec![]) } else { (vec![], share) };
+            let promise =
+                Promise { boot, committed: Version::ZERO, metadata: Metadata::default(), prepared, buffered };
+            (slot < READ_QUORUM).then_some(promise)
+        });
+        assert_eq!(decide(inode, &promises).map(|verdict| verdict.batch), Some(batch));
+
+        promises.iter_mut().flatten().for_each(|promise| promise.buffered.clear());
+        assert_eq!(decide(inode, &promises), None);
+    }
+}

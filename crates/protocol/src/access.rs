@@ -1,0 +1,97 @@
+//! Roles, and the principals that certify them. [`validate`](crate::validate) holds every request against them.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::query::Query;
+use crate::{ClientId, CredentialId, ServerId, VolumeId};
+
+/// The bits of a client's id that are its credential's. The rest are random.
+const CREDENTIAL_BITS: u64 = !0 << 48;
+
+/// The bits of a credential's id that the ids of its clients begin with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CredentialPrefix(u64);
+
+impl ClientId {
+    /// The credential that this client came with.
+    pub fn credential(self) -> CredentialPrefix {
+        CredentialPrefix(self.0 & CREDENTIAL_BITS)
+    }
+}
+
+/// What a credential allows. Each role may ask for all that those before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Reads files.
+    ReadOnly,
+    /// Changes files.
+    Client,
+    /// Looks into servers, and tells them of changes to the volume.
+    Admin,
+    /// Is this server, and no other.
+    Server(ServerId),
+}
+
+/// What the volume's authority has certified about the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Principal {
+    /// The volume that it belongs to.
+    pub volume: VolumeId,
+    /// The name under which it can be revoked.
+    pub credential: CredentialId,
+    /// What it may do.
+    pub role: Role,
+}
+
+impl Query {
+    /// The lowest role that may ask this.
+    pub fn role(&self) -> Role {
+        match self {
+            Self::Health | Self::Report(_) => Role::ReadOnly,
+            Self::Greet(_) => Role::Server(ServerId(0)),
+            Self::AntiEntropy
+            | Self::Salvage(_)
+            | Self::Compare(_)
+            | Self::Inventory(_)
+            | Self::Inspect(_)
+            | Self::Copy(..)
+            | Self::RecoveryEntry(_)
+            | Self::Activity
+            | Self::Claims(_)
+            | Self::Evict(_) => Role::Admin,
+        }
+    }
+}
+
+impl Principal {
+    /// An id that only holders of this credential may use. A session under an id ends the earlier ones
+    /// and frees their locks, so nobody must be able to borrow another's.
+    pub fn client_id(&self, random: u64) -> ClientId {
+        ClientId(self.credential.0 & CREDENTIAL_BITS | random & !CREDENTIAL_BITS)
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::ReadOnly => f.write_str("read-only"),
+            Self::Client => f.write_str("client"),
+            Self::Admin => f.write_str("admin"),
+            Self::Server(server) => write!(f, "server-{server}"),
+        }
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let server = text.strip_prefix("server-").and_then(|number| number.parse().ok());
+        [Self::ReadOnly, Self::Client, Self::Admin]
+            .into_iter()
+            .chain(server.map(|number| Self::Server(ServerId(number))))
+            .find(|role| role.to_string() == text)
+            .ok_or("choose one of: read-only, client, admin, server-NUMBER")
+    }
+}

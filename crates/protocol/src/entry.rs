@@ -1,0 +1,147 @@
+//! Log entries: the only way in which an inode changes.
+//!
+//! An inode is a [`Metadata`], a map of items and a row of stripes. Its history is a chain of log entries,
+//! each written by the holder of its lock. A log entry is **prepared** on a server until that server
+//! hears that it is **committed**, which means synced on five. Only then is it applied over what came
+//! before, so nothing ever needs undoing.
+//!
+//! A log entry sets values and never reads them. Applying it twice, or over a copy that is already
+//! partly newer, does no harm; recovery and repair both rely on that.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::item::Key;
+use crate::metadata::Metadata;
+use crate::runs::{Fragments, Runs, Stripes};
+use crate::{FRAGMENT, GrantId, SET_SIZE, STRIPE, Version};
+
+/// What a log entry does to an inode. The holder has it in whole stripes, and each server in fragments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change<const UNIT: usize> {
+    /// The new metadata. One that is [`Gone`](crate::metadata::Life::Gone) takes all items and stripes with it.
+    pub metadata: Metadata,
+    /// Items that are set, or removed.
+    pub items: BTreeMap<Key, Option<Bytes>>,
+    /// Stripes that become holes, before `runs` are written.
+    pub holes: Vec<Range<u64>>,
+    /// Stripes that are written.
+    pub runs: Runs<UNIT>,
+}
+
+impl<const UNIT: usize> Change<UNIT> {
+    /// Makes `stripes` a hole.
+    pub fn punch(&mut self, stripes: Range<u64>) {
+        self.runs.remove(stripes.clone());
+        self.holes.push(stripes);
+    }
+
+    /// Makes this change do what `later` does as well.
+    pub fn absorb(&mut self, later: Self) {
+        self.metadata = later.metadata;
+        self.items.extend(later.items);
+        later.holes.into_iter().for_each(|hole| self.punch(hole));
+        later.runs.iter().for_each(|(first, bytes)| self.runs.insert(first, bytes.clone()));
+    }
+
+    /// The same change with its data in another form.
+    pub fn with_runs<const OTHER: usize>(&self, runs: Runs<OTHER>) -> Change<OTHER> {
+        Change { metadata: self.metadata.clone(), items: self.items.clone(), holes: self.holes.clone(), runs }
+    }
+}
+
+/// A change as its holder batches it.
+pub type Batch = Change<STRIPE>;
+
+/// One server's share of a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// The version that it makes.
+    pub version: Version,
+    /// The version that it builds on.
+    pub prev: Version,
+    /// By slot, the grant under which each server may accept it. The rest only learn it once committed.
+    pub members: [Option<GrantId>; SET_SIZE],
+    /// What it does, with this server's fragments.
+    pub change: Change<FRAGMENT>,
+    /// More of its data, kept only while it is prepared.
+    pub redundancy: Redundancy,
+}
+
+/// What lets a recovery decode a prepared entry from fewer than four servers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Redundancy {
+    /// Nothing: the log entry is too large to send twice.
+    None,
+    /// The fragments with the next index, so that any three servers have four fragments between them.
+    Neighbour(Fragments),
+    /// All the data. This makes the log entry a **recovery entry**: the verdict of a recovery, which stands in
+    /// for everything prepared after `prev`.
+    Whole(Stripes),
+}
+
+impl LogEntry {
+    /// Whether this log entry is the verdict of a recovery.
+    pub fn is_recovery_entry(&self) -> bool {
+        matches!(self.redundancy, Redundancy::Whole(_))
+    }
+
+    /// Roughly the memory that it takes, which is more than its encoding does.
+    pub fn weight(&self) -> usize {
+        let Change { metadata, items, holes, runs } = &self.change;
+        let redundancy = match &self.redundancy {
+            Redundancy::None => 0,
+            Redundancy::Neighbour(fragments) => fragments.count() * FRAGMENT,
+            Redundancy::Whole(stripes) => stripes.count() * STRIPE,
+        };
+        let item =
+            |(key, value): (&Key, &Option<Bytes>)| 128 + key.0.len() + value.as_ref().map_or(0, Bytes::len);
+        let changes = items.iter().map(item).sum::<usize>() + holes.len() * 256 + runs.count() * FRAGMENT;
+        size_of::<Self>() + metadata.weight() + changes + redundancy
+    }
+}
+
+/// Where one server's copy of an inode stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaState {
+    /// The newest version that it knows to be committed, and has applied.
+    pub committed: Version,
+    /// The version of its last prepared entry, or `committed` if it has none.
+    pub last: Version,
+    /// Whether its prepared entry is a recovery entry.
+    pub recovery_entry: bool,
+    /// It accepts nothing from an epoch before this one.
+    pub promised: u64,
+    /// The copy counts for nothing. Repair has begun to overwrite it, it is in quarantine, or its store has lost
+    /// data and has not compared this inode with its peers.
+    pub partial: bool,
+}
+
+/// Neighbouring stripes that one log entry wrote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The stripes.
+    pub stripes: Range<u64>,
+    /// The [`stripe_version`](Version::stripe_version) of the log entry. Versions are compared only for equality.
+    pub version: u64,
+}
+
+/// One server's fragments for a range of stripes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FragmentRange {
+    /// The stripes that are not holes, in order.
+    pub extents: Vec<Extent>,
+    /// Their fragments. One that failed its checksum is left out.
+    pub fragments: Fragments,
+}
+
+impl FragmentRange {
+    /// The version of a stripe, or `None` for a hole.
+    pub fn version(&self, stripe: u64) -> Option<u64> {
+        let extent = self.extents.get(self.extents.partition_point(|extent| extent.stripes.end <= stripe))?;
+        extent.stripes.contains(&stripe).then_some(extent.version)
+    }
+}

@@ -1,0 +1,200 @@
+//! A distinct type for each kind of number.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::SET_SIZE;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+number!(
+    /// Chosen at random when a volume is made.
+    VolumeId(u64), "{:016x}"
+);
+number!(
+    /// Six servers that hold the same inodes.
+    SetId(u16), "{}"
+);
+number!(
+    /// A server's place in the volume: 0 to 5 are set 0, 6 to 11 are set 1.
+    ServerId(u16), "{}"
+);
+number!(
+    /// Chosen at random each time a server starts. A restart may hide a lost disk; this reveals it.
+    BootId(u32), "{:08x}"
+);
+number!(
+    /// New each time a client starts: the first bits are its credential's, and the rest are random.
+    ClientId(u64), "{:016x}"
+);
+number!(
+    /// Chosen at random when a credential is issued.
+    CredentialId(u64), "{:016x}"
+);
+number!(
+    /// One client's one spell with one inode's lock. Chosen at random.
+    TermId(u64), "{:016x}"
+);
+number!(
+    /// Names an inode for ever, and says where it lives: number, then set, then a directory bit.
+    InodeId(u64), "{}"
+);
+
+macro_rules! hexadecimal {
+    ($($name:ident),*) => {$(
+        impl std::str::FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+                number.map(Self).ok_or_else(|| format!("the id {text:?} is not 16 hexadecimal digits"))
+            }
+        }
+    )*};
+}
+
+hexadecimal!(VolumeId, CredentialId);
+
+impl SetId {
+    /// The most sets that inode ids can name.
+    pub const COUNT_MAX: usize = 1 << 11;
+
+    /// The server in one of the set's six slots.
+    pub fn server(self, slot: usize) -> ServerId {
+        ServerId(self.0 * SET_SIZE as u16 + slot as u16)
+    }
+
+    /// All six servers, by slot.
+    pub fn servers(self) -> impl Iterator<Item = ServerId> {
+        (0..SET_SIZE).map(move |slot| self.server(slot))
+    }
+}
+
+impl ServerId {
+    /// The set that this server belongs to.
+    pub fn set(self) -> SetId {
+        SetId(self.0 / SET_SIZE as u16)
+    }
+
+    /// This server's place in its set.
+    pub fn slot(self) -> usize {
+        usize::from(self.0) % SET_SIZE
+    }
+}
+
+impl InodeId {
+    /// Has no name. It hands out inode numbers.
+    pub const VOLUME: Self = Self(0);
+    /// The top directory.
+    pub const ROOT: Self = Self(1);
+
+    /// The id of inode `number`, living on `set`.
+    pub fn new(number: u64, set: SetId, directory: bool) -> Self {
+        Self(number << 12 | u64::from(set.0) << 1 | u64::from(directory))
+    }
+
+    /// The set that holds this inode.
+    pub fn set(self) -> SetId {
+        SetId((self.0 >> 1) as u16 % SetId::COUNT_MAX as u16)
+    }
+
+    /// Whether this inode is a directory.
+    pub fn is_directory(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// A directory's second lock, for what seldom changes: its name and permissions. No inode has this id.
+    pub fn side_lock(self) -> Self {
+        Self(self.0 | 1 << 63)
+    }
+
+    /// Whether this is a [`side_lock`](Self::side_lock).
+    pub fn is_side_lock(self) -> bool {
+        self == self.side_lock()
+    }
+
+    /// An even spread of ids, the same on every machine.
+    pub fn scatter(self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes())
+    }
+
+    /// The set's slots, by the index of the fragment that each holds. The first four hold plain bytes.
+    /// The order turns from inode to inode, so that reads load all six servers alike.
+    pub fn slots(self) -> [usize; SET_SIZE] {
+        let first = (self.scatter() % SET_SIZE as u64) as usize;
+        std::array::from_fn(|index| (first + index) % SET_SIZE)
+    }
+
+    /// The index of the fragment that `slot` holds in each of this inode's stripes.
+    pub fn fragment_index(self, slot: usize) -> usize {
+        (slot + SET_SIZE - self.slots()[0]) % SET_SIZE
+    }
+}
+
+/// One server's one grant of a lock. A log entry that names it is accepted only while it stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GrantId {
+    /// The run of the server that gave it.
+    pub boot: BootId,
+    /// Counts that run's grants.
+    pub serial: u64,
+}
+
+/// Names a log entry, and the version of the inode that the log entry leaves. Never used twice.
+///
+/// Committed versions form one chain, on which both `epoch` and `seq` only rise.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version {
+    /// Counts recoveries.
+    pub epoch: u64,
+    /// Counts log entries.
+    pub seq: u64,
+    /// Who wrote it.
+    pub term: TermId,
+}
+
+impl Version {
+    /// The version of an inode that has no log entries.
+    pub const ZERO: Self = Self { epoch: 0, seq: 0, term: TermId(0) };
+
+    /// The version of each stripe that the log entry writes. Old data folders that were started without the newer
+    /// ones use the same `seq` for other bytes, so the lock term keeps their fragments from being decoded
+    /// together.
+    pub fn stripe_version(self) -> u64 {
+        self.term.0.wrapping_add(self.seq)
+    }
+}
+
+impl fmt::Debug for Version {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}.{}.{:04x}", self.epoch, self.seq, self.term.0 as u16)
+    }
+}
+
+/// Names an operation or a transaction. Only its own client moves the counter, so it is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OpId {
+    /// Who began it.
+    pub client: ClientId,
+    /// Rises with each operation or transaction that the client begins.
+    pub counter: u64,
+}

@@ -1,0 +1,55 @@
+//! What clients and servers agree on: ids, log entries, messages and the erasure code.
+//!
+//! Nothing here touches a socket, a clock or a disk. Start with [`entry`], which says what an inode
+//! is, then [`message`], which says how it is locked and changed.
+
+pub mod access;
+pub mod activity;
+pub mod code;
+pub mod entry;
+pub mod error;
+pub mod generation;
+pub mod histogram;
+pub mod id;
+pub mod identity;
+pub mod item;
+pub mod machine;
+pub mod message;
+pub mod metadata;
+pub mod op;
+pub mod query;
+pub mod runs;
+pub mod time;
+pub mod validate;
+pub mod wire;
+
+pub use error::{Error, Result};
+pub use id::{
+    BootId, ClientId, CredentialId, GrantId, InodeId, OpId, ServerId, SetId, TermId, Version, VolumeId,
+};
+pub use time::{Clock, Instant, Ticket, WallTime};
+
+/// Servers in a set, and fragments in a stripe.
+pub const SET_SIZE: usize = 6;
+/// Fragments that hold a stripe's plain bytes. Any this many fragments give the stripe back.
+pub const DATA_FRAGMENTS: usize = 4;
+/// Servers that must hold a log entry before it is committed.
+pub const WRITE_QUORUM: usize = 5;
+/// Servers that must agree before anything is read.
+pub const READ_QUORUM: usize = 4;
+/// Servers of a set that may have lost synced data and not yet been repaired.
+pub const FORGETFUL_MAX: usize = 1;
+
+/// Bytes in a fragment.
+pub const FRAGMENT: usize = 1024;
+/// Bytes of a file in a stripe.
+pub const STRIPE: usize = FRAGMENT * DATA_FRAGMENTS;
+/// The most bytes that one read or write may move. It is atomic.
+pub const IO_BYTES_MAX: usize = 1 << 20;
+/// The largest size of a file.
+pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+
+// Two write quorums share enough fragments to decode.
+const _: () = assert!(2 * WRITE_QUORUM - SET_SIZE >= DATA_FRAGMENTS);
+// Two read quorums share a server that has forgotten nothing.
+const _: () = assert!(2 * READ_QUORUM - SET_SIZE > FORGETFUL_MAX);

@@ -1,0 +1,383 @@
+//! What a client and a server say to each other.
+//!
+//! A **session** is one connection. Messages on it arrive in order or it ends, and whatever was
+//! granted in it means nothing in the next.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
+use crate::identity::Identity;
+use crate::item::{Key, Page};
+use crate::metadata::Metadata;
+use crate::op::{Op, Outcome};
+use crate::query::{Answer, Query};
+use crate::{
+    BootId, ClientId, GrantId, InodeId, Instant, OpId, Result, ServerId, TermId, Ticket, Version, VolumeId,
+};
+
+/// From a client to a server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Opens a session. It comes first, and is answered by [`Reply::Welcome`] or [`Reply::Rejected`].
+    Hello(Hello),
+    /// Asks for a new lease.
+    Ping(Lease),
+    /// Ends the session, and gives up everything that it holds.
+    Goodbye,
+    /// Changes the list of inodes that this client has open.
+    OpenRef {
+        /// Now open.
+        add: Vec<InodeId>,
+        /// Now closed.
+        remove: Vec<InodeId>,
+    },
+    /// Concerns one inode's lock or log entries.
+    Inode(InodeId, InodeRequest),
+    /// A question that needs no lock, with a number for its answer.
+    Query(u64, Query),
+    /// Replaces the list of file locks that this client still holds.
+    HeldFileLocks(HeldFileLocks),
+}
+
+/// The file locks that a client holds or is taking, by their serials.
+///
+/// A serial that has left the list never returns to it, so even an old list is right about what it lacks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldFileLocks {
+    /// The client's latest serial. The list says nothing about later ones.
+    pub issued: u64,
+    /// At most [`Self::MAX`] serials.
+    pub serials: BTreeSet<u64>,
+}
+
+impl HeldFileLocks {
+    /// The longest list that a server keeps for a session.
+    pub const MAX: usize = 1 << 17;
+
+    /// Whether the client no longer holds the locks with this serial.
+    pub fn has_given_up(&self, serial: u64) -> bool {
+        serial <= self.issued && !self.serials.contains(&serial)
+    }
+}
+
+/// Who is calling, and whom it expects.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The volume that the client wants.
+    pub volume: VolumeId,
+    /// The server that it believes this to be.
+    pub server: ServerId,
+    /// The client.
+    pub client: ClientId,
+    /// Counts its sessions. A later one shows that it has given up the earlier ones.
+    pub serial: u64,
+    /// The server that the client runs in, if it does.
+    pub host: Option<ServerId>,
+    /// What operators call it.
+    pub name: String,
+}
+
+/// A time for which a client trusts its locks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lease {
+    /// When it asked, by its own clock.
+    pub from: Instant,
+    /// How long, which is never more than [`LEASE_MAX`](crate::time::LEASE_MAX).
+    pub lasts: Duration,
+}
+
+/// From a client to a server, about one inode.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum InodeRequest {
+    /// Joins the queue for the lock, in place of any earlier request in this session.
+    Lock(Lock),
+    /// Gives a grant back for the sake of an older ticket, and stays in the queue.
+    Yield(GrantId),
+    /// Gives up the grant, or the place in the queue.
+    Release {
+        /// Answer with [`InodeReply::Released`].
+        confirm: bool,
+    },
+    /// Begins a recovery: asks for a promise to refuse earlier epochs, and for the prepared entries.
+    RequestPromise {
+        /// The grant that must still stand.
+        grant: GrantId,
+        /// The epoch of the recovery.
+        epoch: u64,
+    },
+    /// Adds a log entry.
+    Append {
+        /// This server's share.
+        entry: Arc<LogEntry>,
+        /// The newest version known to be committed.
+        committed: Version,
+    },
+    /// Tells of a committed version when there is no log entry to carry the news.
+    Committed(Version),
+    /// Tells a laggard to compare the inode with its peers and repair it at once, because a quorum needs it.
+    CatchUp,
+    /// Asks the server's executor to run an operation.
+    Forward(Box<Forward>),
+    /// Reads from the version `at`.
+    Fetch {
+        /// A number for the answer.
+        serial: u64,
+        /// The version.
+        at: Version,
+        /// The part.
+        want: Want,
+    },
+}
+
+/// A request for an inode's lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lock {
+    /// The lock term that would begin.
+    pub term: TermId,
+    /// Every server serves the oldest ticket first, and of equal tickets that of the lowest client id.
+    pub ticket: Ticket,
+    /// Whether others may hold it too.
+    pub mode: Mode,
+    /// The client would rather forward its operations than join a fight.
+    pub prefers_forwarding: bool,
+    /// Fragments that the client will need first. The grant brings them if they are in memory.
+    pub fragments: Option<Needed>,
+}
+
+/// A few stripes that a waiter needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Needed {
+    /// These, of which there are at most [`Needed::STRIPES_MAX`].
+    Stripes(Range<u64>),
+    /// The last one, wherever the file ends by then.
+    Tail,
+}
+
+impl Needed {
+    /// The most stripes that a grant brings.
+    pub const STRIPES_MAX: u64 = 4;
+}
+
+/// An operation that a client hands to an executor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forward {
+    /// A number for the answer.
+    pub serial: u64,
+    /// The operation's id, which stays the same however often it is tried.
+    pub id: OpId,
+    /// The operation.
+    pub op: Op,
+    /// The user on whose behalf it runs.
+    pub identity: Identity,
+    /// Another try may have taken effect, or may yet.
+    pub in_doubt: bool,
+    /// The client has had the answers to all its write operations of this inode whose counters are below this.
+    pub confirmed: u64,
+    /// The `seq` of a log entry of this inode that was committed before any try that may have run. A write
+    /// operation that has none is not run: it is answered with [`Forwarded::BelowLowWaterMark`].
+    pub seen: Option<u64>,
+    /// A write operation must not be run from this time on, by the executor's steady clock.
+    pub start_by: Instant,
+}
+
+/// What became of a [`Forward`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Forwarded {
+    /// It has run.
+    Done {
+        /// Its result, which is committed.
+        result: Result<Outcome>,
+        /// The inode has calmed down, and the client would do better with the lock itself.
+        quiet: bool,
+        /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
+        seen: Option<u64>,
+    },
+    /// It has not run, because its [`Forward::seen`] is missing or too old. The `seq` given here will do.
+    BelowLowWaterMark(u64),
+    /// Its time ran out while it waited behind other work.
+    Late {
+        /// It may have run.
+        in_doubt: bool,
+    },
+    /// The executor cannot get on with the inode. It may have run.
+    Declined,
+}
+
+/// The two kinds of lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Mode {
+    /// For reading.
+    Shared,
+    /// For writing.
+    Exclusive,
+}
+
+/// A part of an inode.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// The first [`Page`] of these items.
+    Items(Range<Key>),
+    /// This server's fragments of these stripes, of which there are at most [`Want::STRIPES_MAX`].
+    Fragments(Range<u64>),
+    /// The first few extents from this stripe on.
+    Extents(u64),
+}
+
+impl Want {
+    /// The most stripes in one fetch.
+    pub const STRIPES_MAX: u64 = 512;
+}
+
+/// The answer to a [`Want`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Data {
+    /// Items.
+    Items(Page),
+    /// Fragments.
+    Fragments(FragmentRange),
+    /// Extents in order, complete up to the given stripe, which is `u64::MAX` after the last.
+    Extents(Vec<Extent>, u64),
+}
+
+/// From a server to a client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The session is open. A server that has just started holds this back for a lease, until no
+    /// client can still trust a grant that the server has forgotten. It welcomes other servers at once, as they
+    /// must greet it, and grants them nothing for as long.
+    Welcome,
+    /// The session is refused, for this reason.
+    Rejected(String),
+    /// An administrator has evicted the client. It must not come back, even if the server forgets this.
+    Evicted,
+    /// Every grant of this session that has not been revoked still stands.
+    Pong {
+        /// What the ping asked for.
+        lease: Lease,
+        /// The server's own steady clock.
+        clock: Instant,
+        /// Its ticket clock.
+        ticket: Ticket,
+        /// The longest that its disk has lately taken over a sync or a read.
+        disk_time: Duration,
+        /// How long the oldest sync that writers wait for has been under way.
+        sync_age: Duration,
+    },
+    /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
+    Space(Space),
+    /// Whether the server takes part in quorums. Sent before the welcome, and again when it has changed.
+    Participation(Participation),
+    /// Concerns one inode's lock or log entries.
+    Inode(InodeId, InodeReply),
+    /// Answers the query with this number.
+    Answer(u64, Answer),
+}
+
+/// Whether a server grants locks and accepts log entries. One that does not still answers queries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Participation {
+    /// It does.
+    #[default]
+    Voting,
+    /// It has started, and waits for three intact peers to show that its store is not an old one.
+    Starting,
+    /// Its store has lost data, and too few of its peers are intact for it to vote before it has caught up.
+    LostData,
+}
+
+/// The room on one server's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    /// Its size.
+    pub total_bytes: u64,
+    /// What is left for new data. At 0, only a reserve for recoveries and deletions remains.
+    pub free_bytes: u64,
+    /// Nothing is left, but the server is freeing the space of overwritten or deleted data. Writers should wait.
+    pub reclaiming: bool,
+}
+
+/// What a whole volume holds, and has room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Capacity {
+    /// The bytes of files that it can hold in all.
+    pub total_bytes: u64,
+    /// What is left of those.
+    pub free_bytes: u64,
+    /// The files and directories that exist, including those that are open and have no name.
+    pub files: u64,
+}
+
+/// From a server to a client, about one inode. A server reports only what it has synced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum InodeReply {
+    /// The lock is the client's, as far as this server is concerned.
+    Granted(TermId, Box<Grant>),
+    /// A request that prefers forwarding is turned away, because the lock is being fought over.
+    Hot(TermId),
+    /// A request is turned away, because it would go ahead of one that has waited too long to be overtaken.
+    /// The server's ticket clock shows this.
+    TicketTooOld(TermId, Ticket),
+    /// Answers the forwarded request with this number.
+    Forwarded(u64, Forwarded),
+    /// The server has caught up since it gave this grant.
+    CaughtUp(Box<Grant>),
+    /// Somebody waits for a grant that the client holds.
+    Recall(GrantId, Waiter),
+    /// The grant is void, and nothing more will be accepted under it. The lease ran out while another
+    /// client waited, or the grant was released while a log entry still waited for the one before it.
+    Revoked(GrantId),
+    /// The release has been carried out.
+    Released,
+    /// The promise for a recovery's epoch.
+    Promised(GrantId, Box<Promise>),
+    /// This log entry, and all before it, are synced here.
+    Accepted(Version),
+    /// Answers the fetch with this number; `None` if the server does not have that version.
+    Fetched(u64, Option<Data>),
+}
+
+/// How the oldest ticket that waits for a grant compares with the holder's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Waiter {
+    /// A holder that is still gathering grants yields this one.
+    Older,
+    /// The holder may have its turn first.
+    Younger,
+}
+
+/// One server's grant of a lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Its name.
+    pub id: GrantId,
+    /// The state of the server's copy.
+    pub replica_state: ReplicaState,
+    /// The metadata at `replica_state.last`.
+    pub metadata: Metadata,
+    /// Whether somebody waits for this grant already.
+    pub waiter: Option<Waiter>,
+    /// The fragments that the request asked for, at `replica_state.last`.
+    pub fragments: Option<(Range<u64>, FragmentRange)>,
+}
+
+/// What one server tells a recovery.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Promise {
+    /// The run of the server that is speaking.
+    pub boot: BootId,
+    /// The newest version that it knows to be committed.
+    pub committed: Version,
+    /// The metadata at that version.
+    pub metadata: Metadata,
+    /// Its prepared entries, in order.
+    pub prepared: Vec<Arc<LogEntry>>,
+    /// Log entries that it was sent but could not accept. They count for nothing, but have fragments to decode
+    /// from.
+    pub buffered: Vec<Arc<LogEntry>>,
+}

@@ -1,0 +1,103 @@
+//! Log entries, metadata and fragments, which travel in both directions.
+
+use std::ops::Range;
+
+use super::op::{attrs, commit, file_lock, intent};
+use super::{Checked, KEY_BYTES_MAX, METADATA_BYTES_MAX, STEP_MAX, STRIPES_END, count, ensure, range};
+use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
+use crate::item::Key;
+use crate::metadata::{FILE_LOCKS_MAX, Life, Metadata};
+use crate::runs::Runs;
+use crate::wire::{self, MESSAGE_BYTES_MAX};
+
+/// Leaves room for a log entry to come back in a promise, beside metadata.
+const ENTRY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 2 * METADATA_BYTES_MAX;
+
+/// So many items, holes and runs keep a log entry within [`wire::STRUCTURE_BYTES_MAX`], beside the largest
+/// metadata.
+const PARTS_MAX: usize = 120_000;
+
+/// Whether a log entry keeps to the limits that a holder can pass by building on its predecessor's.
+pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
+    let LogEntry { version, prev, members: _, change, redundancy: _ } = entry;
+    let Some((entries, epochs)) =
+        version.seq.checked_sub(prev.seq).zip(version.epoch.checked_sub(prev.epoch))
+    else {
+        return false;
+    };
+    // A recovery that adopts a recovery entry adds one to its sequence number, and at least one to its epoch.
+    let follows = match entry.is_recovery_entry() {
+        true => (1..=STEP_MAX.saturating_add(epochs)).contains(&entries),
+        false => (entries, epochs) == (1, 0),
+    };
+    // A low-water mark or an abort watermark ahead of the log would refuse every later write operation or
+    // transaction.
+    let marks = change.metadata.low_water_mark.max(change.metadata.abort_watermark) <= version.seq;
+    let parts = change.items.len() + change.holes.len() + change.runs.iter().count();
+    follows
+        && marks
+        && parts <= PARTS_MAX
+        && wire::size(&change.metadata) <= METADATA_BYTES_MAX
+        && wire::size(entry) <= ENTRY_BYTES_MAX
+}
+
+pub(super) fn entry(LogEntry { version, prev, members: _, change, redundancy }: &LogEntry) -> Checked {
+    let Change { metadata: new, items, holes, runs: fragments } = change;
+    ensure(
+        prev.seq < version.seq && prev.epoch <= version.epoch,
+        "a log entry does not follow the one before it",
+    )?;
+    metadata(new)?;
+    items.keys().try_for_each(item_key)?;
+    holes.iter().try_for_each(|hole| stripes(hole, u64::MAX))?;
+    runs(fragments)?;
+    match redundancy {
+        Redundancy::None => Ok(()),
+        Redundancy::Neighbour(fragments) => runs(fragments),
+        Redundancy::Whole(stripes) => runs(stripes),
+    }
+}
+
+pub(super) fn metadata(metadata: &Metadata) -> Checked {
+    let Metadata { life, low_water_mark: _, abort_watermark: _, intents, commits, file_locks, permits: _ } =
+        metadata;
+    match life {
+        Life::Alive(alive) => attrs(alive)?,
+        Life::Unborn | Life::Gone => {}
+    }
+    intents.iter().try_for_each(intent)?;
+    commits.iter().try_for_each(commit)?;
+    count("the number of file locks", file_locks.len(), FILE_LOCKS_MAX)?;
+    file_locks.iter().try_for_each(file_lock)
+}
+
+/// Checks a key, or with `extra` bytes a bound on keys. The index could not even compare a long one.
+pub(super) fn key(Key(bytes): &Key, extra: usize) -> Checked {
+    count("the length of a key", bytes.len(), KEY_BYTES_MAX + extra)
+}
+
+/// Repair copies only the items within [`Key::all`].
+pub(super) fn item_key(item: &Key) -> Checked {
+    ensure(item.0.first() != Some(&u8::MAX), "a key is beyond the last")?;
+    key(item, 0)
+}
+
+pub(super) fn stripes(stripes: &Range<u64>, count_max: u64) -> Checked {
+    ensure(stripes.end <= STRIPES_END, "stripes lie beyond the largest file")?;
+    range("a number of stripes", stripes, count_max)
+}
+
+fn runs<const UNIT: usize>(runs: &Runs<UNIT>) -> Checked {
+    ensure(runs.is_well_formed(), "runs of fragments overlap, or are not whole")?;
+    runs.spans().try_for_each(|span| stripes(&span, u64::MAX))
+}
+
+pub(super) fn extents(extents: &[Extent]) -> Checked {
+    ensure(extents.is_sorted_by(|a, b| a.stripes.end <= b.stripes.start), "extents are out of order")?;
+    extents.iter().try_for_each(|Extent { stripes: written, version: _ }| stripes(written, u64::MAX))
+}
+
+pub(super) fn fragment_range(FragmentRange { extents: versions, fragments }: &FragmentRange) -> Checked {
+    extents(versions)?;
+    runs(fragments)
+}

@@ -1,0 +1,188 @@
+//! What a client may say to a server.
+
+use super::entry::{entry, is_within_bounds, key, stripes};
+use super::op::{identity, op, op_id};
+use super::{Checked, Invalid, OPEN_REFS_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range};
+use crate::access::{Principal, Role};
+use crate::activity::{FileLockWait, FileUsage, Usage};
+use crate::generation::{Greeting, History, Superblock};
+use crate::message::{Forward, HeldFileLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want};
+use crate::query::{BUCKETS, INSPECT_MAX, Query};
+use crate::time::LEASE_MAX;
+use crate::{ClientId, SetId};
+
+/// What to do with a request.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Pass it on to the server.
+    Allow,
+    /// Drop it, and keep the session: an honest client may have sent it.
+    Ignore,
+    /// End the session, for this reason.
+    Refuse(Invalid),
+}
+
+/// Checks the requests that arrive on one connection.
+#[derive(Clone, Debug)]
+pub struct Validator {
+    principal: Principal,
+    set: SetId,
+    /// The client that the connection's hello named.
+    client: Option<ClientId>,
+}
+
+impl Validator {
+    /// For a connection from the holder of `principal` to a server of `set`.
+    pub fn new(principal: Principal, set: SetId) -> Self {
+        Self { principal, set, client: None }
+    }
+
+    /// Decides on the connection's next request.
+    pub fn judge(&mut self, request: &Request) -> Verdict {
+        let sender = Sender { role: self.principal.role, client: self.client };
+        let checked = match request {
+            Request::Hello(hello) => self.hello(hello),
+            Request::Ping(asked) => lease(asked),
+            Request::Goodbye => Ok(()),
+            Request::OpenRef { add, remove } => [add, remove].into_iter().try_for_each(|inodes| {
+                count("the number of open references in a message", inodes.len(), OPEN_REFS_MAX)?;
+                inodes.iter().try_for_each(|inode| in_set(self.set, *inode))
+            }),
+            Request::HeldFileLocks(HeldFileLocks { issued: _, serials }) => sender
+                .needs(Role::Client)
+                .and_then(|()| count("the number of file locks held", serials.len(), HeldFileLocks::MAX)),
+            Request::Inode(inode, request) => {
+                let verdict = in_set(self.set, *inode).and_then(|()| inode_request(sender, request));
+                return verdict.unwrap_or_else(Verdict::Refuse);
+            }
+            Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
+        };
+        checked.map_or_else(Verdict::Refuse, |()| Verdict::Allow)
+    }
+
+    /// The server compares the volume, the server and the serial with what it knows.
+    fn hello(&mut self, hello: &Hello) -> Checked {
+        let Hello { volume: _, server: _, client, serial: _, host, name } = hello;
+        ensure(self.client.is_none(), "a connection has only one hello")?;
+        if self.principal.client_id(client.0) != *client {
+            return Err(Invalid::ForeignId(*client));
+        }
+        if host.is_some_and(|host| self.principal.role != Role::Server(host)) {
+            return Err(Invalid::ForeignHost(self.principal.role));
+        }
+        count("the length of a client's name", name.len(), TEXT_BYTES_MAX)?;
+        self.client = Some(*client);
+        Ok(())
+    }
+}
+
+pub(super) fn lease(Lease { from: _, lasts }: &Lease) -> Checked {
+    ensure(*lasts <= LEASE_MAX, "a lease is too long")
+}
+
+/// Grants, versions and epochs mean something only beside the server's own, so the server compares those.
+fn inode_request(sender: Sender, request: &InodeRequest) -> Result<Verdict, Invalid> {
+    match request {
+        InodeRequest::Lock(asked) => lock(sender, asked)?,
+        InodeRequest::Yield(_) | InodeRequest::Release { confirm: _ } => {}
+        InodeRequest::RequestPromise { grant: _, epoch: _ } => sender.needs(Role::Client)?,
+        InodeRequest::Append { entry: share, committed: _ } => {
+            sender.needs(Role::Client)?;
+            if !is_within_bounds(share) {
+                return Ok(Verdict::Ignore);
+            }
+            entry(share)?;
+        }
+        // A reader passes on what its grants showed, but only a writer is believed.
+        InodeRequest::Committed(_) | InodeRequest::CatchUp if sender.role == Role::ReadOnly => {
+            return Ok(Verdict::Ignore);
+        }
+        InodeRequest::Committed(_) | InodeRequest::CatchUp => {}
+        InodeRequest::Forward(forwarded) => forward(sender, forwarded)?,
+        InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
+    }
+    Ok(Verdict::Allow)
+}
+
+/// A ticket names no client, and the server turns away one that would overtake a long wait.
+fn lock(
+    sender: Sender,
+    Lock { term: _, ticket: _, mode, prefers_forwarding: _, fragments }: &Lock,
+) -> Checked {
+    sender.needs(match mode {
+        Mode::Shared => Role::ReadOnly,
+        Mode::Exclusive => Role::Client,
+    })?;
+    match fragments {
+        Some(Needed::Stripes(needed)) => {
+            range("the number of stripes with a grant", needed, Needed::STRIPES_MAX)
+        }
+        Some(Needed::Tail) | None => Ok(()),
+    }
+}
+
+/// The executor shortens a deadline that is too far off, and `confirmed` bears only on the sender's cached reply.
+fn forward(sender: Sender, forward: &Forward) -> Checked {
+    let Forward {
+        serial: _,
+        id,
+        op: forwarded,
+        in_doubt: _,
+        confirmed: _,
+        seen: _,
+        start_by: _,
+        identity: user,
+    } = forward;
+    identity(user)?;
+    sender.is("a forwarded operation", op_id(id))?;
+    op(sender, forwarded)
+}
+
+fn want(want: &Want) -> Checked {
+    match want {
+        // A bound may be the successor of a key, which is one byte longer. The server finds nothing in a
+        // range that runs backwards.
+        Want::Items(keys) => [&keys.start, &keys.end].into_iter().try_for_each(|bound| key(bound, 1)),
+        Want::Fragments(wanted) => stripes(wanted, Want::STRIPES_MAX),
+        Want::Extents(_) => Ok(()),
+    }
+}
+
+fn query(set: SetId, query: &Query) -> Checked {
+    match query {
+        Query::Health | Query::AntiEntropy | Query::Activity | Query::Evict(_) | Query::Salvage(_) => Ok(()),
+        Query::Greet(said) => greeting(said),
+        Query::Compare(digests) => {
+            ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")
+        }
+        Query::Inventory(asked) => buckets(asked),
+        Query::Inspect(inodes) => {
+            count("the number of inodes to inspect", inodes.len(), INSPECT_MAX)?;
+            inodes.iter().try_for_each(|inode| in_set(set, *inode))
+        }
+        Query::Copy(inode, _, wanted) => in_set(set, *inode).and_then(|()| want(wanted)),
+        Query::RecoveryEntry(inode) | Query::Claims(inode) => in_set(set, *inode),
+        Query::Report(report) => usage(report),
+    }
+}
+
+/// A server is believed about generations: it can make its peers take themselves for old, and so stop its set.
+pub(super) fn greeting(Greeting { boot: _, votes: _, superblock }: &Greeting) -> Checked {
+    let Superblock { loss: _, history: History { runs, unlisted_through: _ }, peers: _ } = superblock;
+    count("the number of runs in a history", runs.len(), History::RUNS_MAX)
+}
+
+pub(super) fn buckets(buckets: &[u16]) -> Checked {
+    ensure(buckets.is_sorted_by(|a, b| a < b), "buckets are out of order, or repeated")?;
+    ensure(buckets.last().is_none_or(|last| usize::from(*last) < BUCKETS), "there is no such bucket")
+}
+
+pub(super) fn usage(usage: &Usage) -> Checked {
+    let Usage { span, latency: _, failures: _, read_bytes: _, written_bytes: _, files, waits } = usage;
+    ensure(!span.is_zero(), "a report covers no time")?;
+    count("the number of lines in a report", files.len().max(waits.len()), Usage::LISTED_MAX)?;
+    for FileLockWait { inode: _, pid: _, time: _ } in waits {}
+    files.iter().try_for_each(|FileUsage { inode: _, path, requests: _, time: _ }| {
+        count("the length of a path in a report", path.len(), Usage::PATH_BYTES_MAX)
+    })
+}

@@ -1,0 +1,110 @@
+//! Log entries that have arrived but cannot be taken yet, and versions that are known to be committed.
+//!
+//! Successive holders use different connections, so their log entries can overtake each other, and a
+//! server may not be a log entry's member at all. Keeping such log entries for a moment spares a repair.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::{Instant, Version};
+
+/// Roughly what an entry takes in the maps.
+const INODE_BYTES: usize = 512;
+const VERSION_BYTES: usize = 64;
+
+pub(crate) struct Buffered {
+    entries: BTreeMap<Version, Arc<LogEntry>>,
+    /// Committed versions that the server has not reached.
+    committed: BTreeSet<Version>,
+    /// When the server last moved on, or else when the first of these arrived.
+    pub(crate) since: Instant,
+    entry_bytes: usize,
+}
+
+impl Buffered {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { entries: BTreeMap::new(), committed: BTreeSet::new(), since: now, entry_bytes: 0 }
+    }
+
+    /// Roughly the memory that it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        INODE_BYTES + self.entry_bytes + self.committed.len() * VERSION_BYTES
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.committed.is_empty()
+    }
+
+    pub(crate) fn buffer(&mut self, entry: Arc<LogEntry>) {
+        if entry.is_recovery_entry() || self.committed.contains(&entry.version) {
+            self.note_committed(entry.prev);
+        }
+        self.entry_bytes += entry.weight();
+        self.entry_bytes -= self.entries.insert(entry.version, entry).map_or(0, |twin| twin.weight());
+    }
+
+    /// Whatever a committed entry builds on is committed too.
+    pub(crate) fn note_committed(&mut self, mut version: Version) {
+        while self.committed.insert(version)
+            && let Some(entry) = self.entries.get(&version)
+        {
+            version = entry.prev;
+        }
+    }
+
+    /// The committed versions that the server has not reached, oldest first.
+    pub(crate) fn committed(&self) -> impl DoubleEndedIterator<Item = Version> {
+        self.committed.iter().copied()
+    }
+
+    pub(crate) fn get(&self, version: Version) -> Option<&Arc<LogEntry>> {
+        self.entries.get(&version)
+    }
+
+    /// The log entries that may still be waiting for an acknowledgement.
+    pub(crate) fn uncommitted(&self) -> impl Iterator<Item = &Arc<LogEntry>> {
+        let newest = self.committed.last().copied().unwrap_or_default();
+        self.entries.range((Excluded(newest), Unbounded)).map(|(_, entry)| entry)
+    }
+
+    pub(crate) fn remove(&mut self, version: Version) {
+        self.entry_bytes -= self.entries.remove(&version).map_or(0, |entry| entry.weight());
+    }
+
+    /// Drops what a server that has reached `version` has no more use for.
+    pub(crate) fn drop_through(&mut self, version: Version) {
+        while let Some((&oldest, _)) =
+            self.entries.first_key_value().filter(|(oldest, _)| **oldest <= version)
+        {
+            self.remove(oldest);
+        }
+        while self.committed.first().is_some_and(|oldest| *oldest <= version) {
+            self.committed.pop_first();
+        }
+    }
+
+    /// Drops the oldest log entries, and then the oldest versions, until no more than `bytes` are left.
+    pub(crate) fn shrink_to(&mut self, bytes: usize) {
+        while self.bytes() > bytes
+            && let Some((&oldest, _)) = self.entries.first_key_value()
+        {
+            self.remove(oldest);
+            self.committed =
+                self.committed.split_off(&oldest.min(self.committed.last().copied().unwrap_or_default()));
+        }
+        while self.bytes() > bytes && self.committed.pop_first().is_some() {}
+    }
+
+    /// Log entries that, applied in order, take a copy from the version `from` to the committed version `to`.
+    pub(crate) fn bridge(&self, from: Version, mut to: Version) -> Option<VecDeque<Arc<LogEntry>>> {
+        let mut chain = VecDeque::new();
+        while to > from {
+            let entry = self.entries.get(&to)?;
+            chain.push_front(entry.clone());
+            to = entry.prev;
+        }
+        Some(chain)
+    }
+}

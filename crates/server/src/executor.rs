@@ -1,0 +1,122 @@
+//! The client inside a server that runs the operations forwarded to it.
+//!
+//! It is a machine of its own, with its own connections, and all that it shares with its server is the list
+//! of open sessions. So it can have a thread to itself, and a hot file does not wait for a busy server: its
+//! log entries need only the five quickest.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use sixfold_client::Client;
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::item::XATTR_BYTES_MAX;
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::op::{Op, ReadOp};
+use sixfold_protocol::{ClientId, Instant, SetId, wire};
+
+use crate::Limits;
+
+/// Roughly what the least of forwarded requests takes, if it is the first for its inode.
+const FORWARD_BYTES: usize = 4096;
+
+/// Whose each of the server's open sessions is.
+pub(crate) type RemoteCallers = Arc<Mutex<FxHashMap<LinkId, ClientId>>>;
+
+/// A server's executor. Its replies go out on that server's links.
+pub struct Executor {
+    client: Client,
+    remote_callers: RemoteCallers,
+    refusals: Vec<Action>,
+    /// The credential and the weight of each forwarded request that has not been answered. A remote caller may
+    /// repeat a serial.
+    unanswered: FxHashMap<(LinkId, u64), Vec<(CredentialPrefix, usize)>>,
+    /// Those weights, added up by credential.
+    forward_bytes: FxHashMap<CredentialPrefix, usize>,
+    forward_bytes_max: usize,
+}
+
+/// Roughly what a forwarded request, its inode's state and its result take in memory until the forwarded request
+/// is answered.
+fn weight(forward: &Forward) -> usize {
+    let result = match &forward.op {
+        Op::Read(read_op) | Op::Supposing(_, read_op) => match read_op {
+            ReadOp::Read(bytes) => (bytes.end - bytes.start) as usize,
+            ReadOp::List(_) | ReadOp::Xattr(_) | ReadOp::Xattrs => XATTR_BYTES_MAX,
+            _ => 0,
+        },
+        Op::Write(..) => 0,
+    };
+    FORWARD_BYTES + 2 * wire::size(forward) + result
+}
+
+impl Executor {
+    pub(crate) fn new(client: Client, set: SetId, remote_callers: RemoteCallers, limits: Limits) -> Self {
+        client.connect(set);
+        let (refusals, unanswered, forward_bytes) = Default::default();
+        Self {
+            client,
+            remote_callers,
+            refusals,
+            unanswered,
+            forward_bytes,
+            forward_bytes_max: limits.forward_bytes,
+        }
+    }
+
+    /// Roughly the memory of the forwarded requests that it has taken and not yet answered, from all credentials.
+    pub fn unanswered_bytes(&self) -> usize {
+        self.unanswered.values().flatten().map(|(_, weight)| weight).sum()
+    }
+
+    fn note_answer(&mut self, link: LinkId, serial: u64) {
+        let Entry::Occupied(mut forwards) = self.unanswered.entry((link, serial)) else { return };
+        if let Some((credential, weight)) = forwards.get_mut().pop() {
+            *self.forward_bytes.entry(credential).or_default() -= weight;
+        }
+        if forwards.get().is_empty() {
+            forwards.remove();
+        }
+    }
+
+    /// Whether an event from one of the server's links is for its executor instead.
+    pub fn wants(event: &Event) -> bool {
+        matches!(event, Event::Request(_, Request::Inode(_, InodeRequest::Forward(_))))
+    }
+}
+
+impl Machine for Executor {
+    fn handle(&mut self, event: Event) {
+        let Event::Request(link, Request::Inode(inode, InodeRequest::Forward(forward))) = event else {
+            return self.client.handle(event);
+        };
+        if self.remote_callers.lock().get(&link) != Some(&forward.id.client) {
+            return self
+                .refusals
+                .push(Action::Reply(link, Reply::Rejected("the session is not open".into())));
+        }
+        let (credential, weight) = (forward.id.client.credential(), weight(&forward));
+        let used = self.forward_bytes.entry(credential).or_default();
+        if *used + weight > self.forward_bytes_max {
+            let late = InodeReply::Forwarded(forward.serial, Forwarded::Late { in_doubt: false });
+            return self.refusals.push(Action::Reply(link, Reply::Inode(inode, late)));
+        }
+        *used += weight;
+        self.unanswered.entry((link, forward.serial)).or_default().push((credential, weight));
+        self.client.execute(link, inode, *forward);
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        actions.append(&mut self.refusals);
+        let first = actions.len();
+        let due = self.client.run(actions);
+        for action in &actions[first..] {
+            if let Action::Reply(link, Reply::Inode(_, InodeReply::Forwarded(serial, _))) = action {
+                self.note_answer(*link, *serial);
+            }
+        }
+        due
+    }
+}

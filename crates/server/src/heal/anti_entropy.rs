@@ -1,0 +1,243 @@
+//! Finding out what this server has missed, whether it was down, cut off, or given an old or empty disk.
+//!
+//! It compares a digest of each bucket of inodes with the other servers, lists the buckets that differ, and
+//! repairs each inode on which somebody is ahead. When an anti-entropy pass has finished, the server has synced
+//! everything that was acknowledged before the anti-entropy pass began. That is how a store that has lost data
+//! becomes intact again.
+//!
+//! It goes by intact peers only, except in a salvage, which needs all five.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::query::{Answer, Query, Salvage};
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
+
+use super::backlog::REPAIRS_MAX;
+use super::repair::{Found, has_no_trace, may_be_committed};
+use super::{Healer, Result, RetryReason};
+use crate::core::Core;
+use crate::peering::WITNESSES_MIN;
+use crate::sync_point::SyncPoint;
+
+const ANTI_ENTROPY_EVERY: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
+/// Inventories are asked for in pieces of about this many inodes.
+const PIECE: usize = 2000;
+/// How many polls a prepared entry may take to be committed or dropped. That outlasts a dead holder.
+const SETTLE_POLLS: usize = 100;
+
+/// By peer, the buckets in which it differs from this server.
+type Differing = BTreeMap<ServerId, BTreeSet<u16>>;
+
+/// How things stood when an anti-entropy pass began.
+#[derive(Clone, Copy, PartialEq)]
+struct Occasion {
+    has_lost_data: bool,
+    is_salvage: bool,
+}
+
+impl Core {
+    fn occasion(&self) -> Occasion {
+        Occasion {
+            has_lost_data: self.peering.loss().is_some(),
+            is_salvage: self.peering.salvage == Some(Salvage::Run),
+        }
+    }
+
+    /// Keeps the answers of the peers that an anti-entropy pass may go by, provided that they are enough.
+    fn witnesses<T>(&self, occasion: Occasion, answers: &mut BTreeMap<ServerId, T>) -> Result<()> {
+        answers.retain(|&peer, _| occasion.is_salvage || self.peering.is_intact(peer));
+        let needed = if occasion.is_salvage { SET_SIZE - 1 } else { WITNESSES_MIN };
+        let goes_on = answers.len() >= needed && self.peering.may_heal() && self.occasion() == occasion;
+        goes_on.then_some(()).ok_or(RetryReason::TooFewSources)
+    }
+
+    fn finish_pass(&mut self, number: u64, occasion: Occasion) {
+        self.backlog.finished = number;
+        if occasion.is_salvage {
+            self.peering.salvage = None;
+        }
+        if occasion.has_lost_data {
+            self.peering.note_caught_up();
+            self.review_voting();
+            Vec::from_iter(self.locks.keys().copied())
+                .into_iter()
+                .for_each(|inode| self.note_caught_up(inode));
+        }
+    }
+}
+
+impl Healer {
+    pub(super) async fn run_anti_entropy(self) {
+        loop {
+            let (number, occasion) = {
+                let core = &mut *self.core.lock();
+                core.backlog.begun += 1;
+                (core.backlog.begun, core.occasion())
+            };
+            let result = self.pass(occasion).await;
+            let rest = {
+                let core = &mut *self.core.lock();
+                core.backlog.buckets_left = 0;
+                core.backlog.retry_unrepairable();
+                match result {
+                    Ok(()) => core.finish_pass(number, occasion),
+                    Err(ref reason) => tracing::debug!(%reason, "an anti-entropy pass did not finish"),
+                }
+                if matches!(result, Ok(()) | Err(RetryReason::Disputed)) {
+                    ANTI_ENTROPY_EVERY
+                } else {
+                    5 * POLL
+                }
+            };
+            for _ in 0..rest.div_duration_f32(POLL) as u32 {
+                self.client.sleep(POLL).await;
+                let core = self.core.lock();
+                if core.backlog.requested > number || core.occasion() != occasion {
+                    break;
+                }
+            }
+        }
+    }
+
+    async fn pass(&self, occasion: Occasion) -> Result<()> {
+        // A bucket that is equal at any moment needs no more. Those that differ only because a write
+        // is on its way are mostly equal a moment later.
+        let mut differing = self.compare(self.peers(), occasion).await?;
+        if differing.values().any(|buckets| !buckets.is_empty()) {
+            self.client.sleep(POLL).await;
+            let again = self.compare(differing.keys().copied().collect(), occasion).await?;
+            differing.retain(|peer, _| again.contains_key(peer));
+            for (peer, buckets) in &mut differing {
+                buckets.retain(|bucket| again[peer].contains(bucket));
+            }
+        }
+        self.repair_buckets(&differing, occasion).await?;
+        // It has compared and repaired what was logged, and that is not yet what is on the disk.
+        let point = SyncPoint::all(&self.core.lock().store);
+        self.wait_until_synced(point).await?;
+        // The peers that it went by may have turned out to be old meanwhile.
+        self.core.lock().witnesses(occasion, &mut differing)
+    }
+
+    async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {
+        let mut buckets: Vec<u16> =
+            differing.values().flatten().copied().collect::<BTreeSet<_>>().into_iter().collect();
+        let (mut width, mut result, mut disputed) = (1, Ok(()), 0);
+        let repaired_before = self.core.lock().stats.repaired_inodes;
+        while !buckets.is_empty() {
+            let piece = buckets.split_off(buckets.len().saturating_sub(width));
+            let (targets, listed) = self.targets(&piece, differing, occasion).await?;
+            width = if listed < PIECE { width * 2 } else { width.div_ceil(2) };
+            // With too few voters no recovery can settle a prepared entry, so a salvage leaves those for later.
+            let mut repairs = stream::iter(targets)
+                .map(|(inode, target)| self.reach(inode, target.filter(|_| !occasion.is_salvage)))
+                .buffer_unordered(REPAIRS_MAX);
+            while let Some(repair) = repairs.next().await {
+                disputed += u64::from(matches!(repair, Err(RetryReason::Disputed)));
+                // One inode that cannot be repaired must not keep the rest from it.
+                result = result.and(repair);
+                let core = &mut *self.core.lock();
+                core.backlog.buckets_left =
+                    if core.stats.repaired_inodes > repaired_before { buckets.len() } else { 0 };
+            }
+        }
+        if disputed > std::mem::replace(&mut self.core.lock().backlog.disputed, disputed) {
+            tracing::error!(
+                inodes = disputed,
+                "this store has more than its peers can have lost, and keeps it; see `sixfold status`"
+            );
+        }
+        result
+    }
+
+    async fn compare(&self, peers: Vec<ServerId>, occasion: Occasion) -> Result<Differing> {
+        let digests = self.core.lock().store.digests().to_vec();
+        let mut differing = BTreeMap::new();
+        for (peer, answer) in self.ask_each(&peers, Query::Compare(digests)).await {
+            if let Answer::Buckets(buckets) = answer {
+                differing.insert(peer, buckets.into_iter().collect());
+            }
+        }
+        self.core.lock().witnesses(occasion, &mut differing)?;
+        Ok(differing)
+    }
+
+    /// The inodes of these buckets that need a look, each with the newest version that may be committed. `None`
+    /// means that no peer is ahead. Also says how long the longest inventory was.
+    async fn targets(
+        &self,
+        buckets: &[u16],
+        differing: &Differing,
+        occasion: Occasion,
+    ) -> Result<(BTreeMap<InodeId, Option<Version>>, usize)> {
+        let mut ours = BTreeMap::new();
+        for &bucket in buckets {
+            ours.extend(self.with_core(|core| core.store.inventory(bucket))?);
+        }
+        let peers: Vec<ServerId> = differing.keys().copied().collect();
+        let mut inventories: BTreeMap<ServerId, BTreeMap<InodeId, ReplicaState>> = BTreeMap::new();
+        for (peer, answer) in self.ask_each(&peers, Query::Inventory(buckets.to_vec())).await {
+            if let Answer::Inventory(list) = answer {
+                inventories.insert(peer, list.into_iter().collect());
+            }
+        }
+        self.core.lock().witnesses(occasion, &mut inventories)?;
+        let inodes: BTreeSet<InodeId> =
+            inventories.values().chain([&ours]).flatten().map(|it| *it.0).collect();
+        let replica_state =
+            |inventory: &BTreeMap<_, ReplicaState>, inode| inventory.get(&inode).copied().unwrap_or_default();
+        let mut targets = BTreeMap::new();
+        for inode in inodes {
+            let theirs =
+                Vec::from_iter(inventories.values().map(|inventory| replica_state(inventory, inode)));
+            let ours = replica_state(&ours, inode);
+            let ends = theirs.iter().map(|theirs| theirs.last);
+            let newest = ends
+                .filter(|&end| occasion.is_salvage || may_be_committed(end, &theirs))
+                .max()
+                .unwrap_or_default();
+            // Perhaps it was deleted while this server was away. That one peer lacks it means nothing, unless so
+            // many have lost data that the one may hold the only tombstone.
+            let lacks = |theirs: &&ReplicaState| {
+                has_no_trace(theirs) && !has_no_trace(&ours) || theirs.last < ours.committed
+            };
+            let lacking_max = if occasion.is_salvage { 0 } else { 1 };
+            if ours.last != newest && ours.committed < newest {
+                targets.insert(inode, Some(newest));
+            } else if ours.partial || theirs.iter().filter(lacks).count() > lacking_max {
+                targets.insert(inode, None);
+            }
+        }
+        Ok((targets, inventories.values().map(BTreeMap::len).max().unwrap_or(0)))
+    }
+
+    /// Repairs an inode until it has `target`, or something committed that supersedes it.
+    async fn reach(&self, inode: InodeId, target: Option<Version>) -> Result<()> {
+        let reached = || {
+            self.with_core(|core| {
+                let replica = core.store.replica(inode)?;
+                let has = |target| replica.replica_state.committed >= target || replica.holds(target);
+                Ok(!replica.replica_state.partial && target.is_none_or(has))
+            })
+        };
+        if target.is_some() && reached()? {
+            return Ok(());
+        }
+        for _ in 0..SETTLE_POLLS {
+            while !self.core.lock().backlog.claim(inode) {
+                self.client.sleep(POLL).await;
+            }
+            let found = self.repair(inode).await;
+            self.core.lock().backlog.unclaim(inode);
+            if found? == Found::Deleted || reached()? {
+                return Ok(());
+            }
+            self.client.sleep(POLL).await;
+        }
+        Err(RetryReason::Moved)
+    }
+}

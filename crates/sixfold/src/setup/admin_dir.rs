@@ -1,0 +1,188 @@
+//! The administrator's folder, from which a volume is made and changed.
+//!
+//! ```text
+//! volume.toml                 the newest description
+//! credentials/authority.pem   the key that signs credentials
+//! credentials/NAME.pem        each credential that has been issued
+//! ```
+//!
+//! A command may be killed between any two writes, so each step is either skipped or harmless when it is run again.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use sixfold_net::{Access, Authority, Credential, Volume, credential_path, replace_file};
+use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::{READ_QUORUM, ServerId, SetId};
+
+use crate::process::say;
+
+const AUTHORITY: &str = "authority";
+/// The description of a volume that is being made. While it is among the credentials, nobody can have used those.
+const UNFINISHED: &str = "unfinished-volume.toml";
+
+/// The description that each server holds, or why it did not say.
+pub(crate) type Held = Vec<Result<Volume, String>>;
+
+pub(crate) struct AdminDir {
+    file: PathBuf,
+    pub(crate) volume: Volume,
+    authority: Authority,
+    /// Keeps two commands from making different descriptions with one version.
+    _lock: File,
+}
+
+impl AdminDir {
+    /// Makes the credentials of a new volume, and last of all its file. What an interrupted try left is replaced.
+    pub(crate) fn create(file: &Path, volume: Volume) -> Result<Self> {
+        let refuse =
+            |taken: &Path| anyhow!("{} exists already; a new volume needs its own folder", taken.display());
+        let check_file = || if file.exists() { Err(refuse(file)) } else { Ok(()) };
+        let (folder, authority) = (folder(file), Authority::generate(volume.id()));
+        check_file()?;
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
+        made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
+        let admin_dir = Self { file: file.into(), volume, authority, _lock: lock(file)? };
+        // Another command may have made a volume while this one waited for the lock.
+        check_file()?;
+        let unfinished = folder.join(UNFINISHED);
+        for old in files_ending_in("pem", &folder)? {
+            ensure!(unfinished.exists(), refuse(&old));
+            fs::remove_file(old)?;
+        }
+        admin_dir.volume.save(&unfinished)?;
+        write_secret(&credential_path(file, AUTHORITY), &admin_dir.authority.key())?;
+        let servers = admin_dir.volume.servers().map(Role::Server);
+        for role in [Role::Admin, Role::Client, Role::ReadOnly].into_iter().chain(servers) {
+            admin_dir.issue(&role.to_string(), role)?;
+        }
+        let moved = fs::rename(&unfinished, file).and_then(|()| File::open(folder.join(".."))?.sync_all());
+        moved.with_context(|| format!("cannot write {}", file.display()))?;
+        Ok(admin_dir)
+    }
+
+    pub(crate) fn open(file: &Path) -> Result<Self> {
+        let (_lock, volume) = (lock(file)?, Volume::load(file)?);
+        let authority = Authority::load(volume.id(), &credential_path(file, AUTHORITY))?;
+        Ok(Self { file: file.into(), volume, authority, _lock })
+    }
+
+    /// Writes a new credential, which may take the name of one that is revoked. Returns false, and keeps the old one,
+    /// if that is still good and has this role.
+    pub(crate) fn issue(&self, name: &str, role: Role) -> Result<bool> {
+        if self.can_keep(name, role)? {
+            return Ok(false);
+        }
+        write_secret(&credential_path(&self.file, name), &self.authority.issue(role)).map(|()| true)
+    }
+
+    /// Whether there is a good credential of this name and role. It is an error if a new one could not be issued.
+    pub(crate) fn can_keep(&self, name: &str, role: Role) -> Result<bool> {
+        let is_plain = |letter: char| letter.is_alphanumeric() || "-_.".contains(letter);
+        ensure!(
+            !name.is_empty() && name.chars().all(is_plain),
+            "a name is made of letters, digits, and the marks - _ ."
+        );
+        let path = credential_path(&self.file, name);
+        match self.principal(name) {
+            Ok(old) if self.volume.has_revoked(old.credential) => Ok(false),
+            Ok(old) if old.role == role => Ok(true),
+            _ if path.exists() => {
+                bail!("{} exists already; revoke it first, or choose another name", path.display())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// The credentials with this role that have not been revoked, by name.
+    pub(crate) fn good_credentials(&self, role: Role) -> Result<Vec<(String, Principal)>> {
+        let principals = self
+            .names()?
+            .into_iter()
+            .filter_map(|name| self.principal(&name).ok().map(|principal| (name, principal)));
+        Ok(principals
+            .filter(|(_, principal)| principal.role == role && !self.volume.has_revoked(principal.credential))
+            .collect())
+    }
+
+    pub(crate) fn principal(&self, name: &str) -> Result<Principal> {
+        Ok(Credential::load(&credential_path(&self.file, name))?.principal())
+    }
+
+    /// The names of the credentials, in order.
+    pub(crate) fn names(&self) -> Result<Vec<String>> {
+        let files = files_ending_in("pem", &folder(&self.file))?;
+        let names = files.iter().filter_map(|file| Some(file.file_stem()?.to_str()?.to_owned()));
+        let mut names: Vec<_> = names.filter(|name| name != AUTHORITY).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    /// A credential for the occasion, so that any kept one can be revoked.
+    pub(crate) fn access(&self) -> Result<Access> {
+        Ok(Access::new(self.volume.clone(), self.authority.issue_in_memory(Role::Admin))?)
+    }
+
+    pub(crate) fn open_sets(&self) -> Vec<SetId> {
+        (0..self.volume.open_sets() as u16).map(SetId).collect()
+    }
+
+    /// Brings the file and the servers to the newest description that any of them has.
+    pub(crate) fn synchronize(&mut self) -> Result<Held> {
+        let held = self.access()?.publish();
+        if let Some(newer) = held.iter().flatten().find(|theirs| theirs.supersedes(&self.volume)) {
+            self.adopt(newer.clone())?;
+            return self.synchronize();
+        }
+        Ok(held)
+    }
+
+    /// Makes `volume` the newest description, as far as this folder goes.
+    pub(crate) fn adopt(&mut self, volume: Volume) -> Result<()> {
+        volume.save(&self.file)?;
+        self.volume = volume;
+        Ok(())
+    }
+
+    /// Succeeds once four servers of each of `sets` have the description. Nobody can then gather a quorum
+    /// without meeting one of them.
+    pub(crate) fn publish(&mut self, sets: &[SetId]) -> Result<()> {
+        let (held, version) = (self.synchronize()?, self.volume.version());
+        let is_informed = |server: &ServerId| held[usize::from(server.0)].as_ref() == Ok(&self.volume);
+        let informed = self.volume.servers().filter(is_informed).count();
+        say(format_args!("Version {version} is on {informed} of {} servers.", held.len()));
+        for set in sets {
+            ensure!(
+                set.servers().filter(is_informed).count() >= READ_QUORUM,
+                "too few servers of set {set} have version {version}. It will spread to them when they are \
+                 back; `sixfold volume show` says who has it"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn files_ending_in(extension: &str, folder: &Path) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))?;
+    let paths = files.flatten().map(|file| file.path());
+    Ok(paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect())
+}
+
+fn folder(file: &Path) -> PathBuf {
+    credential_path(file, AUTHORITY).with_file_name("")
+}
+
+fn lock(file: &Path) -> Result<File> {
+    let folder = folder(file);
+    let locked = File::open(&folder).and_then(|opened| opened.lock().map(|()| opened));
+    let locked = locked.with_context(|| format!("cannot lock {}", folder.display()))?;
+    // A command that was killed may have left a working credential that nothing lists, and so nobody can revoke.
+    files_ending_in("draft", &folder)?.into_iter().try_for_each(fs::remove_file)?;
+    Ok(locked)
+}
+
+fn write_secret(path: &Path, text: &str) -> Result<()> {
+    replace_file(path, text, 0o600).with_context(|| format!("cannot write {}", path.display()))
+}

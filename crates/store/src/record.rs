@@ -1,0 +1,217 @@
+//! What a server tells its store, and what it gets back.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_protocol::entry::{FragmentRange, LogEntry, ReplicaState};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::runs::Fragments;
+use sixfold_protocol::wire::MESSAGE_BYTES_MAX;
+use sixfold_protocol::{FRAGMENT, InodeId, STRIPE, Version};
+
+use crate::span::{Place, Span};
+
+/// One change to one replica. The server has checked that it is allowed.
+///
+/// A WAL record that brings a version also raises the promise to that version's epoch. One that moves the
+/// committed version drops the log entries that it passes by, but never a recovery entry from a later epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WalRecord {
+    /// Makes a log entry prepared. A recovery entry supersedes all that was.
+    Accept(Arc<LogEntry>),
+    /// Applies the log entries that lead to this one, prepared or superseded. Nobody waits for it to be synced.
+    Committed(Version),
+    /// Applies this committed entry. A partial copy stays partial.
+    Learn(Arc<LogEntry>),
+    /// Raises the promise.
+    Promise(u64),
+    /// Repair begins: drops all log entries but recovery entries, and marks the copy partial.
+    Partial,
+    /// Overwrites items and fragments, to repair a partial copy or repair a whole one. Versions stay.
+    Patch(Patch),
+    /// Repair ends: the copy is this committed version.
+    Whole(Version, Metadata),
+    /// Keeps the copy aside: it shows as partial and anti-entropy passes pass it over, but all that it holds
+    /// stays.
+    Quarantine,
+    /// Ends the quarantine.
+    Restore,
+    /// Leaves no trace of the inode, not even its promise.
+    Erase,
+}
+
+/// Part of an inode, copied from other servers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Patch {
+    /// Items that are set, or removed.
+    pub items: BTreeMap<Key, Option<Bytes>>,
+    /// Stripes that become holes, before `fragment_range` is written.
+    pub holes: Vec<Range<u64>>,
+    /// Stripes that are written. One that has a version and no fragment is stored as damaged.
+    pub fragment_range: FragmentRange,
+}
+
+/// This server's copy of an inode, but for its items and fragments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// Where it stands.
+    pub replica_state: ReplicaState,
+    /// The metadata at `replica_state.committed`.
+    pub metadata: Metadata,
+    /// The log entries after that, in order.
+    pub prepared: Vec<Arc<LogEntry>>,
+    /// Log entries that the prepared recovery entry has superseded, in order. They count for nothing in a
+    /// recovery. But one may be committed without this server knowing it, and then its fragments are still needed.
+    pub superseded: Vec<Arc<LogEntry>>,
+    /// While the copy is in quarantine, the replica state that it had before.
+    pub quarantined: Option<ReplicaState>,
+}
+
+impl Replica {
+    /// Whether this is the committed version, or that of a prepared or superseded entry.
+    pub fn holds(&self, version: Version) -> bool {
+        self.entries_through(version).is_some()
+    }
+
+    /// Whether this is a whole copy of an inode that has been deleted.
+    pub fn is_tombstone(&self) -> bool {
+        self.metadata.life == Life::Gone && !self.replica_state.partial
+    }
+
+    /// The prepared entry, if that is a recovery entry and nothing follows it.
+    pub fn recovery_entry(&self) -> Option<&Arc<LogEntry>> {
+        self.prepared.last().filter(|last| last.is_recovery_entry())
+    }
+
+    /// The log entries that lead from the committed version to `version`, if any do.
+    pub(crate) fn entries_through(&self, version: Version) -> Option<&[Arc<LogEntry>]> {
+        if version == self.replica_state.committed {
+            return Some(&[]);
+        }
+        [&self.prepared, &self.superseded].into_iter().find_map(|entries| {
+            let through = &entries[..=entries.iter().position(|entry| entry.version == version)?];
+            Some(&through[last_recovery_entry(through)..])
+        })
+    }
+
+    /// The superseded entries, then the prepared ones.
+    pub(crate) fn entries_mut(&mut self) -> impl Iterator<Item = &mut Arc<LogEntry>> {
+        self.superseded.iter_mut().chain(&mut self.prepared)
+    }
+}
+
+/// Where the log entries that count begin: at the last recovery entry, if there is one.
+pub(crate) fn last_recovery_entry(entries: &[Arc<LogEntry>]) -> usize {
+    entries.iter().rposition(|entry| entry.is_recovery_entry()).unwrap_or(0)
+}
+
+/// A WAL record as the WAL has it: in place of its bulk fragments, where they went.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Logged {
+    /// Counts the WAL records since the store was opened.
+    pub serial: u64,
+    pub inode: InodeId,
+    pub record: WalRecord,
+    pub bulk: Vec<Span>,
+}
+
+impl Logged {
+    /// A good checksum shows only that these bytes were written. This checks that replaying them is safe.
+    pub(crate) fn is_sound(&self, extent_store_end_max: u64) -> bool {
+        let is_placed = |span: &Span| {
+            let count = span.stripes.end.saturating_sub(span.stripes.start);
+            matches!(span.place, Place::ExtentStore { address, tail } if address < extent_store_end_max && usize::from(tail) <= FRAGMENT)
+                && (1..=(MESSAGE_BYTES_MAX / FRAGMENT) as u64).contains(&count)
+                && span.stripes.end <= u64::MAX / STRIPE as u64 + count
+        };
+        let fragments = match &self.record {
+            WalRecord::Accept(entry) | WalRecord::Learn(entry) => &entry.change.runs,
+            WalRecord::Patch(patch) => &patch.fragment_range.fragments,
+            _ => return self.bulk.is_empty(),
+        };
+        fragments.is_well_formed() && self.bulk.iter().all(is_placed)
+    }
+}
+
+impl WalRecord {
+    /// The fragments that the WAL record writes.
+    pub(crate) fn spans(&self) -> Vec<Span> {
+        match self {
+            Self::Accept(entry) | Self::Learn(entry) => entry_spans(entry).collect(),
+            Self::Patch(patch) => fragment_range_spans(&patch.fragment_range).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The keys of the items that the WAL record sets or removes.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &Key> {
+        let items = match self {
+            Self::Accept(entry) | Self::Learn(entry) => Some(&entry.change.items),
+            Self::Patch(patch) => Some(&patch.items),
+            _ => None,
+        };
+        items.into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// Whether all that it does is to add a prepared entry, so that dropping the log entry undoes it. The
+    /// first log entry of an inode or of an epoch does more.
+    pub(crate) fn can_be_forgotten(&self) -> bool {
+        let Self::Accept(entry) = self else { return false };
+        entry.prev != Version::ZERO && entry.prev.epoch == entry.version.epoch && !entry.is_recovery_entry()
+    }
+
+    /// The WAL record without the fragments of `bulk`.
+    pub(crate) fn without(&self, bulk: &[Span]) -> Self {
+        match self {
+            Self::Accept(entry) => Self::Accept(entry_without(entry, bulk)),
+            Self::Learn(entry) => Self::Learn(entry_without(entry, bulk)),
+            Self::Patch(patch) => {
+                let mut patch = patch.clone();
+                remove(&mut patch.fragment_range.fragments, bulk);
+                Self::Patch(patch)
+            }
+            other => other.clone(),
+        }
+    }
+}
+
+pub(crate) fn entry_spans(entry: &LogEntry) -> impl Iterator<Item = Span> {
+    entry
+        .change
+        .runs
+        .iter()
+        .map(|(first, fragments)| Span::in_memory(first, entry.version.stripe_version(), fragments.clone()))
+}
+
+pub(crate) fn fragment_range_spans(fragment_range: &FragmentRange) -> impl Iterator<Item = Span> {
+    fragment_range.extents.iter().flat_map(|extent| {
+        let runs = fragment_range.fragments.within(extent.stripes.clone());
+        runs.map(|(first, fragments)| Span::in_memory(first, extent.version, fragments))
+    })
+}
+
+/// The stripes to which a fragment range gives a version, as if it had none of their fragments.
+pub(crate) fn lost_spans(fragment_range: &FragmentRange) -> impl Iterator<Item = Span> {
+    let extents = fragment_range.extents.iter();
+    extents.map(|extent| Span {
+        stripes: extent.stripes.clone(),
+        version: extent.version,
+        place: Place::Lost,
+    })
+}
+
+pub(crate) fn entry_without(entry: &Arc<LogEntry>, bulk: &[Span]) -> Arc<LogEntry> {
+    let mut entry = entry.clone();
+    if !bulk.is_empty() {
+        remove(&mut Arc::make_mut(&mut entry).change.runs, bulk);
+    }
+    entry
+}
+
+fn remove(fragments: &mut Fragments, bulk: &[Span]) {
+    bulk.iter().for_each(|span| fragments.remove(span.stripes.clone()));
+}

@@ -1,0 +1,200 @@
+//! Group commit: WAL records gather while one WAL batch is being synced, and all go in the next.
+//!
+//! A WAL record with bulk fragments is held back until those are synced, and so are later WAL records of the same
+//! inode. Other inodes' WAL records pass them.
+//!
+//! The usual bulk WAL record, an ordinary prepared entry, waits only until its fragments set off, and is synced
+//! alongside them. So log entries that share a write to the extent store share a WAL batch too. Such a WAL record
+//! counts only once both are done, and if its fragments never arrive a restart forgets it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use sixfold_protocol::InodeId;
+
+use crate::disk::BLOCK;
+use crate::extent_store::ExtentStore;
+use crate::record::Logged;
+use crate::wal_batch::{self, Start, WalBatch};
+use crate::{Options, WalRecord};
+
+/// Stands for all that had been logged for one inode at some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position(u64);
+
+pub(crate) struct Wal {
+    /// Where the next WAL batch goes, and its number.
+    file: bool,
+    offset: u64,
+    number: u64,
+    /// How much of each file has ever been written.
+    lengths: [u64; 2],
+    /// The serial of the last WAL record.
+    pub serial: u64,
+    /// WAL records that nobody waits for get a WAL batch too.
+    draining: bool,
+    gathering: Group,
+    /// Who waits for the WAL batch that is being written, if one is.
+    writing: Option<Vec<Waiter>>,
+    held: BTreeMap<InodeId, VecDeque<Held>>,
+    /// How many syncs each has yet to see.
+    unsynced: BTreeMap<Waiter, u8>,
+    newly_synced: BTreeSet<InodeId>,
+}
+
+type Waiter = (InodeId, Position);
+
+#[derive(Default)]
+struct Group {
+    records: Vec<u8>,
+    waiters: Vec<Waiter>,
+}
+
+enum Held {
+    /// A WAL record that waits for what is before it.
+    WalRecord(Group),
+    /// The address of bulk fragments, which nothing passes until their write has begun.
+    Start(u64),
+    /// The address of a WAL record's bulk fragments, which nothing passes until they are synced.
+    Fragments(u64, Option<Waiter>),
+}
+
+impl Wal {
+    pub(crate) fn new(start: Start, lengths: [u64; 2]) -> Self {
+        Self {
+            file: start.file,
+            offset: 0,
+            number: start.number,
+            lengths,
+            serial: 0,
+            draining: false,
+            gathering: Group::default(),
+            writing: None,
+            held: BTreeMap::new(),
+            unsynced: BTreeMap::new(),
+            newly_synced: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) fn append(&mut self, logged: &Logged, extent_store: &ExtentStore) {
+        self.serial = logged.serial;
+        let waiter = (!matches!(logged.record, WalRecord::Committed(_)))
+            .then_some((logged.inode, Position(logged.serial)));
+        let address = logged.bulk.first().and_then(|span| Some(span.addresses()?.start));
+        self.unsynced.extend(waiter.map(|waiter| (waiter, 1 + u8::from(address.is_some()))));
+        let add_to = |group: &mut Group| {
+            wal_batch::push(logged, &mut group.records);
+            group.waiters.extend(waiter);
+        };
+        if address.is_none() && !self.held.contains_key(&logged.inode) {
+            return add_to(&mut self.gathering);
+        }
+        let mut group = Group::default();
+        add_to(&mut group);
+        let (record, fragments) =
+            (Some(Held::WalRecord(group)), address.map(|address| Held::Fragments(address, waiter)));
+        let order = match logged.record.can_be_forgotten() {
+            true => [address.map(Held::Start), record, fragments],
+            false => [fragments, record, None],
+        };
+        self.held.entry(logged.inode).or_default().extend(order.into_iter().flatten());
+        self.release_inode(logged.inode, extent_store);
+    }
+
+    /// Lets go of the WAL records that no longer wait for the extent store.
+    pub(crate) fn release(&mut self, extent_store: &ExtentStore) {
+        for inode in Vec::from_iter(self.held.keys().copied()) {
+            self.release_inode(inode, extent_store);
+        }
+    }
+
+    fn release_inode(&mut self, inode: InodeId, extent_store: &ExtentStore) {
+        let mut queue = self.held.remove(&inode).unwrap_or_default();
+        let is_free = |held: &mut Held| match *held {
+            Held::WalRecord(_) => true,
+            Held::Start(address) => extent_store.is_begun(address),
+            Held::Fragments(address, _) => extent_store.is_written(address),
+        };
+        while let Some(held) = queue.pop_front_if(is_free) {
+            match held {
+                Held::WalRecord(group) => {
+                    self.gathering.records.extend(group.records);
+                    self.gathering.waiters.extend(group.waiters);
+                }
+                Held::Start(_) => {}
+                Held::Fragments(_, waiter) => waiter.into_iter().for_each(|waiter| self.count_sync(waiter)),
+            }
+        }
+        self.held.extend((!queue.is_empty()).then_some((inode, queue)));
+    }
+
+    fn count_sync(&mut self, waiter: Waiter) {
+        if let Some(left @ 2..) = self.unsynced.get_mut(&waiter) {
+            *left -= 1;
+        } else {
+            self.unsynced.remove(&waiter);
+            self.newly_synced.insert(waiter.0);
+        }
+    }
+
+    pub(crate) fn drain(&mut self) -> bool {
+        self.draining = true;
+        self.writing.is_none() && self.gathering.records.is_empty()
+    }
+
+    pub(crate) fn poll_wal_batch(&mut self, options: &Options) -> Option<WalBatch> {
+        let is_due =
+            !self.gathering.waiters.is_empty() || self.draining && !self.gathering.records.is_empty();
+        if self.writing.is_some() || !is_due {
+            return None;
+        }
+        let Group { records, waiters } = std::mem::take(&mut self.gathering);
+        self.writing = Some(waiters);
+        let (offset, number) = (self.offset, self.number);
+        self.offset += wal_batch::size(&records);
+        self.number += 1;
+        let mut end = self.offset;
+        let length = &mut self.lengths[usize::from(self.file)];
+        if end > *length {
+            end = (end + options.wal_growth_bytes).next_multiple_of(BLOCK);
+            *length = end;
+        }
+        Some(WalBatch { file: self.file, offset, number, records, length: end - offset })
+    }
+
+    pub(crate) fn handle_synced(&mut self) {
+        self.writing.take().into_iter().flatten().for_each(|waiter| self.count_sync(waiter));
+    }
+
+    /// Goes on in the other file, all of which the index must have. The one that is left will be cut
+    /// down to `kept_bytes`.
+    pub(crate) fn switch_files(&mut self, kept_bytes: u64) -> Start {
+        let length = &mut self.lengths[usize::from(self.file)];
+        *length = kept_bytes.min(*length);
+        (self.file, self.offset) = (!self.file, 0);
+        Start { file: self.file, number: self.number }
+    }
+
+    /// The bytes logged since the last switch.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.offset + self.gathering.records.len() as u64
+    }
+
+    pub(crate) fn position(&self, inode: InodeId) -> Option<Position> {
+        self.unsynced
+            .range((inode, Position(0))..=(inode, Position(u64::MAX)))
+            .next_back()
+            .map(|(waiter, _)| waiter.1)
+    }
+
+    pub(crate) fn positions(&self) -> impl Iterator<Item = Waiter> {
+        self.unsynced.keys().copied()
+    }
+
+    pub(crate) fn is_synced(&self, inode: InodeId, position: Position) -> bool {
+        self.unsynced.range((inode, Position(0))..=(inode, position)).next().is_none()
+    }
+
+    pub(crate) fn poll_synced(&mut self) -> Option<InodeId> {
+        self.newly_synced.pop_first()
+    }
+}

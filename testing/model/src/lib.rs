@@ -1,0 +1,20 @@
+//! Small models of the rules in `docs/PROTOCOL.md`, and a search of every state that they can reach.
+//!
+//! Each model takes the ones before it for granted:
+//!
+//! - [`queue`]: tickets, yields and recalls give everybody a turn at a lock.
+//! - [`leases`]: a cache is current while its lock is trusted, whichever servers restart.
+//! - [`entries`]: committed entries survive any recovery, and a lost disk.
+//! - [`forward`]: a write operation that is sent to several executors happens at most once.
+//! - [`names`]: transactions are atomic, and keep the tree a tree.
+//!
+//! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
+//! every flaw, which shows both that the rule is needed and that the model can fail.
+
+pub mod entries;
+pub mod forward;
+pub mod leases;
+pub mod names;
+pub mod queue;
+pub mod search;
+pub mod set;

@@ -1,0 +1,47 @@
+//! Searches the models at bounds that are too large for the tests. Give the start of a model's name
+//! to search only that one. `journal/model-check.md` says how long they take.
+
+use std::fmt::Debug;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use sixfold_model::entries::LogEntries;
+use sixfold_model::forward::Forward;
+use sixfold_model::names::Names;
+use sixfold_model::search::{Counterexample, Model, search};
+
+fn main() -> ExitCode {
+    match search_all() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(counterexample) => {
+            eprint!("{counterexample:?}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn search_all() -> Result<(), Counterexample> {
+    run(Forward { executors: 4, flaw: None })?;
+    for impatient in [false, true] {
+        run(Names { clients: 3, voting: 0, moves_only: false, impatient, flaw: None })?;
+    }
+    run(Names { clients: 3, voting: 3, moves_only: true, impatient: false, flaw: None })?;
+    let rollback = LogEntries { rollback: true, ..LogEntries::default() };
+    run(LogEntries { writes: 3, recoveries: 1, ..LogEntries::default() })?;
+    run(LogEntries { writes: 1, recoveries: 3, ..LogEntries::default() })?;
+    run(LogEntries { writes: 2, recoveries: 1, early_promises: 5, ..rollback })?;
+    run(LogEntries { writes: 2, recoveries: 2, ..LogEntries::default() })?;
+    run(LogEntries { writes: 1, recoveries: 2, early_promises: 5, ..rollback })?;
+    run(LogEntries { writes: 1, recoveries: 2, varied: true, ..LogEntries::default() })?;
+    run(LogEntries { writes: 2, recoveries: 1, varied: true, ..rollback })
+}
+
+fn run(model: impl Model + Debug) -> Result<(), Counterexample> {
+    let bounds = format!("{model:?}");
+    if std::env::args().nth(1).is_none_or(|wanted| bounds.to_lowercase().starts_with(&wanted)) {
+        println!("{bounds}");
+        let began = Instant::now();
+        println!("  holds in {} states, searched in {:.0?}", search(&model)?, began.elapsed());
+    }
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! Each model keeps its promises in every state, and breaks one as soon as any rule is weakened.
+
+use std::fmt::Debug;
+
+use sixfold_model::entries::{self, LogEntries};
+use sixfold_model::forward::{self, Forward};
+use sixfold_model::leases::{self, Leases};
+use sixfold_model::names::{self, Names};
+use sixfold_model::queue::{self, Queue};
+use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
+use sixfold_protocol::message::Mode::{Exclusive, Shared};
+
+fn holds(model: impl Model + Debug) {
+    match search(&model) {
+        Ok(states) => println!("{model:?} holds in {states} states"),
+        Err(counterexample) => panic!("{model:?}\n{counterexample:?}"),
+    }
+}
+
+fn breaks(model: impl Model + Debug, promise: Promise) {
+    let counterexample = search(&model).expect_err(&format!("{model:?} should break: {promise}"));
+    println!("{model:?}\n{counterexample:?}");
+    assert_eq!(counterexample.promise, promise);
+}
+
+const NO_FAULT: LogEntries =
+    LogEntries { writes: 1, varied: false, recoveries: 1, early_promises: 0, rollback: false, flaw: None };
+const LOST_DISK: LogEntries = LogEntries { varied: true, early_promises: 5, rollback: true, ..NO_FAULT };
+const TWO_WRITES: LogEntries = LogEntries { writes: 2, ..NO_FAULT };
+const TWO_RECOVERIES: LogEntries = LogEntries { recoveries: 2, early_promises: 5, ..NO_FAULT };
+
+#[test]
+fn committed_entries_and_reads_survive_a_lost_disk() {
+    holds(LOST_DISK);
+    holds(LogEntries { writes: 2, recoveries: 0, ..LOST_DISK });
+}
+
+#[test]
+fn pipelined_and_forked_entries_end_on_one_chain() {
+    holds(LogEntries { rollback: true, ..TWO_WRITES });
+}
+
+#[test]
+fn overlapping_recoveries_agree() {
+    holds(TWO_RECOVERIES);
+}
+
+#[test]
+fn every_rule_about_entries_is_needed() {
+    use entries::Flaw::*;
+    use entries::{DECIDABLE, DECODABLE, ONE_CHAIN, READS_STAND};
+    for (flaw, bounds, promise) in [
+        (CommitOnFour, LOST_DISK, ONE_CHAIN),
+        (NoFencing, NO_FAULT, READS_STAND),
+        (RecoveryEntryDiscardsPrepared, TWO_RECOVERIES, DECODABLE),
+        (LearningDropsRecoveryEntry, TWO_WRITES, DECODABLE),
+        (RepairToUncommittedRecoveryEntry, LOST_DISK, DECODABLE),
+        (InSyncIgnoresPromise, LOST_DISK, READS_STAND),
+        (ReadUndecided, LOST_DISK, READS_STAND),
+        (TrustNobody, LOST_DISK, DECIDABLE),
+        (KeepOnTwo, NO_FAULT, READS_STAND),
+        (NeverWait, LOST_DISK, ONE_CHAIN),
+        (TrustRestartedServer, LOST_DISK, ONE_CHAIN),
+        (AdoptOldestRecoveryEntry, TWO_RECOVERIES, ONE_CHAIN),
+        (PromiseEpochTwice, TWO_RECOVERIES, ONE_CHAIN),
+        (PromiseUnderLateGrants, LOST_DISK, READS_STAND),
+    ] {
+        breaks(LogEntries { flaw: Some(flaw), ..bounds }, promise);
+    }
+}
+
+#[test]
+fn no_cache_outlives_another_clients_write() {
+    holds(Leases { flaw: None });
+}
+
+#[test]
+fn every_rule_about_leases_is_needed() {
+    use leases::Flaw::*;
+    for flaw in [RevokeWithinLease, WelcomeAtOnce, JoinAfterLapse] {
+        breaks(Leases { flaw: Some(flaw) }, leases::CACHE_IS_CURRENT);
+    }
+}
+
+#[test]
+fn everybody_who_reaches_a_quorum_gets_the_lock() {
+    for mix in 0..8 {
+        let modes = [1, 2, 4].map(|bit| if mix & bit == 0 { Exclusive } else { Shared });
+        for down in 0..=2 {
+            for mortal in [None, Some(0), Some(1), Some(2)] {
+                holds(Queue { modes, down, mortal, flaw: None });
+            }
+        }
+    }
+}
+
+#[test]
+fn every_rule_about_the_queue_is_needed() {
+    use queue::Flaw::*;
+    for (flaw, down) in [(NeverYield, 0), (RecallOnce, 0), (GrantOmitsWaiter, 0), (NeverGiveUp, 2)] {
+        breaks(
+            Queue { modes: [Exclusive, Exclusive, Shared], down, mortal: None, flaw: Some(flaw) },
+            NO_DEADLOCK,
+        );
+    }
+}
+
+#[test]
+fn a_forwarded_write_happens_at_most_once_and_stays_as_first_seen() {
+    holds(Forward { executors: 3, flaw: None });
+}
+
+#[test]
+fn every_rule_about_forwarding_is_needed() {
+    use forward::Flaw::*;
+    use forward::{ANSWER_IS_TRUE, AT_MOST_ONCE, READ_IS_FINAL};
+    for (flaw, promise) in [
+        (OnlyRetriesConsultCache, AT_MOST_ONCE),
+        (ConfirmErases, ANSWER_IS_TRUE),
+        (NoLowWaterMark, AT_MOST_ONCE),
+        (RetryNamesNewerEntry, AT_MOST_ONCE),
+        (RefusalLeavesNoCachedReply, ANSWER_IS_TRUE),
+        (HeedEarlierCopy, ANSWER_IS_TRUE),
+        (FailBeforeDeadline, READ_IS_FINAL),
+        (ReadPastEntryInFlight, READ_IS_FINAL),
+        (ReadWithoutLease, READ_IS_FINAL),
+    ] {
+        breaks(Forward { executors: 2, flaw: Some(flaw) }, promise);
+    }
+}
+
+#[test]
+fn transactions_are_atomic_whoever_crashes_or_interferes() {
+    holds(Names { clients: 2, voting: 2, moves_only: false, impatient: true, flaw: None });
+}
+
+#[test]
+fn transactions_never_deadlock() {
+    holds(Names { clients: 2, voting: 2, moves_only: false, impatient: false, flaw: None });
+    holds(Names { clients: 3, voting: 0, moves_only: true, impatient: false, flaw: None });
+}
+
+#[test]
+fn every_rule_about_transactions_is_needed() {
+    use names::Flaw::*;
+    use names::{ATOMIC, NO_LIVELOCK, SOUND_TREE};
+    for (flaw, impatient, promise) in [
+        (WalkBeforeIntent, false, SOUND_TREE),
+        (OverlookMovingAncestor, false, SOUND_TREE),
+        (WaitForMovingAncestor, false, NO_DEADLOCK),
+        (RemovalIgnoresIntents, false, SOUND_TREE),
+        (NoAbortWatermark, true, ATOMIC),
+        (ForgetEarly, true, ATOMIC),
+        (NoOrder, false, NO_DEADLOCK),
+        (OneVoteDecides, true, ATOMIC),
+        (VoteWaits, false, NO_DEADLOCK),
+    ] {
+        breaks(Names { clients: 2, voting: 2, moves_only: false, impatient, flaw: Some(flaw) }, promise);
+    }
+    breaks(
+        Names { clients: 3, voting: 0, moves_only: true, impatient: false, flaw: Some(GiveWayToOwnMove) },
+        NO_LIVELOCK,
+    );
+}

@@ -1,0 +1,404 @@
+//! The calls that a simulated program makes, and the log entry that is kept of each.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_client::{Client, NewInode, Rename};
+use sixfold_protocol::identity::{Identity, Privileges};
+use sixfold_protocol::item::DirEntry;
+use sixfold_protocol::metadata::{Attrs, Edit, Kind};
+use sixfold_protocol::op::{Allocate, SetAttrs, WriteOp};
+use sixfold_protocol::{Error, InodeId, Result};
+
+use crate::check::LockContext;
+use crate::file_lock::{Conflict, LockCall, Verb};
+use crate::ink::Ink;
+
+const XATTR: Bytes = Bytes::from_static(b"user.note");
+
+/// The workload's own name for an inode, stored as its owner. Unlike the id, it is known even if
+/// the call that creates the inode never returns.
+pub(crate) type Tag = u32;
+
+/// An inode that some call has shown to exist.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Handle {
+    pub(crate) tag: Tag,
+    pub(crate) inode: InodeId,
+}
+
+impl Handle {
+    pub(crate) const ROOT: Self = Self { tag: 0, inode: InodeId::ROOT };
+}
+
+impl fmt::Debug for Handle {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "#{}={}", self.tag, self.inode)
+    }
+}
+
+/// A name of one letter in a directory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub(crate) dir: Handle,
+    pub(crate) letter: u8,
+}
+
+impl Place {
+    fn name(self) -> Bytes {
+        vec![self.letter].into()
+    }
+
+    /// What this name leads to before and after, if one of the `edits` is about it.
+    fn change_by(self, edits: &[Edit]) -> Option<(Option<DirEntry>, Option<DirEntry>)> {
+        edits.iter().find_map(|edit| match edit {
+            Edit::Name { name, from, to } if *name == self.name() => Some((*from, *to)),
+            _ => None,
+        })
+    }
+
+    /// Whether this write operation of `inode` commits an edit of this name, or an intent on its directory.
+    fn is_committed_by(self, inode: InodeId, write_op: &WriteOp) -> bool {
+        let WriteOp::Commit(commit, edits, _) = write_op else { return false };
+        commit.others.contains(&self.dir.inode) || inode == self.dir.inode && self.change_by(edits).is_some()
+    }
+}
+
+impl fmt::Debug for Place {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}/{}", self.dir, char::from(self.letter))
+    }
+}
+
+/// An ordinary user, with one group.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct User {
+    pub(crate) uid: Tag,
+    pub(crate) gid: u32,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Call {
+    /// A call on names, or a change of mode, by somebody other than root.
+    As(User, Box<Call>),
+    SetMode(Handle, u16),
+    Stat(Handle),
+    Read(Handle, Range<u64>),
+    Write(Handle, u64, Ink),
+    Append(Handle, Ink),
+    Truncate(Handle, u64),
+    Punch(Handle, Range<u64>),
+    /// Gives only the group, which may come from a permit.
+    Glance(Handle),
+    SetGroup(Handle, u32),
+    Xattr(Handle),
+    SetXattr(Handle, Ink),
+    /// What a holder does by itself once in thousands of log entries, but to every cached reply. Nothing may show
+    /// for it.
+    Prune(Handle),
+    FileLock(Handle, LockCall),
+    Lookup(Place),
+    List(Handle),
+    Create(Place, Tag, Kind),
+    Link(Handle, Place),
+    Unlink(Place),
+    Rmdir(Place),
+    Rename(Place, Place, Rename),
+}
+
+/// What a call gave back.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Output {
+    Done,
+    Offset(u64),
+    Group(u32),
+    Bytes(Bytes),
+    Stat {
+        size: u64,
+        links: u32,
+    },
+    Found(Handle),
+    Letters(Vec<u8>),
+    Conflict(Conflict),
+    /// An unlock has found that its program had lost its locks.
+    LockWasLost,
+}
+
+impl fmt::Debug for Output {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Done => write!(f, "done"),
+            Self::Conflict(conflict) => write!(f, "{conflict:?}"),
+            Self::LockWasLost => write!(f, "the lock was lost"),
+            Self::Offset(offset) => write!(f, "at {offset}"),
+            Self::Group(group) => write!(f, "group {group}"),
+            Self::Bytes(bytes) => write!(f, "{} bytes", bytes.len()),
+            Self::Stat { size, links } => write!(f, "size {size}, {links} links"),
+            Self::Found(handle) => write!(f, "{handle:?}"),
+            Self::Letters(letters) => write!(f, "[{}]", letters.escape_ascii()),
+        }
+    }
+}
+
+impl Call {
+    /// The inode that the call is about: a file, or the directory of its first name.
+    pub(crate) fn subject(&self) -> Handle {
+        match self {
+            Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
+            Self::As(_, call) => call.subject(),
+            Self::Glance(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) | Self::FileLock(it, _) => *it,
+            Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
+            Self::Prune(it) | Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
+            Self::Lookup(at) | Self::Create(at, ..) | Self::Unlink(at) | Self::Rmdir(at) => at.dir,
+            Self::Rename(from, ..) => from.dir,
+        }
+    }
+
+    /// What is called, whoever calls it.
+    pub(crate) fn bare(&self) -> &Self {
+        if let Self::As(_, call) = self { call } else { self }
+    }
+
+    /// Every inode that the caller names.
+    pub(crate) fn handles(&self) -> [Handle; 2] {
+        match self.bare() {
+            Self::Link(_, to) | Self::Rename(_, to, _) => [self.subject(), to.dir],
+            _ => [self.subject(); 2],
+        }
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(
+            self.bare(),
+            Self::Stat(_)
+                | Self::Glance(_)
+                | Self::Read(..)
+                | Self::Xattr(_)
+                | Self::Lookup(_)
+                | Self::List(_)
+                | Self::FileLock(_, LockCall { verb: Verb::Test, .. })
+        )
+    }
+
+    /// Whether a machine that has lost a file lock on the subject must be refused this call.
+    pub(crate) fn is_fenced(&self) -> bool {
+        use Call::{Append, Punch, SetGroup, SetXattr, Truncate, Write};
+        matches!(self, Write(..) | Append(..) | Truncate(..) | Punch(..) | SetGroup(..) | SetXattr(..))
+    }
+
+    /// Whether this is the write operation with which the call takes effect. Intents alone change nothing.
+    pub(crate) fn is_decided_by(&self, inode: InodeId, write_op: &WriteOp) -> bool {
+        let commits = |places: &[&Place]| places.iter().all(|place| place.is_committed_by(inode, write_op));
+        let fits = match (self.bare(), write_op) {
+            (Self::Write(_, at, ink), WriteOp::Write { offset, data, .. }) => {
+                *offset == Some(*at) && data == ink.as_slice()
+            }
+            (Self::Append(_, ink), WriteOp::Write { offset: None, data, .. }) => data == ink.as_slice(),
+            (Self::Truncate(_, size), WriteOp::SetAttrs(set)) => set.size == Some(*size),
+            (Self::SetGroup(_, group), WriteOp::SetAttrs(set)) => set.gid == Some(*group),
+            (Self::SetMode(_, mode), WriteOp::SetAttrs(set)) => set.mode == Some(*mode),
+            (Self::FileLock(_, call), WriteOp::TakeFileLock(lock)) => {
+                call.verb == Verb::Take && call.bytes == lock.bytes
+            }
+            (Self::FileLock(_, call), WriteOp::FreeFileLock { bytes, .. }) => {
+                call.verb == Verb::Free && call.bytes == *bytes
+            }
+            (Self::Punch(_, bytes), WriteOp::Allocate(allocate)) => allocate.bytes == *bytes,
+            (Self::SetXattr(_, ink), WriteOp::SetXattr { value: Some(value), .. }) => value == ink.as_slice(),
+            (Self::Create(at, ..) | Self::Link(_, at) | Self::Unlink(at) | Self::Rmdir(at), _) => {
+                commits(&[at])
+            }
+            (Self::Rename(from, to, _), _) => commits(&[from, to]),
+            _ => false,
+        };
+        fits && self.handles().iter().any(|handle| handle.inode == inode)
+    }
+
+    /// Whether it is a rename, and the votes of its two directories make this very change.
+    pub(crate) fn is_voted_for<'a>(&self, vote_of: impl Fn(InodeId) -> &'a [Edit]) -> bool {
+        let Self::Rename(from, to, how) = self.bare() else { return false };
+        let changes = [from, to].map(|place| place.change_by(vote_of(place.dir.inode)));
+        let [Some((moved, left_behind)), Some((replaced, arrived))] = changes else { return false };
+        let leaves = replaced.filter(|_| *how == Rename::Exchange);
+        from.dir != to.dir && moved.is_some() && arrived == moved && left_behind == leaves
+    }
+
+    /// Makes the call on a real client.
+    pub(crate) async fn make(self, client: &Client) -> Result<Output> {
+        let inode = self.subject().inode;
+        let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
+        match self {
+            Self::As(User { uid, gid }, call) => {
+                let user = client.acting_as(Identity {
+                    uid,
+                    gid,
+                    privileges: Privileges::Known(Default::default()),
+                });
+                return Box::pin(call.make(&user)).await;
+            }
+            Self::SetMode(_, mode) => {
+                client.set_attrs(inode, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await?;
+            }
+            Self::Stat(_) => {
+                let Attrs { size, links, .. } = client.stat(inode).await?;
+                return Ok(Output::Stat { size, links });
+            }
+            Self::Read(_, bytes) => {
+                let length = (bytes.end - bytes.start) as usize;
+                return client.read(inode, bytes.start, length).await.map(Output::Bytes);
+            }
+            Self::FileLock(_, call) => return call.make(client, inode).await,
+            Self::Glance(_) => return Ok(Output::Group(client.glance(inode).await?.gid)),
+            Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
+            Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
+            Self::List(_) => {
+                let listed = client.list(inode, 0).await?;
+                let mut letters: Vec<u8> = listed.into_iter().flat_map(|line| line.name).collect();
+                letters.sort_unstable();
+                return Ok(Output::Letters(letters));
+            }
+            Self::Append(_, ink) => return client.append(inode, ink.to_bytes()).await.map(Output::Offset),
+            Self::Create(at, uid, kind) => {
+                let new = NewInode { kind, mode: 0o755, uid, gid: 0, device: 0, target: Bytes::new() };
+                return client.create(inode, at.name(), new).await.map(found);
+            }
+            Self::Write(_, offset, ink) => client.write(inode, offset, ink.to_bytes()).await?,
+            Self::Truncate(_, size) => {
+                client.set_attrs(inode, SetAttrs { size: Some(size), ..SetAttrs::default() }).await?;
+            }
+            Self::SetGroup(_, group) => {
+                client.set_attrs(inode, SetAttrs { gid: Some(group), ..SetAttrs::default() }).await?;
+            }
+            Self::Punch(_, bytes) => {
+                client.allocate(inode, Allocate { bytes, zero: true, keep_size: true }).await?;
+            }
+            Self::SetXattr(_, ink) => client.set_xattr(inode, XATTR, ink.to_bytes(), None).await?,
+            Self::Prune(_) => {
+                drop(client.write_op(inode, WriteOp::Prune { before: u64::MAX, keep: 0 }).await?)
+            }
+            Self::Link(_, to) => drop(client.link(inode, to.dir.inode, to.name()).await?),
+            Self::Unlink(at) => client.unlink(inode, at.name()).await?,
+            Self::Rmdir(at) => client.rmdir(inode, at.name()).await?,
+            Self::Rename(from, to, how) => {
+                client.rename(inode, from.name(), to.dir.inode, to.name(), how).await?;
+            }
+        }
+        Ok(Output::Done)
+    }
+}
+
+/// How a call ended.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Ending {
+    /// It was done.
+    Ok(Output),
+    /// The state of the files did not allow it, as when a name is missing.
+    Refused(Error),
+    /// The volume could not serve it, and says that nothing has changed.
+    Failed(Error),
+    /// It is whole or absent.
+    Unknown(Error),
+    /// It has not ended yet.
+    Pending,
+    /// Its client died first, so it too is whole or absent.
+    Crashed,
+}
+
+impl Ending {
+    /// The name under which such endings are counted.
+    pub(crate) fn name(&self) -> &'static str {
+        match self {
+            Self::Ok(_) => "calls.ok",
+            Self::Refused(_) => "calls.refused",
+            Self::Failed(_) => "calls.failed",
+            Self::Unknown(_) => "calls.unknown",
+            Self::Pending => "calls.pending",
+            Self::Crashed => "calls.crashed",
+        }
+    }
+}
+
+impl From<Result<Output>> for Ending {
+    fn from(result: Result<Output>) -> Self {
+        match result {
+            Ok(output) => Self::Ok(output),
+            Err(error) => match error {
+                Error::Unknown { .. } => Self::Unknown(error),
+                Error::Full(_)
+                | Error::ReadOnly { .. }
+                | Error::Unreachable { .. }
+                | Error::LostData { .. } => Self::Failed(error),
+                Error::Undecided { .. } | Error::Stalled(_) | Error::Silent(_) => Self::Failed(error),
+                Error::Interrupted { .. } => Self::Failed(error),
+                _ => Self::Refused(error),
+            },
+        }
+    }
+}
+
+/// One call in a history.
+#[derive(Clone, Debug)]
+pub(crate) struct Observed {
+    pub(crate) call: Call,
+    pub(crate) ending: Ending,
+    pub(crate) start: Duration,
+    pub(crate) end: Duration,
+    /// The caller has the subject open and has never been out of touch, so it cannot be deleted.
+    pub(crate) referenced: bool,
+    pub(crate) locks: LockContext,
+}
+
+impl fmt::Display for Observed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:.6?} to {:.6?}: {:?} gave {:?}", self.start, self.end, self.call, self.ending)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::metadata::{Commit, Intent};
+    use sixfold_protocol::{ClientId, OpId, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn a_call_is_decided_only_by_its_own_write_or_commit() {
+        let (root, ink) = (InodeId::ROOT, Ink::default().next(16));
+        let append = |ink: Ink| WriteOp::Write { offset: None, data: ink.to_bytes(), drop_set_id: false };
+        assert!(Call::Append(Handle::ROOT, ink).is_decided_by(root, &append(ink)));
+        assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(root, &append(ink.next(16))));
+        assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(InodeId(2), &append(ink)));
+
+        let tx = OpId { client: ClientId(0), counter: 0 };
+        let intend = |edits| WriteOp::Intend(Intent { tx, primaries: Vec::new(), edits, time: WallTime(0) });
+        let edits = vec![Edit::Name { name: "a".into(), from: None, to: None }];
+        let commit = WriteOp::Commit(Commit { tx, others: Vec::new() }, edits.clone(), 0);
+        let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
+        assert!(unlink(b'a').is_decided_by(root, &commit));
+        let vote = Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } };
+        let vote = intend(vec![edits[0].clone(), vote]);
+        assert!(!unlink(b'a').is_decided_by(root, &vote));
+        assert!(!unlink(b'b').is_decided_by(root, &commit));
+        assert!(!unlink(b'a').is_decided_by(root, &intend(edits)));
+    }
+
+    #[test]
+    fn a_rename_is_voted_for_only_by_both_of_its_own_votes() {
+        let other = Handle { tag: 1, inode: InodeId(3) };
+        let [a, b, c] =
+            [(Handle::ROOT, b'a'), (other, b'b'), (other, b'c')].map(|(dir, letter)| Place { dir, letter });
+        let file = Some(DirEntry { inode: InodeId(2), kind: Kind::File });
+        let votes = [(a, file, None), (b, None, file)]
+            .map(|(at, from, to)| (at.dir.inode, [Edit::Name { name: at.name(), from, to }]));
+        let is_voted_for = |call: Call, votes: &[(InodeId, [Edit; 1])]| {
+            call.is_voted_for(|dir| votes.iter().find(|vote| vote.0 == dir).map_or(&[], |vote| &vote.1))
+        };
+        let rename = |from, to| Call::Rename(from, to, Rename::Replace);
+        assert!(is_voted_for(rename(a, b), &votes));
+        assert!(!is_voted_for(rename(a, b), &votes[..1]) && !is_voted_for(rename(a, b), &votes[1..]));
+        assert!(!is_voted_for(rename(a, c), &votes) && !is_voted_for(rename(b, a), &votes));
+        assert!(!is_voted_for(Call::Unlink(a), &votes));
+    }
+}

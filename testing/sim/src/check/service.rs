@@ -1,0 +1,130 @@
+//! Checks each call as it ends: was it served as well as is promised, and by enough servers?
+
+use std::time::Duration;
+
+use sixfold_protocol::{Error, WRITE_QUORUM};
+
+use crate::call::{Call, Ending, Observed};
+
+/// What a caller is owed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Service {
+    /// The longest that a call may take, not counting time for which its own client was paused.
+    pub(crate) wait_max: Duration,
+    pub(crate) reads_succeed: bool,
+    pub(crate) writes_succeed: bool,
+}
+
+impl Service {
+    /// With no fault, or with one server lost.
+    pub(crate) const PROMPT: Self =
+        Self { wait_max: Duration::from_secs(1), reads_succeed: true, writes_succeed: true };
+    /// With a connection lost as well. If that is an idle holder's, it finds out only by its next ping.
+    pub(crate) const REDIALLED: Self = Self { wait_max: Duration::from_millis(1500), ..Self::PROMPT };
+    /// With a holder lost, whose lease must first run out.
+    pub(crate) const DELAYED: Self = Self { wait_max: Duration::from_secs(10), ..Self::PROMPT };
+    /// Whatever happens, a call ends.
+    pub(crate) const BOUNDED: Self =
+        Self { wait_max: Duration::from_secs(60), reads_succeed: false, writes_succeed: false };
+    /// With two servers of a set lost.
+    pub(crate) const READ_ONLY: Self = Self { reads_succeed: true, ..Self::BOUNDED };
+
+    /// A retry that finds its inode deleted has no cached reply to go by, so it fails as unknown. Where write
+    /// operations must succeed, that is held to what `Gone` means: the inode had no name, and nothing changed.
+    pub(crate) fn judge(self, call: &Call, ending: Ending) -> Ending {
+        match ending {
+            Ending::Unknown(Error::Unknown { inode, .. })
+                if self.writes_succeed && call.handles().iter().any(|handle| handle.inode == inode) =>
+            {
+                Ending::Refused(Error::Gone(inode))
+            }
+            ending => ending,
+        }
+    }
+
+    pub(crate) fn check(self, observed: &Observed, paused: Duration) -> Result<(), String> {
+        let must_succeed = if observed.call.is_read() { self.reads_succeed } else { self.writes_succeed };
+        if must_succeed && matches!(observed.ending, Ending::Failed(_) | Ending::Unknown(_)) {
+            return Err(format!("a call failed that had to succeed: {observed}"));
+        }
+        if observed.end - observed.start > self.wait_max + paused {
+            return Err(format!("a call took over {:?}: {observed}", self.wait_max));
+        }
+        Ok(())
+    }
+}
+
+/// Checks an acknowledgement against when anyone last heard from each server of the subject's set.
+pub(crate) fn quorum_answered(observed: &Observed, heard: &[Duration]) -> Result<(), String> {
+    // A prune may find nothing to do, and so may an unlock, a lock that is in somebody's way, or a rename between two
+    // names of one file.
+    let changed = !observed.call.is_read()
+        && !matches!(observed.call.bare(), Call::Prune(_) | Call::FileLock(..) | Call::Rename(..));
+    let answered = heard.iter().filter(|time| **time > observed.start).count();
+    if changed && matches!(observed.ending, Ending::Ok(_)) && answered < WRITE_QUORUM {
+        return Err(format!("acknowledged with only {answered} servers: {observed}"));
+    }
+    Ok(())
+}
+
+/// Checks how many turns each of several clients has had, all of which asked again as soon as they could.
+///
+/// A lock that goes round gives all the same number. A client can miss a round when its request is slow on its way.
+pub(crate) fn shares_are_fair(turns: &[usize]) -> Result<(), String> {
+    let (least, most) = (turns.iter().min().unwrap_or(&0), turns.iter().max().unwrap_or(&0));
+    if 2 * most > 3 * (least + 2) {
+        Err(format!("the clients' turns were unfair: {turns:?}"))
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::SetId;
+
+    use super::*;
+    use crate::call::{Handle, Output};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn write_op(ending: Ending, seconds: u32) -> Observed {
+        let call = Call::Truncate(Handle::ROOT, 0);
+        Observed {
+            call,
+            ending,
+            start: SECOND,
+            end: SECOND * (1 + seconds),
+            referenced: false,
+            locks: Default::default(),
+        }
+    }
+
+    #[test]
+    fn a_slow_call_is_caught_unless_its_own_client_was_paused() {
+        let slow = write_op(Ending::Ok(Output::Done), 2);
+        assert!(Service::PROMPT.check(&slow, Duration::ZERO).is_err());
+        assert!(Service::PROMPT.check(&slow, SECOND).is_ok());
+        assert!(Service::DELAYED.check(&slow, Duration::ZERO).is_ok());
+    }
+
+    #[test]
+    fn a_needless_error_is_caught() {
+        let failed = write_op(Ending::Failed(Error::Full(SetId(0))), 0);
+        assert!(Service::DELAYED.check(&failed, Duration::ZERO).is_err());
+        assert!(Service::READ_ONLY.check(&failed, Duration::ZERO).is_ok());
+    }
+
+    #[test]
+    fn a_client_that_is_starved_or_favoured_is_caught() {
+        assert!(shares_are_fair(&[40, 38, 42]).is_ok());
+        assert!(shares_are_fair(&[50, 50, 20]).is_err() && shares_are_fair(&[30, 60, 30]).is_err());
+    }
+
+    #[test]
+    fn an_acknowledgement_by_four_is_caught() {
+        let done = write_op(Ending::Ok(Output::Done), 2);
+        assert!(quorum_answered(&done, &[2, 2, 2, 2, 2, 0].map(Duration::from_secs)).is_ok());
+        assert!(quorum_answered(&done, &[2, 2, 2, 2, 0, 0].map(Duration::from_secs)).is_err());
+    }
+}

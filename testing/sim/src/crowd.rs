@@ -1,0 +1,370 @@
+//! Hundreds of programs at once, on servers that take time over each message.
+//!
+//! The seeds have a few callers, and servers that are infinitely quick, so nothing in them ever queues. These
+//! tests are about what queues do. They have too many calls at once for the search in `check`, so each
+//! program checks its own answers.
+
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sixfold_client::{Client, Locking, NewInode, Rename};
+use sixfold_protocol::metadata::Kind;
+use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::{Error, InodeId, Result, SET_SIZE};
+
+use crate::plan::{Plan, Scenario};
+use crate::trace::{Detail, Trace};
+use crate::world::{NodeId, Stop, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
+const ROUTINES: [Routine; 4] = [Routine::Append, Routine::Append, Routine::Follow, Routine::Publish];
+const LINE: Bytes = Bytes::from_static(&[7; 100]);
+
+/// What a program does again and again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Routine {
+    /// Adds a line to the log that all share.
+    Append,
+    /// Reads that log.
+    Follow,
+    /// Makes a file in a directory that all share, writes it, and moves it to another.
+    Publish,
+}
+
+struct Program {
+    node: NodeId,
+    routine: Routine,
+    /// How many have ended.
+    done: usize,
+    /// Where the result of its present routine will arrive.
+    under_way: Option<Receiver<Result<()>>>,
+}
+
+/// A routine that has ended.
+struct Ended {
+    routine: Routine,
+    result: Result<()>,
+}
+
+struct Crowd {
+    world: World,
+    programs: Vec<Program>,
+    log: InodeId,
+    dirs: [InodeId; 2],
+    begun: u64,
+    ended: Vec<Ended>,
+}
+
+async fn create(client: &Client, dir: InodeId, name: Bytes, kind: Kind) -> Result<InodeId> {
+    let new = NewInode { kind, mode: 0o755, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+    Ok(client.create(dir, name, new).await?.0)
+}
+
+impl Crowd {
+    /// One set, and clients that each have a program for each of `gc`.
+    fn new(clients: usize, gc_tasks: &[Routine]) -> Self {
+        let mut rng = Rng::with_seed(1);
+        let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
+        let (network_micros, disk_micros, clears) = (400, 1000, false);
+        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, clears, ..drawn };
+        let mut world = World::new(&plan, rng, Trace::new(Detail::Silent));
+        let nodes: Vec<_> = (0..clients).map(|_| world.add_node(None, Locking::Forward)).collect();
+        let programs = nodes
+            .iter()
+            .flat_map(|&node| {
+                gc_tasks.iter().map(move |&routine| Program { node, routine, done: 0, under_way: None })
+            })
+            .collect();
+        let (log, dirs) = (InodeId::ROOT, [InodeId::ROOT; 2]);
+        let mut crowd = Self { world, programs, log, dirs, begun: 0, ended: Vec::new() };
+        crowd.rest();
+        let mut make = |name: &'static str, kind| {
+            crowd.call(async move |client| create(&client, InodeId::ROOT, name.into(), kind).await).unwrap()
+        };
+        let made = (make("log", Kind::File), ["new", "done"].map(|name| make(name, Kind::Directory)));
+        (crowd.log, crowd.dirs) = made;
+        crowd
+    }
+
+    /// Three clients that append, the first of which could not reach any server until now.
+    fn after_lost_packets() -> Self {
+        let mut crowd = Self::new(3, &[Routine::Append]);
+        let unheard = Vec::from_iter((0..SET_SIZE).map(|server| (SET_SIZE, server)));
+        crowd.work(SECOND / 2);
+        crowd.world.network.block(&unheard);
+        crowd.work(1200 * MILLISECOND);
+        crowd.world.network.unblock(&unheard);
+        crowd
+    }
+
+    fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> Receiver<T> {
+        let client = self.world.client(node).expect("clients are left alone");
+        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
+        client.spawn(async move { _ = answer.send(call.await) });
+        answered
+    }
+
+    /// Makes one call, and waits for it.
+    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        call: impl FnOnce(Client) -> F,
+    ) -> T {
+        let (answered, limit) = (self.start(SET_SIZE, call), self.world.now() + 200 * SECOND);
+        loop {
+            match answered.try_recv() {
+                Ok(answer) => return answer,
+                Err(_) => assert!(self.world.step(limit), "a call hangs"),
+            }
+        }
+    }
+
+    /// Keeps every program busy for `time`.
+    fn work(&mut self, time: Duration) {
+        let end = self.world.now() + time;
+        while self.world.now() < end {
+            for index in 0..self.programs.len() {
+                if self.programs[index].under_way.is_none() {
+                    self.begin(index);
+                }
+            }
+            self.pass_a_moment();
+        }
+    }
+
+    fn begin(&mut self, index: usize) {
+        self.begun += 1;
+        let (Program { node, routine, .. }, log, [new, done]) = (&self.programs[index], self.log, self.dirs);
+        let (routine, name) = (*routine, Bytes::from(self.begun.to_string()));
+        let answered = self.start(*node, async move |client| match routine {
+            Routine::Append => client.append(log, LINE).await.map(drop),
+            Routine::Follow => client.read(log, 0, LINE.len()).await.map(drop),
+            Routine::Publish => {
+                let file = create(&client, new, name.clone(), Kind::File).await?;
+                client.write(file, 0, LINE).await?;
+                client.rename(new, name.clone(), done, name, Rename::Replace).await
+            }
+        });
+        self.programs[index].under_way = Some(answered);
+    }
+
+    /// Waits until servers that have just started are serving.
+    fn rest(&mut self) {
+        let end = self.world.now() + 2 * LEASE_MAX;
+        while self.world.step(end) {}
+    }
+
+    fn pass_a_moment(&mut self) {
+        let now = self.world.now() + 10 * MILLISECOND;
+        while self.world.step(now) {}
+        for Program { routine, done, under_way, .. } in &mut self.programs {
+            let Some(answered) = under_way else { continue };
+            if let Ok(result) = answered.try_recv() {
+                self.ended.push(Ended { routine: *routine, result });
+                (*done, *under_way) = (*done + 1, None);
+            }
+        }
+    }
+
+    /// Lets the routines that are under way end. None may have failed, and each append must have happened once.
+    fn finish(&mut self) {
+        let limit = self.world.now() + 300 * SECOND;
+        while self.programs.iter().any(|program| program.under_way.is_some()) {
+            assert!(self.world.now() < limit, "routines hang");
+            self.pass_a_moment();
+        }
+        let errors: Vec<&Error> = self.ended.iter().filter_map(|ended| ended.result.as_ref().err()).collect();
+        assert!(errors.is_empty(), "{} routines failed, the first with: {}", errors.len(), errors[0]);
+        let (log, appends) = (self.log, self.ended.iter().filter(|it| it.routine == Routine::Append).count());
+        let size = self.call(async move |client| client.stat(log).await).unwrap().size;
+        assert_eq!(size as usize, appends * LINE.len());
+    }
+
+    /// Ends every node, and adds up one of their counts.
+    fn count(mut self, name: &str) -> u64 {
+        (0..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));
+        self.world.tally.counts().find(|(counted, _)| *counted == name).expect("a count of that name").1
+    }
+
+    fn slow_down_servers(&mut self, message_time: Duration) {
+        (0..SET_SIZE).for_each(|server| self.world.slow_down(server, message_time));
+    }
+
+    /// Pauses the log's executor, and says for each program whether it ends a routine in the next second.
+    fn gets_past_a_paused_executor(&mut self) -> Vec<bool> {
+        self.world.pause(self.log.slots()[0]);
+        // What it had answered already is still on its way.
+        self.work(20 * MILLISECOND);
+        let before: Vec<usize> = self.programs.iter().map(|program| program.done).collect();
+        self.work(980 * MILLISECOND);
+        self.programs.iter().zip(before).map(|(program, before)| program.done > before).collect()
+    }
+
+    /// Appends a line, and returns the error and how long that took.
+    fn fail_to_append(&mut self) -> (Error, Duration) {
+        let (log, began) = (self.log, self.world.now());
+        let error = self.call(async move |client| client.append(log, LINE).await).unwrap_err();
+        (error, self.world.now() - began)
+    }
+}
+
+#[test]
+fn a_long_overload_slows_every_program_down_and_fails_none() {
+    let mut crowd = Crowd::new(60, &ROUTINES.repeat(4));
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(120 * SECOND);
+    assert!(crowd.programs.iter().all(|program| program.done > 0), "a program has starved");
+    crowd.finish();
+}
+
+#[test]
+fn a_forwarded_request_that_is_late_again_and_again_keeps_waiting() {
+    let mut crowd = Crowd::new(60, &[Routine::Append, Routine::Append, Routine::Follow].repeat(16));
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(240 * SECOND);
+    crowd.finish();
+}
+
+/// The first executor is silent for seconds. A second that was would make an outage.
+#[test]
+fn a_crowd_that_swamps_one_executor_does_not_swamp_the_next() {
+    let mut crowd = Crowd::new(60, &[Routine::Append, Routine::Append, Routine::Follow].repeat(32));
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(150 * SECOND);
+    crowd.finish();
+}
+
+#[test]
+fn a_client_with_hundreds_of_forwarded_requests_gets_past_a_paused_executor_within_a_second() {
+    let mut crowd = Crowd::new(4, &[Routine::Append; 250]);
+    crowd.work(SECOND / 4);
+    assert!(!crowd.gets_past_a_paused_executor().contains(&false));
+    crowd.finish();
+}
+
+#[test]
+fn an_overload_ends_no_healthy_lease() {
+    let mut crowd = Crowd::new(60, &ROUTINES);
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(40 * SECOND);
+    crowd.finish();
+    assert_eq!(crowd.count("server.revocations"), 0);
+}
+
+#[test]
+fn slow_disks_abort_no_transaction() {
+    let mut crowd = Crowd::new(60, &ROUTINES);
+    (0..SET_SIZE).for_each(|server| crowd.world.drive(server).slow_down(500 * MILLISECOND));
+    crowd.work(30 * SECOND);
+    crowd.finish();
+    assert_eq!(crowd.count("client.transactions_aborted"), 0);
+}
+
+#[test]
+fn a_call_ends_even_if_its_servers_answer_and_their_disks_hang() {
+    let mut crowd = Crowd::new(1, &[]);
+    (0..2).for_each(|server| crowd.world.drive(server).slow_down(1000 * SECOND));
+    // The first is cut short, and the second waits for a lock that the two cannot grant.
+    for _ in 0..2 {
+        let (error, took) = crowd.fail_to_append();
+        assert!(matches!(error, Error::Stalled(_) | Error::Unknown { .. }), "{error}");
+        assert!(took < 27 * SECOND, "{took:?}");
+    }
+}
+
+#[test]
+fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
+    let (mut crowd, laggard) = (Crowd::new(1, &[Routine::Append]), 0);
+    let to_laggard = Vec::from_iter((1..crowd.world.nodes()).map(|node| (node, laggard)));
+    crowd.world.network.block(&to_laggard);
+    crowd.work(SECOND / 10);
+    crowd.finish();
+    // The connections end, and with them all that was still on its way to the laggard.
+    crowd.rest();
+    crowd.rest();
+    crowd.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
+    crowd.world.network.unblock(&to_laggard);
+    crowd.world.stop(1, Stop::Crash);
+    crowd.rest();
+    let (error, took) = crowd.fail_to_append();
+    assert!(matches!(error, Error::Undecided { .. }), "{error}");
+    assert!(took < 21 * SECOND, "{took:?}");
+}
+
+#[test]
+fn a_server_that_restarts_out_of_reach_of_its_peers_counts_as_down() {
+    let (mut crowd, laggard) = (Crowd::new(1, &[Routine::Append]), 0);
+    crowd.world.stop(laggard, Stop::Crash);
+    crowd.work(SECOND / 10);
+    crowd.finish();
+    crowd.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
+    crowd.world.start(laggard);
+    crowd.world.stop(1, Stop::Crash);
+    crowd.rest();
+    let (error, took) = crowd.fail_to_append();
+    assert!(matches!(error, Error::ReadOnly { .. }), "{error}");
+    assert!(took < 21 * SECOND, "{took:?}");
+}
+
+#[test]
+fn with_one_server_down_a_hiccup_of_another_is_waited_for() {
+    let mut crowd = Crowd::new(20, &ROUTINES);
+    crowd.world.stop(0, Stop::Crash);
+    crowd.slow_down_servers(MILLISECOND / 10);
+    for server in 1..SET_SIZE {
+        crowd.work(2 * SECOND);
+        crowd.world.pause(server);
+        crowd.work(600 * MILLISECOND);
+        crowd.world.resume(server);
+    }
+    crowd.finish();
+    assert_eq!(crowd.count("client.entries_failed"), 0);
+}
+
+#[test]
+fn a_client_that_has_just_lost_packets_gets_past_a_paused_executor_within_a_second() {
+    for calm in (0..30).map(|tenths| tenths * SECOND / 10) {
+        let mut crowd = Crowd::after_lost_packets();
+        let cut_off = crowd.programs[0].done;
+        while crowd.programs[0].done == cut_off {
+            crowd.work(MILLISECOND);
+        }
+        crowd.work(calm);
+        assert!(crowd.gets_past_a_paused_executor()[0], "after {calm:?} of calm");
+    }
+}
+
+/// Its long wait was not for a crowd, so it has no reason to be patient.
+#[test]
+fn a_call_that_was_itself_cut_off_gets_past_a_paused_executor_within_a_second() {
+    for calm in (0..60).map(|step| step * 20 * MILLISECOND) {
+        let mut crowd = Crowd::after_lost_packets();
+        crowd.work(calm);
+        assert!(crowd.gets_past_a_paused_executor()[0], "after {calm:?} of calm");
+    }
+}
+
+/// The waiter must not take its long wait for an overload, and pause as long again.
+#[test]
+fn a_dead_holder_and_then_a_paused_executor_delay_a_waiter_for_under_7_seconds() {
+    for run in 0..200 {
+        // Each number of clients gives the last one other pauses.
+        let (others, paused_after) = (1 + run as usize % 20, (1100 + 6 * run) * MILLISECOND);
+        let mut crowd = Crowd::new(others + 1, &[]);
+        let (log, holder, waiter) = (crowd.log, SET_SIZE, SET_SIZE + others);
+        crowd.call(async move |client| client.append(log, LINE).await).unwrap();
+        crowd.work(run % 7 * SECOND / 10);
+        crowd.world.pause(holder);
+        let answered = crowd.start(waiter, async move |client| client.append(log, LINE).await);
+        crowd.work(paused_after);
+        crowd.world.pause(log.slots()[0]);
+        crowd.work(7 * SECOND - paused_after);
+        assert!(matches!(answered.try_recv(), Ok(Ok(_))), "run {run}");
+    }
+}

@@ -1,0 +1,181 @@
+//! Makes calls on the world's clients, and writes down how each ends.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+
+use sixfold_protocol::op::WriteOp;
+use sixfold_protocol::{ClientId, Error};
+
+use crate::call::{Call, Ending, Handle, Observed, Output};
+use crate::check::{self, LockContext, Service};
+use crate::world::{NodeId, World};
+
+/// The promised bound on how late a dead client's change may land, whatever deadline the client gave it.
+const LATE_MAX: Duration = Duration::from_millis(2500);
+
+/// Tells the calls that are under way apart.
+pub(crate) type TaskId = usize;
+
+/// Who makes a call, and what it may expect.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub(crate) task: TaskId,
+    pub(crate) node: NodeId,
+    pub(crate) service: Service,
+    /// See [`Observed::referenced`].
+    pub(crate) referenced: bool,
+}
+
+struct Running {
+    caller: Caller,
+    client: ClientId,
+    call: Call,
+    start: Duration,
+    paused_before: Duration,
+}
+
+pub(crate) struct History {
+    ended: Vec<Observed>,
+    running: BTreeMap<TaskId, Running>,
+    /// The client that last made a call on each node.
+    clients: BTreeMap<NodeId, ClientId>,
+    /// When a client was first stopped or excused.
+    struck: BTreeMap<ClientId, Duration>,
+    reporter: Sender<(TaskId, Ending)>,
+    endings: Receiver<(TaskId, Ending)>,
+}
+
+impl History {
+    pub(crate) fn new() -> Self {
+        let (reporter, endings) = channel();
+        Self {
+            ended: Vec::new(),
+            running: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            struck: BTreeMap::new(),
+            reporter,
+            endings,
+        }
+    }
+
+    pub(crate) fn is_running(&self, task: TaskId) -> bool {
+        self.running.contains_key(&task)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    /// Starts a call. The caller's client must be running.
+    pub(crate) fn begin(&mut self, world: &mut World, caller: Caller, call: Call) {
+        let Caller { task, node, .. } = caller;
+        world.note(format_args!("node {node} calls {call:?}"));
+        let (client, reporter) = (world.client(node).expect("the client is running"), self.reporter.clone());
+        let (start, paused_before) = (world.now(), world.paused(node));
+        self.running
+            .insert(task, Running { caller, client: client.id(), call: call.clone(), start, paused_before });
+        self.clients.insert(node, client.id());
+        client.clone().spawn(async move { drop(reporter.send((task, call.make(&client).await.into()))) });
+    }
+
+    /// Excuses the calls of a client that a fault has struck.
+    pub(crate) fn excuse(&mut self, node: NodeId) {
+        for running in self.running.values_mut().filter(|running| running.caller.node == node) {
+            (running.caller.service, running.caller.referenced) = (Service::BOUNDED, false);
+        }
+    }
+
+    /// From now on the client on `node` may lose its file locks.
+    pub(crate) fn note_struck(&mut self, node: NodeId, now: Duration) {
+        if let Some(client) = self.clients.get(&node) {
+            self.struck.entry(*client).or_insert(now);
+        }
+    }
+
+    pub(crate) fn handle_stopped(&mut self, node: NodeId) {
+        for Running { caller, .. } in self.running.values().filter(|running| running.caller.node == node) {
+            self.reporter.send((caller.task, Ending::Crashed)).expect("we hold the receiver");
+        }
+    }
+
+    /// The next call that has ended, provided that it was served as promised.
+    pub(crate) fn poll(&mut self, world: &mut World) -> Result<Option<(TaskId, &Observed)>, String> {
+        let Ok((task, ending)) = self.endings.try_recv() else { return Ok(None) };
+        let running = self.running.remove(&task).expect("a call ends once");
+        let mut observed = running.end(running.caller.service.judge(&running.call, ending), world)?;
+        if observed.ending == Ending::Crashed {
+            // A dead client cannot take back what it has forwarded, and nobody else knows of it.
+            let (forwards, votes) = (world.forwards(running.caller.node), world.votes(running.caller.node));
+            let is_its_own = |inode, write_op: &WriteOp| match write_op {
+                WriteOp::Intend(intent) if intent.is_vote() => {
+                    observed.call.is_voted_for(|dir| votes.edits(intent.tx, dir))
+                }
+                _ => observed.call.is_decided_by(inode, write_op),
+            };
+            if let Some(until) = forwards.last_start(observed.start, is_its_own) {
+                world.tally.add("calls.crashed_with_a_forward", 1);
+                observed.end = until.clamp(observed.end, observed.end + LATE_MAX);
+            }
+        }
+        world.note(format_args!("node {} ends {observed}", running.caller.node));
+        world.tally.add(observed.ending.name(), 1);
+        match observed.ending {
+            Ending::Refused(Error::FileLockLost(_)) => world.tally.add("calls.fenced", 1),
+            Ending::Ok(Output::LockWasLost) => world.tally.add("calls.unlocked_after_loss", 1),
+            Ending::Unknown(_) if matches!(observed.call, Call::FileLock(..)) => {
+                world.tally.add("calls.locks_unknown", 1)
+            }
+            Ending::Refused(Error::Denied | Error::NotPermitted) if matches!(observed.call, Call::As(..)) => {
+                world.tally.add("calls.denied", 1)
+            }
+            _ => {}
+        }
+        check::quorum_answered(&observed, &world.heard(observed.call.subject().inode.set()))?;
+        self.ended.push(observed);
+        Ok(self.ended.last().map(|observed| (task, observed)))
+    }
+
+    /// Checks that no call that is still under way has taken too long already.
+    pub(crate) fn check_waits(&self, world: &World) -> Result<(), String> {
+        self.running.values().try_for_each(|running| running.end(Ending::Pending, world).map(drop))
+    }
+
+    /// Checks each of the `shared` files by itself, and then everything else together. Unless clients
+    /// `stay_in_touch`, any of them may lose its file locks at any time.
+    pub(crate) fn check_order(&self, shared: &[Handle], stay_in_touch: bool) -> Result<(), String> {
+        let pending = self.running.values().map(|running| running.observed(Ending::Pending, Duration::MAX));
+        let calls: Vec<Observed> = pending.chain(self.ended.iter().cloned()).collect();
+        let top = |call: &Call| Some(call.subject()).filter(|it| shared.contains(it)).unwrap_or(Handle::ROOT);
+        let struck = |client| match stay_in_touch {
+            true => self.struck.get(&client).copied().unwrap_or(Duration::MAX),
+            false => Duration::ZERO,
+        };
+        shared.iter().chain([&Handle::ROOT]).try_for_each(|part| {
+            let mut calls: Vec<_> =
+                calls.iter().filter(|observed| top(&observed.call) == *part).cloned().collect();
+            check::note_excuses(&mut calls, struck);
+            check::linearizable(*part, &calls)
+        })
+    }
+}
+
+impl Running {
+    fn observed(&self, ending: Ending, end: Duration) -> Observed {
+        Observed {
+            call: self.call.clone(),
+            ending,
+            start: self.start,
+            end,
+            referenced: self.caller.referenced,
+            locks: LockContext::of(self.client),
+        }
+    }
+
+    fn end(&self, ending: Ending, world: &World) -> Result<Observed, String> {
+        let Caller { node, service, .. } = self.caller;
+        let observed = self.observed(ending, world.now());
+        service.check(&observed, world.paused(node) - self.paused_before)?;
+        Ok(observed)
+    }
+}

@@ -1,0 +1,87 @@
+//! Runs the production client, server and store in a simulated world, and checks the promises.
+//!
+//! A seed decides everything: the `plan`, the calls of the `workload`, each `fault`, and every delay
+//! in the `world`. The `run` takes these through their phases and writes a `history`, which `check`
+//! holds against a reference file system. `docs/TESTING.md` says how to use it.
+
+mod agenda;
+mod call;
+mod check;
+#[cfg(test)]
+mod crowd;
+mod dice;
+mod fault;
+mod file_lock;
+mod history;
+pub mod hostile;
+mod ink;
+#[cfg(test)]
+mod outage;
+mod plan;
+mod run;
+mod tally;
+mod trace;
+#[cfg(test)]
+mod uncommitted_unlocks;
+mod workload;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use rayon::prelude::*;
+
+pub use tally::Tally;
+pub use trace::Detail;
+
+/// If it is an error, it says which promise was broken.
+pub type Verdict = Result<(), String>;
+
+/// What came of one seed.
+#[derive(Debug, PartialEq)]
+pub struct Report {
+    /// The first failure, if any.
+    pub verdict: Verdict,
+    /// Sums up when every message arrived and every call ended.
+    pub fingerprint: u64,
+    /// The paths that it took.
+    pub tally: Tally,
+}
+
+/// What came of many seeds.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// What went wrong, by seed.
+    pub failures: BTreeMap<u64, String>,
+    /// How often each path was taken.
+    pub times: Tally,
+    /// In how many runs each path was taken.
+    pub runs: Tally,
+}
+
+/// Runs one seed. A panic in the code under test is a failure like any other.
+pub fn simulate(seed: u64, detail: Detail) -> Report {
+    catch_unwind(|| run::run_seed(seed, detail)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        let verdict = Err(format!("panicked: {}", message.unwrap_or_default()));
+        Report { verdict, fingerprint: 0, tally: Tally::default() }
+    })
+}
+
+/// Runs seeds on all cores, and starts no more once `failures_max` have failed.
+pub fn simulate_all(seeds: Range<u64>, failures_max: usize) -> Summary {
+    let summary = std::sync::Mutex::new(Summary::default());
+    let lock = || summary.lock().expect("nothing panics under the lock");
+    seeds.par_bridge().any(|seed| {
+        let Report { verdict, tally, .. } = simulate(seed, Detail::Silent);
+        let mut summary = lock();
+        for (name, count) in tally.counts().chain([("world.runs", 1)]) {
+            summary.times.add(name, count);
+            summary.runs.add(name, count.min(1));
+        }
+        summary.failures.extend(verdict.err().map(|failure| (seed, failure)));
+        summary.failures.len() >= failures_max
+    });
+    std::mem::take(&mut lock())
+}

@@ -1,0 +1,231 @@
+//! A server stays down while a great deal waits, and the others must go on tidying up at no greater cost.
+//!
+//! The seeds delete a few dozen files. These tests have as many as a farm deletes in a quarter of an hour, and they
+//! count work, not time: the rows that the servers read from their tables, and the inodes that they ask about.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sixfold_client::{Client, Locking, NewInode, Open};
+use sixfold_protocol::metadata::{FileLock, FileLockOwner, Kind, Life, Metadata};
+use sixfold_protocol::time::OPEN_REF_LEASE;
+use sixfold_protocol::{Error, InodeId, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
+use sixfold_store::{FileName, Identity, Options, Store, WalRecord};
+
+use crate::plan::{Plan, Scenario};
+use crate::trace::{Detail, Trace};
+use crate::world::{NodeId, Stop, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The server that is down.
+const AWAY: NodeId = SET_SIZE - 1;
+const MIB: u64 = 1 << 20;
+
+struct Outage {
+    world: World,
+}
+
+impl Outage {
+    /// One set that has deleted `tombstones` files since it lost a server. New files get higher ids than those.
+    fn with_tombstones(tombstones: u64) -> Self {
+        let mut rng = Rng::with_seed(1);
+        let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
+        let (network_micros, disk_micros, clears) = (400, 1000, false);
+        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, clears, ..drawn };
+        let mut outage = Self { world: World::new(&plan, rng, Trace::new(Detail::Silent)) };
+        (0..SET_SIZE).for_each(|server| outage.world.stop(server, Stop::Crash));
+        for server in 0..AWAY {
+            outage.bury(server, tombstones);
+            outage.world.start(server);
+        }
+        outage.pass(2 * OPEN_REF_LEASE);
+        outage
+    }
+
+    /// Puts tombstones straight into a stopped server's store, which is far quicker than deleting as many files.
+    fn bury(&mut self, server: NodeId, tombstones: u64) {
+        let identity = Identity { volume: VolumeId(1), server: ServerId(server as u16) };
+        let disk = self.world.drive(server).disk.clone();
+        let mut store =
+            Store::open_or_format(disk.clone(), identity, Options::default(), sixfold_store::Format::New)
+                .unwrap();
+        let version = Version { epoch: 0, seq: 3, term: TermId(1) };
+        for inode in (1..=tombstones).map(|number| InodeId::new(number, SetId(0), false)) {
+            store
+                .log(inode, WalRecord::Whole(version, Metadata { life: Life::Gone, ..Metadata::default() }))
+                .unwrap();
+        }
+        while let Some(job) = store.poll_job() {
+            store.handle_done(job.run()).unwrap();
+        }
+    }
+
+    fn add_client(&mut self) -> NodeId {
+        self.world.add_node(None, Locking::Eager)
+    }
+
+    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> T {
+        let client = self.world.client(node).expect("the client is running");
+        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
+        client.spawn(async move { _ = answer.send(call.await) });
+        let limit = self.world.now() + 200 * SECOND;
+        loop {
+            match answered.try_recv() {
+                Ok(answer) => return answer,
+                Err(_) => assert!(self.world.step(limit), "a call hangs"),
+            }
+        }
+    }
+
+    fn pass(&mut self, time: Duration) {
+        let end = self.world.now() + time;
+        while self.world.step(end) {}
+    }
+
+    fn rows_read(&mut self) -> u64 {
+        (0..AWAY).map(|server| self.world.drive(server).disk.rows_read()).sum()
+    }
+
+    /// The inodes that the five servers have looked at and asked about.
+    fn inspections(&self) -> u64 {
+        let own = (0..AWAY).map(|server| self.world.server(server).stats().gc_inspections);
+        self.world.inspected as u64 + own.sum::<u64>()
+    }
+
+    fn inspections_in_a_minute(&mut self) -> u64 {
+        let before = self.inspections();
+        self.pass(60 * SECOND);
+        self.inspections() - before
+    }
+
+    fn extent_store_bytes(&mut self) -> u64 {
+        self.world.drive(0).disk.used_bytes(|file| matches!(file, FileName::Segment(_)))
+    }
+
+    fn tombstones(&self) -> u64 {
+        (0..AWAY).map(|server| self.world.server(server).stats().store.held.tombstones).sum()
+    }
+}
+
+async fn create_and_open(client: &Client, name: &Bytes) -> (InodeId, Open) {
+    let new = NewInode { kind: Kind::File, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+    let file = client.create(InodeId::ROOT, name.clone(), new).await.unwrap().0;
+    (file, client.open(file))
+}
+
+async fn try_to_lock(client: &Client, file: InodeId) -> bool {
+    let owner = FileLockOwner { client: client.id(), token: 1, flock: true };
+    let lock = FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 1, serial: 0 };
+    client.try_file_lock(file, lock).await.unwrap().is_none()
+}
+
+#[test]
+fn space_comes_back_and_a_dead_clients_lock_is_freed_however_many_tombstones_wait() {
+    let mut outage = Outage::with_tombstones(120_000);
+    let (holder, other) = (outage.add_client(), outage.add_client());
+    let (locked, _open) = outage.call(holder, async |client| {
+        let (large, _) = create_and_open(&client, &"large".into()).await;
+        for _ in 0..8 {
+            client.append(large, vec![7; MIB as usize / 2].into()).await.unwrap();
+        }
+        let (locked, open) = create_and_open(&client, &"locked".into()).await;
+        assert!(try_to_lock(&client, locked).await);
+        (locked, open)
+    });
+    outage.pass(20 * SECOND);
+    assert!(outage.extent_store_bytes() >= MIB);
+
+    outage.world.stop(holder, Stop::PowerCut);
+    outage.call(other, async |client| client.unlink(InodeId::ROOT, "large".into()).await).unwrap();
+    outage.pass(10 * SECOND);
+    assert!(outage.call(other, async move |client| try_to_lock(&client, locked).await), "the lock stands");
+    assert!(outage.extent_store_bytes() < MIB / 8, "the deleted file keeps its space");
+}
+
+#[test]
+fn tombstones_cost_nothing_while_they_wait_and_go_when_the_server_is_back() {
+    let mut outage = Outage::with_tombstones(50_000);
+    assert_eq!(outage.inspections_in_a_minute(), 0);
+    assert_eq!(outage.tombstones(), 5 * 50_000);
+
+    let before = outage.rows_read();
+    (0..AWAY).for_each(|server| outage.world.stop(server, Stop::PowerCut));
+    (0..AWAY).for_each(|server| outage.world.start(server));
+    assert!(outage.rows_read() - before < 5 * 5_000, "a restart reads more than the digests of the buckets");
+
+    outage.world.start(AWAY);
+    let mut left = outage.tombstones();
+    for _ in 0..60 {
+        outage.pass(SECOND);
+        let erased = std::mem::replace(&mut left, outage.tombstones()) - left;
+        assert!(erased <= 5 * 6_000, "{erased} tombstones went in one second");
+    }
+    assert_eq!(left, 0);
+}
+
+#[test]
+fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes_them_or_dies() {
+    let mut outage = Outage::with_tombstones(0);
+    let (holder, other) = (outage.add_client(), outage.add_client());
+    let mut files = outage.call(holder, async |client| {
+        let mut files = Vec::new();
+        for number in 0..300 {
+            let name = Bytes::from(number.to_string());
+            let (file, open) = create_and_open(&client, &name).await;
+            match number % 3 {
+                0 => assert!(try_to_lock(&client, file).await),
+                _ => client.unlink(InodeId::ROOT, name).await.unwrap(),
+            }
+            files.push((file, Some(open)));
+        }
+        files
+    });
+    let is_deleted = |outage: &mut Outage, file| {
+        outage.call(other, async move |client| client.stat(file).await) == Err(Error::Gone(file))
+    };
+    // After a restart only the index says which inodes are waiting.
+    for restarts in [false, true] {
+        for server in (0..AWAY).filter(|_| restarts) {
+            outage.world.stop(server, Stop::Crash);
+            outage.world.start(server);
+        }
+        outage.pass(20 * SECOND);
+        assert_eq!(outage.inspections_in_a_minute(), 0);
+    }
+
+    // Each new lock makes the client send its list of locks, which must not wake all that it has open.
+    let inspections = outage.inspections();
+    for number in 0..10 {
+        outage.call(holder, async move |client| {
+            let (file, open) = create_and_open(&client, &format!("new {number}").into()).await;
+            assert!(try_to_lock(&client, file).await);
+            std::mem::forget(open);
+        });
+        outage.pass(SECOND);
+    }
+    assert!(
+        outage.inspections() - inspections < 5 * 100,
+        "{} looks for ten locks",
+        outage.inspections() - inspections
+    );
+
+    files.iter_mut().skip(1).step_by(3).for_each(|(_, open)| *open = None);
+    outage.pass(5 * SECOND);
+    for (file, open) in &files {
+        assert_eq!(is_deleted(&mut outage, *file), open.is_none());
+    }
+    outage.world.stop(holder, Stop::PowerCut);
+    outage.pass(10 * SECOND);
+    for (number, file) in files.iter().map(|(file, _)| *file).enumerate() {
+        match number % 3 {
+            0 => assert!(outage.call(other, async move |client| try_to_lock(&client, file).await)),
+            _ => assert!(is_deleted(&mut outage, file)),
+        }
+    }
+}

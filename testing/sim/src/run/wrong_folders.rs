@@ -1,0 +1,268 @@
+//! Runs beyond the fault budget: several servers of a set start on empty or old data folders.
+//!
+//! Calls may fail meanwhile, but none may get a wrong answer. Once the right folders are back, every acknowledged
+//! change must be there.
+
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+use sixfold_client::Locking;
+use sixfold_protocol::message::Participation;
+use sixfold_protocol::query::{Answer, Query, Salvage};
+use sixfold_protocol::{READ_QUORUM, SET_SIZE, SetId};
+use sixfold_store::{Cache, Disk, FileName, Snapshot};
+
+use super::Run;
+use crate::Verdict;
+use crate::call::{Call, Ending, Handle, Output};
+use crate::check::Service;
+use crate::dice::Dice;
+use crate::fault::some_of_set;
+use crate::plan::Scenario;
+use crate::workload::WHOLE_FILE;
+use crate::world::{NodeId, Stop};
+
+/// Time for each server to tell its peers of a change, and for a holder to say what is committed.
+const NEWS: Duration = Duration::from_millis(1500);
+/// Time for servers that have started to greet each other, and to catch up where they can.
+const SETTLING: Duration = Duration::from_secs(15);
+
+/// What each of some servers is to be started on.
+type Folders = Vec<(NodeId, Snapshot)>;
+
+impl Run {
+    pub(super) fn play_wrong_folders(&mut self) -> Verdict {
+        match self.rng.u32(..8) {
+            0 => self.play_fork(),
+            1 => self.play_unnoticed_rollback(),
+            2 => self.play_loss_for_good(),
+            _ => self.play_swap_under_load(),
+        }
+    }
+
+    /// Any mix of empty and old folders, in the middle of writes. The right ones come back with no command.
+    fn play_swap_under_load(&mut self) -> Verdict {
+        let old = self.make_history()?;
+        let count = self.rng.usize(2..=SET_SIZE);
+        let servers = self.some_servers(SET_SIZE);
+        let (swapped, rest) = servers.split_at(count);
+        let laggard = rest.get(1).copied().filter(|_| self.rng.one_in(3));
+        laggard.into_iter().for_each(|server| self.world.stop(server, Stop::PowerCut));
+        self.hand_out_calls();
+        let wait = self.rng.micros(10..100_000);
+        self.pass(wait)?;
+
+        // Four old folders that meet no newer one cannot be told from a set that has two servers down.
+        let olds_max = if rest.is_empty() { READ_QUORUM - 1 } else { count };
+        let olds = self.rng.usize(..=olds_max);
+        let pick = |(index, &server): (usize, &NodeId)| {
+            (server, if index < olds { old[server].clone() } else { Snapshot::default() })
+        };
+        let right = self.swap(swapped.iter().enumerate().map(pick).collect());
+        if self.rng.one_in(3) {
+            rest.iter().for_each(|&server| self.world.stop(server, Stop::PowerCut));
+        }
+        rest.iter().for_each(|&server| self.world.start(server));
+        self.run_bursts()?;
+        self.pass(SETTLING)?;
+        if count > SET_SIZE - READ_QUORUM && self.count_voters() >= READ_QUORUM {
+            return Err(format!("a set goes on with {count} wrong folders"));
+        }
+        self.put_back(right)?;
+        self.world.tally.add("world.folders_put_back", 1);
+        self.pass(SETTLING)?;
+        self.check_progress()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// Five old folders run without the sixth server, which alone could tell, and take writes.
+    fn play_fork(&mut self) -> Verdict {
+        let old = self.make_history()?;
+        self.stop_clients();
+        let servers = self.some_servers(SET_SIZE);
+        self.world.stop(servers[0], Stop::PowerCut);
+        let right = self.swap(servers[1..].iter().map(|&server| (server, old[server].clone())).collect());
+        let stranger = self.world.add_node(None, Locking::Eager);
+        for _ in 0..self.rng.scale(1..200) {
+            let file = self.rng.pick(&self.workload.shared);
+            let (call, client) = (self.workload.append(file), self.world.client(stranger).expect("it runs"));
+            client.clone().spawn(async move { drop(call.make(&client).await) });
+            self.pass(Duration::from_millis(20))?;
+        }
+        self.pass(SETTLING)?;
+        self.world.stop(stranger, Stop::Crash);
+        self.world.start(servers[0]);
+        self.pass(SETTLING)?;
+        if self.count_voters() > 0 {
+            return Err("old folders go on although a newer one has come".into());
+        }
+        self.put_back(right)?;
+        self.salvage_if_needed()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// Three folders are old but for their superblocks, as if they had been copied only a moment ago. The other three
+    /// then take all newer files for deleted, and only the quarantine keeps them.
+    fn play_unnoticed_rollback(&mut self) -> Verdict {
+        let old = self.make_history()?;
+        self.stop_clients();
+        self.pass(SETTLING)?;
+        let mut right = Folders::new();
+        for server in self.some_servers(SET_SIZE / 2) {
+            self.world.stop(server, Stop::PowerCut);
+            let (disk, mut superblock) = (self.world.drive(server).disk.clone(), [0; 8192]);
+            right.push((server, disk.snapshot()));
+            disk.read(FileName::Superblock, 0, &mut superblock, Cache::Bypass).expect("the disk is sound");
+            disk.restore(&old[server]);
+            disk.write(FileName::Superblock, 0, &superblock).expect("the disk is sound");
+        }
+        right.iter().for_each(|(server, _)| self.world.start(*server));
+        self.pass(SETTLING)?;
+        self.swap(right);
+        self.salvage_if_needed()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// Three or four folders are gone for good. A salvage keeps every name, and every read is right or fails.
+    fn play_loss_for_good(&mut self) -> Verdict {
+        let old = self.make_history()?;
+        self.stop_clients();
+        self.pass(SETTLING)?;
+        let count = self.rng.usize(3..=4);
+        let mut wrong = Folders::new();
+        for server in self.some_servers(count) {
+            wrong.push((server, if self.rng.bool() { old[server].clone() } else { Snapshot::default() }));
+        }
+        self.swap(wrong);
+        self.salvage_if_needed()?;
+        if self.count_voters() < SET_SIZE {
+            return Err("a salvage has not brought the set back".into());
+        }
+        let node = self.world.add_node(None, Locking::Eager);
+        for handle in [self.workload.known.clone(), self.workload.shared.clone()].concat() {
+            let is_alive = matches!(
+                self.probe(node, Call::Stat(handle), Service::DELAYED)?,
+                Ending::Ok(Output::Stat { .. })
+            );
+            if is_alive && handle.inode.is_directory() {
+                self.probe(node, Call::List(handle), Service::DELAYED)?;
+            } else if is_alive {
+                self.probe(node, Call::Read(handle, WHOLE_FILE), Service::BOUNDED)?;
+                self.probe(node, Call::Truncate(handle, 0), Service::DELAYED)?;
+            }
+        }
+        // With what was lost cut off, nothing is left that cannot be rebuilt.
+        self.world.stop(node, Stop::Crash);
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// Runs the workload twice, and returns a copy of each folder from between.
+    fn make_history(&mut self) -> Result<Vec<Snapshot>, String> {
+        (self.plan.scenario, self.plan.bursts) = (Scenario::WrongFolders, 4);
+        self.set_up()?;
+        self.run_bursts()?;
+        let old = (0..SET_SIZE).map(|server| self.world.drive(server).disk.snapshot()).collect();
+        self.run_bursts()?;
+        let file: Handle = self.workload.shared[0];
+        let append = self.workload.append(file);
+        self.probe(self.tasks[0].node, append, Service::DELAYED)?;
+        self.pass(NEWS)?;
+        Ok(old)
+    }
+
+    fn some_servers(&mut self, count: usize) -> Vec<NodeId> {
+        some_of_set(self.rng.usize(..SET_SIZE), count, &mut self.rng)
+    }
+
+    fn stop_clients(&mut self) {
+        (SET_SIZE..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));
+    }
+
+    /// Restarts servers on other folders, all at once, and returns those that they had.
+    fn swap(&mut self, folders: Folders) -> Folders {
+        folders.iter().for_each(|(server, _)| self.world.stop(*server, Stop::PowerCut));
+        let restart = |(server, folder): (NodeId, Snapshot)| {
+            let disk = self.world.drive(server).disk.clone();
+            let before = disk.snapshot();
+            disk.restore(&folder);
+            self.world.start(server);
+            (server, before)
+        };
+        folders.into_iter().map(restart).collect()
+    }
+
+    fn put_back(&mut self, right: Folders) -> Verdict {
+        if self.rng.bool() {
+            self.swap(right);
+            return Ok(());
+        }
+        right.into_iter().try_for_each(|folder| {
+            self.swap(vec![folder]);
+            let wait = self.rng.millis(10..8_000);
+            self.pass(wait)
+        })
+    }
+
+    fn count_voters(&self) -> usize {
+        let votes =
+            |server: &NodeId| self.world.server(*server).health().participation == Participation::Voting;
+        (0..SET_SIZE).filter(votes).count()
+    }
+
+    /// Does what `sixfold heal --salvage` does, if the set has not come back by itself.
+    fn salvage_if_needed(&mut self) -> Verdict {
+        self.pass(SETTLING)?;
+        let needs_it = |server| {
+            let health = self.world.server(server).health();
+            health.loss.is_some() || health.disputed > 0
+        };
+        if !(0..SET_SIZE).any(needs_it) {
+            return Ok(());
+        }
+        self.world.tally.add("world.salvages", 1);
+        let admin = self.world.add_node(None, Locking::PerOp);
+        for step in [Salvage::RequestPromise, Salvage::Run] {
+            for server in SetId(0).servers() {
+                let (client, (sender, answer)) = (self.world.client(admin).expect("it runs"), channel());
+                client
+                    .clone()
+                    .spawn(async move { drop(sender.send(client.ask(server, Query::Salvage(step)).await)) });
+                match self.run_until(|_| answer.try_recv().ok())? {
+                    Ok(Answer::Done) => {}
+                    other => return Err(format!("server {server} answers {step:?} with {other:?}")),
+                }
+            }
+            self.pass(SETTLING)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::run::{Run, check_calm_runs};
+
+    #[test]
+    fn wrong_folders_give_no_wrong_answer_and_the_right_ones_bring_everything_back() {
+        check_calm_runs(60, Run::play_swap_under_load);
+    }
+
+    #[test]
+    fn what_old_folders_take_does_not_overwrite_a_newer_one() {
+        check_calm_runs(20, Run::play_fork);
+    }
+
+    #[test]
+    fn what_healing_takes_for_deleted_comes_back_from_quarantine() {
+        check_calm_runs(20, Run::play_unnoticed_rollback);
+    }
+
+    #[test]
+    fn a_salvage_keeps_every_name_and_gives_no_wrong_byte() {
+        check_calm_runs(20, Run::play_loss_for_good);
+    }
+}

@@ -1,0 +1,67 @@
+//! The world's true time, and each machine's own wrong idea of it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_protocol::{Clock, Instant, WallTime};
+
+/// A day in 2027.
+const WALL_START: i128 = 1_800_000_000_000_000_000;
+/// Steady clocks run fast by up to this many parts in a million: the most that NTP will slew.
+const DRIFT_MAX: u64 = 500;
+const MILLION: u64 = 1_000_000;
+
+/// The time since the world began. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct TrueTime(Arc<AtomicU64>);
+
+impl TrueTime {
+    pub(super) fn get(&self) -> Duration {
+        Duration::from_nanos(self.0.load(Relaxed))
+    }
+
+    pub(super) fn set(&self, time: Duration) {
+        self.0.store(time.as_nanos() as u64, Relaxed);
+    }
+}
+
+pub(super) struct MachineClock {
+    time: TrueTime,
+    origin: u64,
+    drift: u64,
+    wall_error: AtomicI64,
+}
+
+impl MachineClock {
+    pub(super) fn new(time: TrueTime, rng: &mut Rng) -> Self {
+        let origin = if rng.bool() { 0 } else { rng.u64(..1 << 52) };
+        let wall_error = AtomicI64::new(rng.i64(-2_000_000..2_000_000));
+        Self { time, origin, drift: rng.u64(..=DRIFT_MAX), wall_error }
+    }
+
+    pub(super) fn jump(&self, nanos: i64) {
+        self.wall_error.fetch_add(nanos, Relaxed);
+    }
+
+    /// A true time by which this clock will show `instant`.
+    pub(super) fn true_time_of(&self, instant: Instant) -> Duration {
+        let elapsed = u128::from(instant.0.saturating_sub(self.origin));
+        Duration::from_nanos_u128(elapsed * u128::from(MILLION) / u128::from(MILLION + self.drift) + 2)
+    }
+}
+
+impl Clock for MachineClock {
+    fn now(&self) -> Instant {
+        let elapsed = self.time.0.load(Relaxed);
+        Instant(self.origin + elapsed + elapsed * self.drift / MILLION)
+    }
+
+    fn wall(&self) -> WallTime {
+        WallTime(
+            WALL_START + i128::from(self.time.0.load(Relaxed)) + i128::from(self.wall_error.load(Relaxed)),
+        )
+    }
+}

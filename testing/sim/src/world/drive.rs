@@ -1,0 +1,142 @@
+//! A server's disk, and the jobs that are under way on it.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_server::{Done, Job};
+use sixfold_store::{Format, MemoryDisk, Snapshot};
+
+use super::Stop;
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+
+/// A way to lose what was synced.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Damage {
+    /// The disk is swapped for an old copy of itself.
+    Rollback,
+    /// The disk had lied about its last few syncs.
+    LostSyncs,
+    Empty,
+    FlippedBits,
+}
+
+enum Stage {
+    Queued(Job),
+    /// It has reached the disk, and the server has yet to hear so.
+    Finished(Done),
+}
+
+pub(crate) struct Drive {
+    pub(crate) disk: MemoryDisk,
+    /// What the server is told to make of it, if it is empty at the next start.
+    pub(super) format: Format,
+    rng: Rng,
+    /// A job usually takes less than this.
+    micros: u64,
+    slowness: Duration,
+    jobs: Agenda<Stage>,
+    backup: Snapshot,
+    /// What it has really synced, if it is one that lies.
+    truth: Option<Snapshot>,
+    /// To be done before the server next starts.
+    pub(super) damage: Option<Damage>,
+    /// It has given its server a reason to stop with an error.
+    pub(super) has_misbehaved: bool,
+    failing: bool,
+}
+
+impl Drive {
+    pub(super) fn new(rng: Rng, micros: u64, lies: bool) -> Self {
+        Self {
+            disk: MemoryDisk::new(),
+            format: Format::New,
+            rng,
+            micros,
+            slowness: Duration::ZERO,
+            jobs: Agenda::new(),
+            backup: Snapshot::default(),
+            truth: lies.then(Snapshot::default),
+            damage: None,
+            has_misbehaved: false,
+            failing: false,
+        }
+    }
+
+    pub(crate) fn slow_down(&mut self, by: Duration) {
+        self.slowness = by;
+    }
+
+    pub(crate) fn fail_syncs(&mut self) {
+        (self.has_misbehaved, self.failing) = (true, true);
+        self.disk.fail_syncs_after(self.rng.u32(..4));
+    }
+
+    /// Leaves little room or none, as if another program had taken it.
+    pub(crate) fn fill(&mut self) {
+        self.has_misbehaved = true;
+        self.disk.set_capacity(self.disk.used_bytes(|_| true) + self.rng.scale(1 << 10..256 << 10));
+    }
+
+    pub(crate) fn fix(&mut self) {
+        (self.slowness, self.failing) = (Duration::ZERO, false);
+        self.disk.fail_syncs(false);
+        self.disk.set_capacity(1 << 40);
+    }
+
+    /// Takes the copy that a rollback will go back to.
+    pub(crate) fn back_up(&mut self) {
+        self.backup = self.disk.snapshot();
+    }
+
+    pub(super) fn submit(&mut self, job: Job, now: Duration) {
+        let time = self.rng.micros(self.micros / 8..self.micros) + self.slowness;
+        self.jobs.book(now + time, Stage::Queued(job));
+    }
+
+    pub(super) fn next_time(&self) -> Duration {
+        self.jobs.next_time()
+    }
+
+    pub(super) fn poll_done(&mut self, now: Duration) -> Option<Done> {
+        while self.jobs.next_time() <= now {
+            match self.jobs.pop()? {
+                Stage::Queued(job) => {
+                    if let Some(truth) = self.truth.as_mut().filter(|_| job.is_urgent() && self.rng.bool()) {
+                        *truth = self.disk.snapshot();
+                    }
+                    self.jobs.book(now + self.rng.micros(5..50), Stage::Finished(job.run()));
+                }
+                Stage::Finished(done) => return Some(done),
+            }
+        }
+        None
+    }
+
+    /// The server is gone. Each of its jobs has not begun, or has got some of the way.
+    pub(super) fn abandon_jobs(&mut self, how: Stop) {
+        while let Some(stage) = self.jobs.pop() {
+            if let (Stage::Queued(job), false) = (stage, self.rng.one_in(3)) {
+                self.disk.fail_syncs_after(self.rng.pick(&[0, 0, 1, 2]));
+                job.run();
+            }
+        }
+        if how == Stop::PowerCut {
+            self.disk.power_cut(self.rng.u64(..));
+        }
+        self.disk.fail_syncs(self.failing);
+    }
+
+    pub(super) fn do_damage(&mut self) {
+        match self.damage.take() {
+            Some(Damage::Rollback) => self.disk.restore(&self.backup),
+            Some(Damage::LostSyncs) => self.truth.iter().for_each(|truth| self.disk.restore(truth)),
+            Some(Damage::Empty) => self.disk.restore(&Snapshot::default()),
+            Some(Damage::FlippedBits) => {
+                self.has_misbehaved = true;
+                self.disk.flip_bits(self.rng.u64(..));
+            }
+            None => {}
+        }
+    }
+}

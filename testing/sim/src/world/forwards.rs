@@ -1,0 +1,102 @@
+//! The write operations that one node has handed to executors, and has had no answer to.
+//!
+//! Only these may still start once the node has died.
+
+use std::time::Duration;
+
+use sixfold_protocol::message::{Forward, Forwarded};
+use sixfold_protocol::op::{Op, WriteOp};
+use sixfold_protocol::{InodeId, OpId};
+
+#[derive(Default)]
+pub(crate) struct Forwards(Vec<Unanswered>);
+
+struct Unanswered {
+    serial: u64,
+    id: OpId,
+    inode: InodeId,
+    write_op: WriteOp,
+    sent: Duration,
+    /// The true time at which its executor's clock passes its deadline.
+    deadline: Duration,
+}
+
+impl Forwards {
+    pub(super) fn note_sent(
+        &mut self,
+        inode: InodeId,
+        forward: &Forward,
+        sent: Duration,
+        deadline: Duration,
+    ) {
+        self.0.retain(|earlier| earlier.deadline > sent);
+        if let Forward { serial, id, op: Op::Write(write_op, _), seen: Some(_), .. } = forward {
+            self.0.push(Unanswered {
+                serial: *serial,
+                id: *id,
+                inode,
+                write_op: write_op.clone(),
+                sent,
+                deadline,
+            });
+        }
+    }
+
+    /// Any answer ends that try. Once the write operation has run, its cached reply must stop the other tries too.
+    pub(super) fn note_answer(&mut self, serial: u64, answer: &Forwarded) {
+        let answered = self.0.iter().rfind(|forward| forward.serial == serial).map(|forward| forward.id);
+        let has_run = matches!(answer, Forwarded::Done { .. });
+        self.0.retain(|forward| !(Some(forward.id) == answered && (has_run || forward.serial == serial)));
+    }
+
+    /// Until when any of the `chosen` write operations that were sent after `since` may start.
+    pub(crate) fn last_start(
+        &self,
+        since: Duration,
+        chosen: impl Fn(InodeId, &WriteOp) -> bool,
+    ) -> Option<Duration> {
+        let forwards =
+            self.0.iter().filter(|forward| forward.sent >= since && chosen(forward.inode, &forward.write_op));
+        forwards.map(|forward| forward.deadline).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::op::Outcome;
+    use sixfold_protocol::{ClientId, Instant};
+
+    use super::*;
+
+    /// Until when a write operation may start that was tried at seconds 1 and 2, after this answer to one try.
+    fn last_start(serial: u64, answer: Forwarded) -> Option<u64> {
+        let (mut forwards, id) = (Forwards::default(), OpId { client: ClientId(1), counter: 1 });
+        for serial in [1, 2] {
+            let (op, confirmed, start_by) = (Op::Write(WriteOp::Hold, Vec::new()), 0, Instant(0));
+            let forward = Forward {
+                serial,
+                id,
+                op,
+                identity: Default::default(),
+                in_doubt: false,
+                confirmed,
+                seen: Some(0),
+                start_by,
+            };
+            let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
+            forwards.note_sent(InodeId::ROOT, &forward, sent, deadline);
+        }
+        forwards.note_answer(serial, &answer);
+        forwards.last_start(Duration::ZERO, |_, _| true).map(|time| time.as_secs())
+    }
+
+    #[test]
+    fn a_forwarded_request_that_has_been_answered_excuses_nothing() {
+        assert_eq!(last_start(1, Forwarded::Declined), Some(4));
+        assert_eq!(last_start(2, Forwarded::Declined), Some(3));
+        assert_eq!(
+            last_start(2, Forwarded::Done { result: Ok(Outcome::Done), quiet: false, seen: None }),
+            None
+        );
+    }
+}

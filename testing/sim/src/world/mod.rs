@@ -1,0 +1,393 @@
+//! The simulated world: machines, their clocks and disks, and the network between them.
+//!
+//! One thing happens at a time, and every choice comes from the seed.
+
+mod attack;
+mod clock;
+mod drive;
+mod forwards;
+mod network;
+mod node;
+mod trap;
+mod votes;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sixfold_client::{Client, Config, Locking};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::machine::{Action, Event};
+use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::query::Query;
+use sixfold_protocol::{ClientId, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId};
+
+use self::attack::ATTACKER;
+use self::clock::{MachineClock, TrueTime};
+pub(crate) use self::drive::Damage;
+use self::drive::Drive;
+use self::forwards::Forwards;
+use self::network::{Network, Notice};
+use self::node::{Node, Process, node_of};
+pub(crate) use self::trap::{Bait, Trap};
+use self::votes::Votes;
+use crate::dice::Dice;
+use crate::fault::Fault;
+use crate::hostile::Attacker;
+use crate::plan::{Plan, Scenario};
+use crate::tally::Tally;
+use crate::trace::Trace;
+
+/// Servers come first, by id, and then clients.
+pub(crate) type NodeId = usize;
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Stop {
+    /// Its kernel lives on, closes its connections and keeps what it wrote.
+    Crash,
+    PowerCut,
+}
+
+/// What the world has to tell whoever drives it.
+pub(crate) enum News {
+    Stopped(NodeId),
+    /// The node is paused in the middle of a batch of sends.
+    Trapped(NodeId),
+}
+
+pub(crate) struct World {
+    time: TrueTime,
+    rng: Rng,
+    plan: Plan,
+    nodes: Vec<Node>,
+    /// By set, the server that has lost synced data, and how.
+    forgetful: Vec<Option<(NodeId, Damage)>>,
+    attacker: Option<Attacker>,
+    pub(crate) network: Network,
+    pub(crate) trap: Option<Trap>,
+    pub(crate) news: Vec<News>,
+    /// Every inode that any request was about.
+    pub(crate) inodes: BTreeSet<InodeId>,
+    /// How many inodes servers have asked each other about.
+    pub(crate) inspected: usize,
+    pub(crate) trace: Trace,
+    pub(crate) tally: Tally,
+}
+
+impl World {
+    /// A world with the plan's servers running, and no clients.
+    pub(crate) fn new(plan: &Plan, mut rng: Rng, trace: Trace) -> Self {
+        let time = TrueTime::default();
+        let mut world = Self {
+            network: Network::new(time.clone(), rng.fork(), plan.network_micros),
+            time,
+            rng,
+            plan: plan.clone(),
+            nodes: Vec::new(),
+            forgetful: vec![None; plan.sets],
+            attacker: None,
+            trap: None,
+            news: Vec::new(),
+            inodes: BTreeSet::from([InodeId::VOLUME, InodeId::ROOT]),
+            inspected: 0,
+            trace,
+            tally: Tally::default(),
+        };
+        for server in 0..world.servers() as u16 {
+            world.add_node(Some(ServerId(server)), Locking::default());
+        }
+        world
+    }
+
+    /// The workload's calls come in no order, so its clients must give head starts without any evidence.
+    fn guesses_always(&self, node: NodeId) -> bool {
+        self.plan.clears && node < self.servers() + self.plan.lockings.len()
+    }
+
+    pub(crate) fn add_node(&mut self, host: Option<ServerId>, locking: Locking) -> NodeId {
+        let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
+        let mut config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
+        if self.guesses_always(self.nodes()) {
+            config.guess_after = 0;
+        }
+        let clock = MachineClock::new(self.time.clone(), &mut self.rng);
+        let lies =
+            self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
+        // The clients that come after the workload's also look into the servers.
+        let works = self.nodes() < self.servers() + self.plan.lockings.len();
+        let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
+        self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
+        if let (Scenario::Attack(_), Some(node)) = (&self.plan.scenario, self.nodes.last_mut()) {
+            node.limits = sixfold_server::Limits::tiny();
+        }
+        self.start(self.nodes() - 1);
+        self.nodes() - 1
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.time.get()
+    }
+
+    pub(crate) fn servers(&self) -> usize {
+        self.plan.sets * SET_SIZE
+    }
+
+    pub(crate) fn nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub(crate) fn drive(&mut self, server: NodeId) -> &mut Drive {
+        &mut self.nodes[server].drive
+    }
+
+    /// The client on `node`, unless it is stopped or paused. It runs next, to do whatever it is given.
+    pub(crate) fn client(&mut self, node: NodeId) -> Option<Client> {
+        let Node { process: Some(Process::Client(client)), paused_since: None, wake, .. } =
+            &mut self.nodes[node]
+        else {
+            return None;
+        };
+        *wake = self.time.get();
+        Some(client.clone())
+    }
+
+    /// How long `node` has been paused in all.
+    pub(crate) fn paused(&self, node: NodeId) -> Duration {
+        let Node { paused_before, paused_since, .. } = self.nodes[node];
+        paused_before + paused_since.map_or(Duration::ZERO, |since| self.now() - since)
+    }
+
+    /// When another node last got a message from each server of `set`.
+    pub(crate) fn heard(&self, set: SetId) -> Vec<Duration> {
+        set.servers().map(|server| self.nodes[usize::from(server.0)].heard).collect()
+    }
+
+    pub(crate) fn forwards(&self, node: NodeId) -> &Forwards {
+        &self.nodes[node].forwards
+    }
+
+    pub(crate) fn votes(&self, node: NodeId) -> &Votes {
+        &self.nodes[node].votes
+    }
+
+    /// Does the next thing, if that is due before `limit`. If not, moves time on and returns false.
+    pub(crate) fn step(&mut self, limit: Duration) -> bool {
+        let times = self.nodes.iter().map(Node::next_time).zip(0..);
+        let (wake, node) = times.min().expect("there are servers");
+        let next = wake.min(self.network.next_time());
+        // Time always moves, so that the order of any two things can be told from it.
+        self.time.set(next.min(limit).max(self.now() + Duration::from_nanos(1)));
+        if next >= limit {
+            return false;
+        } else if next == wake {
+            self.run(node);
+        } else if let Some((socket, node)) = self.network.pop_arrival() {
+            if node == ATTACKER {
+                self.deliver_to_attacker(socket);
+                return true;
+            }
+            // A process takes a moment to wake, so that some events come in batches.
+            let wake = self.now() + self.rng.micros(1..30);
+            let node = &mut self.nodes[node];
+            if node.process.is_some() {
+                node.readable.push_back(socket);
+                node.wake = node.wake.min(wake);
+            }
+        }
+        true
+    }
+
+    pub(crate) fn start(&mut self, node: NodeId) {
+        if self.nodes[node].process.is_none() {
+            self.note(format_args!("node {node} starts"));
+            self.nodes[node].wake = self.now();
+            if let Err(error) = self.nodes[node].boot(&mut self.rng) {
+                self.fail(node, &error);
+            }
+        }
+    }
+
+    pub(crate) fn stop(&mut self, node: NodeId, how: Stop) {
+        self.note(format_args!("node {node} stops: {how:?}"));
+        self.resume(node);
+        self.network.close_all(node, how.notice());
+        let Node { process, drive, stop, wake, readable, unsent, .. } = &mut self.nodes[node];
+        drive.abandon_jobs(how);
+        (*stop, *wake, *readable, *unsent) = (how, Duration::MAX, Default::default(), Default::default());
+        if let Some(process) = process.take() {
+            process.end(&mut self.tally);
+            self.news.push(News::Stopped(node));
+        }
+    }
+
+    /// Lets a node finish its batch, and has the network keep what it has sent for about `wait`.
+    pub(crate) fn hold_up_last_words(&mut self, node: NodeId, wait: Duration) {
+        self.send(node);
+        self.network.hold_up_last_words(node, wait);
+    }
+
+    pub(crate) fn pause(&mut self, node: NodeId) {
+        self.nodes[node].paused_since.get_or_insert(self.time.get());
+    }
+
+    pub(crate) fn resume(&mut self, node: NodeId) {
+        let paused = self.paused(node);
+        let node = &mut self.nodes[node];
+        (node.paused_before, node.paused_since) = (paused, None);
+        // It may act on its timers and its callers before it reads what came meanwhile.
+        if self.rng.bool() {
+            node.readable.drain(..).for_each(|socket| self.network.revisit(socket, self.rng.millis(1..5)));
+        }
+    }
+
+    /// Makes a node take `time` over each message.
+    #[cfg(test)]
+    pub(crate) fn slow_down(&mut self, node: NodeId, time: Duration) {
+        self.nodes[node].message_time = time;
+    }
+
+    /// The server on `node`, which must be running.
+    pub(crate) fn server(&self, node: NodeId) -> &sixfold_server::Server {
+        let Some(Process::Server(server, _)) = &self.nodes[node].process else { panic!("{node} is down") };
+        server
+    }
+
+    /// Makes a node put `ticket` on all its requests for locks.
+    pub(crate) fn forge_tickets(&mut self, node: NodeId, ticket: Ticket) {
+        self.nodes[node].false_ticket = Some(ticket);
+    }
+
+    pub(crate) fn jump_clock(&mut self, node: NodeId, nanos: i64) {
+        self.nodes[node].clock.jump(nanos);
+    }
+
+    /// Damages a disk at its server's next start, unless that would overdraw the set's fault budget.
+    pub(crate) fn damage(&mut self, server: NodeId, mut damage: Damage) {
+        let budget = &mut self.forgetful[server / SET_SIZE];
+        if let Some((other, earlier)) = *budget {
+            // A server cannot know of flipped bits until it has read them all.
+            let Node { process, drive, .. } = &self.nodes[other];
+            let in_sync = matches!(process, Some(Process::Server(server, _)) if server.health().is_in_sync());
+            if other != server && !(in_sync && drive.damage.is_none() && earlier != Damage::FlippedBits) {
+                return;
+            }
+        }
+        self.nodes[server].drive.damage = Some(damage);
+        self.tally.add(&format!("disk.{damage:?}").to_lowercase(), 1);
+        self.trace.note(self.time.get(), format_args!("fault: the disk of node {server} suffers {damage:?}"));
+        if *budget == Some((server, Damage::FlippedBits)) {
+            damage = Damage::FlippedBits;
+        }
+        *budget = Some((server, damage));
+    }
+
+    pub(crate) fn note(&mut self, line: std::fmt::Arguments) {
+        self.trace.note(self.time.get(), line);
+    }
+
+    fn run(&mut self, id: NodeId) {
+        let now = self.now();
+        if self.nodes[id].process.is_none() {
+            return self.start(id);
+        } else if !self.nodes[id].unsent.is_empty() {
+            return self.send(id);
+        }
+        let mut received = 0;
+        while let Some(socket) = self.nodes[id].readable.pop_front() {
+            while let Some((from, event)) = self.network.receive(socket) {
+                received += 1;
+                self.trace.event(now, from, id, &event);
+                if let Event::Request(link, request) = &event
+                    && !self.admit(from, id, *link, request)
+                {
+                    continue;
+                }
+                if from != id && matches!(event, Event::Reply(..)) {
+                    self.nodes[from].heard = now;
+                }
+                if let Event::Reply(_, Reply::Inode(_, InodeReply::Forwarded(serial, answer))) = &event {
+                    self.nodes[id].forwards.note_answer(*serial, answer);
+                    self.nodes[id].votes.note_answer(*serial, answer);
+                }
+                self.nodes[id].process.as_mut().expect("checked above").handle(event);
+            }
+        }
+        self.check_footprint(id);
+        let node = &mut self.nodes[id];
+        match node.run(now) {
+            Ok(()) if node.message_time.is_zero() => self.send(id),
+            Ok(()) => {
+                node.busy_until = now + node.message_time * (received + node.unsent.len() as u32);
+                node.wake = if node.unsent.is_empty() { node.wake } else { now };
+            }
+            Err(error) => self.fail(id, &error),
+        }
+    }
+
+    fn send(&mut self, id: NodeId) {
+        while let Some(mut action) = self.nodes[id].unsent.pop_front() {
+            if let Action::Send(_, Request::Inode(_, InodeRequest::Lock(lock))) = &mut action {
+                lock.ticket = self.nodes[id].false_ticket.unwrap_or(lock.ticket);
+            }
+            if self.trap.take_if(|trap| trap.is_sprung_by(&action)).is_some() {
+                self.nodes[id].unsent.push_front(action);
+                self.nodes[id].wake = self.now();
+                self.pause(id);
+                return self.news.push(News::Trapped(id));
+            }
+            self.watch(id, &action);
+            match action {
+                // An attacker can name inodes of a set that does not exist.
+                Action::Connect(server) | Action::Doubt { server, .. }
+                    if node_of(server) >= self.servers() => {}
+                Action::Connect(server) => {
+                    let Node { process, stop, .. } = &self.nodes[node_of(server)];
+                    let refusal = process.is_none().then(|| stop.notice());
+                    self.network.connect(id, self.nodes[id].principal(), server, refusal);
+                }
+                Action::Doubt { server, may_end } => {
+                    let Node { process, paused_since, .. } = &self.nodes[node_of(server)];
+                    if may_end && process.is_some() && paused_since.is_none() {
+                        self.network.end_if_dead(id, server);
+                    }
+                }
+                action => self.network.perform(id, action),
+            }
+        }
+    }
+
+    fn watch(&mut self, id: NodeId, action: &Action) {
+        if let (Action::Send(_, Request::Query(_, Query::Inspect(inodes))), true) =
+            (action, id < self.servers())
+        {
+            self.inspected += inodes.len();
+        }
+        let Action::Send(server, Request::Inode(inode, request)) = action else { return };
+        if Attacker::owns(*inode) {
+            return;
+        }
+        self.attacker.iter_mut().for_each(|attacker| attacker.overhear(*inode, request));
+        self.inodes.insert(*inode);
+        self.nodes[id].votes.note_sent(*inode, request);
+        if let InodeRequest::Forward(forward) = request {
+            let deadline = self.nodes[node_of(*server)].clock.true_time_of(forward.start_by);
+            self.nodes[id].forwards.note_sent(*inode, forward, self.time.get(), deadline);
+        }
+    }
+
+    /// A server has exited with an error, and its supervisor will start it again.
+    fn fail(&mut self, server: NodeId, error: &str) {
+        assert!(self.nodes[server].drive.has_misbehaved, "server {server} failed on a sound disk: {error}");
+        self.note(format_args!("node {server} fails: {error}"));
+        self.tally.add("disk.stopped_its_server", 1);
+        self.stop(server, Stop::Crash);
+        self.nodes[server].wake = self.now() + self.rng.millis(100..1_000);
+    }
+}
+
+impl Stop {
+    fn notice(self) -> Notice {
+        if self == Self::Crash { Notice::Soon } else { Notice::LateOrNever }
+    }
+}

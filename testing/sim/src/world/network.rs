@@ -1,0 +1,291 @@
+//! Connections that behave like TCP's.
+//!
+//! Each delivers in order, at its own pace. A partition holds messages back and loses none. A break
+//! loses any suffix in each direction, and each end hears of it soon, late or never.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+use sixfold_protocol::ServerId;
+use sixfold_protocol::access::Principal;
+use sixfold_protocol::machine::{Action, Event, LinkId};
+use sixfold_protocol::message::Request;
+use sixfold_protocol::validate::{Validator, Verdict};
+
+use super::NodeId;
+use super::clock::TrueTime;
+use super::node::node_of;
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+
+/// One end of a connection. The caller's has an even number, and the server's the next.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct SocketId(usize);
+
+impl SocketId {
+    fn peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+struct Socket {
+    node: NodeId,
+    /// The id by which the caller knows the server.
+    called: ServerId,
+    /// Its node has not closed it, nor heard of its end.
+    open: bool,
+    /// Nothing more that is sent to it will arrive.
+    severed: bool,
+    inbound: VecDeque<Packet>,
+    /// Checks what the caller sends. Only the server's end uses it.
+    validator: Validator,
+}
+
+struct Packet {
+    sent: Duration,
+    due: Duration,
+    event: Event,
+}
+
+/// How the end of a connection shows at the other end.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Notice {
+    Soon,
+    /// As when the power fails, or a firewall forgets.
+    LateOrNever,
+}
+
+pub(crate) struct Network {
+    time: TrueTime,
+    rng: Rng,
+    /// The usual one-way delay lies below this.
+    delay_micros: u64,
+    sockets: Vec<Socket>,
+    calls: FxHashMap<(NodeId, ServerId), SocketId>,
+    /// From whom to whom nothing gets through that was sent after this time.
+    blocked: FxHashMap<(NodeId, NodeId), Duration>,
+    arrivals: Agenda<SocketId>,
+}
+
+impl Network {
+    pub(super) fn new(time: TrueTime, rng: Rng, delay_micros: u64) -> Self {
+        let (calls, blocked) = Default::default();
+        Self { time, rng, delay_micros, sockets: Vec::new(), calls, blocked, arrivals: Agenda::new() }
+    }
+
+    /// Opens a connection. With a `refusal`, nobody is listening.
+    pub(super) fn connect(
+        &mut self,
+        from: NodeId,
+        principal: Principal,
+        server: ServerId,
+        refusal: Option<Notice>,
+    ) {
+        let caller = SocketId(self.sockets.len());
+        for node in [from, node_of(server)] {
+            self.sockets.push(Socket {
+                node,
+                called: server,
+                open: true,
+                severed: false,
+                inbound: VecDeque::new(),
+                validator: Validator::new(principal, ServerId(node_of(server) as u16).set()),
+            });
+        }
+        self.calls.insert((from, server), caller);
+        if let Some(notice) = refusal {
+            self.close(caller.peer(), notice);
+        }
+    }
+
+    /// Carries out any action but a connect or a doubt.
+    pub(super) fn perform(&mut self, from: NodeId, action: Action) {
+        match action {
+            Action::Connect(_) | Action::Doubt { .. } => {
+                unreachable!("only the world knows who is listening")
+            }
+            Action::Send(server, request) => {
+                if let Some(&socket) = self.calls.get(&(from, server)) {
+                    self.send(socket, Event::Request(LinkId(socket.peer().0 as u64), request));
+                }
+            }
+            Action::Disconnect(server) => {
+                if let Some(socket) = self.calls.remove(&(from, server)) {
+                    self.close(socket, Notice::Soon);
+                }
+            }
+            Action::Reply(link, reply) => {
+                let socket = SocketId(link.0 as usize);
+                self.send(socket, Event::Reply(self.sockets[socket.0].called, reply));
+            }
+            Action::Close(link) => self.close(SocketId(link.0 as usize), Notice::Soon),
+        }
+    }
+
+    /// Tells a caller that its connection has broken, if it has and a new one would get through.
+    pub(super) fn end_if_dead(&mut self, from: NodeId, server: ServerId) {
+        let Some(&socket) = self.calls.get(&(from, server)) else { return };
+        let to = node_of(server);
+        let is_blocked = [(from, to), (to, from)].iter().any(|pair| self.blocked.contains_key(pair));
+        if !is_blocked && std::mem::take(&mut self.sockets[socket.0].severed) {
+            self.sockets[socket.0].inbound.clear();
+            self.enqueue(socket, Duration::ZERO, Event::Lost(server));
+            self.sockets[socket.0].severed = true;
+        }
+    }
+
+    pub(super) fn close_all(&mut self, node: NodeId, notice: Notice) {
+        for socket in self.open_sockets() {
+            if self.sockets[socket.0].node == node {
+                self.close(socket, notice);
+            }
+        }
+    }
+
+    pub(super) fn next_time(&self) -> Duration {
+        self.arrivals.next_time()
+    }
+
+    /// The next socket at which something may have arrived, and its node.
+    pub(super) fn pop_arrival(&mut self) -> Option<(SocketId, NodeId)> {
+        self.arrivals.pop().map(|socket| (socket, self.sockets[socket.0].node))
+    }
+
+    /// The next event that has arrived at `socket`, and who it is from.
+    pub(super) fn receive(&mut self, socket: SocketId) -> Option<(NodeId, Event)> {
+        let from = self.sockets[socket.peer().0].node;
+        let Socket { node, inbound, .. } = &mut self.sockets[socket.0];
+        let passes = |sent| self.blocked.get(&(from, *node)).is_none_or(|since| sent < *since);
+        let Packet { event, .. } =
+            inbound.pop_front_if(|packet| packet.due <= self.time.get() && passes(packet.sent))?;
+        if matches!(event, Event::Lost(_) | Event::Closed(_)) {
+            self.close(socket, Notice::Soon);
+        }
+        Some((from, event))
+    }
+
+    /// Checks a request that has arrived on `link`, as a real server's network layer does.
+    pub(super) fn judge(&mut self, link: LinkId, request: &Request) -> Verdict {
+        self.sockets[link.0 as usize].validator.judge(request)
+    }
+
+    /// Has `socket` looked at again after `wait`.
+    pub(super) fn revisit(&mut self, socket: SocketId, wait: Duration) {
+        self.arrivals.book(self.time.get() + wait, socket);
+    }
+
+    /// Holds back everything from the first of each pair to the second.
+    pub(crate) fn block(&mut self, pairs: &[(NodeId, NodeId)]) {
+        self.time.set(self.time.get() + Duration::from_nanos(1));
+        // What is on the wire already may be caught too.
+        let since = if self.rng.one_in(4) { Duration::ZERO } else { self.time.get() };
+        pairs.iter().for_each(|pair| _ = self.blocked.entry(*pair).or_insert(since));
+    }
+
+    pub(crate) fn unblock(&mut self, pairs: &[(NodeId, NodeId)]) {
+        self.blocked.retain(|pair, _| !pairs.contains(pair));
+        for socket in self.open_sockets() {
+            // Each connection finds out at its next retransmission.
+            let wait = self.rng.micros(10..200_000);
+            self.revisit(socket, wait);
+        }
+    }
+
+    /// Breaks one in `odds` of the connections.
+    pub(crate) fn break_some(&mut self, odds: u32) {
+        for socket in self.open_sockets() {
+            if self.rng.one_in(2 * odds) {
+                for end in [socket, socket.peer()] {
+                    let notice = self.rng.pick(&[Notice::Soon, Notice::LateOrNever]);
+                    self.sever(end, notice);
+                }
+            }
+        }
+    }
+
+    /// Has one connection to one of these servers carry nothing more, and tells neither end.
+    pub(crate) fn kill_one(&mut self, servers: &[NodeId]) {
+        let mut ends = self.open_sockets();
+        ends.retain(|end| end.0 % 2 == 1 && servers.contains(&self.sockets[end.0].node));
+        if let Some(end) = self.rng.choice(ends) {
+            [end, end.peer()].iter().for_each(|end| self.sockets[end.0].severed = true);
+        }
+    }
+
+    /// Stalls one in `odds` of the connections in one direction, as a lost packet does.
+    pub(crate) fn stall_some(&mut self, odds: u32) {
+        for socket in self.open_sockets() {
+            if self.rng.one_in(odds) && !self.sockets[socket.0].inbound.is_empty() {
+                let wait = self.rng.millis(1..5_000);
+                let inbound = &mut self.sockets[socket.0].inbound;
+                inbound.iter_mut().for_each(|packet| packet.due = packet.due.max(self.time.get() + wait));
+                self.revisit(socket, wait);
+            }
+        }
+    }
+
+    /// On most of a node's connections, what is on its way comes about `wait` late, and nothing follows it.
+    pub(super) fn hold_up_last_words(&mut self, node: NodeId, wait: Duration) {
+        for socket in self.open_sockets() {
+            if self.sockets[socket.peer().0].node == node && !self.rng.one_in(8) {
+                let wait = wait + self.rng.micros(10..200_000);
+                let Socket { inbound, severed, .. } = &mut self.sockets[socket.0];
+                *severed = true;
+                for packet in inbound {
+                    packet.due += wait;
+                    self.arrivals.book(packet.due, socket);
+                }
+            }
+        }
+    }
+
+    fn open_sockets(&self) -> Vec<SocketId> {
+        (0..self.sockets.len()).filter(|index| self.sockets[*index].open).map(SocketId).collect()
+    }
+
+    fn send(&mut self, from: SocketId, event: Event) {
+        let slowness = if self.rng.one_in(100) { 10 } else { 1 };
+        let delay = self.rng.micros(self.delay_micros / 8..self.delay_micros) * slowness;
+        if self.sockets[from.0].open {
+            self.enqueue(from.peer(), delay, event);
+        }
+    }
+
+    fn enqueue(&mut self, to: SocketId, delay: Duration, event: Event) {
+        let Socket { open, severed, inbound, .. } = &mut self.sockets[to.0];
+        if *open && !*severed {
+            let sent = self.time.get();
+            let due = inbound.back().map_or(sent, |packet| packet.due).max(sent + delay);
+            inbound.push_back(Packet { sent, due, event });
+            self.arrivals.book(due, to);
+        }
+    }
+
+    fn close(&mut self, socket: SocketId, notice: Notice) {
+        self.sockets[socket.0].open = false;
+        self.sockets[socket.0].inbound = VecDeque::new();
+        self.sever(socket.peer(), notice);
+    }
+
+    /// Ends what flows to `socket`.
+    fn sever(&mut self, socket: SocketId, notice: Notice) {
+        let Socket { severed: false, inbound, .. } = &mut self.sockets[socket.0] else { return };
+        if self.rng.bool() {
+            inbound.truncate(self.rng.usize(..=inbound.len()));
+        }
+        let end = match socket.0 % 2 {
+            0 => Event::Lost(self.sockets[socket.0].called),
+            _ => Event::Closed(LinkId(socket.0 as u64)),
+        };
+        let delay = match notice {
+            Notice::Soon => Some(Duration::from_micros(self.delay_micros)),
+            Notice::LateOrNever => self.rng.bool().then(|| self.rng.millis(10..8_000)),
+        };
+        if let Some(delay) = delay {
+            self.enqueue(socket, delay, end);
+        }
+        self.sockets[socket.0].severed = true;
+    }
+}

@@ -1,0 +1,102 @@
+//! The votes that one node may have laid.
+//!
+//! A rename between two directories needs both. So a vote that a dead node left with an executor can make its
+//! rename happen late only if the other vote had left that node too, and had not been refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sixfold_protocol::message::{Forward, Forwarded, InodeRequest};
+use sixfold_protocol::metadata::{Edit, Intent};
+use sixfold_protocol::op::{Op, Outcome, WriteOp};
+use sixfold_protocol::{Error, InodeId, OpId};
+
+/// A transaction, and one of its two directories.
+type Voter = (OpId, InodeId);
+
+#[derive(Default)]
+pub(crate) struct Votes {
+    sent: BTreeMap<Voter, Vote>,
+    /// The vote in each unanswered forwarded request, by serial.
+    forwarded: BTreeMap<u64, Voter>,
+}
+
+#[derive(Default)]
+struct Vote {
+    edits: Vec<Edit>,
+    /// The tries that may have laid it: a forwarded request's serial, or `None` for a log entry of the node's own.
+    tries: BTreeSet<Option<u64>>,
+}
+
+impl Votes {
+    pub(super) fn note_sent(&mut self, dir: InodeId, request: &InodeRequest) {
+        match request {
+            InodeRequest::Append { entry, .. } => {
+                entry.change.metadata.intents.iter().for_each(|intent| self.note_try(dir, intent, None));
+            }
+            InodeRequest::Forward(forward)
+                if let Forward {
+                    serial, op: Op::Write(WriteOp::Intend(intent), _), seen: Some(_), ..
+                } = &**forward =>
+            {
+                self.note_try(dir, intent, Some(*serial));
+            }
+            _ => {}
+        }
+    }
+
+    fn note_try(&mut self, dir: InodeId, intent: &Intent, serial: Option<u64>) {
+        if intent.is_vote() {
+            let vote = self.sent.entry((intent.tx, dir)).or_default();
+            vote.edits.clone_from(&intent.edits);
+            vote.tries.insert(serial);
+            self.forwarded.extend(serial.map(|serial| (serial, (intent.tx, dir))));
+        }
+    }
+
+    pub(super) fn note_answer(&mut self, serial: u64, answer: &Forwarded) {
+        let Some(vote) = self.forwarded.remove(&serial).and_then(|voter| self.sent.get_mut(&voter)) else {
+            return;
+        };
+        match answer {
+            Forwarded::Done { result: Ok(Outcome::Done) | Err(Error::Unknown { .. }), .. } => {}
+            Forwarded::Done { .. } => vote.tries.clear(),
+            Forwarded::Late { in_doubt: false } | Forwarded::BelowLowWaterMark(_) => {
+                _ = vote.tries.remove(&Some(serial))
+            }
+            Forwarded::Late { in_doubt: true } | Forwarded::Declined => {}
+        }
+    }
+
+    /// What a directory's vote would do, if it may have been laid or may yet be.
+    pub(crate) fn edits(&self, tx: OpId, dir: InodeId) -> &[Edit] {
+        self.sent.get(&(tx, dir)).filter(|vote| !vote.tries.is_empty()).map_or(&[], |vote| &vote.edits)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::metadata::Commit;
+    use sixfold_protocol::{ClientId, WallTime};
+
+    use super::*;
+
+    /// Whether a vote counts after so many tries, and this answer to the first.
+    fn counts(tries: u64, answer: Forwarded) -> bool {
+        let (mut votes, tx) = (Votes::default(), OpId { client: ClientId(1), counter: 1 });
+        let edits = vec![Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } }];
+        let intent = Intent { tx, primaries: Vec::new(), edits, time: WallTime(0) };
+        (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));
+        votes.note_answer(0, &answer);
+        !votes.edits(tx, InodeId::ROOT).is_empty()
+    }
+
+    #[test]
+    fn a_vote_that_was_never_sent_never_started_or_was_refused_does_not_count() {
+        let done = |outcome| Forwarded::Done { result: Ok(outcome), quiet: false, seen: None };
+        assert!(counts(1, done(Outcome::Done)) && counts(1, Forwarded::Declined));
+        assert!(!counts(0, Forwarded::Declined));
+        assert!(!counts(2, done(Outcome::Outdated)));
+        assert!(!counts(1, Forwarded::Late { in_doubt: false }));
+        assert!(counts(2, Forwarded::Late { in_doubt: false }));
+    }
+}

@@ -1,0 +1,659 @@
+//! What each operation costs in messages, counted on a network that moves in lockstep.
+//!
+//! In one round the clients send, the servers do all that they can, disks included, and the replies
+//! arrive. So a call takes as many rounds as it has round trips. That also makes it easy to stage one
+//! exact order of events.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_client::{Client, Config, Locking, NewInode, Rename};
+use sixfold_protocol::generation::{Greeting, Superblock};
+use sixfold_protocol::item::Family;
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::message::{Forward, Hello, InodeRequest, Request};
+use sixfold_protocol::metadata::{FileLock, FileLockOwner, Kind};
+use sixfold_protocol::op::{Op, WriteOp};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::time::{LEASE_MAX, ManualClock};
+use sixfold_protocol::{
+    BootId, ClientId, Clock, Error, InodeId, OpId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId,
+};
+use sixfold_server::Server;
+use sixfold_store::{Identity, MemoryDisk, Options, Store};
+
+const VOLUME: VolumeId = VolumeId(1);
+const ROUND: Duration = Duration::from_millis(1);
+const UNTIL_CHECKPOINT: Duration = Duration::from_secs(5);
+const NAME: Bytes = Bytes::from_static(b"file");
+
+/// The kinds of the requests about inodes that were sent in one round.
+type Round = Vec<&'static str>;
+
+struct Lockstep {
+    time: Arc<ManualClock>,
+    round_takes: Duration,
+    servers: Vec<Server>,
+    /// Only this many of them hear anything.
+    reachable: usize,
+    clients: [Client; 2],
+    /// Each client's present connection to each server. Client 0 has the even numbers.
+    links: [[LinkId; SET_SIZE]; 2],
+    /// Three stripes long, and last written by client 0.
+    file: InodeId,
+    /// The servers are sent bytes that do not decode in place of every item of this family.
+    spoiled: Option<Family>,
+}
+
+impl Lockstep {
+    fn new(locking: Locking) -> Self {
+        let time = Arc::new(ManualClock::default());
+        time.pass(Duration::from_secs(1000));
+        let config = |id| Config { locking, ..Config::new(VOLUME, 1, ClientId(id)) };
+        let server = |server: ServerId| {
+            let identity = Identity { volume: VOLUME, server };
+            let store = Store::open_or_format(
+                MemoryDisk::new(),
+                identity,
+                Options::default(),
+                sixfold_store::Format::New,
+            )
+            .unwrap();
+            let client = Config { host: Some(server), ..config(100 + u64::from(server.0)) };
+            Server::new(
+                sixfold_server::Config { client, boot: BootId(1), limits: Default::default() },
+                store,
+                time.clone(),
+            )
+            .0
+        };
+        let servers = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
+        let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
+        let links = [0, 1].map(|link| [LinkId(link); SET_SIZE]);
+        let mut world = Self {
+            time,
+            round_takes: ROUND,
+            servers,
+            reachable: SET_SIZE,
+            clients,
+            links,
+            file: InodeId::ROOT,
+            spoiled: None,
+        };
+        world.pass(2 * LEASE_MAX);
+        world.introduce_servers();
+        world.file = world.create(NAME);
+        world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
+        world.write(0, 0, 3 * STRIPE);
+        world.pass(UNTIL_CHECKPOINT);
+        world
+    }
+
+    /// Has each server greeted by its peers, without which it would not vote. They never speak again.
+    fn introduce_servers(&mut self) {
+        for (server, machine) in SetId(0).servers().zip(&mut self.servers) {
+            for peer in SetId(0).servers().filter(|peer| *peer != server) {
+                let (link, client) =
+                    (LinkId(u64::MAX - u64::from(peer.0)), ClientId(100 + u64::from(peer.0)));
+                let hello = Hello {
+                    volume: VOLUME,
+                    server,
+                    client,
+                    serial: 1,
+                    host: Some(peer),
+                    name: String::new(),
+                };
+                let greeting = Greeting { boot: BootId(1), votes: true, superblock: Superblock::default() };
+                machine.handle(Event::Request(link, Request::Hello(hello)));
+                machine.handle(Event::Request(link, Request::Query(0, Query::Greet(greeting.into()))));
+            }
+        }
+    }
+
+    fn pass(&mut self, time: Duration) {
+        (0..time.as_nanos() / ROUND.as_nanos()).for_each(|_| drop(self.round()));
+    }
+
+    /// Makes a call about the file, and lists the rounds that passed before its answer.
+    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        client: usize,
+        call: impl FnOnce(Client, InodeId) -> F,
+    ) -> (T, Vec<Round>) {
+        let (call, (answer, answered)) = (call(self.clients[client].clone(), self.file), mpsc::channel());
+        self.clients[client].spawn(async move { answer.send(call.await).unwrap() });
+        let mut rounds = Vec::new();
+        while rounds.len() < 1000 {
+            let round = self.round();
+            if let Ok(answer) = answered.try_recv() {
+                // What goes out together with the answer is counted too.
+                rounds.extend((!round.is_empty()).then_some(round));
+                return (answer, rounds);
+            }
+            rounds.push(round);
+        }
+        panic!("no answer after {rounds:?}");
+    }
+
+    fn create(&mut self, name: Bytes) -> InodeId {
+        self.create_kind(InodeId::ROOT, name, Kind::File)
+    }
+
+    fn create_kind(&mut self, dir: InodeId, name: Bytes, kind: Kind) -> InodeId {
+        let new = NewInode { kind, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+        self.call(0, async move |client, _| client.create(dir, name, new).await).0.unwrap().0
+    }
+
+    fn write(&mut self, client: usize, offset: usize, length: usize) -> Vec<Round> {
+        let data = Bytes::from(vec![7; length]);
+        self.call(client, async move |client, file| client.write(file, offset as u64, data).await.unwrap()).1
+    }
+
+    fn round(&mut self) -> Round {
+        self.time.pass(self.round_takes);
+        let mut round = Round::new();
+        for (links, client) in self.links.iter_mut().zip(&mut self.clients) {
+            for action in run(client) {
+                if let Action::Connect(server) = action {
+                    links[server.slot()].0 += 2;
+                }
+                let Action::Send(server, mut request) = action else { continue };
+                self.spoiled.into_iter().for_each(|family| spoil(&mut request, family));
+                round.extend(kind(&request));
+                if server.slot() < self.reachable {
+                    self.servers[server.slot()].handle(Event::Request(links[server.slot()], request));
+                }
+            }
+        }
+        for (id, server) in (0..).map(ServerId).zip(&mut self.servers) {
+            let mut actions = run(server);
+            while let Some(job) = server.poll_job() {
+                server.handle_done(job.run());
+                actions.extend(run(server));
+            }
+            // Nothing here needs the servers to reach each other.
+            for action in actions {
+                let Action::Reply(link, reply) = action else { continue };
+                let client = link.0 as usize % 2;
+                if self.links[client][id.slot()] == link {
+                    self.clients[client].handle(Event::Reply(id, reply));
+                }
+            }
+        }
+        round
+    }
+
+    fn index_writes(&self) -> u64 {
+        self.servers.iter().map(|server| server.stats().store.index_writes).sum()
+    }
+}
+
+fn run(machine: &mut impl Machine) -> Vec<Action> {
+    let mut actions = Vec::new();
+    machine.run(&mut actions);
+    actions
+}
+
+fn spoil(request: &mut Request, family: Family) {
+    if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {
+        for (_, value) in Arc::make_mut(entry).change.items.range_mut(family.keys()) {
+            value.iter_mut().for_each(|value| *value = Bytes::from_static(&[0xff]));
+        }
+    }
+}
+
+/// `None` for what only keeps a session going.
+fn kind(request: &Request) -> Option<&'static str> {
+    Some(match request {
+        Request::Hello(_) | Request::Ping(_) => return None,
+        Request::Inode(_, InodeRequest::Lock(_)) => "lock",
+        Request::Inode(_, InodeRequest::Append { .. }) => "append",
+        Request::Inode(_, InodeRequest::Committed(_)) => "committed",
+        Request::Inode(_, InodeRequest::Release { .. }) => "release",
+        Request::Inode(_, InodeRequest::Fetch { .. }) => "fetch",
+        _ => "other",
+    })
+}
+
+fn to_all(kinds: &[&'static str]) -> Round {
+    kinds.iter().flat_map(|kind| [*kind; SET_SIZE]).collect()
+}
+
+#[test]
+fn under_a_kept_lock_a_write_is_one_round_trip_and_leaves_the_index_alone() {
+    for locking in [Locking::Eager, Locking::Forward] {
+        let mut world = Lockstep::new(locking);
+        let index_writes = world.index_writes();
+        for length in [STRIPE, 64 * STRIPE].repeat(10) {
+            assert_eq!(world.write(0, STRIPE, length), [to_all(&["append"])]);
+            let append = async |client: Client, file| client.append(file, vec![9; 100].into()).await.unwrap();
+            assert_eq!(world.call(0, append).1, [to_all(&["append"])]);
+        }
+        assert_eq!(world.index_writes(), index_writes);
+        world.pass(UNTIL_CHECKPOINT);
+        assert_eq!(
+            world.index_writes(),
+            index_writes + SET_SIZE as u64,
+            "one checkpoint stands for them all"
+        );
+    }
+}
+
+#[test]
+fn an_executor_keeps_only_the_end_of_a_log() {
+    const LINE: u64 = 100_000;
+    let mut world = Lockstep::new(Locking::Eager);
+    for serial in 0..30 {
+        let data = vec![serial as u8; LINE as usize].into();
+        let op = Op::Write(WriteOp::Write { offset: None, data, drop_set_id: false }, Vec::new());
+        let id = OpId { client: ClientId(9), counter: serial };
+        let start_by = world.time.now() + LEASE_MAX;
+        let forward = Forward {
+            serial,
+            id,
+            op,
+            identity: Default::default(),
+            in_doubt: false,
+            confirmed: serial,
+            seen: Some(0),
+            start_by,
+        };
+        world.clients[0].execute(LinkId(0), world.file, forward);
+        world.pass(10 * ROUND);
+    }
+    for (line, is_kept) in [(29, true), (22, true), (15, false), (1, false)] {
+        let start = 3 * STRIPE as u64 + line * LINE;
+        let (read, rounds) = world.call(0, async move |client, file| client.read(file, start, 10).await);
+        assert_eq!(read.unwrap()[..], [line as u8; 10]);
+        assert_eq!(rounds.concat().contains(&"fetch"), !is_kept, "line {line}");
+    }
+}
+
+#[test]
+fn under_per_op_locking_a_write_is_five_round_trips() {
+    let mut world = Lockstep::new(Locking::PerOp);
+    let expected = [&["lock"][..], &["append"], &["append"], &["append"], &["committed", "release"]];
+    assert_eq!(world.write(0, STRIPE, STRIPE), expected.map(to_all));
+}
+
+#[test]
+fn a_small_unaligned_write_after_a_handoff_fetches_nothing() {
+    let mut world = Lockstep::new(Locking::Eager);
+    // Fragments come with a grant only while the servers have them in memory, as they do under contention.
+    world.write(0, 0, 2 * STRIPE);
+    for client in [1, 0, 1, 0] {
+        // It straddles two stripes, and needs the old bytes of both.
+        let mut rounds = world.write(client, STRIPE - 100, 300);
+        // The last holder's news goes with its release, unless a ping has taken it.
+        rounds.iter_mut().for_each(|round| round.retain(|kind| *kind != "committed"));
+        assert_eq!(rounds, [["lock"], ["release"], ["append"]].map(|kinds| to_all(&kinds)));
+    }
+}
+
+#[test]
+fn looking_again_at_what_has_not_changed_sends_nothing() {
+    let look = async |client: Client, file| {
+        assert_eq!(client.lookup(InodeId::ROOT, NAME).await.unwrap().0, file);
+        assert_eq!(client.lookup(InodeId::ROOT, "absent".into()).await, Err(Error::NotFound));
+        assert_eq!(client.stat(file).await.unwrap().size, 3 * STRIPE as u64);
+        assert_eq!(client.read(file, 0, 4 * STRIPE).await.unwrap(), vec![7; 3 * STRIPE]);
+    };
+    for locking in [Locking::Eager, Locking::Forward] {
+        let mut world = Lockstep::new(locking);
+        assert!(!world.call(1, look).1.is_empty());
+        world.call(0, look);
+        for client in [0, 1, 0, 1] {
+            world.pass(LEASE_MAX);
+            assert_eq!(world.call(client, look).1, [] as [Round; 0]);
+        }
+    }
+}
+
+#[test]
+fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
+    let mut world = Lockstep::new(Locking::Forward);
+    let (small, megabyte) = (world.file, 256 * STRIPE);
+    world.file = world.create("large".into());
+    (0..12).for_each(|index| drop(world.write(0, index * megabyte, megabyte)));
+    let read = async |client: Client, file| client.read(file, 0, STRIPE).await.unwrap();
+    assert!(world.call(0, read).1.is_empty());
+    world.pass(2 * UNTIL_CHECKPOINT);
+    assert!(world.call(0, read).1.concat().contains(&"fetch"));
+    world.file = small;
+    assert!(world.call(0, read).1.is_empty());
+}
+
+#[test]
+fn a_lock_is_not_kept_for_long_after_its_last_use() {
+    let mut world = Lockstep::new(Locking::Forward);
+    let stat = async |client: Client, file| client.stat(file).await.unwrap();
+    for (seconds, rounds) in [(200, vec![]), (200, vec![]), (400, vec![to_all(&["lock"])])] {
+        world.round_takes = 100 * ROUND;
+        (0..10 * seconds).for_each(|_| drop(world.round()));
+        assert_eq!(world.call(0, stat).1, rounds);
+    }
+}
+
+#[test]
+fn the_lock_of_a_deleted_file_is_given_up_at_once() {
+    let mut world = Lockstep::new(Locking::Forward);
+    world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
+    world.pass(LEASE_MAX);
+    let rounds = world
+        .call(0, async |client, file| {
+            client.write_op(file, WriteOp::CollectOrphan { was_born: true }).await.unwrap()
+        })
+        .1;
+    assert!(rounds.concat().contains(&"release"), "{rounds:?}");
+}
+
+#[test]
+fn orphan_collection_meant_for_an_unborn_file_spares_an_unlinked_one() {
+    let mut world = Lockstep::new(Locking::Forward);
+    let collect_orphan_late = async |client: Client, file| {
+        client.unlink(InodeId::ROOT, NAME).await?;
+        assert_eq!(client.stat(file).await?.links, 0);
+        client.write_op(file, WriteOp::CollectOrphan { was_born: false }).await?;
+        client.stat(file).await
+    };
+    world.call(0, collect_orphan_late).0.unwrap();
+}
+
+#[test]
+fn clearing_a_directory_uses_head_starts_and_a_spared_file_keeps_its_link() {
+    let mut world = Lockstep::new(Locking::Forward);
+    let dir = world.create_kind(InodeId::ROOT, "dir".into(), Kind::Directory);
+    (0..40).for_each(|number| _ = world.create_kind(dir, format!("{number}").into(), Kind::File));
+    let clear = async move |client: Client, _| {
+        let listed = client.list(dir, 0).await.unwrap();
+        for line in &listed[..30] {
+            assert_eq!(client.lookup(dir, line.name.clone()).await.unwrap().1.links, 1);
+            client.unlink(dir, line.name.clone()).await.unwrap();
+        }
+        listed
+    };
+    let (listed, rounds) = world.call(0, clear);
+    assert!(rounds.len() < 40, "30 unlinks took {} round trips", rounds.len());
+    for (index, line) in listed.into_iter().enumerate() {
+        let links =
+            world.call(1, async move |client, _| client.stat(line.entry.inode).await.unwrap().links).0;
+        assert_eq!(links, u32::from(index >= 30));
+    }
+    assert_eq!(world.clients[0].stats().head_starts_withdrawn, 10);
+}
+
+#[test]
+fn an_exchange_that_two_other_moves_have_overtaken_ends() {
+    const ROOT: InodeId = InodeId::ROOT;
+    let mut world = Lockstep::new(Locking::Eager);
+    let rename =
+        |world: &mut Lockstep, client, from: (InodeId, &'static str), to: (InodeId, &'static str), how| {
+            world
+                .call(client, async move |client, _| {
+                    client.rename(from.0, from.1.into(), to.0, to.1.into(), how).await
+                })
+                .0
+        };
+    // A transaction visits them in this order, so both its walks come before it checks the name in `outer`.
+    let [inner, _, outer, aside] = ["inner", "other", "outer", "aside"]
+        .map(|name| world.create_kind(ROOT, name.into(), Kind::Directory));
+    rename(&mut world, 0, (ROOT, "inner"), (outer, "inner"), Rename::Replace).unwrap();
+    world.pass(LEASE_MAX);
+
+    // While no time passes, the exchange starts from what these lookups found.
+    world.round_takes = Duration::ZERO;
+    for (dir, name) in [(outer, "inner"), (ROOT, "other")] {
+        world.call(1, async move |client, _| client.lookup(dir, name.into()).await).0.unwrap();
+    }
+    rename(&mut world, 0, (outer, "inner"), (aside, "inner"), Rename::Replace).unwrap();
+    rename(&mut world, 0, (ROOT, "outer"), (inner, "outer"), Rename::Replace).unwrap();
+    world.round_takes = ROUND;
+    assert_eq!(
+        rename(&mut world, 1, (outer, "inner"), (ROOT, "other"), Rename::Exchange),
+        Err(Error::NotFound)
+    );
+}
+
+#[test]
+fn with_four_servers_a_read_does_not_wait_for_an_intent_that_nobody_can_resolve() {
+    let mut world = Lockstep::new(Locking::Eager);
+    world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
+    // The client dies before it has resolved its intent on the file, and two servers with it.
+    world.clients[0] = Client::new(Config::new(VOLUME, 1, ClientId(3)), world.time.clone());
+    world.reachable = 4;
+    world.pass(2 * LEASE_MAX);
+    let (attrs, rounds) = world.call(1, async |client, file| client.stat(file).await);
+    assert_eq!(attrs.unwrap().links, 0);
+    assert!(rounds.len() < 20 && world.clients[1].stats().reads_past_intents == 1, "{rounds:?}");
+}
+
+#[test]
+fn renames_that_race_to_replace_one_name_take_turns() {
+    race_to_replace(1);
+    race_to_replace(2);
+}
+
+fn race_to_replace(clients: usize) {
+    const RACERS: usize = 8;
+    const EACH: usize = 10;
+    let mut world = Lockstep::new(Locking::Eager);
+    let source = |racer: usize, index: usize| Bytes::from(format!("{racer}.{index}"));
+    for number in 0..RACERS * EACH {
+        world.create(source(number / EACH, number % EACH));
+    }
+    let (won, winners) = mpsc::channel();
+    for racer in 0..RACERS {
+        let (client, won) = (world.clients[racer % clients].clone(), won.clone());
+        world.clients[racer % clients].spawn(async move {
+            for index in 0..EACH {
+                let from = source(racer, index);
+                client.rename(InodeId::ROOT, from, InodeId::ROOT, NAME, Rename::Replace).await.unwrap();
+                won.send(racer).unwrap();
+            }
+        });
+    }
+    world.pass(LEASE_MAX);
+    let winners: Vec<usize> = winners.try_iter().collect();
+    assert_eq!(winners.len(), RACERS * EACH);
+    for racer in 0..RACERS {
+        let mut waits = winners.split(|winner| *winner == racer).take(EACH);
+        assert!(waits.all(|others| others.len() <= 2 * RACERS), "{racer} starves: {winners:?}");
+    }
+}
+
+/// Moves a file from one new directory to another, and returns the directories and the rounds that it took.
+fn move_between_directories(world: &mut Lockstep) -> ([InodeId; 2], Vec<Round>) {
+    let [from, to] =
+        ["from", "to"].map(|name| world.create_kind(InodeId::ROOT, name.into(), Kind::Directory));
+    world.file = world.create_kind(from, NAME, Kind::File);
+    world.pass(LEASE_MAX);
+    world.call(0, async move |client, _| client.entry(to, &NAME).await).0.unwrap();
+    let rename =
+        async move |client: Client, _| client.rename(from, NAME, to, NAME, Rename::Replace).await.unwrap();
+    ([from, to], world.call(0, rename).1)
+}
+
+#[test]
+fn under_kept_locks_a_move_between_directories_is_one_round_trip() {
+    let (_, rounds) = move_between_directories(&mut Lockstep::new(Locking::Forward));
+    assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
+}
+
+/// Moves a file, and lets the mover die before it has resolved either vote.
+fn abandon_a_move(world: &mut Lockstep) -> [InodeId; 2] {
+    let (directories, _) = move_between_directories(world);
+    world.clients[0] = Client::new(Config::new(VOLUME, 1, ClientId(3)), world.time.clone());
+    world.pass(2 * LEASE_MAX);
+    // Whoever comes next has to wait out intents.
+    world.round_takes = 10 * ROUND;
+    directories
+}
+
+#[test]
+fn a_prune_clears_only_old_pegs_and_keeps_their_votes() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let [from, to] = abandon_a_move(&mut world);
+    let prune_and_count_commits = |keep| {
+        async move |client: Client, _| {
+            assert_eq!(client.entry(from, &NAME).await, Ok(None));
+            client.write_op(from, WriteOp::Prune { before: u64::MAX, keep }).await.unwrap();
+            client.sleep(LEASE_MAX).await;
+            match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
+                Ok(Answer::Inspected(inspected)) => inspected[0].metadata.commits.len(),
+                answer => panic!("{answer:?}"),
+            }
+        }
+    };
+    assert_eq!(
+        world.call(1, prune_and_count_commits(1)).0,
+        0,
+        "a peg stays while its client has a cached reply"
+    );
+    assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and then moves to the metadata");
+    assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and has left its peg");
+    let (found, _) = world.call(1, async move |client, _| client.lookup(to, NAME).await);
+    assert_eq!(found.map(|(inode, _)| inode), Ok(world.file));
+}
+
+#[test]
+fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_intent() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let [from, to] = abandon_a_move(&mut world);
+    let delete = async move |client: Client, _| {
+        assert_eq!(client.entry(from, &NAME).await, Ok(None));
+        client.rmdir(InodeId::ROOT, "from".into()).await.unwrap();
+        // Until it is forgotten, the removal's own commit would keep the directory.
+        client.sleep(LEASE_MAX).await;
+        client.write_op(from, WriteOp::CollectOrphan { was_born: true }).await.unwrap();
+        client.lookup(to, NAME).await.map(|(inode, _)| inode)
+    };
+    assert_eq!(world.call(1, delete).0, Ok(world.file));
+}
+
+fn owner(client: u64) -> FileLockOwner {
+    FileLockOwner { client: ClientId(client), token: 1, flock: true }
+}
+
+/// Tries for an exclusive `flock`, and gives the lock that is in the way.
+fn take(world: &mut Lockstep, client: usize) -> Result<Option<FileLock>, Error> {
+    let lock =
+        FileLock { owner: owner(client as u64 + 1), bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 };
+    world.call(client, async move |client, file| client.try_file_lock(file, lock).await).0
+}
+
+#[test]
+fn a_client_that_was_given_up_for_gone_keeps_a_lock_that_it_has_taken_since() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let free_all = |world: &mut Lockstep, seen: FileLock| {
+        let free = WriteOp::RevokeFileLocks([seen.id()].into());
+        world.call(1, async move |client, file| client.write_op(file, free).await).0.unwrap();
+    };
+    assert_eq!(take(&mut world, 0), Ok(None));
+    let old = take(&mut world, 1).unwrap().unwrap();
+    assert_eq!(take(&mut world, 0), Ok(None));
+    free_all(&mut world, old);
+    let new = take(&mut world, 1).unwrap().expect("the new lock stands");
+    free_all(&mut world, new);
+    assert_eq!(take(&mut world, 1), Ok(None));
+}
+
+/// What a failed unlock leaves behind is revoked later, and the program may be locking anew just then.
+#[test]
+fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
+    for delay in 0..20 {
+        let mut world = Lockstep::new(Locking::Eager);
+        world.round_takes = 40 * ROUND;
+        assert_eq!(take(&mut world, 0), Ok(None));
+        world.reachable = 4;
+        (0..200 + delay).for_each(|_| drop(world.round()));
+        let free = async move |client: Client, file| client.free_file_lock(file, owner(1), 0..u64::MAX).await;
+        assert!(world.call(0, free).0.is_err());
+        // The set comes back at one of our pings, and so at a different moment between two retries each time.
+        (0..32).for_each(|_| drop(world.round()));
+        world.reachable = SET_SIZE;
+        assert!((0..1000).any(|_| take(&mut world, 0) == Ok(None)));
+        (0..200).for_each(|_| drop(world.round()));
+        assert!(take(&mut world, 1).unwrap().is_some(), "two holders, after a delay of {delay}");
+    }
+}
+
+#[test]
+fn an_entry_that_does_not_decode_is_an_error_and_no_free_name() {
+    let (mut world, name) = (Lockstep::new(Locking::Eager), || Bytes::from_static(b"spoiled"));
+    world.spoiled = Some(Family::DirEntry);
+    world.create(name());
+    world.spoiled = None;
+    let errors = world.call(1, async move |client, file| {
+        let found = client.lookup(InodeId::ROOT, name()).await.err();
+        // By now the entry is in the cache, from which a lookup is answered by another path.
+        let found_again = client.lookup(InodeId::ROOT, name()).await.err();
+        let listed = client.list(InodeId::ROOT, 0).await.err();
+        [found, found_again, listed, client.link(file, InodeId::ROOT, name()).await.err()]
+    });
+    assert_eq!(errors.0, [const { Some(Error::Damaged(InodeId::ROOT)) }; 4]);
+    assert_eq!(world.call(1, async |client, file| client.stat(file).await).0.unwrap().links, 1);
+}
+
+/// Has a client execute one remote caller's append, and returns by how much that has made the file grow.
+fn forward_an_append(world: &mut Lockstep, executor: usize, in_doubt: bool) -> u64 {
+    let size =
+        |world: &mut Lockstep| world.call(executor, async |it, file| it.stat(file).await).0.unwrap().size;
+    let before = size(world);
+    let op = Op::Write(WriteOp::Write { offset: None, data: "line".into(), drop_set_id: false }, Vec::new());
+    let (id, start_by) = (OpId { client: ClientId(9), counter: 1 }, world.time.now() + LEASE_MAX);
+    let forward = Forward {
+        serial: 0,
+        id,
+        op,
+        identity: Default::default(),
+        in_doubt,
+        confirmed: 0,
+        seen: Some(0),
+        start_by,
+    };
+    world.clients[executor].execute(LinkId(0), world.file, forward);
+    world.pass(20 * ROUND);
+    size(world) - before
+}
+
+#[test]
+fn a_write_whose_cached_reply_does_not_decode_is_not_run_again() {
+    let mut world = Lockstep::new(Locking::Eager);
+    world.spoiled = Some(Family::ReplyCache);
+    assert_eq!(forward_an_append(&mut world, 0, false), 4);
+    assert_eq!(forward_an_append(&mut world, 1, true), 0);
+}
+
+#[test]
+fn a_vote_that_does_not_decode_is_not_taken_for_a_refusal() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let [from, to] = abandon_a_move(&mut world);
+    world.spoiled = Some(Family::Peg);
+    assert_eq!(world.call(1, async move |client, _| client.entry(from, &NAME).await).0, Ok(None));
+    let config = Config { locking: Locking::Eager, ..Config::new(VOLUME, 1, ClientId(4)) };
+    world.clients[1] = Client::new(config, world.time.clone());
+    // To abort the other half now would leave the file with no name at all.
+    assert_eq!(
+        world.call(1, async move |client, _| client.entry(to, &NAME).await).0,
+        Err(Error::Damaged(from))
+    );
+}
+
+#[test]
+fn a_write_whose_cached_reply_was_pruned_is_not_run_again() {
+    let mut world = Lockstep::new(Locking::Eager);
+    assert_eq!(forward_an_append(&mut world, 0, false), 4);
+    let prune = WriteOp::Prune { before: u64::MAX, keep: 0 };
+    world.call(0, async |client, file| client.write_op(file, prune).await).0.unwrap();
+    assert_eq!(forward_an_append(&mut world, 1, true), 0);
+    world.write(1, 0, 10);
+}
+
+#[test]
+fn no_abort_can_fence_off_the_transactions_that_begin_after_it() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let decide = WriteOp::Decide(OpId { client: world.clients[0].id(), counter: u64::MAX }, u64::MAX);
+    world.call(1, async |client, _| client.write_op(InodeId::ROOT, decide).await).0.unwrap();
+    world.create("later".into());
+}

@@ -1,0 +1,80 @@
+//! The seeds that every change must pass.
+
+use sixfold_sim::{Detail, simulate, simulate_all};
+
+/// `journal/bugs-found.md` says what went wrong with each.
+const REGRESSIONS: &[&[u64]] = &[
+    // These failed as they are.
+    &[58578, 71659, 97744, 216183, 217720, 7212885, 339511, 382307, 1010181, 3678, 3301742],
+    &[41004640, 41045527, 41057065, 42020232, 42156161, 51067694, 60020085, 20823],
+    &[17345, 26585, 34268, 71404, 76721],
+    // These failed when a fix was taken out again, or with a planted bug that the batch missed.
+    &[87, 1005, 1157, 1279, 2500, 2728, 5568, 5902, 7003, 7067, 28372, 31138],
+    // These failed before plans were drawn as they are now.
+    &[19, 54, 140, 296, 401, 1053, 1093, 2212, 3304, 4388, 7509, 9515, 16465, 25822, 28219, 47592, 76763],
+];
+
+/// A batch that stopped reaching one of these would pass for the wrong reason.
+const RARE_PATHS: &[&str] = &[
+    "attack.allowed",
+    "attack.ignored",
+    "attack.refused",
+    "calls.crashed",
+    "calls.crashed_with_a_forward",
+    "calls.denied",
+    "calls.fenced",
+    "calls.locks_unknown",
+    "calls.unknown",
+    "calls.unlocked_after_loss",
+    "client.recovery_entries_adopted",
+    "client.bids",
+    "client.head_starts_used",
+    "client.head_starts_withdrawn",
+    "client.glances",
+    "client.reads_past_intents",
+    "client.forwards_failed",
+    "client.repeats_stopped",
+    "client.tails_dropped",
+    "client.recoveries_on_four",
+    "client.recoveries_undecided",
+    "client.transactions_aborted",
+    "client.votes",
+    "disk.empty",
+    "disk.rollback",
+    "server.recovery_entries_learned",
+    "server.repairs_bridged",
+    "server.revocations",
+    "server.tickets_refused",
+    "store.checkpoints",
+    "world.brief_cuts",
+    "world.contests",
+    "world.long_outages",
+];
+
+#[test]
+fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
+    let summary = simulate_all(0..1000, 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for path in RARE_PATHS {
+        assert!(
+            summary.times.counts().any(|(name, times)| name == *path && times > 0),
+            "{path} was not reached"
+        );
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in REGRESSIONS.concat() {
+        assert_eq!(simulate(seed, Detail::Silent).verdict, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let reports = || (0..40).map(|seed| simulate(seed, Detail::Silent)).collect::<Vec<_>>();
+    let first = reports();
+    // Another thread has other keys for its hash maps, and other addresses.
+    assert_eq!(first, std::thread::spawn(reports).join().unwrap());
+    assert_ne!(first[0].fingerprint, first[1].fingerprint);
+}

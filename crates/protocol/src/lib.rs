@@ -1,11 +1,10 @@
-//! What clients and servers agree on: ids, log entries, messages and the erasure code.
+//! What clients and servers agree on: ids, log entries and messages.
 //!
 //! Nothing here touches a socket, a clock or a disk. Start with [`entry`], which says what an inode
 //! is, then [`message`], which says how it is locked and changed.
 
 pub mod access;
 pub mod activity;
-pub mod code;
 pub mod entry;
 pub mod error;
 pub mod generation;
@@ -18,7 +17,6 @@ pub mod message;
 pub mod metadata;
 pub mod op;
 pub mod query;
-pub mod runs;
 pub mod time;
 pub mod validate;
 pub mod wire;
@@ -27,12 +25,9 @@ pub use error::{Error, Result};
 pub use id::{
     BootId, ClientId, CredentialId, GrantId, InodeId, OpId, ServerId, SetId, TermId, Version, VolumeId,
 };
+pub use sixfold_erasure::{DATA_FRAGMENTS, FRAGMENT, SET_SIZE, STRIPE, code, runs};
 pub use time::{Clock, Instant, Ticket, WallTime};
 
-/// Servers in a set, and fragments in a stripe.
-pub const SET_SIZE: usize = 6;
-/// Fragments that hold a stripe's plain bytes. Any this many fragments give the stripe back.
-pub const DATA_FRAGMENTS: usize = 4;
 /// Servers that must hold a log entry before it is committed.
 pub const WRITE_QUORUM: usize = 5;
 /// Servers that must agree before anything is read.
@@ -40,10 +35,6 @@ pub const READ_QUORUM: usize = 4;
 /// Servers of a set that may have lost synced data and not yet been repaired.
 pub const FORGETFUL_MAX: usize = 1;
 
-/// Bytes in a fragment.
-pub const FRAGMENT: usize = 1024;
-/// Bytes of a file in a stripe.
-pub const STRIPE: usize = FRAGMENT * DATA_FRAGMENTS;
 /// The most bytes that one read or write may move. It is atomic.
 pub const IO_BYTES_MAX: usize = 1 << 20;
 /// The largest size of a file.

@@ -123,7 +123,8 @@ mod tests {
 
     #[test]
     fn any_four_fragments_give_the_stripe_back_and_three_do_not() {
-        let stripe: Vec<u8> = (0..STRIPE as u64).map(|i| crate::InodeId(i).scatter() as u8).collect();
+        let stripe: Vec<u8> =
+            (0..STRIPE as u64).map(|i| (i.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect();
         let fragments = fragments_of(stripe.clone());
         for present in 0u32..1 << SET_SIZE {
             let given =

@@ -55,7 +55,12 @@ number!(
     TermId(u64), "{:016x}"
 );
 number!(
-    /// Names an inode for ever, and says where it lives: number, then set, then a directory bit.
+    /// A placement group: inodes that are always on the same set, and would move to another together.
+    GroupId(u16), "{}"
+);
+number!(
+    /// Names an inode for ever. From the top, its bits are: one that is clear in every inode's id (side locks and
+    /// the mount's aliases set it), 48 of a number that is never reused, 14 of its group, and one for a directory.
     InodeId(u64), "{}"
 );
 
@@ -75,8 +80,8 @@ macro_rules! hexadecimal {
 hexadecimal!(VolumeId, CredentialId);
 
 impl SetId {
-    /// The most sets that inode ids can name.
-    pub const COUNT_MAX: usize = 1 << 11;
+    /// The most sets in a volume. Each starts with an equal share of the groups.
+    pub const COUNT_MAX: usize = 1 << 8;
 
     /// The server in one of the set's six slots.
     pub fn server(self, slot: usize) -> ServerId {
@@ -86,6 +91,20 @@ impl SetId {
     /// All six servers, by slot.
     pub fn servers(self) -> impl Iterator<Item = ServerId> {
         (0..SET_SIZE).map(move |slot| self.server(slot))
+    }
+}
+
+impl GroupId {
+    const BITS: u32 = 14;
+    /// How many groups each set starts with.
+    const PER_SET: u64 = (1 << Self::BITS) / SetId::COUNT_MAX as u64;
+
+    /// The set that holds this group. The rule does not depend on the number of sets, so adding a set moves nothing.
+    ///
+    /// This is the only place that derives a set from an id. Moving groups will need a map that overrides the rule,
+    /// and no change to any id.
+    pub fn set(self) -> SetId {
+        SetId(self.0 % SetId::COUNT_MAX as u16)
     }
 }
 
@@ -107,14 +126,24 @@ impl InodeId {
     /// The top directory.
     pub const ROOT: Self = Self(1);
 
-    /// The id of inode `number`, living on `set`.
+    /// Inode numbers are below this.
+    pub const NUMBERS: u64 = 1 << (62 - GroupId::BITS);
+
+    /// The id of inode `number`, in one of the groups of `set`. Consecutive numbers take those groups in turn.
     pub fn new(number: u64, set: SetId, directory: bool) -> Self {
-        Self(number << 12 | u64::from(set.0) << 1 | u64::from(directory))
+        assert!(number < Self::NUMBERS && usize::from(set.0) < SetId::COUNT_MAX);
+        let group = number % GroupId::PER_SET * SetId::COUNT_MAX as u64 + u64::from(set.0);
+        Self((number << GroupId::BITS | group) << 1 | u64::from(directory))
+    }
+
+    /// The group that this inode belongs to for life.
+    pub fn group(self) -> GroupId {
+        GroupId((self.0 >> 1) as u16 % (1 << GroupId::BITS))
     }
 
     /// The set that holds this inode.
     pub fn set(self) -> SetId {
-        SetId((self.0 >> 1) as u16 % SetId::COUNT_MAX as u16)
+        self.group().set()
     }
 
     /// Whether this inode is a directory.
@@ -197,4 +226,27 @@ pub struct OpId {
     pub client: ClientId,
     /// Rises with each operation or transaction that the client begins.
     pub counter: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_bits_of_an_inode_id_never_change() {
+        let inode = InodeId::new(0xffff_ffff_ffc5, SetId(3), true);
+        assert_eq!((inode.0, inode.group()), (0x7fff_ffff_ffe2_8a07, GroupId(5 * 256 + 3)));
+        assert!(inode.is_directory() && !inode.is_side_lock());
+        assert_eq!((inode.set(), inode.side_lock().set()), (SetId(3), SetId(3)));
+        assert_eq!([InodeId::ROOT.group(), InodeId::VOLUME.group()], [GroupId(0); 2]);
+    }
+
+    #[test]
+    fn new_inodes_use_every_group_of_their_set() {
+        let groups: BTreeSet<_> =
+            (0..1000).map(|number| InodeId::new(number, SetId(255), false).group()).collect();
+        assert!(groups.len() == 64 && groups.iter().all(|group| group.set() == SetId(255)));
+    }
 }

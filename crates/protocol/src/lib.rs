@@ -23,7 +23,8 @@ pub mod wire;
 
 pub use error::{Error, Result};
 pub use id::{
-    BootId, ClientId, CredentialId, GrantId, InodeId, OpId, ServerId, SetId, TermId, Version, VolumeId,
+    BootId, ClientId, CredentialId, GrantId, GroupId, InodeId, OpId, ServerId, SetId, TermId, Version,
+    VolumeId,
 };
 pub use sixfold_erasure::{DATA_FRAGMENTS, FRAGMENT, SET_SIZE, STRIPE, code, runs};
 pub use time::{Clock, Instant, Ticket, WallTime};

@@ -16,8 +16,7 @@ use crate::permission::{Check, inherited_group};
 
 /// Inode numbers that a client reserves at a time.
 const BLOCK: u64 = 1 << 20;
-/// An id has 51 bits for the number.
-const BLOCKS: u64 = (1 << 51) / BLOCK;
+const BLOCKS: u64 = InodeId::NUMBERS / BLOCK;
 
 /// What to create.
 #[derive(Clone, Debug)]

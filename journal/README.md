@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, and what we got wrong. Entries are dated by
-the commits that they name, and are not rewritten when the code moves on.
+the commits that they name, and are not rewritten when the code moves on. The older ones use words of our own, such as cell, stamp and
+combiner; [words](words.md) translates them.
 
 ## The protocol
 

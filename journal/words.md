@@ -1,0 +1,72 @@
+# The field's words
+
+## The problem
+
+We had named each idea as we met it, and avoided the usual terms because none fitted exactly. The glossary grew to 97 words, and
+the code had some twenty more. A reviewer who knew Ceph and Raft found that this knowledge was no help, and quoted sentences
+such as "what hangs on its pegs becomes commits in its head". "Turn" had five meanings.
+
+## Old words and new
+
+Journal entries from before this one stay as they were written. This table translates them.
+
+| Old | New | Old | New |
+|---|---|---|---|
+| cell | fragment | combiner; to combine | executor; to execute forwarded operations |
+| fragment | fragment range | guest | remote caller |
+| record | log entry | polite request | lock request that prefers forwarding |
+| draft | batch | portion | slow start |
+| stamp | version | lag | queueing delay |
+| head | metadata | hold back | backpressure |
+| saved | committed | setback; trouble | failed attempt; failure streak |
+| pending | prepared | doubt | suspect a connection |
+| parked | buffered | decider | primary |
+| shelved | superseded | commit (the noun) | transaction record |
+| standing | replica state | fence (of a transaction) | abort watermark |
+| level, in step | in sync | peg | vote slot |
+| tenure | lock term | bid | reservation |
+| holder | leader, or lock holder | head start; clearing | speculative intent; unlinking ahead |
+| seat; flight | follower; entry in flight | permit; side lock; glance | permission lease; permission lock; leased `stat` |
+| takeover | recovery | pin | open reference |
+| prepare (in Paxos) | request a promise | reap | collect an orphan |
+| barrier | recovery entry | sweep | anti-entropy pass |
+| spare | redundant fragment | chores, tidying | garbage collection |
+| receipt | cached reply; reply cache | mend | repair fragments |
+| floor (of receipts) | low-water mark | partial | rebuilding |
+| look; update | read operation; write operation | the store's log | write-ahead log (WAL) |
+| relay | forward; forwarded request | entry; frame (in the store) | WAL record; WAL batch |
+| door | acceptor | heap | extent store |
+| lane | I/O thread | table; layer | index; memtable |
+| errand | queued task | badge; office | principal; admin directory |
+| station | a server's I/O | mourner | fd keeper |
+
+Loans, hints, guesses, filling, redates, rushes, visits, sights, waves and gathering have no new names, because those mechanisms are gone.
+The load generator's "floor", the least that a durable write can cost, keeps its name.
+
+## How we renamed
+
+**By hand, crate by crate,** would have given better sentences. But the crates were about to be split, and every move would have
+conflicted with every rename. **One search and replace** cannot work, because the new words were already in use: "fragment",
+"entry", "version", "batch" and "index" all meant something else, and "record" and "entry" had to swap places in the store.
+
+So one script did it, in one commit. It told code from comments and strings, gave each rule a scope of files, and made all its replacements at once.
+We then rewrote the comments and documents by hand.
+
+The danger in a rename is capture: two variables get one name, one shadows the other, and the code still compiles. The script
+listed each function in which two names would become one. There were four. We then ran 300 seeds of the simulator before and after, and
+compared their fingerprints, which cover the time, sender and receiver of every message. All 300 were equal.
+
+## Choices that were not obvious
+
+- **"Prepared" forced a second rename.** Our first phase of Paxos was a message called `Prepare`, which prepares no entry. It is now `RequestPromise`.
+- **"Lock term", and not "term".** Raft's term is closer to our epoch. The epoch rises only in a recovery, while a lock term begins whenever the lock moves.
+- **"Principal", and not "identity",** for what a certificate says. `Identity` was already the user behind an operation.
+- **"Committed" now has two uses,** for a log entry and for a transaction. A transaction has committed when one particular log entry has, so we accepted that.
+
+## What went wrong
+
+The compiler checks identifiers, and nothing checks prose. The script turned "its live heap was level" into "its live extent store was in
+sync", and a test that "records each call" into one that "log entries each call". Where it was right it was often clumsy: "a server supersedes the log
+entries that a recovery entry supersedes". We found these only by reading, so some may remain.
+
+Nor did new words make the protocol's page readable. Its rules had been given without the races that they prevent, and it had to be written again.

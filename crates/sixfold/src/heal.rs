@@ -1,7 +1,6 @@
 //! `sixfold heal`: waits until every server holds everything acknowledged before the call.
 //!
-//! Servers heal by themselves. This asks each for a fresh anti-entropy pass, and watches for that anti-entropy
-//! pass's end.
+//! Servers heal by themselves. This asks each for a fresh anti-entropy pass, and waits for that pass to end.
 
 use std::thread;
 use std::time::{Duration, Instant};

@@ -23,7 +23,7 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
     let access = args.access.as_admin()?;
     let (volume, survey) = (access.volume(), Survey::start(&access)?);
     let mut report = Report::new(volume, survey.health_within(PATIENCE));
-    // A server that has been paused or cut off takes itself for in sync until its next anti-entropy pass.
+    // A server that has been paused or cut off believes that it is in sync until its next anti-entropy pass.
     if report.condition == Condition::Healthy {
         let mut passes = AntiEntropyPasses::request(&survey);
         let (started, mut health) = (Instant::now(), passes.poll());

@@ -132,7 +132,7 @@ impl<'a> AntiEntropyPasses<'a> {
             _ => None,
         });
         for (server, number) in asked.into_iter().zip(numbers) {
-            // Any anti-entropy pass that began after the request will do, so the lower number stands.
+            // Any pass that began after the request will do, so the lower number stands.
             let Ok(number) = number else { continue };
             self.goals.entry(server).and_modify(|goal| *goal = number.min(*goal)).or_insert(number);
             self.unasked.remove(&server);
@@ -140,7 +140,7 @@ impl<'a> AntiEntropyPasses<'a> {
         let health = self.survey.health();
         self.unfinished.clear();
         for (&server, health) in self.survey.servers.iter().zip(&health) {
-            // A silent server may be restarting, and will then count its anti-entropy passes afresh.
+            // A silent server may be restarting, and will then count its passes afresh.
             self.unasked.extend(health.is_err().then_some(server));
             let has_ended = |(health, &goal): (&Health, &u64)| {
                 health.finished_pass >= goal

@@ -47,7 +47,7 @@ pub fn wal(bytes: &[u8]) {
     }
 }
 
-/// Leaves a WAL with a WAL batch for each of several kinds of WAL record.
+/// Leaves a WAL with one batch for each of several kinds of record.
 fn write_wal(folder: &Path) {
     let mut store = Store::open_or_format(
         FolderDisk::open(folder).unwrap(),

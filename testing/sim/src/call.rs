@@ -1,4 +1,4 @@
-//! The calls that a simulated program makes, and the log entry that is kept of each.
+//! The calls that a simulated program makes, and the record that is kept of each.
 
 use std::fmt;
 use std::ops::Range;

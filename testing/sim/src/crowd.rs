@@ -64,7 +64,7 @@ async fn create(client: &Client, dir: InodeId, name: Bytes, kind: Kind) -> Resul
 }
 
 impl Crowd {
-    /// One set, and clients that each have a program for each of `gc`.
+    /// One set, and clients that each have a program for each of `routines`.
     fn new(clients: usize, gc_tasks: &[Routine]) -> Self {
         let mut rng = Rng::with_seed(1);
         let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));

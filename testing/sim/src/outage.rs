@@ -211,7 +211,7 @@ fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes
     }
     assert!(
         outage.inspections() - inspections < 5 * 100,
-        "{} looks for ten locks",
+        "{} inspections for ten locks",
         outage.inspections() - inspections
     );
 

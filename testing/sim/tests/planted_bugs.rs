@@ -27,11 +27,7 @@ impl Bug {
     fn planted_in(&self, source: &str) -> String {
         self.edits.iter().fold(source.into(), |source, (right, wrong)| {
             let count = source.matches(right).count();
-            assert_eq!(
-                count, 1,
-                "write operation planted_bugs.toml: {:?} has `{right}` {count} times",
-                self.file
-            );
+            assert_eq!(count, 1, "update planted_bugs.toml: {:?} has `{right}` {count} times", self.file);
             source.replace(right, wrong)
         })
     }

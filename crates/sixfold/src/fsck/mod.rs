@@ -26,7 +26,7 @@ const CENSUS_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct Args {
     #[command(flatten)]
     inquiry: crate::access::Inquiry,
-    /// How long to wait for the servers to tidy away what is only on its way out.
+    /// How long to wait for the servers to collect garbage, before it counts as a problem.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
 }

@@ -12,8 +12,8 @@ use super::admin_dir::Held;
 use crate::survey::{Absence, POLL_EVERY, Survey};
 use crate::words::name_servers;
 
-/// Long enough for a server that has just started to answer, and to finish its first anti-entropy pass of an
-/// in-sync disk.
+/// Long enough for a server that has just started to answer, and to finish its first anti-entropy pass if it
+/// has missed nothing.
 const IN_SYNC_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args, Clone, Copy)]

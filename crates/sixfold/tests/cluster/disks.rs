@@ -44,7 +44,7 @@ fn scribble(folder: &Path) {
 fn a_server_that_finds_its_index_damaged_starts_afresh_and_heals() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     write_files(&cluster, "");
-    // A restart moves everything from the log to the index.
+    // A restart moves everything from the WAL to the index.
     cluster.dev("down").succeeded();
     cluster.dev("up").succeeded();
 

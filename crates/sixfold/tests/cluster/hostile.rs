@@ -65,7 +65,7 @@ impl Machine for Tamperer {
 fn refusal_of(tamper: fn(ClientId, &mut Request)) -> String {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "file"), "before").unwrap();
-    // A server that starts moves its log into its index, which is where a long key does harm.
+    // A server that starts moves its WAL into its index, which is where a long key does harm.
     cluster.kill((0..SET_SIZE).map(Node::Server));
     cluster.dev("start --servers").succeeded();
     let (runtime, endings) = Tamperer::start(&cluster.access(Role::ReadOnly), tamper);

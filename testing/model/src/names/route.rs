@@ -92,7 +92,9 @@ impl Names {
         // A primary that loses its name has its edits in an intent, like any other inode.
         let edits = (!edits.loses_name(primary)).then_some(edits);
         if number < usize::from(state.abort_watermarks[usize::from(primary)]) {
-            next.step(format_args!("client {number} is fenced at {primary}"), |state| state.abort(number));
+            next.step(format_args!("client {number} is below the abort watermark of {primary}"), |state| {
+                state.abort(number)
+            });
         } else if edits.is_none_or(|edits| self.admits(state, number, primary, edits, next)) {
             next.step(format_args!("client {number} commits at {primary}"), |state| {
                 edits.inspect(|edits| edits.apply(&mut state.stored[usize::from(primary)]));

@@ -34,7 +34,7 @@ fn shelf(cluster: &Cluster, server: usize, label: &str) -> PathBuf {
     cluster.data(server).with_extension(label)
 }
 
-/// Restarts servers on the folders that are superseded as `next`, or on none, and supersedes their own as `own`.
+/// Restarts servers on the folders that were put aside as `next`, or on none, and puts their own aside as `own`.
 fn swap(cluster: &Cluster, servers: &[usize], own: &str, next: &str) {
     cluster.kill(servers.iter().copied().map(Node::Server));
     for &server in servers {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use sixfold_protocol::identity::Identity;
-use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, Mode, Reply};
 use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
 use sixfold_protocol::{InodeId, Instant, OpId, Result};
@@ -68,7 +68,7 @@ pub(crate) struct RemoteCaller {
 impl RemoteCaller {
     pub(crate) fn tell(self, cx: &mut Context, forwarded: Forwarded) {
         let reply = Reply::Inode(self.inode, InodeReply::Forwarded(self.serial, forwarded));
-        cx.sessions.actions.push(Action::Reply(self.link, reply));
+        cx.sessions.reply(self.link, reply);
     }
 }
 

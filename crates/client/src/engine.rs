@@ -237,7 +237,7 @@ impl Engine {
     /// Does all that can be done, and returns when it next needs to run.
     pub(crate) fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
         if self.left {
-            actions.append(&mut self.shared.sessions.actions);
+            self.shared.sessions.flush(actions);
             return Instant(u64::MAX);
         }
         let now = self.shared.clock.now();
@@ -250,21 +250,19 @@ impl Engine {
         }
         let sessions = &mut self.shared.sessions;
         let query_due = self.queries.run(sessions, now);
-        actions.append(&mut sessions.actions);
+        let sessions_due = sessions.flush(actions);
 
         let tick = (!self.busy.is_empty()).then_some(self.next_tick);
         let alarm = self.sleepers.first_key_value().map(|((at, _), _)| *at);
         [tick, alarm, query_due, self.idle_at]
             .into_iter()
             .flatten()
-            .fold(self.next_ping.min(sessions.wake_at), Instant::min)
+            .fold(self.next_ping.min(sessions_due), Instant::min)
     }
 
     fn keep_sessions(&mut self, now: Instant) {
         let sessions = &mut self.shared.sessions;
-        if now >= sessions.wake_at {
-            sessions.tick(now);
-        }
+        sessions.run(now);
         // All servers are pinged together, so that an idle client wakes once for the lot.
         if now >= self.next_ping {
             self.next_ping = now + sessions.lease(now) / 3;
@@ -276,7 +274,7 @@ impl Engine {
                 self.inodes.get_mut(&id).into_iter().for_each(|inode| inode.tell_committed(&mut cx));
             }
         }
-        if std::mem::take(&mut self.shared.sessions.changed) {
+        if self.shared.sessions.take_changed() {
             self.touched.extend(&self.busy);
         }
     }

@@ -64,7 +64,7 @@ impl Queries {
             !hopeful || now >= waiting.deadline
         });
         for (_, Waiting { server, reply, .. }) in failed.collect::<Vec<_>>() {
-            let rejected = sessions[server].rejected.clone().map(|reason| Error::Rejected { server, reason });
+            let rejected = sessions[server].rejection().map(|reason| Error::Rejected { server, reason });
             let _ = reply.send(Err(rejected.unwrap_or(Error::Silent(server))));
         }
         self.waiting.values().next().map(|oldest| oldest.deadline)

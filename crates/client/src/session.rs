@@ -1,43 +1,40 @@
-//! The client's sessions with servers: connecting, leases, and who is answering.
+//! The client's sessions with servers: connections, leases, and which servers can be counted on.
+//!
+//! Grants belong to a session. They can be trusted only while that same session is open and its lease runs, and the
+//! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
-mod doubt;
-mod lag;
+mod latency;
+mod liveness;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use sixfold_protocol::machine::Action;
-use sixfold_protocol::message::{Hello, InodeRequest, Lease, Mode, Participation, Request, Space};
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::{Hello, InodeRequest, Lease, Mode, Participation, Reply, Request, Space};
+use sixfold_protocol::time::LEASE_MAX;
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
     Error, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
 };
 
-use self::doubt::SILENT_AFTER;
-use self::lag::Lateness;
-pub use self::lag::Timeout;
+pub use self::latency::Timeout;
+use self::latency::{Latency, SetLatency};
+use self::liveness::{CLOSE_AFTER, Liveness, RECHECK_AFTER, SILENT_AFTER, WITNESS_AFTER};
 use crate::Config;
 
-/// A server that leaves a ping unanswered this long is not counted on until it speaks again.
-const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
-/// That is, if the rest of its set answers, and somebody has been heard meanwhile. Otherwise it gets this
-/// long. Doing without a second server commits no log entry, and makes every writer start again. And a client that
-/// is starved of processor time finds all servers silent, and would only add to the load by acting on that.
-const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
-/// Another server counts as heard meanwhile if it spoke at least this long after the ping.
-const WITNESS_AFTER: Duration = Duration::from_millis(200);
+/// Losing a server may hold other clients up for a second at most, so a client inside a server has a short lease.
+const HOSTED_LEASE: Timeout = Timeout::new(450, 3);
 /// A client that hears no server at all for this long is cut off, or has nothing to wait for.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
-const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(20);
-/// After this long the connection is dropped, and with it all that was queued for the server.
-const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
-/// A server that has said nothing for this long is pinged early if an operation is held up.
+/// A server that has said nothing for this long is pinged early if a call is held up.
 const PROBE_AFTER: Timeout = Timeout::new(100, 1);
+/// A disk that has spent this long on one sync is treated as hung, not as busy.
+const HANGS_AFTER: Duration = Duration::from_secs(5);
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
-/// The same after two rejections in a row, so that a revoked farm does not keep the servers shaking hands.
+/// The pause after two rejections in a row, so that a farm with a revoked credential does not keep the servers busy.
 const REAPPLY_AFTER: Duration = Duration::from_secs(5);
-/// Calls wait this long for a set that is short of servers, which rides out a restart. After that
-/// they are refused at once.
+/// Calls wait this long for a set that is short of servers, which rides out a restart. After that,
+/// calls are refused at once.
 const OUTAGE_GRACE: Duration = Duration::from_secs(5);
 
 /// The servers needed for each [`Mode`].
@@ -55,26 +52,24 @@ enum State {
     Open,
 }
 
+/// What is known of one server. Only [`Sessions`] changes it.
 #[derive(Default)]
 pub(crate) struct Session {
     state: State,
     /// Counts connections. Whatever was granted under an earlier number is void.
     serial: u64,
     lease_until: Instant,
-    /// The server's steady clock in the pong that says most about it, and ours when that arrived.
+    /// The server's steady clock in the pong that was least delayed, and ours when that pong arrived.
     clocks: Option<(Instant, Instant)>,
     /// The server's ticket clock when it last told us, and our steady clock when that arrived.
     ticket_clock: Option<(Ticket, Instant)>,
-    lateness: Lateness,
-    heard_at: Instant,
-    /// When the oldest ping went out that nothing has followed.
-    unanswered_since: Option<Instant>,
-    suspect: bool,
+    latency: Latency,
+    liveness: Liveness,
     participation: Participation,
-    /// Since when its connection has been in doubt.
-    doubted_at: Option<Instant>,
-    pub(crate) rejected: Option<String>,
-    pub(crate) space: Option<Space>,
+    disk_hangs: bool,
+    /// Why the server last turned this client away.
+    rejected: Option<String>,
+    space: Option<Space>,
 }
 
 impl Session {
@@ -85,7 +80,7 @@ impl Session {
 
     /// Whether the server can be asked a question, even if it takes no part in quorums.
     pub(crate) fn is_reachable(&self) -> bool {
-        self.state == State::Open && !self.suspect
+        self.state == State::Open && !self.liveness.is_suspect()
     }
 
     /// Whether the server can be counted on for a quorum.
@@ -94,11 +89,11 @@ impl Session {
     }
 
     pub(crate) fn is_opening(&self) -> bool {
-        self.state == State::Opening && !self.suspect
+        self.state == State::Opening && !self.liveness.is_suspect()
     }
 
     pub(crate) fn has_spoken_since(&self, time: Instant) -> bool {
-        self.heard_at > time
+        self.liveness.heard_at() > time
     }
 
     pub(crate) fn is_leased(&self, now: Instant) -> bool {
@@ -110,11 +105,20 @@ impl Session {
         self.clocks.map(|(theirs, ours)| theirs + (now - ours) / 32 * 31)
     }
 
-    pub(crate) fn has_room(&self) -> bool {
+    pub(crate) fn latency(&self) -> &Latency {
+        &self.latency
+    }
+
+    pub(crate) fn rejection(&self) -> Option<String> {
+        self.rejected.clone()
+    }
+
+    fn has_room(&self) -> bool {
         self.space.is_none_or(|space| space.free_bytes > 0)
     }
 }
 
+/// All sessions, and the outbox through which every message of this client leaves.
 pub(crate) struct Sessions {
     config: Config,
     sessions: Vec<Session>,
@@ -122,11 +126,11 @@ pub(crate) struct Sessions {
     short_since: Vec<[Option<Instant>; 2]>,
     /// From the first message since this client was last cut off, to the latest.
     in_touch: Range<Instant>,
-    /// Something has happened that waiting operations should look at.
-    pub(crate) changed: bool,
-    /// When `tick` next has something to do.
-    pub(crate) wake_at: Instant,
-    pub(crate) actions: Vec<Action>,
+    /// A server or a lease has come or gone since the last [`run`](Self::run).
+    changed: bool,
+    /// When `run` next has something to do.
+    wake_at: Instant,
+    actions: Vec<Action>,
 }
 
 impl std::ops::Index<ServerId> for Sessions {
@@ -163,7 +167,7 @@ impl Sessions {
 
     /// Connects to a set at its first use, so that a client pays only for the sets that it touches.
     ///
-    /// An inode can show a new set before news of the set arrives. Its servers seem down until then.
+    /// An inode's id can name a new set before this client hears of the set, whose servers seem down until then.
     pub(crate) fn need(&mut self, set: SetId, now: Instant) {
         self.grow(usize::from(set.0) + 1);
         if self[set.server(0)].state == State::Unused {
@@ -172,7 +176,7 @@ impl Sessions {
         }
     }
 
-    /// Sends a request if the session is open. If not, the session's end has voided it anyway.
+    /// Sends a request if the session is open. A session that has ended has voided the request anyway.
     pub(crate) fn send(&mut self, server: ServerId, request: Request) {
         if self[server].state == State::Open {
             self.actions.push(Action::Send(server, request));
@@ -181,6 +185,21 @@ impl Sessions {
 
     pub(crate) fn send_about(&mut self, inode: InodeId, slot: usize, request: InodeRequest) {
         self.send(inode.set().server(slot), Request::Inode(inode, request));
+    }
+
+    pub(crate) fn send_to_all(&mut self, inode: InodeId, request: InodeRequest) {
+        (0..SET_SIZE).for_each(|slot| self.send_about(inode, slot, request.clone()));
+    }
+
+    /// Answers a remote caller.
+    pub(crate) fn reply(&mut self, link: LinkId, reply: Reply) {
+        self.actions.push(Action::Reply(link, reply));
+    }
+
+    /// Empties the outbox into `actions`, and returns when [`run`](Self::run) is next due.
+    pub(crate) fn flush(&mut self, actions: &mut Vec<Action>) -> Instant {
+        actions.append(&mut self.actions);
+        self.wake_at
     }
 
     /// Whether enough of a set's servers answer for a lock in this mode to be of use.
@@ -218,6 +237,34 @@ impl Sessions {
         set.servers().filter(|&server| !self[server].is_answering()).collect()
     }
 
+    /// How many of a set's servers answer, and have a disk that is not hung.
+    pub(crate) fn working(&self, set: SetId) -> usize {
+        self.answering(set).filter(|session| !session.disk_hangs).count()
+    }
+
+    /// How long a timeout lasts for work that may need a set's disks, by the worst latency `since` the work began.
+    pub(crate) fn allow(&self, timeout: Timeout, set: SetId, since: Instant) -> Duration {
+        self.latency(set).for_work(timeout, since)
+    }
+
+    /// Whether such a timeout has run out.
+    pub(crate) fn is_overdue(&self, timeout: Timeout, set: SetId, since: Instant, now: Instant) -> bool {
+        // The first test only spares most callers the cost of the second.
+        now - since >= timeout.least() && now - since >= self.allow(timeout, set, since)
+    }
+
+    /// The longest that new work for a set should be delayed.
+    pub(crate) fn backpressure(&self, set: SetId) -> Duration {
+        self.latency(set).backpressure()
+    }
+
+    /// The lease to ask for. Clients outside the servers are many, and take the longest so that they ping seldom.
+    pub(crate) fn lease(&self, now: Instant) -> Duration {
+        let hosted =
+            |host: ServerId| self.latency(host.set()).for_lease(HOSTED_LEASE, &self[host].latency, now);
+        self.config.host.map_or(LEASE_MAX, hosted).min(LEASE_MAX)
+    }
+
     /// Whether full disks would keep new data from reaching five servers.
     pub(crate) fn is_full(&self, set: SetId) -> bool {
         let fit = set.servers().filter(|&server| self[server].is_answering() && self[server].has_room());
@@ -237,32 +284,29 @@ impl Sessions {
         })
     }
 
-    /// Finds out soon whether a held-up operation is waiting for a server that has stopped.
+    /// Finds out soon whether a call that is held up is waiting for a server that has stopped.
     ///
     /// Each answer doubles the wait for the next ping. A server that answers is only busy, and the pings
     /// of a thousand waiting clients would keep it so.
     pub(crate) fn probe(&mut self, server: ServerId, waiting_since: Instant, now: Instant) {
-        let Session { heard_at, unanswered_since, .. } = self[server];
-        let pause = self.allow_ping(PROBE_AFTER, server, now).max(heard_at - waiting_since);
-        match unanswered_since {
-            None if now - heard_at >= pause => self.ping(server, now),
+        let liveness = self[server].liveness;
+        let pause = self.allow_ping(PROBE_AFTER, server, now).max(liveness.heard_at() - waiting_since);
+        match liveness.unanswered_since() {
+            None if now - liveness.heard_at() >= pause => self.ping(server, now),
             Some(since) if now - since >= WITNESS_AFTER => {
-                self.call_witness(server.set(), since, now);
-                // The lag may have ended since `tick` worked out how long to wait.
+                // Another server's answer shows that the silence is not this client's own deafness.
+                let is_free = |&other: &ServerId| {
+                    self[other].is_answering() && self[other].liveness.unanswered_since().is_none()
+                };
+                if self.last_heard_at() < since + WITNESS_AFTER
+                    && let Some(witness) = server.set().servers().find(is_free)
+                {
+                    self.ping(witness, now);
+                }
+                // The latency may have fallen since `run` worked out how long to wait.
                 self.wake_at = now;
             }
             _ => {}
-        }
-    }
-
-    /// Pings one more server, whose answer shows that the silence of another is not our own deafness.
-    fn call_witness(&mut self, set: SetId, pinged_at: Instant, now: Instant) {
-        let is_free =
-            |&other: &ServerId| self[other].is_answering() && self[other].unanswered_since.is_none();
-        if self.sessions.iter().all(|session| session.heard_at < pinged_at + WITNESS_AFTER)
-            && let Some(witness) = set.servers().find(is_free)
-        {
-            self.ping(witness, now);
         }
     }
 
@@ -270,7 +314,7 @@ impl Sessions {
         if matches!(self[server].state, State::Opening | State::Open) {
             let lease = Lease { from: now, lasts: self.lease(now) };
             self.actions.push(Action::Send(server, Request::Ping(lease)));
-            self.get(server).unanswered_since.get_or_insert(now);
+            self.get(server).liveness.note_ping(now);
             self.wake_at = self.wake_at.min(now + self.allow_ping(SILENT_AFTER, server, now));
         }
     }
@@ -283,9 +327,7 @@ impl Sessions {
     /// Any message at all shows that a server is alive.
     pub(crate) fn handle_heard(&mut self, server: ServerId, now: Instant) {
         self.in_touch = self.in_touch_since(now)..now;
-        let session = self.get(server);
-        (session.heard_at, session.unanswered_since, session.doubted_at) = (now, None, None);
-        if std::mem::take(&mut session.suspect) {
+        if self.get(server).liveness.note_heard(now) {
             self.note_change(server.set(), now);
         }
     }
@@ -307,15 +349,16 @@ impl Sessions {
         self.changed |= !self[server].is_leased(now);
         let session = self.get(server);
         session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
-        let is_sudden = session.lateness.is_sudden(now - lease.from);
-        session.lateness.note(now - lease.from, disk_time, now);
         if session.their_time(now) < Some(clock) {
             session.clocks = Some((clock, now));
         }
-        // One more ping shows whether that was a hiccup, or a queue.
-        if is_sudden {
+        if session.latency.note(now - lease.from, disk_time, now) {
             self.ping(server, now);
         }
+    }
+
+    pub(crate) fn note_sync_age(&mut self, server: ServerId, age: Duration) {
+        self.get(server).disk_hangs = age >= HANGS_AFTER;
     }
 
     pub(crate) fn note_ticket_clock(&mut self, server: ServerId, ticket: Ticket, now: Instant) {
@@ -352,7 +395,7 @@ impl Sessions {
         }
     }
 
-    /// The rest of the session would be no use without the reply that cannot be taken.
+    /// Ends the session, because later replies would make no sense without the one that is dropped.
     pub(crate) fn handle_invalid(&mut self, server: ServerId, invalid: &Invalid, now: Instant) {
         tracing::error!(%server, %invalid, "a server sent an invalid reply");
         self.actions.push(Action::Disconnect(server));
@@ -369,10 +412,9 @@ impl Sessions {
             tracing::warn!(%server, "lost the session with a server");
         }
         let session = self.get(server);
-        // An open session that was in doubt has waited already.
-        let doubted_at = session.doubted_at.filter(|_| session.state == State::Open);
-        let retry_at = doubted_at.unwrap_or(now) + RECONNECT_AFTER;
-        (session.state, session.unanswered_since) = (State::Closed { retry_at }, None);
+        // The time for which an open connection was being checked counts towards the pause.
+        let checked_since = session.liveness.note_closed().filter(|_| session.state == State::Open);
+        session.state = State::Closed { retry_at: checked_since.unwrap_or(now) + RECONNECT_AFTER };
         // What was queued for the old connection must not go out on a new one.
         self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == server));
         // The set may now need a server that is silent.
@@ -380,43 +422,92 @@ impl Sessions {
         self.note_change(server.set(), now);
     }
 
-    pub(crate) fn tick(&mut self, now: Instant) {
+    /// Reconnects and acts on silence, as far as either is due.
+    pub(crate) fn run(&mut self, now: Instant) {
+        if now < self.wake_at {
+            return;
+        }
         self.wake_at = Instant(u64::MAX);
-        let heard_at = self.sessions.iter().map(|session| session.heard_at).max().unwrap_or_default();
+        let last_heard_at = self.last_heard_at();
         for server in self.servers() {
-            self.doubt_if_needed(server, now);
-            let due = match (self[server].state, self[server].unanswered_since) {
+            self.check_connection_if_needed(server, now);
+            let due = match (self[server].state, self[server].liveness.unanswered_since()) {
                 (State::Closed { retry_at }, _) => retry_at,
-                (_, Some(since)) => self.silence_ends_at(server, since, heard_at, now),
+                (_, Some(since)) => self.next_stage_at(server, since, last_heard_at, now),
                 (_, None) => continue,
             };
             if now < due {
                 self.wake_at = self.wake_at.min(due);
             } else if let State::Closed { .. } = self[server].state {
                 self.connect(server, now);
-            } else if self[server].suspect {
+            } else if self.get(server).liveness.suspect() {
+                self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
+                self.note_change(server.set(), now);
+            } else {
                 self.actions.push(Action::Disconnect(server));
                 self.handle_lost(server, now);
-            } else {
-                self.get(server).suspect = true;
-                self.wake_at = self.wake_at.min(now + LISTEN_AGAIN_AFTER);
-                self.note_change(server.set(), now);
             }
         }
     }
 
-    /// When to act on a ping that is unanswered `since`, or to look again. Any server last spoke `heard_at`.
-    fn silence_ends_at(&self, server: ServerId, since: Instant, heard_at: Instant, now: Instant) -> Instant {
-        let close_after = self.allow_queue(CLOSE_AFTER, server);
-        let after = |timeout| since + self.allow_ping(timeout, server, since).min(close_after);
-        let is_alone = server.set().servers().all(|other| other == server || self[other].is_answering());
-        if self[server].suspect {
-            since + close_after
-        } else if is_alone && heard_at - since >= WITNESS_AFTER {
-            after(SUSPECT_AFTER)
-        } else {
-            (now + LISTEN_AGAIN_AFTER).clamp(after(SUSPECT_AFTER), after(SUSPECT_MORE_AFTER))
+    /// Whether a server or a lease has come or gone since this was last asked, so that waiting calls should look again.
+    pub(crate) fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Has the transport check the connection to a silent server, if its set cannot write without it. Only the
+    /// transport can tell a dead connection from a busy server, to whose load a new session would add.
+    fn check_connection_if_needed(&mut self, server: ServerId, now: Instant) {
+        let silent_at = |server: ServerId| {
+            let since = self[server].liveness.unanswered_since()?;
+            Some(since + self.allow_ping(SILENT_AFTER, server, since))
+        };
+        let is_heard =
+            |&other: &ServerId| self[other].is_answering() && silent_at(other).is_none_or(|at| now < at);
+        match silent_at(server) {
+            Some(at) if now < at => self.wake_at = self.wake_at.min(at),
+            Some(_) if server.set().servers().filter(is_heard).count() < WRITE_QUORUM => {
+                let may_end = self.get(server).liveness.note_check(now);
+                self.actions.push(Action::Doubt { server, may_end });
+                self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
+            }
+            _ => {}
         }
+    }
+
+    /// When a server that has left a ping unanswered `since` becomes suspect, or else loses its connection.
+    fn next_stage_at(
+        &self,
+        server: ServerId,
+        since: Instant,
+        last_heard_at: Instant,
+        now: Instant,
+    ) -> Instant {
+        let close_after = self.latency(server.set()).for_queue(CLOSE_AFTER, &self[server].latency);
+        if self[server].liveness.is_suspect() {
+            return since + close_after;
+        }
+        let expiry = |timeout| since + self.allow_ping(timeout, server, since).min(close_after);
+        let rest_answer = server.set().servers().all(|other| other == server || self[other].is_answering());
+        Liveness::suspect_at(expiry, rest_answer && last_heard_at - since >= WITNESS_AFTER, now)
+    }
+
+    fn allow_ping(&self, timeout: Timeout, server: ServerId, since: Instant) -> Duration {
+        self.latency(server.set()).for_ping(timeout, &self[server].latency, since)
+    }
+
+    fn latency(&self, set: SetId) -> SetLatency<'_> {
+        SetLatency::of(self.answering(set).map(Session::latency))
+    }
+
+    /// The set may be one that this client has not used yet.
+    fn answering(&self, set: SetId) -> impl Iterator<Item = &Session> {
+        let sessions = set.servers().filter_map(|server| self.sessions.get(usize::from(server.0)));
+        sessions.filter(|session| session.is_answering())
+    }
+
+    fn last_heard_at(&self) -> Instant {
+        self.sessions.iter().map(|session| session.liveness.heard_at()).max().unwrap_or_default()
     }
 
     fn connect(&mut self, server: ServerId, now: Instant) {
@@ -472,7 +563,8 @@ mod tests {
         };
         let answered: Vec<_> = sessions.actions.drain(..).filter_map(alive).collect();
         answered.iter().for_each(|&server| sessions.handle_heard(server, now));
-        sessions.tick(now);
+        sessions.wake_at = now;
+        sessions.run(now);
         answered
     }
 

@@ -73,7 +73,7 @@ impl Inode {
         let Some(term) = self.term.as_mut().filter(|term| term.lock.term == id) else { return };
         cx.sessions.note_ticket_clock(term.set.server(slot), now, cx.now);
         // A client whose requests are always slow on their way would otherwise be refused again and again.
-        let ticket = now + cx.sessions[term.set.server(slot)].round_trip().min(LEAD_MAX);
+        let ticket = now + cx.sessions[term.set.server(slot)].latency().round_trip().min(LEAD_MAX);
         if term.is_asking() {
             self.ticket = Some(ticket);
             self.release(cx);

@@ -136,7 +136,7 @@ impl Inode {
         self.forwards.forced &= self.forwards.paced;
         if self.forwards.paced && portion > 0 {
             cx.sessions.ping(server, cx.now);
-            if !cx.sessions[server].backpressure().is_zero() {
+            if !cx.sessions[server].latency().backpressure().is_zero() {
                 self.queue.iter_mut().for_each(|call| call.renew_wait(cx.now));
             }
         }
@@ -171,7 +171,7 @@ impl Inode {
 
     pub(super) fn handle_forwarded(&mut self, cx: &mut Context, serial: u64, forwarded: Forwarded) {
         let Some(Sent { mut call, slot, at, .. }) = self.forwards.sent.remove(&serial) else { return };
-        let pause = cx.sessions[self.id.set().server(slot)].backpressure();
+        let pause = cx.sessions[self.id.set().server(slot)].latency().backpressure();
         match forwarded {
             Forwarded::Done { result, quiet, seen } => {
                 self.forwards.seen = self.forwards.seen.max(seen);

@@ -234,6 +234,6 @@ impl Inode {
     }
 
     fn send_to_all(&self, cx: &mut Context, request: InodeRequest) {
-        (0..SET_SIZE).for_each(|slot| cx.sessions.send_about(self.id, slot, request.clone()));
+        cx.sessions.send_to_all(self.id, request);
     }
 }

@@ -36,7 +36,7 @@ impl Pace {
                 if !session.has_spoken_since(sent_at) {
                     return 0;
                 }
-                if session.round_trip() < QUICK { 2 * portion } else { PORTION_MIN }
+                if session.latency().round_trip() < QUICK { 2 * portion } else { PORTION_MIN }
             }
             _ => PORTION_MIN,
         };

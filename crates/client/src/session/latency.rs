@@ -1,0 +1,155 @@
+//! How slowly a set's servers have been answering, and the timeouts and backpressure that follow from it.
+//!
+//! A timeout is there to get round a server that has stopped. If it strikes work that is only queued, the work is
+//! done again and the queue grows. So each timeout is as short as an idle set allows, but never shorter than a few
+//! times the set's latency. That is the latency of the fifth quickest server, because a write does without the sixth.
+//!
+//! Leases and forwarded requests must still end in a fixed time. So while a queue stands at the servers, clients
+//! also delay their new calls, which costs the servers nothing.
+
+use std::time::Duration;
+
+use sixfold_protocol::time::Peak;
+use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
+
+/// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its grants.
+const LATENCY_MAX: Duration = Duration::from_millis(1500);
+/// In a busy set, the executor of the hottest inode may have a queue this many times as long as the other servers'.
+/// A server that is further behind than that is treated as faulty.
+const SKEW_MAX: u32 = 4;
+/// A spike in latency begins when pings become this many times slower, and ends when they become as much quicker.
+const SPIKE_TIMES: u32 = 8;
+const SPIKE_MIN: Duration = Duration::from_millis(100);
+/// A server is overloaded while its queueing delay stays above this.
+const QUEUE_MAX: Duration = Duration::from_millis(250);
+/// New calls are then delayed by up to this many times the excess.
+const BACKPRESSURE_TIMES: u32 = 32;
+const BACKPRESSURE_MAX: Duration = Duration::from_secs(30);
+
+/// A wait for servers that may be busy.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeout {
+    least: Duration,
+    latencies: u32,
+}
+
+impl Timeout {
+    /// A timeout of `millis`, or of `latencies` times the set's latency if that is longer.
+    pub const fn new(millis: u64, latencies: u32) -> Self {
+        Self { least: Duration::from_millis(millis), latencies }
+    }
+
+    /// How long it lasts in an idle set.
+    pub(super) fn least(self) -> Duration {
+        self.least
+    }
+
+    fn under(self, latency: Duration) -> Duration {
+        self.least.max(latency.min(LATENCY_MAX) * self.latencies)
+    }
+}
+
+/// What one server's pongs have shown.
+#[derive(Default)]
+pub(crate) struct Latency {
+    round_trip: Peak,
+    /// The round trip plus a wait for the server's disk.
+    with_disk: Peak,
+    /// The latest round trip.
+    last: Duration,
+    /// The latest round trip that ended before the present run of overlapping pings, and when that run's first pong came.
+    earlier: Duration,
+    run_at: Instant,
+    /// The shortest round trip of all, which measures the distance without any queue.
+    shortest: Option<Duration>,
+}
+
+impl Latency {
+    /// Notes a pong. Returns whether it starts a spike, which one more ping will show to be a hiccup or a queue.
+    pub(super) fn note(&mut self, round_trip: Duration, disk: Duration, now: Instant) -> bool {
+        self.round_trip.note(round_trip, now);
+        self.with_disk.note(round_trip.saturating_add(disk), now);
+        if now - self.run_at >= round_trip {
+            (self.earlier, self.run_at) = (self.last, now);
+        }
+        self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
+        round_trip > SPIKE_MIN.max(std::mem::replace(&mut self.last, round_trip) * SPIKE_TIMES)
+    }
+
+    /// How long the last pong took.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.last
+    }
+
+    /// The longest that work for this one server should be delayed.
+    pub(crate) fn backpressure(&self) -> Duration {
+        backpressure(self.queue())
+    }
+
+    /// The queueing delay. It needs two slow round trips that did not overlap, which one hiccup cannot cause.
+    fn queue(&self) -> Duration {
+        self.last.min(self.earlier).saturating_sub(self.shortest.unwrap_or_default())
+    }
+}
+
+fn backpressure(queue: Duration) -> Duration {
+    (queue.saturating_sub(QUEUE_MAX) * BACKPRESSURE_TIMES).min(BACKPRESSURE_MAX)
+}
+
+/// The latencies of those servers of one set that are answering.
+pub(super) struct SetLatency<'a>([Option<&'a Latency>; SET_SIZE]);
+
+impl<'a> SetLatency<'a> {
+    pub(super) fn of(mut answering: impl Iterator<Item = &'a Latency>) -> Self {
+        Self(std::array::from_fn(|_| answering.next()))
+    }
+
+    /// A timeout for work that may need the disks, by the worst latency `since` the work began.
+    pub(super) fn for_work(&self, timeout: Timeout, since: Instant) -> Duration {
+        timeout.under(self.fifth(|latency| latency.with_disk.at(since)))
+    }
+
+    /// A timeout for a ping to `server`, which waits for no disk. It shrinks as soon as the others answer quickly again,
+    /// so that a moment of lost packets does not delay the detection of a dead server.
+    pub(super) fn for_ping(&self, timeout: Timeout, server: &Latency, since: Instant) -> Duration {
+        self.for_server(timeout, server, |latency| {
+            latency.round_trip.at(since).min(latency.last * SPIKE_TIMES)
+        })
+    }
+
+    /// The lease for a client inside `host`. A lease counts from its ping, so it must outlast the round trip.
+    pub(super) fn for_lease(&self, timeout: Timeout, host: &Latency, now: Instant) -> Duration {
+        self.for_server(timeout, host, |latency| latency.round_trip.at(now))
+    }
+
+    /// A timeout that follows only standing queues, and ignores pongs that a partition held up.
+    pub(super) fn for_queue(&self, timeout: Timeout, server: &Latency) -> Duration {
+        timeout.under(server.queue().max(self.fifth(Latency::queue)))
+    }
+
+    /// The longest that new work for the set should be delayed.
+    pub(super) fn backpressure(&self) -> Duration {
+        let longest = self.0.into_iter().flatten().map(Latency::queue).max().unwrap_or_default();
+        if longest <= QUEUE_MAX {
+            return Duration::ZERO;
+        }
+        backpressure(longest.min(self.fifth(Latency::queue) * SKEW_MAX))
+    }
+
+    fn for_server(
+        &self,
+        timeout: Timeout,
+        server: &Latency,
+        measure: impl Fn(&Latency) -> Duration,
+    ) -> Duration {
+        let of_set = self.fifth(measure);
+        timeout.under(server.queue().clamp(of_set, of_set * SKEW_MAX))
+    }
+
+    /// The worst measure among the five best servers.
+    fn fifth(&self, measure: impl Fn(&Latency) -> Duration) -> Duration {
+        let mut measures = self.0.map(|latency| latency.map(&measure));
+        measures.sort_unstable();
+        measures.into_iter().flatten().take(WRITE_QUORUM).last().unwrap_or_default()
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::identity::Identity;
-use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::Forward;
 use sixfold_protocol::op::{Op, Outcome, ReadOp, WriteOp};
 use sixfold_protocol::query::{Answer, Query};
@@ -226,12 +226,12 @@ async fn answered<T>(answer: oneshot::Receiver<T>) -> T {
     }
 }
 
-impl Machine for Client {
+impl Machine<Sixfold> for Client {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Reply(server, reply) => self.engine().handle_reply(server, reply),
             Event::Lost(server) => self.engine().handle_lost(server),
-            Event::Grown(sets) => self.engine().handle_grown(sets),
+            Event::Reconfigured(sets) => self.engine().handle_grown(sets),
             Event::Request(..) | Event::Closed(_) => {}
         }
     }

@@ -5,7 +5,7 @@
 //! holder left (`recovery`), and knows what each operation means (`apply`). The **file system** (`fs`)
 //! is ordinary async code that builds names and transactions from those operations.
 //!
-//! A [`Client`] is a [`Machine`](sixfold_protocol::machine::Machine). `sixfold-net` gives it sockets.
+//! A [`Client`] is a [`Machine`](sixfold_protocol::machine::Machine). The transport gives it sockets.
 
 mod apply;
 mod cache;

@@ -1,6 +1,6 @@
 //! Measures the runtime alone: round trips between two machines that only echo, beside a blocking socket.
 //!
-//! `cargo run --release -p sixfold-net --example echo`
+//! `cargo run --release -p sixfold-cluster --example echo`
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -10,12 +10,13 @@ use std::thread;
 use std::time::{self, Duration};
 
 use rustix::time::{ClockId, clock_gettime};
-use sixfold_net::{Access, Authority, Runtime, ServerIo, Volume, listen};
+use sixfold_cluster::{Access, Authority, Runtime, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::{Change, FragmentRange, LogEntry, Redundancy};
-use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::{Data, InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
+use sixfold_transport::{ServerIo, listen};
 
 const SERVER: ServerId = ServerId(0);
 
@@ -34,7 +35,7 @@ impl Echo {
     }
 }
 
-impl Machine for Echo {
+impl Machine<Sixfold> for Echo {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Request(link, Request::Inode(inode, InodeRequest::Append { entry, .. })) => {
@@ -76,8 +77,7 @@ fn runtime(bytes: usize, depth: usize, trips: usize, insecure: bool) {
     let volume = Volume::new(VolumeId(0), &addresses).unwrap().with_insecure(insecure);
     let authority = Authority::generate(volume.id());
     let access = |role| Access::new(volume.clone(), authority.issue_in_memory(role)).unwrap();
-    let server_io = ServerIo { listener, volume_file: None, executor: None };
-    let _server = Runtime::start_server(Echo::default(), &access(Role::Server(SERVER)), server_io).unwrap();
+    let _server = ServerIo::new(listener).start(Echo::default(), &access(Role::Server(SERVER))).unwrap();
 
     let (mut change, zero) = (Change::default(), Version::ZERO);
     change.runs.insert(0, vec![7; bytes].into());

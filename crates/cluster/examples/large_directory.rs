@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use sixfold_client::NewInode;
-use sixfold_net::{Access, Connection, Options};
+use sixfold_cluster::{Access, Connection, Options};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Name;

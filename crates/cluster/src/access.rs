@@ -7,21 +7,20 @@ use std::thread;
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::message::Reply;
 use sixfold_protocol::{ServerId, VolumeId};
+use sixfold_transport::{Channel, Fault, Outgoing, Policy, connect};
 
-use crate::channel::{Channel, TURN_BYTES};
-use crate::fault::Fault;
-use crate::frame::{Inbox, Outbox, Packet};
-use crate::handshake::call;
+use crate::credential::principal_named;
+use crate::policy::Packet;
 use crate::{Credential, CredentialError, Volume, VolumeError};
 
 /// A volume, and a credential that belongs to it.
 #[derive(Clone, Debug)]
 pub struct Access {
-    pub(crate) volume: Volume,
-    pub(crate) credential: Credential,
+    volume: Volume,
+    credential: Credential,
 }
 
-/// Why there is no way into a volume.
+/// Why a node cannot take part in a volume.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum AccessError {
@@ -41,15 +40,17 @@ pub fn credential_path(volume_file: &Path, name: impl std::fmt::Display) -> Path
 }
 
 impl Access {
-    /// Checks that the two belong together.
-    pub fn new(volume: Volume, credential: Credential) -> Result<Self, AccessError> {
+    /// Checks that the credential was issued for this volume.
+    pub fn new(volume: Volume, mut credential: Credential) -> Result<Self, AccessError> {
         if credential.principal().volume != volume.id() {
             return Err(AccessError::Mismatch {
                 credential: credential.principal().volume,
                 volume: volume.id(),
             });
         }
-        let credential = if volume.is_insecure() { credential.into_insecure() } else { credential };
+        if volume.is_insecure() {
+            credential.allow_cleartext();
+        }
         Ok(Self { volume, credential })
     }
 
@@ -64,7 +65,8 @@ impl Access {
         for address in addresses {
             let (address, sender, credential) = (address.clone(), sender.clone(), credential.clone());
             thread::spawn(move || {
-                let described = call(&address, &credential).and_then(|channel| describe(channel, None));
+                let described =
+                    connect(&address, credential.endpoint()).and_then(|channel| describe(channel, None));
                 drop(sender.send(described.map_err(|fault| format!("\n  {address}: {fault}"))));
             });
         }
@@ -74,17 +76,26 @@ impl Access {
         Ok(Self { volume: volume.ok_or(AccessError::Undescribed(faults))?, credential })
     }
 
-    /// The volume, as it was when this was made.
+    /// The same credential, with another description of the volume.
+    pub fn with_volume(&self, volume: Volume) -> Self {
+        Self { volume, credential: self.credential.clone() }
+    }
+
+    pub(crate) fn credential(&self) -> &Credential {
+        &self.credential
+    }
+
+    /// The volume's description. It does not follow later changes.
     pub fn volume(&self) -> &Volume {
         &self.volume
     }
 
-    /// What the credential says.
+    /// Who the credential's holder is.
     pub fn principal(&self) -> Principal {
         self.credential.principal()
     }
 
-    /// Offers this description to every server, and gives the one that each then holds, or why it did not say.
+    /// Offers this description to every server, and returns the one that each then holds, or why it did not answer.
     pub fn publish(&self) -> Vec<Result<Volume, String>> {
         thread::scope(|scope| {
             let offers: Vec<_> =
@@ -94,50 +105,25 @@ impl Access {
         })
     }
 
-    pub(crate) fn offer(&self, server: ServerId) -> Result<Volume, Fault> {
-        describe(self.call(server)?, Some(&self.volume))
-    }
-
-    /// Connects to a server, and makes sure that it is that very one. It blocks.
-    pub(crate) fn call(&self, server: ServerId) -> Result<Channel, Fault> {
-        let unknown = || Fault::Refused("the volume has no such server".into());
-        let channel = call(self.volume.address(server).ok_or_else(unknown)?, &self.credential)?;
-        match channel.peer.role {
-            role if role == Role::Server(server) => self.check_not_revoked(channel.peer).map(|()| channel),
-            role => Err(Fault::Refused(format!("it is {role}; check the addresses in the volume file"))),
-        }
-    }
-
-    pub(crate) fn check_not_revoked(&self, peer: Principal) -> Result<(), Fault> {
-        if self.volume.has_revoked(peer.credential) {
-            return Err(Fault::Refused(format!(
-                "the {} credential {} is revoked",
-                peer.role, peer.credential
-            )));
-        }
-        Ok(())
+    /// Offers this description to one server, and returns the one that the server then holds.
+    pub fn offer(&self, server: ServerId) -> Result<Volume, Fault> {
+        describe(self.call(server)?, Some(self))
     }
 }
 
-/// A server describes the volume to each caller, and again if the caller's description was the newer.
-fn describe(mut channel: Channel, offer: Option<&Volume>) -> Result<Volume, Fault> {
-    let (mut inbox, mut outbox, mut scratch) = (Inbox::default(), Outbox::default(), vec![0; TURN_BYTES]);
-    offer.into_iter().for_each(|volume| outbox.push(&Packet::<()>::Volume(volume.clone())));
-    // A server that has hung up already may have said why.
-    let _ = outbox.drain(&mut channel);
-    loop {
-        match inbox.pop()? {
-            Some(Packet::Volume(volume)) if offer.is_none_or(|ours| !ours.supersedes(&volume)) => {
-                let is_revoked = volume.has_revoked(channel.peer.credential);
-                return if is_revoked {
-                    Err(Fault::Refused("it has been replaced".into()))
-                } else {
-                    Ok(volume)
-                };
-            }
-            Some(Packet::Message(Reply::Rejected(reason))) => return Err(Fault::Refused(reason)),
-            Some(_) => {}
-            None => _ = channel.read(&mut scratch, |bytes| inbox.push(bytes))?,
+/// Waits for a server's description of the volume. A server sends its own to every caller at once, and again if it
+/// adopts the caller's. So after an `offer`, an older description is not yet the answer.
+fn describe(channel: Channel, offer: Option<&Access>) -> Result<Volume, Fault> {
+    let server = principal_named(channel.peer()).ok_or(Fault::UnknownProtocol)?;
+    let mut request = Vec::new();
+    offer.inspect(|access| access.encode(Outgoing::Membership, &mut request));
+    channel.exchange(offer.map(|_| request), |frame| match Packet::from_server(frame)? {
+        Packet::Volume(theirs) if offer.is_some_and(|ours| ours.volume.supersedes(&theirs)) => Ok(None),
+        Packet::Volume(theirs) if theirs.has_revoked(server.credential) => {
+            Err(Fault::Refused("it has been replaced".into()))
         }
-    }
+        Packet::Volume(theirs) => Ok(Some(theirs)),
+        Packet::Message(Reply::Rejected(reason)) => Err(Fault::Refused(reason)),
+        Packet::Message(_) => Ok(None),
+    })
 }

@@ -8,8 +8,9 @@ use std::time::Duration;
 use sixfold_client::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, ServerId};
+use sixfold_transport::{SystemClock, random};
 
-use crate::{Access, Runtime, SystemClock, random};
+use crate::{Access, Runtime};
 
 /// How long a client that is leaving waits to get its goodbyes out.
 const GOODBYE_PATIENCE: Duration = Duration::from_secs(1);
@@ -55,7 +56,7 @@ impl Connection {
         };
         let mut faults = String::new();
         for server in InodeId::ROOT.set().servers() {
-            if let Some((address, fault)) = access.volume.address(server).zip(connection.fault(server)) {
+            if let Some((address, fault)) = access.volume().address(server).zip(connection.fault(server)) {
                 let _ = write!(faults, "\n  server {server} at {address}: {fault}");
             }
         }
@@ -112,9 +113,12 @@ impl Connection {
 }
 
 /// The usual settings for a new client in this process.
-pub(crate) fn client_config(access: &Access, name: &str) -> Config {
-    let mut config =
-        Config::new(access.volume.id(), access.volume.open_sets(), access.principal().client_id(random()));
+pub fn client_config(access: &Access, name: &str) -> Config {
+    let mut config = Config::new(
+        access.volume().id(),
+        access.volume().open_sets(),
+        access.principal().client_id(random()),
+    );
     config.read_only = access.principal().role == Role::ReadOnly;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     config.name = format!("{host}:{} {name}", std::process::id()).trim_end().into();

@@ -6,25 +6,15 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use sixfold_protocol::access::{Principal, Role};
-use sixfold_protocol::{CredentialId, VolumeId};
-
-use crate::random;
-
-/// The name that every server is called by. Which one it is, its principal says.
-pub(crate) const SERVER_NAME: &str = "server.sixfold";
+use sixfold_protocol::{CredentialId, VolumeId, wire};
+use sixfold_transport::{Endpoint, SERVER_NAME, random};
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
-/// Why a credential, or the authority's key, is of no use.
+/// Why a credential, or the authority's key, cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use the credential {}: {cause}", path.display())]
 pub struct CredentialError {
@@ -32,12 +22,11 @@ pub struct CredentialError {
     cause: Cause,
 }
 
-/// What a node proves itself with, and whom it believes.
+/// A node's proof of who it is, and the authority whose other credentials it accepts.
 #[derive(Clone, Debug)]
 pub struct Credential {
     principal: Principal,
-    pub(crate) calling: Arc<ClientConfig>,
-    pub(crate) answering: Arc<ServerConfig>,
+    endpoint: Endpoint,
 }
 
 impl Credential {
@@ -47,39 +36,22 @@ impl Credential {
     }
 
     fn parse(text: &str) -> Result<Self, Cause> {
-        let chain: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?;
-        let (Ok([own, authority]), Ok(key)) =
-            (<[_; 2]>::try_from(chain), PrivateKeyDer::from_pem_slice(text.as_bytes()))
-        else {
-            return Err("it should hold two certificates and a private key".into());
-        };
-        let principal = read_principal(&own).ok_or("its certificate is not one of Sixfold's")?;
-        let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
-
-        let calling = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
-        let mut answering = ServerConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
-            .with_single_cert(vec![own], key)?;
-        answering.send_tls13_tickets = 0;
-        Ok(Self { principal, calling: Arc::new(calling), answering: Arc::new(answering) })
+        let endpoint = Endpoint::from_pem(text, wire::VERSION)?;
+        let principal = principal_named(endpoint.name()).ok_or("its certificate is not one of Sixfold's")?;
+        Ok(Self { principal, endpoint })
     }
 
-    /// What it says about its holder.
+    /// Who the holder is.
     pub fn principal(&self) -> Principal {
         self.principal
     }
 
-    /// Makes connections go on in the clear after their handshake. Both ends must have chosen that.
-    pub(crate) fn into_insecure(mut self) -> Self {
-        Arc::make_mut(&mut self.calling).alpn_protocols = vec![b"insecure".into()];
-        Arc::make_mut(&mut self.answering).alpn_protocols = vec![b"insecure".into()];
-        self
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    pub(crate) fn allow_cleartext(&mut self) {
+        self.endpoint.allow_cleartext();
     }
 }
 
@@ -95,17 +67,17 @@ impl Authority {
         Self::new(volume, new_key())
     }
 
-    /// Reads a file that holds what [`key`](Self::key) gave.
+    /// Reads a file that holds the text of [`key`](Self::key).
     pub fn load(volume: VolumeId, path: &Path) -> Result<Self, CredentialError> {
         load(path, |text| Ok(Self::new(volume, KeyPair::from_pem(text)?)))
     }
 
-    /// Its secret, as PEM.
+    /// The authority's private key, as PEM.
     pub fn key(&self) -> String {
         self.issuer.key().serialize_pem()
     }
 
-    /// The text of a new credential.
+    /// Issues a credential, and returns the text of its file.
     pub fn issue(&self, role: Role) -> String {
         let mut names = vec![format!("{}.{role}.{}.sixfold", CredentialId(random()), self.volume)];
         names.extend(matches!(role, Role::Server(_)).then(|| SERVER_NAME.into()));
@@ -115,7 +87,7 @@ impl Authority {
         [certificate.pem(), self.issuer.pem(), key.serialize_pem()].concat()
     }
 
-    /// A new credential that is never written down.
+    /// Issues a credential for this process alone.
     pub fn issue_in_memory(&self, role: Role) -> Credential {
         Credential::parse(&self.issue(role)).expect("what was just issued is valid")
     }
@@ -128,25 +100,15 @@ impl Authority {
     }
 }
 
-/// The principal on a certificate. It is worth something only once the handshake has checked the certificate.
-pub(crate) fn read_principal(certificate: &CertificateDer) -> Option<Principal> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let labels: Vec<_> = certificate.valid_dns_names().next()?.split('.').collect();
+/// Reads the host name that [`Authority::issue`] puts in a certificate.
+pub(crate) fn principal_named(name: &str) -> Option<Principal> {
+    let labels: Vec<_> = name.split('.').collect();
     let [credential, role, volume, "sixfold"] = labels[..] else { return None };
     Some(Principal {
         volume: volume.parse().ok()?,
         credential: credential.parse().ok()?,
         role: role.parse().ok()?,
     })
-}
-
-/// Both ends are this program, so there is one choice of each kind: the one that costs least.
-fn provider() -> CryptoProvider {
-    CryptoProvider {
-        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
-    }
 }
 
 fn new_key() -> KeyPair {

@@ -1,4 +1,4 @@
-//! The volume's description, which tells every node who the servers are and who is no longer welcome.
+//! The volume's description, which tells every node where the servers are and which credentials are revoked.
 //!
 //! ```toml
 //! id = "5f0c2a9e41d7b368"
@@ -10,13 +10,14 @@
 //! Every change raises the version, and a node goes by the highest that it has heard of.
 
 use std::collections::{BTreeSet, HashSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use sixfold_protocol::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
-
-use crate::replace_file;
+use sixfold_transport::random;
 
 /// One version of a volume's description.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ pub struct Volume {
     insecure: bool,
 }
 
-/// Why there is no volume to use.
+/// Why a description of a volume cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum VolumeError {
@@ -53,6 +54,7 @@ pub enum VolumeError {
     SharedAddress(String),
 }
 
+/// The layout of the volume file.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Text {
@@ -103,7 +105,7 @@ impl Volume {
         replace_file(path, &text, 0o644).map_err(|cause| VolumeError::from(cause).in_file(path))
     }
 
-    /// The next version, in which the servers have these addresses. Sets beyond the old ones wait.
+    /// The next version, in which the servers have these addresses. Added sets take no inodes until they are opened.
     pub fn with_addresses(&self, addresses: &[String]) -> Result<Self, VolumeError> {
         let checked = Self::new(self.id, addresses)?;
         let waiting_sets = checked.sets().saturating_sub(self.open_sets());
@@ -115,27 +117,27 @@ impl Volume {
         Self { waiting_sets: 0, ..self.next() }
     }
 
-    /// The next version, in which a credential is good for nothing.
+    /// The next version, in which a credential is revoked.
     pub fn with_revoked(&self, credential: CredentialId) -> Self {
         Self { revoked: self.revoked.iter().copied().chain([credential]).collect(), ..self.next() }
     }
 
-    /// The next version, in which traffic is or is not in the clear. A node reads this only at its start.
+    /// The next version, in which traffic is or is not left unencrypted. A node reads this setting only when it starts.
     pub fn with_insecure(&self, insecure: bool) -> Self {
         Self { insecure, ..self.next() }
     }
 
-    /// Whether this is a later description of the same volume.
+    /// Whether this is a later description of the same volume. One that closes a set never is, since files may be there.
     pub fn supersedes(&self, other: &Self) -> bool {
         self.id == other.id && self.version > other.version && self.open_sets() >= other.open_sets()
     }
 
-    /// Rises with every change.
+    /// The number of this description, which rises with every change.
     pub fn version(&self) -> u64 {
         self.version
     }
 
-    /// Whether a credential is good for nothing.
+    /// Whether a credential has been revoked.
     pub fn has_revoked(&self, credential: CredentialId) -> bool {
         self.revoked.contains(&credential)
     }
@@ -145,7 +147,7 @@ impl Volume {
         self.insecure
     }
 
-    /// How many of its sets take new inodes. They are the first.
+    /// How many sets take new inodes. The open sets come before the others.
     pub fn open_sets(&self) -> usize {
         self.sets() - self.waiting_sets
     }
@@ -155,17 +157,17 @@ impl Volume {
         &self.addresses
     }
 
-    /// Its name.
+    /// The volume's id, which never changes.
     pub fn id(&self) -> VolumeId {
         self.id
     }
 
-    /// How many sets it has.
+    /// How many sets there are, open or not.
     pub fn sets(&self) -> usize {
         self.addresses.len() / SET_SIZE
     }
 
-    /// All its servers, in order.
+    /// All the servers, in order.
     pub fn servers(&self) -> impl Iterator<Item = ServerId> + use<> {
         (0..self.addresses.len() as u16).map(ServerId)
     }
@@ -182,6 +184,15 @@ impl Volume {
     fn next(&self) -> Self {
         Self { version: self.version.saturating_add(1), ..self.clone() }
     }
+}
+
+/// Gives a file these contents and permissions. A power cut leaves the old file or the new.
+pub fn replace_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    let draft = std::path::absolute(path)?.with_extension(format!("{:x}.draft", random()));
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    draft.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 fn in_sets(addresses: &[String]) -> Vec<Vec<String>> {

@@ -7,13 +7,14 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
-use sixfold_net::{Access, Authority, Runtime, ServerIo, SystemClock, Volume, listen};
+use sixfold_cluster::{Access, Authority, Runtime, Volume};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Hello, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Query;
 use sixfold_protocol::wire::READ_ONLY_BYTES_MAX;
 use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Version, VolumeId};
+use sixfold_transport::{ServerIo, SystemClock, listen};
 use socket2::{SockFilter, SockRef};
 
 const SERVER: ServerId = ServerId(0);
@@ -27,7 +28,7 @@ struct Puppet {
     orders: Vec<(Instant, Action)>,
 }
 
-impl Machine for Puppet {
+impl Machine<Sixfold> for Puppet {
     fn handle(&mut self, event: Event) {
         let _ = self.events.send(event);
     }
@@ -46,11 +47,10 @@ struct Node {
 
 impl Node {
     fn start(access: &Access, listener: Option<TcpListener>) -> Self {
-        let server_io = listener.map(|listener| ServerIo { listener, volume_file: None, executor: None });
         let (sender, events) = channel();
         let puppet = Puppet { events: sender, orders: Vec::new() };
-        let runtime = match server_io {
-            Some(server_io) => Runtime::start_server(puppet, access, server_io),
+        let runtime = match listener {
+            Some(listener) => ServerIo::new(listener).start(puppet, access),
             None => Runtime::start(puppet, access),
         };
         Self { runtime: runtime.unwrap(), events }
@@ -358,8 +358,8 @@ fn only_an_administrator_or_a_server_is_believed_about_the_volume() {
     // The server has nothing new to say to this offer, so it waits in vain.
     assert!(forger.publish()[0].is_err());
     assert_eq!(access(newer.clone(), Role::Admin).publish()[0], Ok(newer));
-    assert!(matches!(server.next(), Event::Grown(1)));
-    assert!(matches!(client.next(), Event::Grown(1)));
+    assert!(matches!(server.next(), Event::Reconfigured(1)));
+    assert!(matches!(client.next(), Event::Reconfigured(1)));
     client.act([Action::Send(SERVER, Request::Goodbye)]);
     assert_eq!(server.next_caller(), link);
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo, ReplyEntry};
 use futures::{FutureExt, TryFutureExt};
-use sixfold_net::Connection;
+use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
 
 use crate::kernel_copies::Answer;

@@ -42,7 +42,7 @@ use std::sync::Arc;
 
 use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, SessionUnmounter};
 use parking_lot::Mutex;
-use sixfold_net::Connection;
+use sixfold_cluster::Connection;
 
 use crate::dispatch::Dispatcher;
 use crate::fd_keeper::FdKeeper;

@@ -6,7 +6,8 @@ use std::os::fd::AsRawFd;
 use fuser::{INodeNo, Notifier};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use sixfold_net::{Connection, Pool};
+use sixfold_cluster::Connection;
+use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 256;
 

@@ -14,9 +14,10 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
-use sixfold_net::{Connection, Pool};
+use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::identity::Permissions;
+use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 64;
 /// Each try fails only if yet another answer or write overtakes it.

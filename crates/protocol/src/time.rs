@@ -1,11 +1,12 @@
 //! Three kinds of time. Leases use a steady clock, lock queues a clock that a set's servers share, and only
 //! file times the wall clock.
 
-use std::ops::{Add, Sub};
+use std::ops::Add;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+pub use sixfold_machine::{Clock, Instant, WallTime};
 
 /// The longest that a client may trust its locks after asking a server whether they still stand.
 pub const LEASE_MAX: Duration = Duration::from_secs(2);
@@ -15,26 +16,6 @@ pub const DEAF_MAX: Duration = Duration::from_secs(7);
 
 /// How long a silent client keeps its unlinked files and its file locks.
 pub const OPEN_REF_LEASE: Duration = Duration::from_secs(6);
-
-/// Nanoseconds on one machine's steady clock, which runs through suspend.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Instant(pub u64);
-
-impl Add<Duration> for Instant {
-    type Output = Self;
-
-    fn add(self, later: Duration) -> Self {
-        Self(self.0.saturating_add(later.as_nanos() as u64))
-    }
-}
-
-impl Sub for Instant {
-    type Output = Duration;
-
-    fn sub(self, earlier: Self) -> Duration {
-        Duration::from_nanos(self.0.saturating_sub(earlier.0))
-    }
-}
 
 /// A place in a lock's queue: the time of asking, in nanoseconds on the **ticket clock** of the inode's set.
 ///
@@ -73,18 +54,6 @@ impl Peak {
         let left = Self::FADES_IN.saturating_sub(now - self.noted_at);
         (self.took / Self::FADES_IN.as_millis() as u32) * left.as_millis() as u32
     }
-}
-
-/// Nanoseconds since 1970. It may jump, and machines may disagree on it, so it is used only for file times.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct WallTime(pub i128);
-
-/// A machine's clocks, real or simulated.
-pub trait Clock: Send + Sync {
-    /// The steady clock.
-    fn now(&self) -> Instant;
-    /// The time of day.
-    fn wall(&self) -> WallTime;
 }
 
 /// A clock that moves only when told to, for tests and fuzzers.

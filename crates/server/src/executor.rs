@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use sixfold_client::Client;
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::item::XATTR_BYTES_MAX;
-use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::op::{Op, ReadOp};
 use sixfold_protocol::{ClientId, Instant, SetId, wire};
@@ -87,7 +87,7 @@ impl Executor {
     }
 }
 
-impl Machine for Executor {
+impl Machine<Sixfold> for Executor {
     fn handle(&mut self, event: Event) {
         let Event::Request(link, Request::Inode(inode, InodeRequest::Forward(forward))) = event else {
             return self.client.handle(event);

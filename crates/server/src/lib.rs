@@ -22,6 +22,7 @@ mod queries;
 mod quota;
 mod reads;
 mod room;
+mod service;
 mod sessions;
 mod sync_point;
 mod voting;
@@ -31,7 +32,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sixfold_client::{Client, Locking};
 use sixfold_protocol::histogram::Histogram;
-use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Reply;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::{BootId, ClientId, Clock, Instant};
@@ -42,6 +43,7 @@ pub use crate::executor::Executor;
 use crate::heal::Healer;
 pub use crate::jobs::{Done, Job};
 pub use crate::quota::{Footprint, Limits};
+pub use crate::service::{Probe, ServeError, serve, with_kept_volume};
 
 /// A server's settings.
 #[derive(Clone, Debug)]
@@ -190,7 +192,7 @@ impl Server {
     }
 }
 
-impl Machine for Server {
+impl Machine<Sixfold> for Server {
     fn handle(&mut self, event: Event) {
         if let Event::Reply(peer, Reply::Pong { ticket, .. }) = event {
             let core = &mut *self.core.lock();
@@ -202,7 +204,7 @@ impl Machine for Server {
         match event {
             Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
             Event::Closed(link) => self.core.lock().handle_closed(link),
-            Event::Reply(..) | Event::Lost(_) | Event::Grown(_) => self.healer_client.handle(event),
+            Event::Reply(..) | Event::Lost(_) | Event::Reconfigured(_) => self.healer_client.handle(event),
         }
     }
 

@@ -11,15 +11,14 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_cluster::{Access, Runtime, Volume, client_config};
+use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::query::Health;
 use sixfold_protocol::{BootId, Instant, ServerId};
-use sixfold_server::{Config, Job, Limits, Server, Stats};
 use sixfold_store::{FolderDisk, Format, Identity, Options, Store, StoreError};
+use sixfold_transport::{Pool, ServerIo, SystemClock, random};
 
-use crate::connection::client_config;
-use crate::pool::Pool;
-use crate::{Access, Runtime, ServerIo, SystemClock, Volume, random};
+use crate::{Config, Executor, Job, Limits, Server, Stats};
 
 const DISK_THREADS_MAX: usize = 32;
 /// A write may have to wait behind every large read that is under way: at the disk, and again for the
@@ -77,14 +76,11 @@ pub fn serve(
         let (failed, failure) = mpsc::sync_channel(1);
         let (server, executor) = Server::new(config, store, Arc::new(SystemClock));
         let host = Host { server, disk: None, failed };
-        let server_io = |listener| ServerIo {
-            listener,
-            volume_file: Some(folder.join(KEPT_VOLUME)),
-            executor: Some(executor),
-        };
-        let started = listener
-            .try_clone()
-            .and_then(|listener| Runtime::start_server(host, access, server_io(listener)));
+        let kept_volume = folder.join(KEPT_VOLUME);
+        let started = listener.try_clone().and_then(|listener| {
+            let server_io = ServerIo::new(listener).delegate(executor, Executor::wants);
+            server_io.on_adopt(move |access| keep_volume(access, &kept_volume)).start(host, access)
+        });
         let runtime = started.map_err(ServeError::Network)?;
         runtime.with(|host| host.disk = Some(DiskThreads::new(&runtime)));
         probe.point_at(Some(runtime.clone()));
@@ -104,8 +100,16 @@ pub fn serve(
 /// Goes by the description in a server's data folder, if that is the newer. If it is lost, the other
 /// servers supply it again.
 pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
-    let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| kept.supersedes(&access.volume));
-    Access { volume: kept.unwrap_or_else(|| access.volume.clone()), credential: access.credential.clone() }
+    let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| kept.supersedes(access.volume()));
+    kept.map_or_else(|| access.clone(), |kept| access.with_volume(kept))
+}
+
+/// Syncs a newer description before the server announces it. An administrator who has been told that this server has
+/// a revocation relies on that, also after a restart. Changes are rare, so the server may stand still for the sync.
+fn keep_volume(access: &Access, file: &Path) {
+    if let Err(error) = access.volume().save(file) {
+        tracing::error!(%error, "after a restart, this server will have to hear of the change again");
+    }
 }
 
 /// A set's servers tell each other of changes at once, but sets need not talk at all. So each server now
@@ -115,8 +119,8 @@ fn gossip(access: Access, folder: PathBuf) -> mpsc::Sender<()> {
     thread::spawn(move || {
         while stopped.recv_timeout(GOSSIP_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
             let access = with_kept_volume(&access, &folder);
-            if access.volume.version() > 1 {
-                let _ = access.offer(ServerId((random() % access.volume.addresses().len() as u64) as u16));
+            if access.volume().version() > 1 {
+                let _ = access.offer(ServerId((random() % access.volume().addresses().len() as u64) as u16));
             }
         }
     });
@@ -159,7 +163,7 @@ struct Host {
     failed: mpsc::SyncSender<Failure>,
 }
 
-impl Machine for Host {
+impl Machine<Sixfold> for Host {
     fn handle(&mut self, event: Event) {
         self.server.handle(event);
     }

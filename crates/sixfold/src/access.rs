@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use sixfold_net::{Access, Credential, Volume, credential_path};
+use sixfold_cluster::{Access, Credential, Volume, credential_path};
 use sixfold_protocol::access::Role;
 
 const USUAL_PORT: u16 = 7400;

@@ -8,7 +8,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow};
 use sixfold_bench::Report;
 use sixfold_client::Locking;
-use sixfold_net::random;
+use sixfold_transport::random;
 
 use crate::dev::{Cluster, Shape};
 use crate::process::{on_termination, say};

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 use sixfold_client::Locking;
-use sixfold_net::{Connection, Options};
+use sixfold_cluster::{Connection, Options};
 use sixfold_protocol::access::Role;
 
 use crate::allocator;

@@ -6,9 +6,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use sixfold_net::{Access, Credential, Probe, ServeError, Volume, credential_path, with_kept_volume};
+use sixfold_cluster::{Access, Credential, Volume, credential_path};
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::{Principal, Role};
+use sixfold_server::{Probe, ServeError, with_kept_volume};
 use sixfold_store::{Format, StoreError};
 
 use crate::metrics::{self, Page};
@@ -69,7 +70,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         format!("the volume has no server {server}: its servers are 0 to {}", volume.servers().count() - 1)
     })?;
     let address = args.listen.as_deref().unwrap_or(address);
-    let listener = sixfold_net::listen(address)
+    let listener = sixfold_transport::listen(address)
         .with_context(|| format!("server {server} cannot listen on {address}"))?;
     let metrics = args.metrics.listen()?;
 
@@ -84,7 +85,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         FormatAs::Replacement => Format::Replacement,
         FormatAs::New => Format::New,
     });
-    let Err(error) = sixfold_net::serve(&access, server, &listener, &args.data, format, ready);
+    let Err(error) = sixfold_server::serve(&access, server, &listener, &args.data, format, ready);
     let error = match error {
         ServeError::Open(StoreError::Unformatted) => anyhow!("{error}. {UNFORMATTED}"),
         error => error.into(),

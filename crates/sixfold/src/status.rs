@@ -5,7 +5,7 @@ use std::{fmt, thread};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use sixfold_net::Volume;
+use sixfold_cluster::Volume;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::time::LEASE_MAX;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use sixfold_client::Client;
-use sixfold_net::{Access, Connection, Options};
+use sixfold_cluster::{Access, Connection, Options};
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};

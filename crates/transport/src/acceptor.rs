@@ -1,8 +1,8 @@
-//! Where callers wait until they have proved who they are.
+//! Accepts a server's connections, and holds each until its handshake is over.
 //!
-//! The acceptor has a thread of its own, so that neither a flood of strangers nor a whole farm that connects
-//! at once takes time from the server. What callers can use up here is bounded: sockets, memory, time and
-//! lines of log. When the acceptor is crowded, the host with the most callers loses its oldest.
+//! The acceptor has a thread of its own, so that neither a flood of strangers nor a whole farm that connects at once
+//! takes time from the server. What unauthenticated callers can use up is bounded: sockets, memory, time and lines of
+//! log. When there are too many, the host with the most handshakes loses its oldest, so one host cannot keep others out.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
@@ -16,71 +16,63 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::SockRef;
 
-use crate::Credential;
-use crate::channel::Channel;
-use crate::fault::{Complaints, Fault};
+use crate::fault::FaultLog;
 use crate::handshake::{HANDSHAKE_MAX, Handshake};
-use crate::system::raise_file_limit;
+use crate::system::{TICK, raise_file_limit};
+use crate::{Channel, Endpoint, Fault};
 
-/// Callers count up from one.
+/// The tokens of callers count up from one.
 const LISTENER: Token = Token(0);
 const CALLERS_MAX: usize = 1024;
-/// Those already at the acceptor get their turn after this many new callers.
+/// The handshakes that are under way get a turn after this many new callers.
 const ACCEPTS_MAX: usize = 64;
-const TIDY_EVERY: Duration = Duration::from_secs(1);
 
-/// Opens a server's port, with room for every client to call at the same moment.
+/// Opens a server's port, with a backlog long enough for every client to call at the same moment.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
     raise_file_limit();
-    // This sets SO_REUSEADDR, so a restarted server need not wait for its old connections to fade.
+    // `bind` sets SO_REUSEADDR, so a restarted server need not wait for its old connections to leave TIME_WAIT.
     let listener = TcpListener::bind(address)?;
     SockRef::from(&listener).listen(i32::MAX)?;
     Ok(listener)
 }
 
-/// Keeps an acceptor open until it is dropped.
-pub(crate) struct Doorstop {
+/// Keeps the acceptor's thread running until this is dropped.
+pub(crate) struct Accepting {
     waker: Waker,
     is_open: Option<Arc<()>>,
 }
 
-impl Drop for Doorstop {
+impl Drop for Accepting {
     fn drop(&mut self) {
         self.is_open = None;
-        let _ = self.waker.wake(); // Failing that, it looks again within a second.
+        let _ = self.waker.wake(); // If this fails, the thread still wakes at its next tick.
     }
 }
 
-/// Answers calls on `listener`, and hands each caller that proves itself to `admit`.
-pub(crate) fn open(
+/// Answers calls on `listener`, and hands each caller that has proved who it is to `admit`.
+pub(crate) fn start(
     listener: TcpListener,
-    credential: Credential,
+    endpoint: Endpoint,
     admit: impl FnMut(Channel, SocketAddr) + Send + 'static,
-) -> io::Result<Doorstop> {
+) -> io::Result<Accepting> {
     let (poll, is_open) = (Poll::new()?, Arc::new(()));
     listener.set_nonblocking(true)?;
     poll.registry().register(&mut SourceFd(&listener.as_raw_fd()), LISTENER, Interest::READABLE)?;
     let (waker, watched) = (Waker::new(poll.registry(), LISTENER)?, Arc::downgrade(&is_open));
-    let acceptor = Acceptor {
-        poll,
-        listener,
-        credential,
-        callers: BTreeMap::new(),
-        last: LISTENER,
-        complaints: Complaints::default(),
-    };
-    thread::Builder::new().name("door".into()).spawn(move || acceptor.run(&watched, admit))?;
-    Ok(Doorstop { waker, is_open: Some(is_open) })
+    let (callers, log) = Default::default();
+    let acceptor = Acceptor { poll, listener, endpoint, callers, last: LISTENER, log };
+    thread::Builder::new().name("acceptor".into()).spawn(move || acceptor.run(&watched, admit))?;
+    Ok(Accepting { waker, is_open: Some(is_open) })
 }
 
 struct Acceptor {
     poll: Poll,
     listener: TcpListener,
-    credential: Credential,
-    /// The oldest first.
+    endpoint: Endpoint,
+    /// Tokens only rise, so the oldest caller comes first.
     callers: BTreeMap<Token, Caller>,
     last: Token,
-    complaints: Complaints,
+    log: FaultLog,
 }
 
 struct Caller {
@@ -91,36 +83,36 @@ struct Caller {
 
 impl Acceptor {
     fn run(mut self, is_open: &Weak<()>, mut admit: impl FnMut(Channel, SocketAddr)) {
-        let (mut events, mut tidied) = (Events::with_capacity(CALLERS_MAX), Instant::now());
+        let (mut events, mut ticked) = (Events::with_capacity(CALLERS_MAX), Instant::now());
         while is_open.strong_count() > 0 {
-            let patience = if self.accept() { Duration::ZERO } else { TIDY_EVERY };
-            match self.poll.poll(&mut events, Some(patience)) {
+            let timeout = if self.accept() { Duration::ZERO } else { TICK };
+            match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled.expect("a valid epoll descriptor does not fail"),
             }
             for event in &events {
                 self.advance(event.token()).into_iter().for_each(|(channel, from)| admit(channel, from));
             }
-            if tidied.elapsed() >= TIDY_EVERY {
-                tidied = Instant::now();
-                self.tidy();
+            if ticked.elapsed() >= TICK {
+                ticked = Instant::now();
+                self.tick();
             }
         }
     }
 
-    /// Says whether more callers may be waiting.
+    /// Returns whether more callers may be waiting in the backlog.
     fn accept(&mut self) -> bool {
         for _ in 0..ACCEPTS_MAX {
             match self.listener.accept() {
                 Ok((socket, address)) => {
-                    self.add(socket, address).unwrap_or_else(|fault| self.complaints.note(address, &fault));
+                    self.add(socket, address).unwrap_or_else(|fault| self.log.note(address, &fault));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                // Most likely there are no descriptors left.
+                // Any other error most likely means that the process has no descriptors left.
                 Err(error) if self.make_room() => tracing::debug!(%error, "dropped a caller for another"),
                 Err(error) => {
-                    if self.complaints.allow() {
+                    if self.log.allows_line() {
                         tracing::error!(%error, "cannot accept connections");
                     }
                     return false;
@@ -136,16 +128,16 @@ impl Acceptor {
         }
         self.last.0 += 1;
         socket.set_nonblocking(true)?;
-        // A stranger that is dropped leaves nothing behind in the kernel either.
+        // A caller that is dropped before it has proved itself gets a reset, and leaves no state in the kernel.
         SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), self.last, interest)?;
-        let handshake = Handshake::answer(socket, &self.credential)?;
+        let handshake = Handshake::answer(socket, &self.endpoint)?;
         self.callers.insert(self.last, Caller { handshake, address, since: Instant::now() });
         Ok(())
     }
 
-    /// Says whether there was a caller to drop.
+    /// Drops the oldest caller of the host that has the most. Returns whether there was a caller to drop.
     fn make_room(&mut self) -> bool {
         let mut hosts = HashMap::<IpAddr, (usize, Token)>::new();
         for (&token, caller) in &self.callers {
@@ -162,27 +154,20 @@ impl Acceptor {
         }
         let Caller { handshake, address, .. } = self.callers.remove(&token)?;
         let finished = advanced.and_then(|_| {
-            self.poll.registry().deregister(&mut SourceFd(&handshake.socket.as_raw_fd()))?;
-            SockRef::from(&handshake.socket).set_linger(None)?;
+            self.poll.registry().deregister(&mut SourceFd(&handshake.socket().as_raw_fd()))?;
+            SockRef::from(handshake.socket()).set_linger(None)?;
             handshake.finish()
         });
-        finished
-            .map(|channel| (channel, address))
-            .inspect_err(|fault| self.complaints.note(address, fault))
-            .ok()
+        finished.map(|channel| (channel, address)).inspect_err(|fault| self.log.note(address, fault)).ok()
     }
 
-    fn tidy(&mut self) {
-        self.complaints.tidy();
-        while let Some(late) = self.callers.first_entry().filter(|oldest| oldest.get().is_late()) {
-            let address = late.remove().address;
-            self.complaints.note(address, &Fault::Mute);
+    /// Drops the callers whose handshakes have taken too long.
+    fn tick(&mut self) {
+        self.log.tick();
+        while let Some(oldest) = self.callers.first_entry()
+            && oldest.get().since.elapsed() >= HANDSHAKE_MAX
+        {
+            self.log.note(oldest.remove().address, &Fault::Silent);
         }
-    }
-}
-
-impl Caller {
-    fn is_late(&self) -> bool {
-        self.since.elapsed() >= HANDSHAKE_MAX
     }
 }

@@ -4,33 +4,37 @@ use std::io;
 use std::net::SocketAddr;
 
 use rustls::{AlertDescription, CertificateError};
-use sixfold_protocol::wire::{Malformed, VERSION};
 
-/// The most lines about callers between two tidyings.
-const COMPLAINTS_MAX: u64 = 10;
+/// The most lines that one thread logs about callers in a second.
+const LINES_MAX: u64 = 10;
 
+/// Why a connection could not be made, or has ended.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Fault {
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Fault {
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error("the volume has no such server")]
+    NoSuchServer,
     #[error("the peer does not speak Sixfold's protocol")]
-    Stranger,
-    #[error("the peer speaks version {0} of the protocol, and this program version {VERSION}")]
-    Version(u32),
+    UnknownProtocol,
+    #[error("the peer speaks version {theirs} of the protocol, and this program version {ours}")]
+    Version { theirs: u32, ours: u32 },
     #[error("its credential and ours were not issued for the same volume")]
-    Foreign,
+    UnknownAuthority,
     #[error("TLS failed: {0}")]
     Tls(rustls::Error),
+    /// A caller is told this reason before its connection is closed.
     #[error("{0}")]
     Refused(String),
-    #[error("a message claims {length} bytes, and the limit is {limit}")]
-    Oversized { length: usize, limit: usize },
-    #[error(transparent)]
-    Malformed(#[from] Malformed),
+    #[error("a message claims more than the limit of {limit} bytes")]
+    Oversized { limit: usize },
+    #[error("{0}")]
+    Malformed(String),
     #[error("the peer has left too many bytes unread")]
     Backlog,
     #[error("the peer connected and then said nothing")]
-    Mute,
+    Silent,
     #[error("the connection has stopped carrying packets, though a new one does")]
     Dead,
 }
@@ -46,32 +50,35 @@ impl From<rustls::Error> for Fault {
         use CertificateError::{BadSignature, UnknownIssuer};
         match error {
             rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)
-            | rustls::Error::AlertReceived(AlertDescription::UnknownCA) => Self::Foreign,
+            | rustls::Error::AlertReceived(AlertDescription::UnknownCA) => Self::UnknownAuthority,
             error => Self::Tls(error),
         }
     }
 }
 
-/// Logs why callers were dropped, without letting them fill the log.
+/// Logs why callers were dropped, at a limited rate, so that a flood of callers cannot fill the log.
 #[derive(Default)]
-pub(crate) struct Complaints(u64);
+pub(crate) struct FaultLog {
+    lines: u64,
+}
 
-impl Complaints {
+impl FaultLog {
     pub(crate) fn note(&mut self, address: SocketAddr, cause: &Fault) {
         if matches!(cause, Fault::Io(_)) {
             tracing::debug!(%address, %cause, "connection ended");
-        } else if self.allow() {
+        } else if self.allows_line() {
             tracing::warn!(%address, %cause, "dropped a connection");
         }
     }
 
-    pub(crate) fn allow(&mut self) -> bool {
-        self.0 += 1;
-        self.0 <= COMPLAINTS_MAX
+    pub(crate) fn allows_line(&mut self) -> bool {
+        self.lines += 1;
+        self.lines <= LINES_MAX
     }
 
-    pub(crate) fn tidy(&mut self) {
-        if let count @ 1.. = std::mem::take(&mut self.0).saturating_sub(COMPLAINTS_MAX) {
+    /// Reports how many lines were left out, and allows new ones.
+    pub(crate) fn tick(&mut self) {
+        if let count @ 1.. = std::mem::take(&mut self.lines).saturating_sub(LINES_MAX) {
             tracing::warn!(count, "dropped more connections");
         }
     }

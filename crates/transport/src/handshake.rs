@@ -1,50 +1,47 @@
-//! How a connection begins: each end states its version in the clear, and then proves its principal by TLS 1.3.
+//! How a connection begins: each end states its version in the clear, and then proves who it is by TLS 1.3.
 //!
-//! The preamble is eight bytes of magic and the version, little-endian. It will never change, so that any
-//! two releases can at least name each other. Nothing is read beyond the handshake's last byte.
+//! The preamble is eight bytes of magic and then the version, little-endian. Its layout will never change, so that any
+//! two releases can at least name each other's version. Nothing is read beyond the handshake's last byte, because on an
+//! unencrypted connection the next byte belongs to a frame and must not go to rustls.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
-use rustls::{ClientConnection, Connection, ServerConnection};
-use sixfold_protocol::wire::VERSION;
+use rustls::Connection;
 
-use crate::channel::Channel;
-use crate::credential::{SERVER_NAME, read_principal};
-use crate::fault::Fault;
-use crate::system::resend_sooner;
-use crate::{Credential, random};
+use crate::endpoint::first_name;
+use crate::system::retransmit_sooner;
+use crate::{Channel, Endpoint, Fault, random};
 
 const MAGIC: &[u8; 8] = b"sixfold\n";
 const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
 /// A TLS record begins with its type, a version and its length.
 const RECORD_HEADER_BYTES: usize = 5;
-/// All that a peer may send before it has proved who it is. An honest one needs under a quarter of it.
+/// All that a peer may send before it has proved who it is. An honest peer needs under a quarter of this.
 const RECEIVED_BYTES_MAX: usize = 4 << 10;
 /// How long either end waits for the other.
 pub(crate) const HANDSHAKE_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Handshake {
-    pub(crate) socket: TcpStream,
+    socket: TcpStream,
     tls: Box<Connection>,
+    version: u32,
     unsent: Vec<u8>,
     received: Vec<u8>,
-    /// How much of `received` has been dealt with.
+    /// How many bytes of `received` have been processed.
     taken: usize,
 }
 
-/// Connects to a server, and blocks until each has proved itself to the other.
-pub(crate) fn call(address: &str, credential: &Credential) -> Result<Channel, Fault> {
+/// Connects to any server of the cluster at `address`, and blocks until the handshake is over.
+pub fn connect(address: &str, endpoint: &Endpoint) -> Result<Channel, Fault> {
     let socket = TcpStream::connect_timeout(&resolve(address)?, HANDSHAKE_MAX)?;
     socket.set_read_timeout(Some(HANDSHAKE_MAX))?;
-    let name = SERVER_NAME.try_into().expect("the name is valid");
-    let mut handshake =
-        Handshake::new(socket, ClientConnection::new(credential.calling.clone(), name)?.into())?;
-    if handshake.advance()? { handshake.finish() } else { Err(Fault::Mute) }
+    let mut handshake = Handshake::new(socket, endpoint.start_calling()?, endpoint.version())?;
+    if handshake.advance()? { handshake.finish() } else { Err(Fault::Silent) }
 }
 
-/// One of a name's addresses, at random, so that retries find the one on which the server listens.
+/// Picks one of a host's addresses at random, so that retries find the one on which the server listens.
 fn resolve(name: &str) -> io::Result<SocketAddr> {
     let addresses: Vec<_> = name.to_socket_addrs()?.collect();
     let pick = (random() as usize).checked_rem(addresses.len());
@@ -52,11 +49,15 @@ fn resolve(name: &str) -> io::Result<SocketAddr> {
 }
 
 impl Handshake {
-    pub(crate) fn answer(socket: TcpStream, credential: &Credential) -> Result<Self, Fault> {
-        Self::new(socket, ServerConnection::new(credential.answering.clone())?.into())
+    pub(crate) fn answer(socket: TcpStream, endpoint: &Endpoint) -> Result<Self, Fault> {
+        Self::new(socket, endpoint.start_answering()?, endpoint.version())
     }
 
-    /// Goes as far as the socket allows, and says whether that was to the end.
+    pub(crate) fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Goes as far as the socket allows, and returns whether the handshake is over.
     pub(crate) fn advance(&mut self) -> Result<bool, Fault> {
         match self.exchange() {
             Err(Fault::Io(error)) if error.kind() == ErrorKind::WouldBlock => Ok(false),
@@ -66,16 +67,16 @@ impl Handshake {
     }
 
     pub(crate) fn finish(self) -> Result<Channel, Fault> {
-        let principal = self.tls.peer_certificates().and_then(|chain| read_principal(chain.first()?));
-        let is_insecure = self.tls.alpn_protocol().is_some();
-        Ok(Channel::new(self.socket, (!is_insecure).then_some(self.tls), principal.ok_or(Fault::Stranger)?))
+        let peer = self.tls.peer_certificates().and_then(|chain| first_name(chain.first()?));
+        let is_encrypted = self.tls.alpn_protocol().is_none();
+        Ok(Channel::new(self.socket, is_encrypted.then_some(self.tls), peer.ok_or(Fault::UnknownProtocol)?))
     }
 
-    fn new(socket: TcpStream, tls: Connection) -> Result<Self, Fault> {
+    fn new(socket: TcpStream, tls: Connection, version: u32) -> Result<Self, Fault> {
         socket.set_nodelay(true)?;
-        resend_sooner(&socket);
-        let unsent = [MAGIC.as_slice(), &VERSION.to_le_bytes()].concat();
-        Ok(Self { socket, tls: Box::new(tls), unsent, received: Vec::new(), taken: 0 })
+        retransmit_sooner(&socket);
+        let unsent = [MAGIC.as_slice(), &version.to_le_bytes()].concat();
+        Ok(Self { socket, tls: Box::new(tls), version, unsent, received: Vec::new(), taken: 0 })
     }
 
     fn exchange(&mut self) -> Result<(), Fault> {
@@ -90,7 +91,7 @@ impl Handshake {
             let mut record = &self.received[self.taken..];
             while !record.is_empty() && self.tls.read_tls(&mut record)? > 0 {}
             self.taken += length;
-            // If this fails, what there is to send is an alert that says why.
+            // Even if the record is refused there is something to send: the alert that tells the peer why.
             let processed = self.tls.process_new_packets();
             let sent = self.send();
             processed?;
@@ -101,19 +102,18 @@ impl Handshake {
 
     fn receive_preamble(&mut self) -> Result<(), Fault> {
         if self.receive(MAGIC.len())? != MAGIC {
-            return Err(Fault::Stranger);
+            return Err(Fault::UnknownProtocol);
         }
-        let version =
-            self.receive(PREAMBLE_BYTES)?.last_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
+        let theirs = self.receive(PREAMBLE_BYTES)?.last_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
         self.taken = PREAMBLE_BYTES;
-        if version == VERSION { Ok(()) } else { Err(Fault::Version(version)) }
+        if theirs == self.version { Ok(()) } else { Err(Fault::Version { theirs, ours: self.version }) }
     }
 
-    /// The next `count` bytes, once they have all come.
+    /// The next `count` bytes, once they have all arrived.
     fn receive(&mut self, count: usize) -> Result<&[u8], Fault> {
         let end = self.taken + count;
         if end > RECEIVED_BYTES_MAX {
-            return Err(Fault::Stranger);
+            return Err(Fault::UnknownProtocol);
         }
         let missing = end.saturating_sub(self.received.len());
         (&self.socket).take(missing as u64).read_to_end(&mut self.received)?;

@@ -1,106 +1,117 @@
-//! Which [`IoThread`] has which client.
+//! Decides which [`IoThread`] serves which client.
 //!
-//! A large message takes an I/O thread as long as dozens of small ones. So some I/O threads are for **streams**
-//! only. A client is moved to one of those while it sends or is sent large messages, and then back to its
-//! **home**.
+//! A large message takes a thread as long as dozens of small ones, so some I/O threads serve only streams. A client's
+//! link moves to one of those while it carries large messages, and then back to its **home**, the thread that admitted it.
 
 use std::io;
-use std::ops::Deref;
 use std::thread;
 
-use mio::Poll;
+use mio::{Events, Poll};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sixfold_protocol::machine::{Action, Event, LinkId};
+use sixfold_machine::{Action, Event, LinkId};
 
-use crate::Access;
-use crate::io_thread::{Arrivals, IoThread, Mail, home_of};
+use crate::Policy;
+use crate::io_thread::{Command, IoThread, Received, home_of};
+use crate::links::Admitted;
 
 const HOMES_MAX: usize = 3;
 const STREAMS_MAX: usize = 2;
-/// More I/O threads mean more wake-ups and smaller batches, so the first has this many clients to itself.
-const FIRST_IO_THREAD_LINKS: usize = 80;
+/// More threads mean more wake-ups and smaller batches, so the others get clients only once the first has this many.
+const FIRST_THREAD_LINKS: usize = 80;
 
 /// A server's I/O threads. A client has none.
-#[derive(Default)]
-pub(crate) struct IoThreads {
-    /// The homes, and then the I/O threads for streams.
-    all: Vec<IoThread>,
+pub(crate) struct IoThreads<P: Policy> {
+    /// The homes, and then the threads for streams.
+    all: Vec<IoThread<P>>,
     homes: usize,
-    /// The links that are not at home, and where they are. It is locked while mail for a link is posted.
+    /// The thread of each link that is not at home. This stays locked while a command for a link is posted, so that the
+    /// command cannot go to a thread that has just handed the link over.
     away: Mutex<FxHashMap<LinkId, usize>>,
 }
 
-impl IoThreads {
-    /// A server's I/O threads, and what each one's thread is to wait on.
-    pub(crate) fn new(access: &Access) -> io::Result<(Self, Vec<Poll>)> {
+impl<P: Policy> IoThreads<P> {
+    pub(crate) fn none() -> Self {
+        Self { all: Vec::new(), homes: 0, away: Mutex::default() }
+    }
+
+    /// Also returns what each thread is to wait on, in the order of the threads' indices.
+    pub(crate) fn new(policy: &P) -> io::Result<(Self, Vec<Poll>)> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let [homes, streams] = [HOMES_MAX, STREAMS_MAX].map(|most| (cores / 2).clamp(1, most));
         let polls: Vec<Poll> = (0..homes + streams).map(|_| Poll::new()).collect::<io::Result<_>>()?;
-        let io_thread = |(index, poll)| IoThread::new(index, poll, access.clone(), index >= homes);
-        let all = polls.iter().enumerate().map(io_thread).collect::<io::Result<_>>()?;
+        let new = |(index, poll)| IoThread::new(index, poll, policy.clone(), index >= homes);
+        let all = polls.iter().enumerate().map(new).collect::<io::Result<_>>()?;
         Ok((Self { all, homes, away: Mutex::default() }, polls))
     }
 
-    /// The home for a new client.
-    pub(crate) fn next_home(&self) -> &IoThread {
+    /// Chooses a home for a new client.
+    pub(crate) fn admit(&self, caller: Admitted<P>) {
         let homes = &self.all[..self.homes];
-        let first = homes.first().filter(|io_thread| io_thread.count() < FIRST_IO_THREAD_LINKS);
-        first
-            .or_else(|| homes.iter().min_by_key(|io_thread| io_thread.count()))
-            .expect("a server has I/O threads")
+        let first = homes.first().filter(|home| home.count_links() < FIRST_THREAD_LINKS);
+        let home = first.or_else(|| homes.iter().min_by_key(|home| home.count_links()));
+        home.expect("a server has I/O threads").post(Command::Admit(Box::new(caller)));
     }
 
-    /// Posts an action to the I/O thread that has its link, or else gives it back.
-    pub(crate) fn route(&self, action: Action) -> Option<Action> {
+    /// Posts an action to the I/O thread that has its link, or else gives the action back.
+    pub(crate) fn route(&self, action: Action<P::Messages>) -> Option<Action<P::Messages>> {
         let (Action::Reply(link, _) | Action::Close(link)) = action else { return Some(action) };
         let Some(home) = home_of(link) else { return Some(action) };
         let mut away = self.away.lock();
-        let io_thread =
-            if let Action::Close(_) = action { away.remove(&link) } else { away.get(&link).copied() };
-        self.all[io_thread.unwrap_or(home)].post(Mail::Act(action));
+        let index = if let Action::Close(_) = action { away.remove(&link) } else { away.get(&link).copied() };
+        self.all[index.unwrap_or(home)].post(Command::Act(action));
         None
     }
 
-    /// Sees that every I/O thread's mail is delivered, but for the one whose thread is calling.
-    pub(crate) fn dispatch_except(&self, own: Option<usize>) {
-        let others = self.all.iter().enumerate().filter(|(index, _)| own != Some(*index));
-        others.for_each(|(_, io_thread)| io_thread.dispatch());
+    pub(crate) fn post_to_all(&self, command: impl Fn() -> Command<P>) {
+        self.all.iter().for_each(|thread| thread.post(command()));
     }
 
-    /// Forgets where the links were that have ended.
-    pub(crate) fn forget_closed(&self, arrivals: &Arrivals) {
-        for event in &arrivals.events {
+    /// Makes sure that all posted commands get run. An I/O thread names itself as `own`, and runs its own afterwards.
+    pub(crate) fn dispatch_except(&self, own: Option<usize>) {
+        let others = self.all.iter().enumerate().filter(|(index, _)| own != Some(*index));
+        others.for_each(|(_, thread)| thread.dispatch());
+    }
+
+    pub(crate) fn wake_all(&self) {
+        self.all.iter().for_each(IoThread::wake);
+    }
+
+    /// Makes one pass of the I/O thread `index`, which gives what it has received to `feed`. Returns whether the
+    /// thread should make another pass without waiting.
+    pub(crate) fn serve(
+        &self,
+        index: usize,
+        ready: &Events,
+        feed: impl FnOnce(Vec<Event<P::Messages>>, Option<P>),
+    ) -> bool {
+        let Received { events, announced, misplaced, has_more } = self.all[index].receive(ready);
+        for event in &events {
             if let Event::Closed(link) = event {
                 self.away.lock().remove(link);
             }
         }
+        // A link moves only after its requests have been fed, or later ones could overtake them on the other thread.
+        feed(events, announced);
+        misplaced.into_iter().for_each(|link| self.move_link(link, index));
+        self.all[index].run_commands() || has_more
     }
 
-    /// Moves a link out of an I/O thread where it no longer belongs. The machines must have been given all that
-    /// it has brought so far, so that nothing overtakes that.
-    pub(crate) fn move_on(&self, link: LinkId, from: usize) {
+    /// Moves a link from its home to the least busy thread for streams, or from such a thread back home.
+    fn move_link(&self, link: LinkId, from: usize) {
         let Some(home) = home_of(link) else { return };
         let mut away = self.away.lock();
         let streams = self.homes..self.all.len();
-        let users = |io_thread: &usize| away.values().filter(|other| *other == io_thread).count();
+        let users = |index: &usize| away.values().filter(|other| *other == index).count();
         let to = streams.min_by_key(users).filter(|_| from == home).unwrap_or(home);
-        let Some(mail) = self.all[from].hand_over(link) else { return };
-        let is_closing = mail.iter().any(|mail| matches!(mail, Mail::Act(Action::Close(_))));
-        mail.into_iter().for_each(|mail| self.all[to].post(mail));
+        let Some(commands) = self.all[from].hand_over(link) else { return };
+        let is_closing = commands.iter().any(|command| matches!(command, Command::Act(Action::Close(_))));
+        commands.into_iter().for_each(|command| self.all[to].post(command));
         if to == home || is_closing {
             away.remove(&link)
         } else {
             away.insert(link, to)
         };
         self.all[to].wake();
-    }
-}
-
-impl Deref for IoThreads {
-    type Target = [IoThread];
-
-    fn deref(&self) -> &[IoThread] {
-        &self.all
     }
 }

@@ -1,35 +1,43 @@
-//! Runs clients and servers on real sockets, clocks and threads.
+//! Drives a [`Machine`](sixfold_machine::Machine) over TLS connections, with real clocks and threads.
 //!
-//! A [`Volume`] says where the servers are, a [`Credential`] who a node is, and an [`Access`] holds both.
-//! A [`Runtime`] drives any [`Machine`](sixfold_protocol::machine::Machine) over TLS. A program that wants to
-//! use a volume without mounting it starts from [`Connection`], and [`serve`] runs a server.
+//! This crate moves frames of bytes. A [`Policy`] tells it what the bytes mean, where the servers are, and who may
+//! connect. [`Runtime::start`] runs a client, and [`ServerIo`] runs a server.
+//!
+//! The modules, from the socket up:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `endpoint`, `handshake`, `acceptor` | Both ends of a new connection prove who they are |
+//! | `frame`, `channel` | An authenticated socket carries encrypted frames |
+//! | `pipe`, `quota` | A channel never blocks, and its buffers are bounded |
+//! | `links` | One thread's connections turn frames into events, and actions into frames |
+//! | `read_ahead`, `io_thread`, `io_threads` | Reading, writing and encryption happen outside the machine's mutex |
+//! | `runtime` | The threads and the mutex that run the machine |
 
 mod acceptor;
-mod access;
 mod channel;
-mod connection;
-mod credential;
+mod endpoint;
 mod fault;
 mod frame;
 mod handshake;
-mod intake;
 mod io_thread;
 mod io_threads;
 mod links;
 mod pipe;
+mod policy;
 mod pool;
 mod quota;
+mod read_ahead;
 mod runtime;
-mod service;
 mod system;
-mod volume;
 
 pub use acceptor::listen;
-pub use access::{Access, AccessError, credential_path};
-pub use connection::{Connection, OpenError, Options};
-pub use credential::{Authority, Credential, CredentialError};
+pub use channel::Channel;
+pub use endpoint::{Endpoint, SERVER_NAME};
+pub use fault::Fault;
+pub use frame::FRAME_BYTES_MAX;
+pub use handshake::connect;
+pub use policy::{Caller, Incoming, Outgoing, Policy};
 pub use pool::Pool;
 pub use runtime::{Runtime, ServerIo};
-pub use service::{Probe, ServeError, serve, with_kept_volume};
-pub use system::{SystemClock, random, replace_file};
-pub use volume::{Volume, VolumeError};
+pub use system::{SystemClock, random};

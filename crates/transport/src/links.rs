@@ -1,13 +1,13 @@
-//! All of one node's connections: it carries out a machine's actions and gives it events.
+//! The connections, or **links**, that one thread serves. They carry out a machine's actions, and give it events.
 //!
-//! Connections with something to read take turns, so a busy one cannot starve the others. Messages
-//! pile up during a batch and leave in one write for each connection.
+//! Links with something to read take turns, so a busy link cannot starve the others. Messages are queued during a
+//! batch, and leave in one write for each link.
 //!
-//! A caller's requests reach the machine only through its [`Validator`]. Links also spread the volume's
-//! description: servers and administrators send theirs when a link opens and when it changes.
+//! A caller's request reaches the machine only after [`Policy::decode_request`] has checked it. Links also spread the
+//! cluster's membership: a node whose peers would believe it announces its version when a link opens, and again
+//! whenever it adopts a newer one.
 
 mod standby;
-mod streaming;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -15,82 +15,94 @@ use std::sync::Arc;
 
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
-use serde::Serialize;
-use sixfold_protocol::ServerId;
-use sixfold_protocol::access::{Principal, Role};
-use sixfold_protocol::machine::{Action, Event, LinkId};
-use sixfold_protocol::message::Reply;
-use sixfold_protocol::validate::{Validator, Verdict};
+use sixfold_machine::{Action, Event, LinkId};
 
-use self::standby::Standby;
-use crate::channel::{Channel, TURN_BYTES};
-use crate::fault::{Complaints, Fault};
-use crate::frame::Packet;
+use self::standby::Standbys;
+use crate::channel::TURN_BYTES;
+use crate::fault::FaultLog;
 use crate::pipe::Pipe;
+use crate::policy::ServerId;
 use crate::quota::Share;
-use crate::{Access, Volume};
+use crate::read_ahead::ReadAhead;
+use crate::{Channel, Fault, Incoming, Outgoing, Policy};
 
-/// A caller that sends no message for this many tidyings is dropped. The machine never knew of it.
-const MUTE_TIDYINGS_MAX: u8 = 10;
+/// A caller that sends no valid request for this many ticks is dropped. The machine never hears of such a caller.
+const SILENT_TICKS_MAX: u8 = 10;
 
-/// Starts to call a server, and later has the outcome [attached](Links::attach) under this id.
-pub(crate) trait Dial: FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<()> {}
+/// Starts to call a server without blocking, and later passes the outcome to [`Links::attach`] under the given id.
+pub(crate) type Dial<'a, P> = &'a dyn Fn(LinkId, ServerId<P>, &Arc<P>) -> Result<(), Fault>;
 
-impl<F: FnOnce(LinkId, ServerId, Arc<Access>) -> std::io::Result<()>> Dial for F {}
-
-enum Peer {
-    Server(ServerId),
-    Client(SocketAddr, Validator),
+/// A caller whose handshake is over.
+pub(crate) struct Admitted<P: Policy> {
+    pub(crate) channel: Channel,
+    pub(crate) address: SocketAddr,
+    pub(crate) validator: P::Validator,
+    /// An error means that the caller is over its quota, and is only to be told so.
+    pub(crate) share: Result<Share, Fault>,
 }
 
-pub(crate) struct Link {
-    peer: Peer,
+enum Peer<P: Policy> {
+    Server(ServerId<P>),
+    Caller(SocketAddr, P::Validator),
+}
+
+pub(crate) struct Link<P: Policy> {
+    peer: Peer<P>,
     pipe: Pipe,
-    /// Tidyings since it was accepted, until its first message comes.
-    mute_for: Option<u8>,
+    /// The ticks since a caller was admitted, until its first request reaches the machine.
+    silent_ticks: Option<u8>,
     in_readable: bool,
     in_unflushed: bool,
 }
 
-pub(crate) struct Links {
+pub(crate) struct Links<P: Policy> {
     registry: Registry,
-    pub(crate) access: Arc<Access>,
-    /// A newer description of the volume, which has come and is yet to be adopted.
-    pub(crate) news: Option<Volume>,
+    policy: Arc<P>,
+    /// A newer membership that a peer has announced, and that is yet to be adopted.
+    announced: Option<P>,
     scratch: Vec<u8>,
-    links: FxHashMap<LinkId, Link>,
-    next_id: u64,
-    servers: FxHashMap<ServerId, LinkId>,
-    standbys: FxHashMap<ServerId, Standby>,
+    links: FxHashMap<LinkId, Link<P>>,
+    last_id: LinkId,
+    servers: FxHashMap<ServerId<P>, LinkId>,
+    standbys: Standbys<ServerId<P>>,
     /// Why each server was last lost, until it answers again.
-    faults: FxHashMap<ServerId, String>,
+    faults: FxHashMap<ServerId<P>, String>,
     readable: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
-    ended: Vec<Event>,
-    complaints: Complaints,
+    /// An event for each link that has failed, until the machine is given it.
+    ended: Vec<Event<P::Messages>>,
+    log: FaultLog,
 }
 
-impl Links {
-    /// Its links get the ids after `before_first`.
-    pub(crate) fn new(registry: Registry, access: Access, before_first: LinkId) -> Self {
+fn token(id: LinkId) -> Token {
+    Token(id.0 as usize)
+}
+
+impl<P: Policy> Links<P> {
+    /// New links get the ids that follow `last_id`.
+    pub(crate) fn new(registry: Registry, policy: P, last_id: LinkId) -> Self {
         Self {
             registry,
-            access: Arc::new(access),
-            news: None,
+            policy: Arc::new(policy),
+            announced: None,
             scratch: vec![0; TURN_BYTES],
             links: FxHashMap::default(),
-            next_id: before_first.0,
+            last_id,
             servers: FxHashMap::default(),
-            standbys: FxHashMap::default(),
+            standbys: Standbys::new(),
             faults: FxHashMap::default(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),
             ended: Vec::new(),
-            complaints: Complaints::default(),
+            log: FaultLog::default(),
         }
     }
 
-    /// Takes note that a socket is ready.
+    pub(crate) fn policy(&self) -> &P {
+        &self.policy
+    }
+
+    /// Notes that a socket is ready.
     pub(crate) fn handle_ready(&mut self, event: &mio::event::Event) {
         let id = LinkId(event.token().0 as u64);
         let Some(link) = self.links.get_mut(&id) else { return };
@@ -102,47 +114,40 @@ impl Links {
         }
     }
 
-    /// Gives each readable link one turn, and says whether any needs another.
-    pub(crate) fn receive(&mut self, mut handle: impl FnMut(Event)) -> bool {
+    /// Gives each readable link one turn, and returns whether any needs another.
+    pub(crate) fn receive(&mut self, handle: &mut dyn FnMut(Event<P::Messages>)) -> bool {
         for _ in 0..self.readable.len() {
             let Some(id) = self.readable.pop_front() else { break };
             let Some(link) = self.links.get_mut(&id) else { continue };
-            let mut hear = |peer: Principal, volume: Volume| {
-                if peer.role >= Role::Admin
-                    && volume.supersedes(self.news.as_ref().unwrap_or(&self.access.volume))
-                {
-                    self.news = Some(volume);
+            let mut note_announced = |policy: P| {
+                if policy.supersedes(self.announced.as_ref().unwrap_or(&self.policy)) {
+                    self.announced = Some(policy);
                 }
             };
-            let more = match &mut link.peer {
-                &mut Peer::Server(server) => link.pipe.receive(&mut self.scratch, |peer, packet| {
-                    match packet {
-                        Packet::Volume(volume) => hear(peer, volume),
-                        Packet::Message(reply) => {
+            let more = link.pipe.receive(&mut self.scratch, |frame| {
+                match &mut link.peer {
+                    &mut Peer::Server(server) => match self.policy.decode_reply(frame)? {
+                        Incoming::Message(reply) => {
                             if self.faults.remove(&server).is_some() {
                                 tracing::info!(%server, "server answers again");
                             }
-                            self.standbys.remove(&server);
+                            self.standbys.take(server);
                             handle(Event::Reply(server, reply));
                         }
-                    }
-                    Ok(())
-                }),
-                Peer::Client(_, validator) => link.pipe.receive(&mut self.scratch, |peer, packet| {
-                    match packet {
-                        Packet::Volume(volume) => hear(peer, volume),
-                        Packet::Message(request) => match validator.judge(&request) {
-                            Verdict::Allow => {
-                                link.mute_for = None;
-                                handle(Event::Request(id, request));
-                            }
-                            Verdict::Ignore => {}
-                            Verdict::Refuse(invalid) => return Err(Fault::Refused(invalid.to_string())),
-                        },
-                    }
-                    Ok(())
-                }),
-            };
+                        Incoming::Membership(policy) => note_announced(policy),
+                        Incoming::Ignored => {}
+                    },
+                    Peer::Caller(_, validator) => match self.policy.decode_request(validator, frame)? {
+                        Incoming::Message(request) => {
+                            link.silent_ticks = None;
+                            handle(Event::Request(id, request));
+                        }
+                        Incoming::Membership(policy) => note_announced(policy),
+                        Incoming::Ignored => {}
+                    },
+                }
+                Ok(())
+            });
             match more {
                 Ok(true) => self.readable.push_back(id),
                 Ok(false) => link.in_readable = false,
@@ -152,65 +157,66 @@ impl Links {
         !self.readable.is_empty()
     }
 
-    /// Carries out an action. After a `Connect`, messages wait until the link is given its channel.
-    pub(crate) fn act(&mut self, action: Action, dial: impl Dial) {
+    /// Takes the newest membership that peers have announced, if it supersedes ours.
+    pub(crate) fn take_announced(&mut self) -> Option<P> {
+        self.announced.take()
+    }
+
+    /// Carries out an action. After a `Connect`, messages are queued until the link is given its channel.
+    pub(crate) fn act(&mut self, action: Action<P::Messages>, dial: Dial<P>) {
         match action {
             Action::Connect(server) => {
                 self.disconnect(server);
                 let id = self.add(Peer::Server(server), None);
                 self.servers.insert(server, id);
-                match self.standbys.remove(&server).and_then(|standby| standby.channel) {
+                match self.standbys.take(server) {
                     Some(channel) => self.attach(id, Ok(channel)),
-                    None => dial(id, server, self.access.clone())
-                        .unwrap_or_else(|error| self.fail(id, &error.into())),
+                    None => dial(id, server, &self.policy).unwrap_or_else(|fault| self.fail(id, &fault)),
                 }
             }
             Action::Doubt { server, may_end } => self.doubt(server, may_end, dial),
             Action::Send(server, request) => {
                 if let Some(&id) = self.servers.get(&server) {
-                    self.push(id, &Packet::Message(request));
+                    self.push(id, Outgoing::Request(request));
                 }
             }
             Action::Disconnect(server) => self.disconnect(server),
-            Action::Reply(id, reply) => self.push(id, &Packet::Message(reply)),
+            Action::Reply(id, reply) => self.push(id, Outgoing::Reply(reply)),
             Action::Close(id) => {
                 if let Some(mut link) = self.links.remove(&id) {
-                    let _ = link.pipe.flush(); // It ends now, however that went.
+                    let _ = link.pipe.flush(); // The link ends now, whether or not this works.
                 }
             }
         }
     }
 
-    /// Takes in a caller that has come through the acceptor.
-    pub(crate) fn admit(&mut self, channel: Channel, address: SocketAddr, share: Result<Share, Fault>) {
-        let Role::Server(own) = self.access.principal().role else { return };
-        let id = self.add(Peer::Client(address, Validator::new(channel.peer, own.set())), Some(0));
+    pub(crate) fn admit(&mut self, Admitted { channel, address, validator, share }: Admitted<P>) {
+        let id = self.add(Peer::Caller(address, validator), Some(0));
         self.attach(id, Ok(channel));
         match share {
-            Ok(share) if let Some(link) = self.links.get_mut(&id) => link.pipe.share = Some(share),
+            Ok(share) if let Some(link) = self.links.get_mut(&id) => link.pipe.charge_to(share),
             Ok(_) => {}
             Err(fault) => self.fail(id, &fault),
         }
     }
 
-    /// Gives a link the outcome of its handshake, unless it has been dropped meanwhile.
+    /// Gives a link or a standby the outcome of its handshake, unless it has been dropped meanwhile.
     pub(crate) fn attach(&mut self, id: LinkId, channel: Result<Channel, Fault>) {
-        let Some(link) = self.links.get_mut(&id) else { return self.attach_standby(id, channel.ok()) };
-        let token = Token(id.0 as usize);
-        match channel.and_then(|channel| Ok(link.pipe.attach(channel, &self.registry, token)?)) {
+        let Some(link) = self.links.get_mut(&id) else { return self.standbys.attach(id, channel.ok()) };
+        match channel.and_then(|channel| Ok(link.pipe.attach(channel, &self.registry, token(id))?)) {
             Ok(()) => self.greet(id),
             Err(fault) => self.fail(id, &fault),
         }
     }
 
-    /// Goes by a newer description from now on, and passes it on.
-    pub(crate) fn adopt(&mut self, volume: Volume) {
-        let moved = |server: ServerId| volume.address(server) != self.access.volume.address(server);
+    /// Goes by a newer membership from now on: ends the links that it no longer allows, and announces it on the rest.
+    pub(crate) fn adopt(&mut self, policy: P) {
+        let has_moved = |server: ServerId<P>| policy.address(server) != self.policy.address(server);
         let stale: Vec<_> =
-            self.servers.iter().filter(|(server, _)| moved(**server)).map(|(_, id)| *id).collect();
+            self.servers.iter().filter(|(server, _)| has_moved(**server)).map(|(_, id)| *id).collect();
         stale.into_iter().for_each(|id| self.fail(id, &Fault::Refused("it has a new address".into())));
-        self.standbys.clear();
-        Arc::make_mut(&mut self.access).volume = volume;
+        self.standbys = Standbys::new();
+        self.policy = Arc::new(policy);
         self.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.greet(id));
     }
 
@@ -227,25 +233,25 @@ impl Links {
         self.unflushed = unflushed;
     }
 
-    /// Whether a link has ended by itself, and the machine has yet to hear.
+    /// Whether a link has failed, and the machine has yet to hear of it.
     pub(crate) fn has_ended(&self) -> bool {
         !self.ended.is_empty()
     }
 
-    pub(crate) fn drain_ended(&mut self) -> impl Iterator<Item = Event> {
+    pub(crate) fn drain_ended(&mut self) -> impl Iterator<Item = Event<P::Messages>> {
         self.ended.drain(..)
     }
 
-    /// Shrinks quiet buffers, and drops mute callers.
-    pub(crate) fn tidy(&mut self) {
-        let mut mute = Vec::new();
+    /// Shrinks quiet buffers, and drops silent callers.
+    pub(crate) fn tick(&mut self) {
+        let mut silent = Vec::new();
         for (&id, link) in &mut self.links {
             link.pipe.shrink();
-            link.mute_for = link.mute_for.map(|tidyings| tidyings + 1);
-            mute.extend((link.mute_for == Some(MUTE_TIDYINGS_MAX)).then_some(id));
+            link.silent_ticks = link.silent_ticks.map(|ticks| ticks + 1);
+            silent.extend((link.silent_ticks == Some(SILENT_TICKS_MAX)).then_some(id));
         }
-        mute.into_iter().for_each(|id| self.fail(id, &Fault::Mute));
-        self.complaints.tidy();
+        silent.into_iter().for_each(|id| self.fail(id, &Fault::Silent));
+        self.log.tick();
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -256,35 +262,82 @@ impl Links {
         self.links.values().all(|link| link.pipe.is_flushed())
     }
 
-    pub(crate) fn fault(&self, server: ServerId) -> Option<String> {
+    pub(crate) fn fault(&self, server: ServerId<P>) -> Option<String> {
         self.faults.get(&server).cloned()
     }
 
-    /// Ends a link whose peer is revoked. Any other is told of the volume, if it would believe us.
-    fn greet(&mut self, id: LinkId) {
-        let Some(peer) = self.links.get(&id).and_then(|link| link.pipe.peer()) else { return };
-        match self.access.check_not_revoked(peer) {
-            Err(fault) => self.fail(id, &fault),
-            Ok(()) if self.access.principal().role < Role::Admin => self.flush_later(id),
-            Ok(()) => self.push(id, &Packet::<()>::Volume(self.access.volume.clone())),
+    /// Has `read_ahead` take on the readable links that bring large messages.
+    pub(crate) fn offer_streams(&self, read_ahead: &mut ReadAhead) {
+        for id in &self.readable {
+            if let Some(channel) = self.links.get(id).and_then(|link| link.pipe.streaming_channel()) {
+                read_ahead.add(token(*id), channel);
+            }
         }
     }
 
-    fn add(&mut self, peer: Peer, mute_for: Option<u8>) -> LinkId {
+    /// The readable links that are streaming, or else those that are not.
+    pub(crate) fn readable_if(&self, streaming: bool) -> Vec<LinkId> {
+        let fits = |id: &LinkId| self.links.get(id).is_some_and(|link| link.pipe.is_streaming() == streaming);
+        self.readable.iter().copied().filter(fits).collect()
+    }
+
+    /// Gives up a link to another thread. The link must just have had its turn, because a whole frame that was left in
+    /// its inbox would wait there until more bytes arrived.
+    pub(crate) fn hand_over(&mut self, id: LinkId) -> Option<Link<P>> {
+        self.links.get(&id)?.pipe.deregister(&self.registry).ok()?;
+        self.readable.retain(|&other| other != id);
+        self.links.remove(&id)
+    }
+
+    /// Takes on a link that another thread has handed over.
+    pub(crate) fn take_over(&mut self, id: LinkId, link: Link<P>) {
+        let registered = link.pipe.register(&self.registry, token(id));
+        self.links.insert(id, Link { in_readable: false, in_unflushed: false, ..link });
+        match registered {
+            // The membership may have changed while neither thread had the link, and its peer may be revoked now.
+            Ok(()) => self.greet(id),
+            Err(error) => self.fail(id, &error.into()),
+        }
+    }
+
+    /// Ends a link if its peer is no longer a member, and otherwise announces the membership on it.
+    fn greet(&mut self, id: LinkId) {
+        let Some(peer) = self.links.get(&id).and_then(|link| link.pipe.peer()) else { return };
+        match self.policy.authorize(&peer, None) {
+            Err(fault) => self.fail(id, &fault),
+            Ok(()) if self.policy.announces_membership() => self.push(id, Outgoing::Membership),
+            Ok(()) => self.flush_later(id),
+        }
+    }
+
+    fn doubt(&mut self, server: ServerId<P>, may_end: bool, dial: Dial<P>) {
+        let is_stuck = |id: &&LinkId| self.links.get(id).is_some_and(|link| link.pipe.is_retransmitting());
+        let Some(&link) = self.servers.get(&server).filter(is_stuck) else { return };
         let id = self.new_id();
-        let link = Link { peer, pipe: Pipe::default(), mute_for, in_readable: false, in_unflushed: false };
+        if self.standbys.begin(server, id) {
+            // If there can be no standby, the machine gives the link up after its own timeout.
+            let _ = dial(id, server, &self.policy);
+        } else if may_end && self.standbys.is_ready(server) {
+            self.fail(link, &Fault::Dead);
+        }
+    }
+
+    fn add(&mut self, peer: Peer<P>, silent_ticks: Option<u8>) -> LinkId {
+        let id = self.new_id();
+        let link =
+            Link { peer, pipe: Pipe::default(), silent_ticks, in_readable: false, in_unflushed: false };
         self.links.insert(id, link);
         id
     }
 
     fn new_id(&mut self) -> LinkId {
-        self.next_id += 1;
-        LinkId(self.next_id)
+        self.last_id.0 += 1;
+        self.last_id
     }
 
-    fn push(&mut self, id: LinkId, packet: &Packet<impl Serialize>) {
+    fn push(&mut self, id: LinkId, message: Outgoing<P::Messages>) {
         if let Some(link) = self.links.get_mut(&id) {
-            link.pipe.push(packet);
+            link.pipe.push(|buffer| self.policy.encode(message, buffer));
             self.flush_later(id);
         }
     }
@@ -295,7 +348,8 @@ impl Links {
         }
     }
 
-    fn disconnect(&mut self, server: ServerId) {
+    fn disconnect(&mut self, server: ServerId<P>) {
+        // The machine would take an undelivered `Lost` of the old link for the loss of its next link to that server.
         self.ended.retain(|event| !matches!(event, Event::Lost(lost) if *lost == server));
         if let Some(link) = self.servers.remove(&server).and_then(|id| self.links.remove(&id)) {
             link.pipe.abort();
@@ -307,18 +361,18 @@ impl Links {
         match link.peer {
             Peer::Server(server) => {
                 self.servers.remove(&server);
-                // A server that is down is called again and again. One line is enough.
+                // A server that is down is called again and again, so only a new cause is logged.
                 let cause = fault.to_string();
                 if self.faults.insert(server, cause.clone()).as_ref() != Some(&cause) {
                     tracing::warn!(%server, cause, "no connection to server");
                 }
                 self.ended.push(Event::Lost(server));
             }
-            Peer::Client(address, _) => {
-                self.complaints.note(address, fault);
-                self.ended.extend(link.mute_for.is_none().then_some(Event::Closed(id)));
+            Peer::Caller(address, _) => {
+                self.log.note(address, fault);
+                self.ended.extend(link.silent_ticks.is_none().then_some(Event::Closed(id)));
                 if let Fault::Refused(reason) = fault {
-                    link.pipe.push(&Packet::Message(Reply::Rejected(reason.clone())));
+                    link.pipe.push(|buffer| self.policy.encode(Outgoing::Refusal(reason.clone()), buffer));
                     return drop(link.pipe.flush());
                 }
             }

@@ -1,6 +1,7 @@
-//! Threads for work that blocks, as on a disk.
+//! Threads for work that blocks, such as disk I/O.
 //!
-//! A job goes to an idle thread, or else to a new one. It waits only when the pool is at its limit.
+//! A job goes to an idle thread, or else to a new one. So a job never waits behind a stuck one, unless the pool has
+//! reached its limit of threads.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};

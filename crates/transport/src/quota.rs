@@ -1,28 +1,27 @@
-//! How many connections, and how many bytes in their buffers, one credential may have at a server.
+//! How many connections, and how many bytes in their buffers, the callers of one [account](crate::Caller) may have.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustc_hash::FxHashMap;
-use sixfold_protocol::CredentialId;
 
-use crate::fault::Fault;
+use crate::Fault;
 
-/// A mount has one connection to a server, and for a moment two.
+/// Thousands of mounts may share a credential. Each has one connection to a server, and for a moment two.
 const CONNECTIONS_MAX: usize = 8192;
 /// Hundreds of mounts that all stream at once have a few MiB under way each.
 const BUFFERED_BYTES_MAX: usize = 4 << 30;
 /// A connection that buffers no more than this is never dropped for the sake of the others.
 const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
 
-/// The bytes that each credential has in buffers. Each of its connections has a reference to that count.
+/// The bytes that each account has in buffers. Each connection holds a reference, so references count connections.
 #[derive(Default)]
-pub(crate) struct Quotas(FxHashMap<CredentialId, Arc<AtomicUsize>>);
+pub(crate) struct Quotas(FxHashMap<u64, Arc<AtomicUsize>>);
 
 impl Quotas {
-    /// The share of one more connection, unless the credential has too many.
-    pub(crate) fn admit(&mut self, credential: CredentialId) -> Result<Share, Fault> {
-        let total = self.0.entry(credential).or_default();
+    /// The share of one more connection, unless the account has too many.
+    pub(crate) fn admit(&mut self, account: u64) -> Result<Share, Fault> {
+        let total = self.0.entry(account).or_default();
         if Arc::strong_count(total) > CONNECTIONS_MAX {
             return Err(Fault::Refused(format!("its credential has {CONNECTIONS_MAX} connections already")));
         }
@@ -40,16 +39,16 @@ pub(crate) struct Share {
 impl Share {
     pub(crate) fn set_received(&mut self, bytes: usize) -> Result<(), Fault> {
         let before = std::mem::replace(&mut self.received, bytes);
-        self.account_for(before, bytes)
+        self.update_total(before, bytes)
     }
 
     pub(crate) fn set_unsent(&mut self, bytes: usize) -> Result<(), Fault> {
         let before = std::mem::replace(&mut self.unsent, bytes);
-        self.account_for(before, bytes)
+        self.update_total(before, bytes)
     }
 
-    /// Most calls change nothing, and do not touch the count that the I/O threads share.
-    fn account_for(&self, before: usize, now: usize) -> Result<(), Fault> {
+    /// Most calls change nothing, and so do not contend for the count that the I/O threads share.
+    fn update_total(&self, before: usize, now: usize) -> Result<(), Fault> {
         if now < before {
             self.total.fetch_sub(before - now, Ordering::Relaxed);
         } else if now > before {
@@ -77,17 +76,17 @@ mod tests {
     #[test]
     fn one_credential_has_only_so_many_connections_and_keeps_no_other_out() {
         let mut quotas = Quotas::default();
-        let mut shares: Vec<Share> = std::iter::from_fn(|| quotas.admit(CredentialId(1)).ok()).collect();
+        let mut shares: Vec<Share> = std::iter::from_fn(|| quotas.admit(1).ok()).collect();
         assert_eq!(shares.len(), CONNECTIONS_MAX);
-        assert!(quotas.admit(CredentialId(2)).is_ok());
+        assert!(quotas.admit(2).is_ok());
         shares.pop();
-        assert!(quotas.admit(CredentialId(1)).is_ok());
+        assert!(quotas.admit(1).is_ok());
     }
 
     #[test]
     fn full_buffers_cost_only_a_credentials_large_connections() {
         let mut quotas = Quotas::default();
-        let [mut hog, mut small, mut large] = [(); 3].map(|()| quotas.admit(CredentialId(1)).unwrap());
+        let [mut hog, mut small, mut large] = [(); 3].map(|()| quotas.admit(1).unwrap());
         hog.set_received(BUFFERED_BYTES_MAX).unwrap();
         assert!(small.set_unsent(FAIR_BYTES).is_ok() && large.set_unsent(FAIR_BYTES + 1).is_err());
         drop(hog);

@@ -1,11 +1,9 @@
-//! What the operating system gives a node: time, chance, files and descriptors.
+//! What a node needs from the operating system: clocks, a timer, random numbers, and socket options.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::net::TcpStream;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -14,11 +12,13 @@ use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
 };
-use sixfold_protocol::{Clock, Instant, WallTime};
+use sixfold_machine::{Clock, Instant, WallTime};
 
+/// How often a node shrinks its buffers and drops the callers that have been silent for too long.
+pub(crate) const TICK: Duration = Duration::from_secs(1);
 const SECOND: u64 = 1_000_000_000;
 
-/// This machine's clocks. The steady one counts through suspend, so a lease ends while a laptop sleeps.
+/// The real clocks. The monotonic one runs during suspend, or a laptop would wake up still trusting its old leases.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SystemClock;
 
@@ -37,10 +37,10 @@ fn nanoseconds(clock: ClockId) -> i128 {
     i128::from(time.tv_sec) * i128::from(SECOND) + i128::from(time.tv_nsec)
 }
 
-/// Has a lost packet sent again after 50 ms, where Linux would wait 200, and twice that if it is lost again.
-/// With one server of a set down, every write waits for such a packet. Any sooner, and an acknowledgement
-/// that is only delayed would pass for a loss. Kernels before 6.15 refuse, and keep their own time.
-pub(crate) fn resend_sooner(socket: &TcpStream) {
+/// Lowers TCP's least retransmission timeout from 200 ms to 50. With one server of a set down, every write has to
+/// wait for any packet that is lost. Below 50 ms, a delayed acknowledgement would pass for a loss. Kernels before 6.15
+/// refuse the option, and keep their own timeout.
+pub(crate) fn retransmit_sooner(socket: &TcpStream) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
     let micros: libc::c_int = 50_000;
     let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
@@ -49,7 +49,7 @@ pub(crate) fn resend_sooner(socket: &TcpStream) {
 }
 
 /// Whether a packet has timed out, and none has been acknowledged since.
-pub(crate) fn is_resending(socket: &TcpStream) -> bool {
+pub(crate) fn is_retransmitting(socket: &TcpStream) -> bool {
     // The start of `tcp_info`: two states, and the count of timeouts.
     let mut info = [0_u8; 3];
     let (value, mut length) = (info.as_mut_ptr().cast(), info.len() as libc::socklen_t);
@@ -60,7 +60,7 @@ pub(crate) fn is_resending(socket: &TcpStream) -> bool {
     info[2] > 0
 }
 
-/// Wakes the polling thread at a time that any thread can bring forward without waking it now.
+/// A timer that wakes the network thread. Any thread can set it without waking the network thread to do so.
 pub(crate) struct Alarm {
     timer: OwnedFd,
     due: Option<Instant>,
@@ -73,7 +73,7 @@ impl Alarm {
         Ok(Self { timer, due: None })
     }
 
-    /// Rings at `time` or before. It is never put back: ringing early costs less than setting it often.
+    /// Rings at `time` or before. The timer is never set later, since ringing early costs less than a system call.
     pub(crate) fn ring_by(&mut self, time: Instant) {
         if self.due.is_some_and(|due| due <= time) {
             return;
@@ -95,15 +95,6 @@ impl Alarm {
 /// A number from the kernel's generator, for ids that must never repeat.
 pub fn random() -> u64 {
     getrandom::u64().expect("Linux always has random numbers")
-}
-
-/// Gives a file these contents and permissions. A power cut leaves the old file or the new.
-pub fn replace_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
-    let draft = std::path::absolute(path)?.with_extension(format!("{:x}.draft", random()));
-    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
-    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
-    draft.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 /// Lifts the limit on open files as far as allowed: the usual 1,024 is less than a socket for each client.

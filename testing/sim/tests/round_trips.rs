@@ -11,7 +11,7 @@ use bytes::Bytes;
 use sixfold_client::{Client, Config, Locking, NewInode, Rename};
 use sixfold_protocol::generation::{Greeting, Superblock};
 use sixfold_protocol::item::Family;
-use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Hello, InodeRequest, Request};
 use sixfold_protocol::metadata::{FileLock, FileLockOwner, Kind};
 use sixfold_protocol::op::{Op, WriteOp};
@@ -189,7 +189,7 @@ impl Lockstep {
     }
 }
 
-fn run(machine: &mut impl Machine) -> Vec<Action> {
+fn run(machine: &mut impl Machine<Sixfold>) -> Vec<Action> {
     let mut actions = Vec::new();
     machine.run(&mut actions);
     actions

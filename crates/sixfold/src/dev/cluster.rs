@@ -20,11 +20,12 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rustix::process::{getegid, geteuid};
 use sixfold_client::Locking;
-use sixfold_net::{Access, Connection, Options, Volume, random, replace_file};
+use sixfold_cluster::{Access, Connection, Options, Volume, replace_file};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::metadata::Attrs;
 use sixfold_protocol::op::SetAttrs;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
+use sixfold_transport::random;
 
 use super::node::{self, Node};
 use crate::mount::clear_dead_mount;

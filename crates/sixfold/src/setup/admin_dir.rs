@@ -13,7 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use sixfold_net::{Access, Authority, Credential, Volume, credential_path, replace_file};
+use sixfold_cluster::{Access, Authority, Credential, Volume, credential_path, replace_file};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::{READ_QUORUM, ServerId, SetId};
 

@@ -1,7 +1,7 @@
 //! `sixfold credential`: who may use a volume.
 
 use anyhow::{Result, bail, ensure};
-use sixfold_net::credential_path;
+use sixfold_cluster::credential_path;
 use sixfold_protocol::access::Role;
 
 use super::risk::{self, Consent};

@@ -6,9 +6,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use sixfold_net::{Volume, credential_path, random};
+use sixfold_cluster::{Volume, credential_path};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{SET_SIZE, ServerId, SetId, VolumeId};
+use sixfold_transport::random;
 
 use super::risk::{self, Consent};
 use super::{AdminDir, Args};

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use sixfold_net::Volume;
+use sixfold_cluster::Volume;
 use sixfold_protocol::access::Role;
 
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold, unshare};

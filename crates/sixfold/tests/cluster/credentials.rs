@@ -8,9 +8,10 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use sixfold_client::{Client, Config};
-use sixfold_net::{Access, Connection, Options, Runtime, SystemClock};
+use sixfold_cluster::{Access, Connection, Options, Runtime};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{Error, InodeId};
+use sixfold_transport::SystemClock;
 
 use crate::support::{BASE_PORT, Cluster, Node, eventually, noise, sixfold};
 
@@ -143,7 +144,7 @@ fn a_client_reads_files_on_a_set_that_it_was_never_told_to_use() {
 fn a_crowd_of_strangers_is_bounded_and_keeps_nobody_out() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     // Listening lifts this process's limit on open files.
-    drop(sixfold_net::listen("127.0.0.1:0"));
+    drop(sixfold_transport::listen("127.0.0.1:0"));
     let call = |_| TcpStream::connect((cluster.host, BASE_PORT)).unwrap();
     let crowd: Vec<_> = (0..3000).map(call).collect();
     for mut stranger in (0..300).map(call) {

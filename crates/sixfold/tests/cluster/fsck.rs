@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use serde_json::Value;
-use sixfold_net::{Connection, Options};
+use sixfold_cluster::{Connection, Options};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::DirEntry;
 use sixfold_protocol::metadata::{Commit, Edit, Intent, Kind, Primary};

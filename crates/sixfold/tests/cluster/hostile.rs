@@ -6,13 +6,14 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use sixfold_client::{Client, Config};
-use sixfold_net::{Access, Runtime, SystemClock};
+use sixfold_cluster::{Access, Runtime};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
-use sixfold_protocol::machine::{Action, Event, Machine};
+use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::op::{Op, ReadOp};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, Version};
+use sixfold_transport::SystemClock;
 
 use crate::support::{Cluster, Node};
 
@@ -40,7 +41,7 @@ impl Tamperer {
     }
 }
 
-impl Machine for Tamperer {
+impl Machine<Sixfold> for Tamperer {
     fn handle(&mut self, event: Event) {
         match &event {
             Event::Reply(_, Reply::Rejected(reason)) => _ = self.endings.send(Some(reason.clone())),

@@ -6,7 +6,7 @@
 use std::fs;
 use std::process::Command;
 
-use sixfold_net::{Credential, Volume};
+use sixfold_cluster::{Credential, Volume};
 use sixfold_protocol::access::Role;
 
 use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually};

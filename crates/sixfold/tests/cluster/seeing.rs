@@ -5,7 +5,7 @@ use std::process::Command;
 use std::thread;
 
 use serde_json::Value;
-use sixfold_net::{Connection, Options};
+use sixfold_cluster::{Connection, Options};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::query::Query;
 use sixfold_protocol::{ClientId, Error, InodeId, ServerId};

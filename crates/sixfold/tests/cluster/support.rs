@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
-use sixfold_net::Access;
+use sixfold_cluster::Access;
 use sixfold_protocol::access::Role;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_sixfold");
@@ -106,7 +106,7 @@ impl Cluster {
     }
 
     pub(crate) fn credential(&self, name: &str) -> PathBuf {
-        sixfold_net::credential_path(&self.volume_file(), name)
+        sixfold_cluster::credential_path(&self.volume_file(), name)
     }
 
     pub(crate) fn access(&self, role: Role) -> Access {

@@ -1,42 +1,42 @@
-//! Replacing a connection that has died unnoticed, while its server lives.
+//! Replaces a connection that has died unnoticed while its server lives.
 //!
-//! A server that is busy or paused still has a kernel that acknowledges what is sent to it. So only a link that
-//! is resending gets a **standby**: a second connection, which says nothing. The link is ended only if the
-//! standby has got through and it still has not. An outage that strikes both therefore costs no session.
+//! A server that is busy or paused still has a kernel that acknowledges what is sent to it. So only a connection that
+//! is retransmitting gets a **standby**: a second connection, on which nothing is sent. The first is ended only if the
+//! standby has got through while the first still has not. So an outage that strikes both ends no session.
 
-use sixfold_protocol::ServerId;
-use sixfold_protocol::machine::LinkId;
+use std::hash::Hash;
 
-use super::{Dial, Links};
-use crate::channel::Channel;
-use crate::fault::Fault;
+use rustc_hash::FxHashMap;
+use sixfold_machine::LinkId;
 
-pub(super) struct Standby {
-    id: LinkId,
-    /// Absent until its handshake is over, and for good if that fails.
-    pub(super) channel: Option<Channel>,
-}
+use crate::Channel;
 
-impl Links {
-    pub(super) fn doubt(&mut self, server: ServerId, may_end: bool, dial: impl Dial) {
-        let is_resending = |id: &&LinkId| self.links.get(id).is_some_and(|link| link.pipe.is_resending());
-        let Some(&link) = self.servers.get(&server).filter(is_resending) else { return };
-        match self.standbys.get(&server) {
-            None => {
-                let id = self.new_id();
-                self.standbys.insert(server, Standby { id, channel: None });
-                // Without one, the machine gives the link up in its own time.
-                let _ = dial(id, server, self.access.clone());
-            }
-            Some(Standby { channel: Some(_), .. }) if may_end => self.fail(link, &Fault::Dead),
-            Some(_) => {}
+/// For each server that has a standby, the id under which it was dialled, and its channel if it has got through.
+pub(super) struct Standbys<S>(FxHashMap<S, (LinkId, Option<Channel>)>);
+
+impl<S: Eq + Hash> Standbys<S> {
+    pub(super) fn new() -> Self {
+        Self(FxHashMap::default())
+    }
+
+    /// Notes that a standby is to be dialled under `id`, and returns true, unless the server has one already.
+    pub(super) fn begin(&mut self, server: S, id: LinkId) -> bool {
+        self.0.entry(server).or_insert((id, None)).0 == id
+    }
+
+    /// Records the outcome of a standby's handshake, unless the standby has been dropped meanwhile.
+    pub(super) fn attach(&mut self, id: LinkId, channel: Option<Channel>) {
+        if let Some(standby) = self.0.values_mut().find(|standby| standby.0 == id) {
+            standby.1 = channel;
         }
     }
 
-    /// Gives a standby the outcome of its handshake, unless it has been dropped meanwhile.
-    pub(super) fn attach_standby(&mut self, id: LinkId, channel: Option<Channel>) {
-        if let Some(standby) = self.standbys.values_mut().find(|standby| standby.id == id) {
-            standby.channel = channel;
-        }
+    pub(super) fn is_ready(&self, server: S) -> bool {
+        matches!(self.0.get(&server), Some((_, Some(_))))
+    }
+
+    /// Forgets a server's standby, and returns its channel if it had got through.
+    pub(super) fn take(&mut self, server: S) -> Option<Channel> {
+        self.0.remove(&server)?.1
     }
 }

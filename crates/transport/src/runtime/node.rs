@@ -1,159 +1,137 @@
-//! What a runtime's mutex guards: a machine, its connections and its alarm.
+//! What a runtime's mutex guards: a machine, its links and its alarm.
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::sync::{Arc, Weak};
-use std::thread;
+use std::sync::Arc;
 
-use mio::Events;
-use sixfold_protocol::access::Role;
-use sixfold_protocol::machine::{Action, Event, Machine};
-use sixfold_protocol::{Clock, Instant};
+use mio::{Events, Registry, Token};
+use sixfold_machine::{Action, Clock, Event, Instant, LinkId, Machine};
 
-use super::{ALARM, QUEUED_TASKS, Runtime, Shared, TIDY_EVERY};
-use crate::acceptor::Doorstop;
-use crate::channel::Channel;
-use crate::intake::Taps;
-use crate::io_thread::{IoThread, Mail};
+use crate::acceptor::Accepting;
+use crate::io_thread::Command;
 use crate::io_threads::IoThreads;
-use crate::links::Links;
+use crate::links::{Admitted, Dial, Links};
 use crate::quota::Quotas;
-use crate::system::Alarm;
-use crate::{SystemClock, Volume};
+use crate::read_ahead::ReadAhead;
+use crate::system::{Alarm, TICK};
+use crate::{Caller, Channel, Policy, SystemClock};
 
-pub(super) struct Node<M> {
-    pub(super) machine: M,
-    pub(super) volume_file: Option<PathBuf>,
-    /// Only a server has one.
-    pub(super) acceptor: Option<Doorstop>,
-    pub(super) links: Links,
-    pub(super) io_threads: Arc<IoThreads>,
+const ALARM: Token = Token(usize::MAX);
+
+pub(super) type OnAdopt<P> = Box<dyn Fn(&P) + Send>;
+
+pub(super) struct Node<M, P: Policy> {
+    machine: M,
+    links: Links<P>,
+    io_threads: Arc<IoThreads<P>>,
+    /// Present only in a server's main machine, which looks after the I/O threads. Its delegate only replies on them.
+    serving: Option<(Accepting, OnAdopt<P>)>,
     quotas: Quotas,
     alarm: Alarm,
-    tidy_at: Instant,
-    /// Kept between runs for its capacity.
-    actions: Vec<Action>,
-    this: Weak<Shared<M>>,
+    tick_at: Instant,
+    /// Empty between runs, and kept only for its capacity.
+    actions: Vec<Action<P::Messages>>,
 }
 
-impl<M: Machine + 'static> Node<M> {
+impl<M: Machine<P::Messages>, P: Policy> Node<M, P> {
     pub(super) fn new(
         machine: M,
-        links: Links,
-        io_threads: Arc<IoThreads>,
-        alarm: Alarm,
-        this: Weak<Shared<M>>,
-    ) -> Self {
-        let (tidy_at, actions) = (SystemClock.now() + TIDY_EVERY, Vec::new());
-        Self {
+        policy: &P,
+        registry: &Registry,
+        io_threads: Arc<IoThreads<P>>,
+    ) -> io::Result<Self> {
+        Ok(Self {
             machine,
-            volume_file: None,
-            acceptor: None,
-            links,
+            links: Links::new(registry.try_clone()?, policy.clone(), LinkId(0)),
             io_threads,
+            serving: None,
             quotas: Quotas::default(),
-            alarm,
-            tidy_at,
-            actions,
-            this,
-        }
+            alarm: Alarm::new(registry, ALARM)?,
+            tick_at: SystemClock.now() + TICK,
+            actions: Vec::new(),
+        })
     }
 
-    /// Says whether some connection has more to read already.
-    pub(super) fn handle_batch(&mut self, events: &Events, taps: &mut Taps) -> bool {
+    pub(super) fn machine(&mut self) -> &mut M {
+        &mut self.machine
+    }
+
+    pub(super) fn links(&mut self) -> &mut Links<P> {
+        &mut self.links
+    }
+
+    /// Makes this node a server's main one.
+    pub(super) fn serve(&mut self, accepting: Accepting, on_adopt: OnAdopt<P>) {
+        self.serving = Some((accepting, on_adopt));
+    }
+
+    /// Gives the machine what the ready sockets have. Returns whether some link has more to read already.
+    pub(super) fn handle_batch(&mut self, events: &Events, read_ahead: &mut ReadAhead) -> bool {
         for event in events {
             match event.token() {
                 ALARM => self.handle_alarm(),
-                QUEUED_TASKS => {}
                 _ => self.links.handle_ready(event),
             }
         }
-        self.links.tap(taps);
-        let more = self.links.receive(|event| self.machine.handle(event));
-        if let Some(volume) = self.links.news.take() {
-            self.adopt(volume);
-        }
-        more
+        self.links.offer_streams(read_ahead);
+        let has_more = self.links.receive(&mut |event| self.machine.handle(event));
+        self.links.take_announced().into_iter().for_each(|policy| self.adopt(policy));
+        has_more
     }
 
-    /// Other servers stay with the machine, and clients go to an I/O thread.
-    pub(super) fn admit(&mut self, channel: Channel, address: SocketAddr) {
-        let share = self.quotas.admit(channel.peer.credential);
-        if matches!(channel.peer.role, Role::Server(_)) {
-            return self.links.admit(channel, address, share);
-        }
-        self.io_threads.next_home().post(Mail::Admit(Box::new(channel), address, share));
+    /// Takes on a caller whose handshake is over. Other servers stay with the machine, and clients go to an I/O thread.
+    pub(super) fn admit(&mut self, mut channel: Channel, address: SocketAddr) {
+        let Some(caller) = self.links.policy().admit(channel.peer()) else { return };
+        let Caller { validator, account, is_server, frame_bytes_max } = caller;
+        channel.inbox().limit_frames(frame_bytes_max);
+        let caller = Admitted { channel, address, validator, share: self.quotas.admit(account) };
+        if is_server { self.links.admit(caller) } else { self.io_threads.admit(caller) }
     }
 
-    /// An executor only replies through its server's I/O threads. The server looks after them.
-    fn post_to_io_threads(&self, mail: impl Fn() -> Mail) {
-        self.io_threads
-            .iter()
-            .filter(|_| self.acceptor.is_some())
-            .for_each(|io_thread| io_thread.post(mail()));
-    }
-
-    /// The file is synced on the spot: changes are rare, and whoever is told of one may rely on it.
-    pub(super) fn adopt(&mut self, volume: Volume) {
-        // Two I/O threads may have heard the same news.
-        if !volume.supersedes(&self.links.access.volume) {
+    /// Goes by a membership that a peer has announced.
+    pub(super) fn adopt(&mut self, policy: P) {
+        // Two I/O threads may have heard the same announcement, or different ones in the wrong order.
+        if !policy.supersedes(self.links.policy()) {
             return;
         }
-        tracing::info!(version = volume.version(), sets = volume.sets(), "the volume has changed");
-        if let Some(Err(error)) = self.volume_file.as_ref().map(|path| volume.save(path)) {
-            tracing::error!(%error, "after a restart, this server will have to hear of the change again");
+        if let Some((_, on_adopt)) = &self.serving {
+            on_adopt(&policy);
+            self.io_threads.post_to_all(|| Command::Adopt(policy.clone()));
         }
-        self.machine.handle(Event::Grown(volume.open_sets()));
-        self.post_to_io_threads(|| Mail::Adopt(volume.clone()));
-        self.links.adopt(volume);
+        self.machine.handle(Event::Reconfigured(policy.note_adopted()));
+        self.links.adopt(policy);
+    }
+
+    /// Runs the machine and carries out its actions. If that makes a link fail, the machine is told and runs again.
+    pub(super) fn run(&mut self, dial: Dial<P>) {
+        loop {
+            self.links.drain_ended().for_each(|event| self.machine.handle(event));
+            let wake_at = self.machine.run(&mut self.actions);
+            let own = self.actions.drain(..).filter_map(|action| self.io_threads.route(action));
+            own.for_each(|action| self.links.act(action, dial));
+            self.links.flush();
+            if !self.links.has_ended() {
+                return self.alarm.ring_by(wake_at.min(self.tick_at));
+            }
+        }
     }
 
     fn handle_alarm(&mut self) {
         self.alarm.handle_ring();
         let now = SystemClock.now();
-        if now >= self.tidy_at {
-            self.tidy_at = now + TIDY_EVERY;
-            self.links.tidy();
-            self.post_to_io_threads(|| Mail::Tidy);
-        }
-    }
-
-    /// Runs the machine and carries out its actions, and again if a link has ended.
-    pub(super) fn run(&mut self) {
-        let mut actions = std::mem::take(&mut self.actions);
-        loop {
-            self.links.drain_ended().for_each(|event| self.machine.handle(event));
-            let wake_at = self.machine.run(&mut actions);
-            actions.drain(..).for_each(|action| self.act(action));
-            self.links.flush();
-            if !self.links.has_ended() {
-                self.actions = actions;
-                return self.alarm.ring_by(wake_at.min(self.tidy_at));
+        if now >= self.tick_at {
+            self.tick_at = now + TICK;
+            self.links.tick();
+            if self.serving.is_some() {
+                self.io_threads.post_to_all(|| Command::Tick);
             }
         }
-    }
-
-    fn act(&mut self, action: Action) {
-        let Some(action) = self.io_threads.route(action) else { return };
-        self.links.act(action, |id, server, access| {
-            // A writer can name inodes on thousands of sets that do not exist, and each is called again and again.
-            if access.volume.address(server).is_none() {
-                return Err(io::Error::other("the volume has no such server"));
-            }
-            let node = self.this.clone();
-            let call = move || {
-                let channel = access.call(server);
-                Runtime::with_links(&node, |links| links.attach(id, channel));
-            };
-            thread::Builder::new().name("call".into()).spawn(call).map(drop)
-        });
     }
 }
 
-impl<M> Drop for Node<M> {
-    /// The I/O threads' connections close when their threads end.
+impl<M, P: Policy> Drop for Node<M, P> {
+    /// Wakes the I/O threads, which then see that the machine is gone, end, and so close their connections.
     fn drop(&mut self) {
-        self.io_threads.iter().for_each(IoThread::wake);
+        self.io_threads.wake_all();
     }
 }

@@ -1,101 +1,118 @@
-//! What a server needs besides a client's runtime: an acceptor, I/O threads and an executor.
+//! What a server needs besides a client's runtime: an acceptor, I/O threads, and perhaps a second machine.
 //!
-//! Callers prove who they are at the [`acceptor`]. Clients then go to [`io_threads`](crate::io_threads), whose
-//! threads feed two machines, the server and its executor. Each of those has a runtime of its own.
+//! Callers prove who they are at the [`acceptor`]. Clients then go to the [I/O threads](crate::io_threads), which give
+//! each request either to the server's main machine or to its **delegate**. The delegate has a runtime and a mutex of
+//! its own, so its requests do not wait while the main machine is busy. Both reply on the same links.
 
 use std::io;
 use std::net::TcpListener;
-use std::path::PathBuf;
-use std::sync::{Arc, Weak};
-use std::thread;
+use std::sync::Arc;
 
-use mio::{Events, Poll};
-use sixfold_protocol::machine::Machine;
-use sixfold_server::Executor;
+use sixfold_machine::{Instant, Machine};
 
-use super::{BATCH_EVENTS_MAX, Runtime, Shared, wait};
-use crate::channel::Channel;
-use crate::io_thread::Arrivals;
+use super::node::OnAdopt;
+use super::{Runtime, spawn_poller};
 use crate::io_threads::IoThreads;
-use crate::{Access, acceptor};
+use crate::policy::{Action, Event};
+use crate::{Policy, acceptor};
 
-/// What a server has and a client has not.
-pub struct ServerIo {
-    /// Where it is called.
-    pub listener: TcpListener,
-    /// Where it keeps each newer description of the volume that it hears of.
-    pub volume_file: Option<PathBuf>,
-    /// What takes the forwarded requests.
-    pub executor: Option<Executor>,
+/// Starts a machine that others call.
+pub struct ServerIo<P: Policy> {
+    listener: TcpListener,
+    delegate: Option<Delegate<P>>,
+    is_for_delegate: fn(&Event<P>) -> bool,
+    on_adopt: OnAdopt<P>,
 }
 
-/// The thread of one I/O thread.
-struct IoThreadHandle<M> {
-    io_threads: Arc<IoThreads>,
-    index: usize,
-    server: Weak<Shared<M>>,
-    executor: Option<Runtime<Executor>>,
-}
+struct Delegate<P: Policy>(Box<dyn Machine<P::Messages>>);
 
-impl<M: Machine + 'static> Runtime<M> {
-    /// Like [`start`](Self::start), for a machine that others call.
-    pub fn start_server(machine: M, access: &Access, server_io: ServerIo) -> io::Result<Self> {
-        let ServerIo { listener, volume_file, executor } = server_io;
-        let (io_threads, polls) = IoThreads::new(access)?;
+impl<P: Policy> ServerIo<P> {
+    /// A server that answers on `listener`.
+    pub fn new(listener: TcpListener) -> Self {
+        Self { listener, delegate: None, is_for_delegate: |_| false, on_adopt: Box::new(|_| ()) }
+    }
+
+    /// Runs a second machine, which gets the clients' events that it `wants` in place of the main machine.
+    pub fn delegate(
+        self,
+        machine: impl Machine<P::Messages> + 'static,
+        wants: fn(&Event<P>) -> bool,
+    ) -> Self {
+        Self { delegate: Some(Delegate(Box::new(machine))), is_for_delegate: wants, ..self }
+    }
+
+    /// Calls `on_adopt` with each newer membership, before any peer or the machine is told of it.
+    pub fn on_adopt(self, on_adopt: impl Fn(&P) + Send + 'static) -> Self {
+        Self { on_adopt: Box::new(on_adopt), ..self }
+    }
+
+    /// Like [`Runtime::start`].
+    pub fn start<M: Machine<P::Messages> + 'static>(
+        self,
+        machine: M,
+        policy: &P,
+    ) -> io::Result<Runtime<M, P>> {
+        let Self { listener, delegate, is_for_delegate, on_adopt } = self;
+        let (io_threads, polls) = IoThreads::new(policy)?;
         let io_threads = Arc::new(io_threads);
-        let runtime = Self::start_beside(machine, access, io_threads.clone())?;
-        let executor =
-            executor.map(|it| Runtime::start_beside(it, access, io_threads.clone())).transpose()?;
+        let runtime = Runtime::start_with(machine, policy, io_threads.clone())?;
+        let delegate =
+            delegate.map(|machine| Runtime::start_with(machine, policy, io_threads.clone())).transpose()?;
+
         for (index, poll) in polls.into_iter().enumerate() {
-            let server = Arc::downgrade(&runtime.0);
-            let io_thread =
-                IoThreadHandle { io_threads: io_threads.clone(), index, server, executor: executor.clone() };
-            thread::Builder::new().name("io".into()).spawn(move || io_thread.poll_until_dropped(poll))?;
+            let (io_threads, main, delegate) =
+                (io_threads.clone(), Arc::downgrade(&runtime.0), delegate.clone());
+            spawn_poller("io", poll, move |ready| {
+                let main = Runtime(main.upgrade()?);
+                Some(io_threads.serve(index, ready, |mut events, announced| {
+                    if let Some(delegate) = &delegate {
+                        feed(
+                            delegate,
+                            index,
+                            events.extract_if(.., |event| is_for_delegate(event)).collect(),
+                            None,
+                        );
+                    }
+                    feed(&main, index, events, announced);
+                }))
+            })?;
         }
-        let this = Arc::downgrade(&runtime.0);
-        let admit = move |channel: Channel, address| {
-            let Some(runtime) = this.upgrade().map(Self) else { return };
-            runtime.visit(None, |node| node.admit(channel, address));
+
+        let main = Arc::downgrade(&runtime.0);
+        let admit = move |channel, address| {
+            if let Some(main) = main.upgrade().map(Runtime) {
+                main.visit(None, |node| node.admit(channel, address));
+            }
         };
-        let mut node = runtime.lock();
-        node.acceptor = Some(acceptor::open(listener, access.credential.clone(), admit)?);
-        node.volume_file = volume_file;
+        // The node is locked before the acceptor starts, so that no caller is admitted until `on_adopt` is in place.
+        let mut node = runtime.0.node.lock();
+        node.serve(acceptor::start(listener, policy.endpoint().clone(), admit)?, on_adopt);
         drop(node);
         Ok(runtime)
     }
 }
 
-impl<M: Machine + 'static> IoThreadHandle<M> {
-    fn poll_until_dropped(&self, mut poll: Poll) {
-        let (io_thread, mut events) = (&self.io_threads[self.index], Events::with_capacity(BATCH_EVENTS_MAX));
-        let mut more = false;
-        loop {
-            wait(&mut poll, &mut events, more);
-            let Some(server) = self.server.upgrade().map(Runtime) else { return };
-            let (mut arrivals, mut misplaced) = (Arrivals::default(), Vec::new());
-            more = io_thread.receive(&events, &mut arrivals, &mut misplaced);
-            self.io_threads.forget_closed(&arrivals);
-            self.feed(&server, arrivals);
-            misplaced.into_iter().for_each(|link| self.io_threads.move_on(link, self.index));
-            more |= io_thread.deliver();
-        }
+/// Gives a machine what the I/O thread `index` has received for it.
+fn feed<M: Machine<P::Messages> + 'static, P: Policy>(
+    runtime: &Runtime<M, P>,
+    index: usize,
+    events: Vec<Event<P>>,
+    announced: Option<P>,
+) {
+    if !events.is_empty() || announced.is_some() {
+        runtime.visit_or_leave(Some(index), move |node| {
+            events.into_iter().for_each(|event| node.machine().handle(event));
+            announced.into_iter().for_each(|policy| node.adopt(policy));
+        });
+    }
+}
+
+impl<P: Policy> Machine<P::Messages> for Delegate<P> {
+    fn handle(&mut self, event: Event<P>) {
+        self.0.handle(event);
     }
 
-    /// Gives the forwarded requests to the executor, and the rest to the server.
-    fn feed(&self, server: &Runtime<M>, mut arrivals: Arrivals) {
-        if let Some(executor) = &self.executor
-            && let forwards = Vec::from_iter(arrivals.events.extract_if(.., |event| Executor::wants(event)))
-            && !forwards.is_empty()
-        {
-            executor.visit_or_leave(Some(self.index), |node| {
-                forwards.into_iter().for_each(|forward| node.machine.handle(forward))
-            });
-        }
-        if !arrivals.is_empty() {
-            server.visit_or_leave(Some(self.index), move |node| {
-                arrivals.events.into_iter().for_each(|event| node.machine.handle(event));
-                arrivals.volume.into_iter().for_each(|volume| node.adopt(volume));
-            });
-        }
+    fn run(&mut self, actions: &mut Vec<Action<P>>) -> Instant {
+        self.0.run(actions)
     }
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
 
-use sixfold_net::Connection;
+use sixfold_cluster::Connection;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::time::OPEN_REF_LEASE;
 use sixfold_protocol::{Error, InodeId};

@@ -1,0 +1,98 @@
+//! All that the transport needs to be told about the cluster that it connects.
+
+use sixfold_machine::Messages;
+
+use crate::{Channel, Endpoint, Fault, connect};
+
+pub(crate) type ServerId<P> = <<P as Policy>::Messages as Messages>::ServerId;
+pub(crate) type Request<P> = <<P as Policy>::Messages as Messages>::Request;
+pub(crate) type Reply<P> = <<P as Policy>::Messages as Messages>::Reply;
+pub(crate) type Event<P> = sixfold_machine::Event<<P as Policy>::Messages>;
+pub(crate) type Action<P> = sixfold_machine::Action<<P as Policy>::Messages>;
+
+/// One node's view of its cluster: the servers' addresses, who may connect, and how messages are encoded.
+///
+/// A value stands for one version of the cluster's membership. When a peer announces a newer version, the runtime
+/// replaces its policy, checks every open connection against the new one, and announces it in turn.
+///
+/// A `peer` is the first host name in the certificate that the other end has proved to be its own.
+pub trait Policy: Clone + Send + Sync + 'static {
+    /// What the machines exchange.
+    type Messages: Messages;
+    /// What is remembered about one caller in order to check its requests.
+    type Validator: Send;
+
+    /// How this node proves who it is.
+    fn endpoint(&self) -> &Endpoint;
+
+    /// Where a server listens, if the cluster has that server.
+    fn address(&self, server: ServerId<Self>) -> Option<&str>;
+
+    /// Checks that `peer` is still a member, and that it is the server that we `called`, if we called one.
+    fn authorize(&self, peer: &str, called: Option<ServerId<Self>>) -> Result<(), Fault>;
+
+    /// The terms on which this node serves a new caller, if it serves that caller at all.
+    fn admit(&self, peer: &str) -> Option<Caller<Self::Validator>>;
+
+    /// Appends the contents of one frame to `buffer`.
+    fn encode(&self, message: Outgoing<Self::Messages>, buffer: &mut Vec<u8>);
+
+    /// Decodes a frame from a server that we called.
+    fn decode_reply(&self, frame: &[u8]) -> Result<Incoming<Reply<Self>, Self>, Fault>;
+
+    /// Decodes and checks a frame from a caller. An error ends the connection.
+    fn decode_request(
+        &self,
+        validator: &mut Self::Validator,
+        frame: &[u8],
+    ) -> Result<Incoming<Request<Self>, Self>, Fault>;
+
+    /// Whether peers would believe this node about the membership. If so, it announces every version to them.
+    fn announces_membership(&self) -> bool;
+
+    /// Whether this is a later version of the membership than `other`.
+    fn supersedes(&self, other: &Self) -> bool;
+
+    /// Called when a runtime adopts this version. Returns what to tell the machine.
+    fn note_adopted(&self) -> <Self::Messages as Messages>::Configuration;
+
+    /// Connects to a server, and blocks until it has proved to be that very server.
+    fn call(&self, server: ServerId<Self>) -> Result<Channel, Fault> {
+        let channel = connect(self.address(server).ok_or(Fault::NoSuchServer)?, self.endpoint())?;
+        self.authorize(channel.peer(), Some(server)).map(|()| channel)
+    }
+}
+
+/// The terms on which a server serves one caller.
+pub struct Caller<V> {
+    /// Checks the caller's requests.
+    pub validator: V,
+    /// Callers with the same account share one quota of connections and of buffered bytes.
+    pub account: u64,
+    /// Whether the caller is another server, whose messages must not queue behind those of clients.
+    pub is_server: bool,
+    /// The largest frame that the caller may send.
+    pub frame_bytes_max: usize,
+}
+
+/// What a frame turned out to hold.
+pub enum Incoming<T, P> {
+    /// A message for the machine.
+    Message(T),
+    /// A version of the membership, from a peer that is to be believed.
+    Membership(P),
+    /// Something to drop without ending the connection.
+    Ignored,
+}
+
+/// What a frame is to hold.
+pub enum Outgoing<M: Messages> {
+    /// A message for a server.
+    Request(M::Request),
+    /// A message for a caller.
+    Reply(M::Reply),
+    /// The reason why a caller's connection is about to be closed.
+    Refusal(String),
+    /// This node's version of the membership.
+    Membership,
+}

@@ -1,16 +1,16 @@
-//! Who is behind a request, so that the holder of the inode's lock can check it.
+//! Who is behind a request, so that the inode's leader can check permissions.
 //!
 //! A request has the caller's user, group and thread, but neither its supplementary groups nor its capabilities.
 //! Those are in `/proc`, and cannot change while the thread waits for our answer. Most checks do not depend on
 //! them, so they are read only when one has failed as undetermined.
 //!
 //! `/proc` cannot show a caller from outside our PID namespace, nor the identity that the kernel has borrowed
-//! for a stacked file system. For those the kernel's own check stands in, as far as `kernel_copies` shows that
-//! it was made against the present permissions. Whatever is still in doubt is refused.
+//! for a stacked file system. For those the kernel's own check stands in, as far as `KernelAttrs` shows that
+//! the kernel made it against the present permissions. Whatever is still in doubt is refused.
 
 use std::fs;
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use fuser::Request;
 use rustix::process::Pid;
@@ -18,8 +18,7 @@ use sixfold_client::Client;
 use sixfold_protocol::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
 use sixfold_protocol::{Error, Result};
 
-use crate::mount::Mount;
-use crate::purpose::IS_PROC_OURS;
+use crate::quirks::{IS_PROC_OURS, KernelAttrs};
 
 /// The kernel withholds ids only on an id-mapped mount, which we do not allow. No file has this id.
 const NO_ID: u32 = u32::MAX;
@@ -95,8 +94,19 @@ impl Caller {
     }
 }
 
-impl Mount {
-    /// Runs `work` with a client that acts as the caller, and again if its check needs to know more.
+/// Runs operations with their callers' identities.
+#[derive(Clone)]
+pub(crate) struct Callers {
+    client: Client,
+    kernel: Arc<KernelAttrs>,
+}
+
+impl Callers {
+    pub(crate) fn new(client: Client, kernel: Arc<KernelAttrs>) -> Self {
+        Self { client, kernel }
+    }
+
+    /// Runs `work` with a client that acts as the caller, and again if the permission check needs to know more.
     pub(crate) async fn act<T, F>(&self, caller: Caller, work: impl Fn(Client) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
@@ -129,7 +139,9 @@ impl Mount {
             };
             match &mut privileges {
                 Privileges::Unread => privileges = caller.read_privileges(),
-                Privileges::Vouched(passed) if passed.len() < VOUCHED_MAX && self.copies.surely_has(met) => {
+                Privileges::Vouched(passed)
+                    if passed.len() < VOUCHED_MAX && self.kernel.has_checked_against(met) =>
+                {
                     passed.push(met);
                 }
                 _ => return Err(Error::Undetermined(met)),

@@ -1,121 +1,145 @@
-//! Runs each request as a task on the client, which answers the kernel and logs what went wrong.
+//! Runs each request as a task on the client. The task replies to the kernel, and logs a failure or a slow request.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{FileAttr, INodeNo, ReplyEntry};
-use futures::{FutureExt, TryFutureExt};
+use fuser::{INodeNo, Request};
+use futures::FutureExt;
+use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::item::Name;
 
-use crate::kernel_copies::Answer;
-use crate::meter::Meter;
-use crate::mount::Mount;
-use crate::names::Place;
+use crate::handles::Handles;
+use crate::meter::{Meter, may_wait_for_programs};
+use crate::ops::Place;
+use crate::quirks::KernelTree;
 use crate::reply::Reply;
 use crate::{failure, paths};
 
+const SLOW_REQUEST: Duration = Duration::from_secs(1);
+
 pub(crate) struct Dispatcher {
     connection: Connection,
-    pub(crate) mount: Arc<Mount>,
+    tree: Arc<KernelTree>,
+    reporter: Arc<Reporter>,
 }
 
-/// What a request is about, for the log.
-enum Subject {
-    Inode(InodeId),
-    Name(Place),
+/// Counts finished requests, and logs those that an operator should know about.
+struct Reporter {
+    handles: Arc<Handles>,
+    meter: Meter,
+    /// When a slow request was last logged. A stall delays every request, and must not flood the log.
+    slow_logged_at: Mutex<Option<Instant>>,
+}
+
+/// What the log says about a request.
+struct Subject {
+    call: &'static str,
+    thread: u32,
+    inode: InodeId,
+    /// The name in `inode`, if the request is about one.
+    name: Option<Name>,
 }
 
 impl Dispatcher {
-    pub(crate) fn new(connection: Connection) -> Self {
-        let mount = Arc::new(Mount::new(connection.client().clone()));
-        connection.spawn(mount.clone().report_for_ever());
-        Self { mount, connection }
-    }
-
-    pub(crate) fn meter(&self) -> Meter {
-        self.mount.meter.clone()
-    }
-
-    pub(crate) fn inode(&self, node: INodeNo) -> InodeId {
-        self.mount.nodes.lock().inode(node)
+    pub(crate) fn new(
+        connection: Connection,
+        tree: Arc<KernelTree>,
+        handles: Arc<Handles>,
+        meter: Meter,
+    ) -> Self {
+        Self {
+            connection,
+            tree,
+            reporter: Arc::new(Reporter { handles, meter, slow_logged_at: Mutex::default() }),
+        }
     }
 
     pub(crate) fn place(&self, node: INodeNo, name: &OsStr) -> Place {
-        Place { dir: self.inode(node), node, name: bytes(name) }
+        Place { dir: self.tree.inode(node), node, name: bytes(name) }
     }
 
     /// Serves a request about an inode.
     pub(crate) fn on_inode<R: Reply, T>(
         &self,
         call: &'static str,
-        ino: INodeNo,
+        request: &Request,
+        node: INodeNo,
         reply: R,
-        task: impl FnOnce(Arc<Mount>, InodeId) -> T,
+        task: impl FnOnce(InodeId) -> T,
     ) where
         T: Future<Output = failure::Result<R::Value>> + Send + 'static,
     {
-        let inode = self.inode(ino);
-        self.spawn(call, Subject::Inode(inode), reply, task(self.mount.clone(), inode));
+        let inode = self.tree.inode(node);
+        self.spawn(Subject { call, thread: request.pid(), inode, name: None }, reply, task(inode));
     }
 
-    /// Serves a request about a name.
+    /// Serves a request about a name in a directory.
     pub(crate) fn on_name<R: Reply, T>(
         &self,
         call: &'static str,
-        place: Place,
+        request: &Request,
+        (dir, name): (INodeNo, &OsStr),
         reply: R,
-        task: impl FnOnce(Arc<Mount>, Place) -> T,
+        task: impl FnOnce(Place) -> T,
     ) where
         T: Future<Output = failure::Result<R::Value>> + Send + 'static,
     {
-        self.spawn(call, Subject::Name(place.clone()), reply, task(self.mount.clone(), place));
-    }
-
-    /// Serves a request that gives a name to a file, and the file's node to the kernel.
-    pub(crate) fn on_new_name<T>(
-        &self,
-        call: &'static str,
-        place: Place,
-        reply: ReplyEntry,
-        task: impl FnOnce(Arc<Mount>, Place) -> T,
-    ) where
-        T: Future<Output = failure::Result<FileAttr>> + Send + 'static,
-    {
-        self.on_name(call, place, reply, |mount, place| {
-            task(mount.clone(), place).inspect_ok(move |attr| mount.note_copy(attr.ino, attr, Answer::Entry))
-        });
+        let place = self.place(dir, name);
+        let subject =
+            Subject { call, thread: request.pid(), inode: place.dir, name: Some(place.name.clone()) };
+        self.spawn(subject, reply, task(place));
     }
 
     fn spawn<R: Reply>(
         &self,
-        call: &'static str,
         subject: Subject,
         reply: R,
         task: impl Future<Output = failure::Result<R::Value>> + Send + 'static,
     ) {
-        let (mount, began) = (self.mount.clone(), Instant::now());
+        let (reporter, began) = (self.reporter.clone(), Instant::now());
         self.connection.spawn(task.map(move |result| {
-            let (Subject::Inode(inode) | Subject::Name(Place { dir: inode, .. })) = subject;
             match result {
                 Ok(value) => reply.succeed(value),
                 Err(failure) => {
-                    if let Some(cause) = failure.cluster_error() {
-                        let path = match subject {
-                            Subject::Inode(_) => mount.path(inode).to_string(),
-                            Subject::Name(place) => paths::join(&mount.path(inode), &place.name),
-                        };
-                        tracing::error!("{call} of {path:?} failed: {cause}");
-                        mount.meter.note(|usage| usage.failures += 1);
-                    }
+                    reporter.note_failure(&subject, &failure);
                     reply.fail(failure.errno());
                 }
             }
-            mount.meter.note_request(call, inode, began.elapsed());
+            reporter.note_request(&subject, began.elapsed());
         }));
+    }
+}
+
+impl Reporter {
+    fn note_failure(&self, subject: &Subject, failure: &failure::Failure) {
+        if let Some(cause) = failure.cluster_error() {
+            tracing::error!("{} of {:?} failed: {cause}", subject.call, self.path(subject));
+            self.meter.note(|usage| usage.failures += 1);
+        }
+    }
+
+    /// The line for a slow request names the program's thread, the path and the inode. The leader logs the steps of
+    /// its own slow requests under the same inode number.
+    fn note_request(&self, subject: &Subject, time: Duration) {
+        let &Subject { call, thread, inode, .. } = subject;
+        self.meter.note_request(call, inode, time);
+        if time >= SLOW_REQUEST && !may_wait_for_programs(call) {
+            let logged_at = &mut *self.slow_logged_at.lock();
+            if logged_at.is_none_or(|at| at.elapsed() >= SLOW_REQUEST) {
+                *logged_at = Some(Instant::now());
+                tracing::warn!(%inode, thread, "slow request: {call} of {:?} took {time:.1?}", self.path(subject));
+            }
+        }
+    }
+
+    fn path(&self, subject: &Subject) -> String {
+        let path = self.handles.path(subject.inode);
+        subject.name.as_ref().map_or_else(|| path.to_string(), |name| paths::join(&path, name))
     }
 }
 

@@ -7,9 +7,9 @@ pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
 /// Why a request failed.
 pub(crate) enum Failure {
-    /// The volume said so.
+    /// The operation failed on the volume.
     Volume(Error),
-    /// The mount said so, without asking.
+    /// The mount refused the request without asking the volume.
     Refused(Errno),
 }
 

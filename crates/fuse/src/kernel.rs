@@ -10,7 +10,7 @@ use sixfold_protocol::IO_BYTES_MAX;
 pub(crate) const TIMEOUT: Duration = Duration::ZERO;
 
 /// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
-/// Mapped files and `sendfile` do use it. Each open empties it, and so does any sight of a new mtime.
+/// Mapped files and `sendfile` do use it. Each open empties the page cache, and so does a reply with a new mtime.
 pub(crate) const OPEN_FLAGS: FopenFlags =
     FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
 

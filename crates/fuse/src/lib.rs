@@ -1,39 +1,23 @@
 //! Mounts a volume through FUSE. `docs/SEMANTICS.md` says what programs then see.
 //!
-//! One thread reads the kernel's requests and never waits for the cluster. It turns each into a task
-//! on the client (`requests`, `dispatch`), and the task answers the kernel itself (`reply`). The kernel
-//! caches nothing (`kernel`). But it keeps a tree of nodes and a copy of their attributes, and answers
-//! some calls from those. `lookup`, `nodes` and `trails` keep the tree from misleading it, and `sizes`, `bounds` and
-//! `kernel_copies` the attributes.
-//!
-//! Each operation carries its `caller` to the holder of the inode's lock, which checks permissions. The kernel checks them too.
+//! One thread reads the kernel's requests and never waits for the cluster. That thread turns each request into a task
+//! on the client (`requests`, `dispatch`). The task runs the operation (`ops`) with the identity of its `caller`, and
+//! then answers the kernel (`reply`). The kernel is told to cache nothing (`kernel`), and `quirks` deals with the
+//! state that the kernel keeps regardless.
 
-mod appends;
 mod attrs;
-mod bounds;
 mod caller;
 mod dispatch;
 mod failure;
 mod fd_keeper;
-mod file_locks;
-mod files;
+mod handles;
 mod kernel;
-mod kernel_copies;
-mod listing;
-mod lookup;
 mod meter;
-mod mount;
-mod names;
-mod nodes;
+mod ops;
 mod paths;
-mod purpose;
-mod raiser;
-mod refresher;
+mod quirks;
 mod reply;
 mod requests;
-mod sizes;
-mod trails;
-mod xattrs;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -44,11 +28,9 @@ use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL, Session
 use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 
-use crate::dispatch::Dispatcher;
 use crate::fd_keeper::FdKeeper;
 pub use crate::meter::{Meter, Totals};
-use crate::raiser::Raiser;
-use crate::refresher::Refresher;
+use crate::requests::Mount;
 
 const DEVICE: &str = "/dev/fuse";
 
@@ -107,15 +89,15 @@ pub fn mount(connection: Connection, at: &Path, options: Options) -> Result<Moun
         if options.set_id { MountOption::Suid } else { MountOption::NoSuid },
         if options.devices { MountOption::Dev } else { MountOption::NoDev },
     ];
-    let dispatcher = Dispatcher::new(connection.clone());
-    let (meter, mount) = (dispatcher.meter(), dispatcher.mount.clone());
-    let mut session = Session::new(dispatcher, at, &config).map_err(|cause| {
+    let meter = Meter::default();
+    let mount = Mount::new(connection.clone(), meter.clone());
+    let kernel_attrs = mount.kernel_attrs();
+    let mut session = Session::new(mount, at, &config).map_err(|cause| {
         if is_root { refused(cause) } else { MountError::RefusedToUser { at: at.into(), cause } }
     })?;
-    _ = mount.copies.refresher.set(Refresher::new(mount_point, connection.clone()).map_err(refused)?);
     let device = || session.as_fd().try_clone_to_owned().map_err(refused);
-    _ = mount.sizes.raiser.set(Raiser::new(device()?.into(), session.notifier(), connection));
-    let fd_keeper = FdKeeper::hire(device()?).map_err(MountError::NoShell)?;
+    kernel_attrs.attach(mount_point, device()?, session.notifier(), connection).map_err(refused)?;
+    let fd_keeper = FdKeeper::start(device()?).map_err(MountError::NoShell)?;
     let unmounter = Unmounter(Arc::new(Mutex::new(session.unmount_callable())));
     Ok(Mounted { session: session.spawn().map_err(refused)?, unmounter, meter, fd_keeper })
 }
@@ -129,7 +111,7 @@ pub struct Mounted {
 }
 
 impl Mounted {
-    /// What programs ask of it.
+    /// The counts of the mount's requests.
     pub fn meter(&self) -> Meter {
         self.meter.clone()
     }

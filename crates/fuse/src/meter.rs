@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use sixfold_client::Client;
 use sixfold_protocol::activity::{FileLockWait, FileUsage, Usage};
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use crate::mount::Mount;
+use crate::handles::Handles;
 
 /// The requests of one mount. Clones share the counts.
 #[derive(Clone, Default)]
@@ -62,7 +63,7 @@ impl Meter {
         let counts = &mut *self.0.lock();
         let add = |(count, sum): &mut (u64, Duration)| (*count, *sum) = (*count + 1, *sum + time);
         add(counts.totals.calls.entry(call).or_default());
-        if !matches!(call, "flock" | "fcntl") {
+        if !may_wait_for_programs(call) {
             add(counts.files.entry(inode).or_default());
             counts.usage.latency.add_time(time);
         }
@@ -77,28 +78,26 @@ impl Meter {
         self.0.lock().waits.push(wait);
         Waiting(self.clone(), wait)
     }
-}
 
-impl Mount {
-    /// An idle mount sends nothing.
-    pub(crate) async fn report_for_ever(self: Arc<Self>) {
+    /// Reports usage to a server of the root's set, for `sixfold top`. An idle mount sends nothing.
+    pub(crate) async fn report_for_ever(self, client: Client, handles: Arc<Handles>) {
         // Every client talks to the root's set anyway.
-        let (mut slot, mut since) = ((self.client.id().0 % SET_SIZE as u64) as usize, Instant::now());
+        let (mut slot, mut since) = ((client.id().0 % SET_SIZE as u64) as usize, Instant::now());
         loop {
-            self.client.sleep(Usage::EVERY).await;
-            let usage = self.take_usage(std::mem::replace(&mut since, Instant::now()).elapsed());
+            client.sleep(Usage::EVERY).await;
+            let usage = self.take_usage(std::mem::replace(&mut since, Instant::now()).elapsed(), &handles);
             if usage.files.is_empty() && usage.waits.is_empty() {
                 continue;
             }
             let server = InodeId::ROOT.set().server(slot);
-            if self.client.ask(server, Query::Report(Box::new(usage))).await.is_err() {
+            if client.ask(server, Query::Report(Box::new(usage))).await.is_err() {
                 slot = (slot + 1) % SET_SIZE;
             }
         }
     }
 
-    fn take_usage(&self, span: Duration) -> Usage {
-        let Counts { totals, usage, files, waits } = &mut *self.meter.0.lock();
+    fn take_usage(&self, span: Duration, handles: &Handles) -> Usage {
+        let Counts { totals, usage, files, waits } = &mut *self.0.lock();
         totals.latency.merge(&usage.latency);
         totals.failures += usage.failures;
         totals.read_bytes += usage.read_bytes;
@@ -108,7 +107,7 @@ impl Mount {
         files.sort_unstable_by_key(|(_, (_, time))| Reverse(*time));
         let file = |(inode, (requests, time))| FileUsage {
             inode,
-            path: self.path(inode).to_string(),
+            path: handles.path(inode).to_string(),
             requests,
             time,
         };
@@ -120,4 +119,9 @@ impl Mount {
             ..std::mem::take(usage)
         }
     }
+}
+
+/// A request for a file lock takes as long as another program keeps the lock, so its time says nothing about Sixfold.
+pub(crate) fn may_wait_for_programs(call: &str) -> bool {
+    matches!(call, "flock" | "fcntl")
 }

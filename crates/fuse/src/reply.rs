@@ -5,9 +5,9 @@ use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileAttr, Generation, INodeNo, LockType, ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr,
+    Errno, FileAttr, FileHandle, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCopyFileRange,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use sixfold_protocol::item::NAME_BYTES_MAX;
 use sixfold_protocol::message::Capacity;
@@ -16,9 +16,8 @@ use sixfold_protocol::op::Listed;
 use sixfold_protocol::{FILE_BYTES_MAX, STRIPE};
 
 use crate::attrs::file_type;
-use crate::files::Opened;
-use crate::kernel::TIMEOUT;
-use crate::xattrs::Measured;
+use crate::kernel::{OPEN_FLAGS, TIMEOUT};
+use crate::ops::XattrReply;
 
 /// Inode ids are never used twice, so they need no generations to tell them apart.
 const GENERATION: Generation = Generation(0);
@@ -54,15 +53,15 @@ reply!(ReplyWrite, |reply, length: u32| reply.written(length));
 reply!(ReplyCopyFileRange, |reply, length: u32| reply.copied(length.into()));
 reply!(ReplyAttr, |reply, attr: FileAttr| reply.attr(&TIMEOUT, &attr));
 reply!(ReplyEntry, |reply, attr: FileAttr| reply.entry(&TIMEOUT, &attr, GENERATION));
-reply!(ReplyOpen, |reply, file: Opened| reply.opened(file.handle, file.flags));
+reply!(ReplyOpen, |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags));
 
-reply!(ReplyCreate, |reply, (attr, file): (FileAttr, Opened)| {
-    reply.created(&TIMEOUT, &attr, GENERATION, file.handle, file.flags)
+reply!(ReplyCreate, |reply, (attr, handle): (FileAttr, FileHandle)| {
+    reply.created(&TIMEOUT, &attr, GENERATION, handle, OPEN_FLAGS)
 });
 
-reply!(ReplyXattr, |reply, answer: Measured| match answer {
-    Measured::Size(size) => reply.size(size),
-    Measured::Data(data) => reply.data(&data),
+reply!(ReplyXattr, |reply, answer: XattrReply| match answer {
+    XattrReply::Size(size) => reply.size(size),
+    XattrReply::Data(data) => reply.data(&data),
 });
 
 reply!(ReplyLock, |reply, conflict: Option<FileLock>| match conflict {

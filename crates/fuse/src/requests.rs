@@ -5,59 +5,85 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::*;
-use futures::TryFutureExt;
 use sixfold_client::{NewInode, Write};
+use sixfold_cluster::Connection;
 use sixfold_protocol::metadata::{FileLock, Kind};
 
-use crate::appends::Written;
-use crate::caller::Caller;
+use crate::caller::{Caller, Callers};
 use crate::dispatch::{Dispatcher, bytes};
-use crate::file_locks::{SetLock, WHOLE_FILE};
-use crate::files::Spot;
-use crate::kernel_copies::Answer;
-use crate::names::new_inode;
+use crate::handles::Handles;
+use crate::meter::Meter;
+use crate::ops::{
+    Directories, FileLocks, Files, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs, new_inode,
+};
+use crate::quirks::{KernelAttrs, KernelTree};
 use crate::{attrs, kernel};
 
-fn is_root(request: &Request) -> bool {
-    request.uid() == Some(0)
+/// The parts of one mount.
+pub(crate) struct Mount {
+    serve: Dispatcher,
+    names: Arc<Names>,
+    files: Arc<Files>,
+    directories: Arc<Directories>,
+    xattrs: Arc<Xattrs>,
+    locks: Arc<FileLocks>,
+    tree: Arc<KernelTree>,
+    attrs: Arc<KernelAttrs>,
+}
+
+impl Mount {
+    pub(crate) fn new(connection: Connection, meter: Meter) -> Self {
+        let client = || connection.client().clone();
+        let (tree, handles) = (Arc::new(KernelTree::new(client())), Arc::new(Handles::new(client())));
+        let attrs = Arc::new(KernelAttrs::new(client(), tree.clone(), handles.clone()));
+        connection.spawn(meter.clone().report_for_ever(client(), handles.clone()));
+        Self {
+            names: Names::new(client(), tree.clone(), attrs.clone(), handles.clone()).into(),
+            files: Files::new(client(), tree.clone(), attrs.clone(), handles.clone(), meter.clone()).into(),
+            directories: Directories::new(client()).into(),
+            xattrs: Xattrs::new(client(), Callers::new(client(), attrs.clone())).into(),
+            locks: FileLocks::new(client(), handles.clone(), meter.clone()).into(),
+            serve: Dispatcher::new(connection, tree.clone(), handles, meter),
+            tree,
+            attrs,
+        }
+    }
+
+    pub(crate) fn kernel_attrs(&self) -> Arc<KernelAttrs> {
+        self.attrs.clone()
+    }
 }
 
 // One signature a line would not fit, and one argument a line would bury the few lines that do anything.
 #[rustfmt::skip]
-impl Filesystem for Dispatcher {
+impl Filesystem for Mount {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         kernel::negotiate(config)
     }
 
     /// Only a wait for a file lock can be interrupted. Everything else ends in bounded time.
     fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
-        self.mount.file_locks.lock().interrupt(request);
+        self.locks.interrupt(request);
         Ok(())
     }
 
-    fn statfs(&self, _: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        self.on_inode("statfs", ino, reply, |mount, _| mount.space());
+    fn statfs(&self, request: &Request, ino: INodeNo, reply: ReplyStatfs) {
+        self.serve.on_inode("statfs", request, ino, reply, |_| self.files.clone().space());
     }
 
     // Names.
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = Caller::of(request);
-        self.on_name("lookup", self.place(dir, name), reply, |mount, at| {
-            mount.clone().with_current_copy(caller, None, mount.lookup(at, caller))
-        });
+        self.serve.on_name("lookup", request, (dir, name), reply, |at| self.names.clone().lookup(at, caller));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.mount.copies.forget(self.inode(ino), ino, lookups);
-        // Under the lock, so that no lookup makes the node anew in between.
-        let mut nodes = self.mount.nodes.lock();
-        if nodes.forget(ino, lookups) {
-            self.mount.sizes.forget(ino);
-        }
+        self.attrs.forget(ino, lookups);
     }
 
     fn create(
@@ -65,10 +91,8 @@ impl Filesystem for Dispatcher {
         drop_set_id: bool, owner: Owner, _: &[SecurityContext], reply: ReplyCreate,
     ) {
         let new = new_inode(Kind::File, mode.bits(), owner);
-        let place = self.place(dir, name);
-        self.on_name("create", place, reply, |mount, at| {
-            let created = mount.clone().create(at, new, flags, drop_set_id, Caller::of(request));
-            created.inspect_ok(move |(attr, _)| mount.note_copy(attr.ino, attr, Answer::Entry))
+        self.serve.on_name("create", request, (dir, name), reply, |at| {
+            self.names.clone().create(at, new, flags, drop_set_id, Caller::of(request))
         });
     }
 
@@ -78,7 +102,7 @@ impl Filesystem for Dispatcher {
     ) {
         let new = NewInode { device, ..new_inode(attrs::kind(kind), mode.bits(), owner) };
         let caller = Caller::of(request);
-        self.on_new_name("mknod", self.place(dir, name), reply, |mount, at| mount.make(at, new, caller));
+        self.serve.on_name("mknod", request, (dir, name), reply, |at| self.names.clone().make(at, new, caller));
     }
 
     fn mkdir(
@@ -87,7 +111,7 @@ impl Filesystem for Dispatcher {
     ) {
         let new = new_inode(Kind::Directory, mode.bits(), owner);
         let caller = Caller::of(request);
-        self.on_new_name("mkdir", self.place(dir, name), reply, |mount, at| mount.make(at, new, caller));
+        self.serve.on_name("mkdir", request, (dir, name), reply, |at| self.names.clone().make(at, new, caller));
     }
 
     fn symlink(
@@ -96,37 +120,39 @@ impl Filesystem for Dispatcher {
     ) {
         let new = NewInode { target: bytes(target.as_os_str()), ..new_inode(Kind::Symlink, 0o777, owner) };
         let caller = Caller::of(request);
-        self.on_new_name("symlink", self.place(dir, name), reply, |mount, at| mount.make(at, new, caller));
+        self.serve.on_name("symlink", request, (dir, name), reply, |at| self.names.clone().make(at, new, caller));
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (inode, caller) = (self.inode(ino), Caller::of(request));
-        self.on_new_name("link", self.place(dir, name), reply, |mount, at| mount.link(inode, ino, at, caller));
+        let (inode, caller) = (self.tree.inode(ino), Caller::of(request));
+        self.serve.on_name("link", request, (dir, name), reply, |at| self.names.clone().link(inode, ino, at, caller));
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.on_name("unlink", self.place(dir, name), reply, |mount, at| mount.unlink(at, Caller::of(request)));
+        let caller = Caller::of(request);
+        self.serve.on_name("unlink", request, (dir, name), reply, |at| self.names.clone().unlink(at, caller));
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.on_name("rmdir", self.place(dir, name), reply, |mount, at| mount.rmdir(at, Caller::of(request)));
+        let caller = Caller::of(request);
+        self.serve.on_name("rmdir", request, (dir, name), reply, |at| self.names.clone().rmdir(at, caller));
     }
 
     fn rename(
         &self, request: &Request, dir: INodeNo, name: &OsStr, to_dir: INodeNo, to_name: &OsStr, flags: RenameFlags,
         _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        let (from, to) = (self.place(dir, name), self.place(to_dir, to_name));
-        self.on_name("rename", from, reply, |mount, from| mount.rename(from, to, flags, Caller::of(request)));
+        self.serve.on_name("rename", request, (dir, name), reply, |from| {
+            self.names.clone().rename(from, self.serve.place(to_dir, to_name), flags, Caller::of(request))
+        });
     }
 
     // Attributes.
 
     fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        self.mount.note_check(request.pid(), ino);
-        self.on_inode("stat", ino, reply, |mount, inode| {
-            let stat = mount.clone().stat(inode, ino, request.pid(), handle.is_some());
-            mount.with_current_copy(Caller::of(request), Some(ino), stat)
+        self.tree.note_getattr(request.pid(), ino);
+        self.serve.on_inode("stat", request, ino, reply, |inode| {
+            self.attrs.clone().stat(inode, ino, request.pid(), handle.is_some())
         });
     }
 
@@ -135,86 +161,85 @@ impl Filesystem for Dispatcher {
         drop_set_id: bool, reply: ReplyAttr,
     ) {
         let changes = attrs::set_attrs(changes, drop_set_id, handle.is_some());
-        let caller = Caller::of(request);
-        self.on_inode("setattr", ino, reply, async move |mount, inode| {
-            mount.sizes.note_setting(ino, true);
-            let changed = mount.clone().set_attrs(inode, ino, caller, changes).await;
-            mount.sizes.note_setting(ino, false);
-            changed.inspect(|attr| mount.note_copy(ino, attr, Answer::Change))
+        self.serve.on_inode("setattr", request, ino, reply, |inode| {
+            self.files.clone().set_attrs(inode, ino, changes, Caller::of(request))
         });
     }
 
-    fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
-        self.on_inode("readlink", ino, reply, |mount, inode| mount.read_link(inode));
+    fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
+        self.serve.on_inode("readlink", request, ino, reply, |inode| self.files.clone().read_link(inode));
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        let caller = Caller::of(request);
-        self.on_inode("getxattr", ino, reply, |mount, inode| mount.xattr(caller, inode, bytes(name), room));
+        self.serve.on_inode("getxattr", request, ino, reply, |inode| {
+            self.xattrs.clone().get(Caller::of(request), inode, bytes(name), room)
+        });
     }
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
-        self.on_inode("listxattr", ino, reply, |mount, inode| mount.xattrs(inode, is_root(request), room));
+        self.serve.on_inode("listxattr", request, ino, reply, |inode| {
+            self.xattrs.clone().list(inode, request.uid() == Some(0), room)
+        });
     }
 
     fn setxattr(
         &self, request: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
         reply: ReplyEmpty,
     ) {
-        let (caller, name, value) = (Caller::of(request), bytes(name), Bytes::copy_from_slice(value));
-        self.on_inode("setxattr", ino, reply, |mount, inode| mount.set_xattr(caller, inode, name, value, flags));
+        self.serve.on_inode("setxattr", request, ino, reply, |inode| {
+            self.xattrs.clone().set(Caller::of(request), inode, bytes(name), Bytes::copy_from_slice(value), flags)
+        });
     }
 
     fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (caller, name) = (Caller::of(request), bytes(name));
-        self.on_inode("removexattr", ino, reply, |mount, inode| mount.remove_xattr(caller, inode, name));
+        self.serve.on_inode("removexattr", request, ino, reply, |inode| {
+            self.xattrs.clone().remove(Caller::of(request), inode, bytes(name))
+        });
     }
 
     // Files.
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.on_inode("open", ino, reply, |mount, inode| mount.open(inode, ino, flags, Caller::of(request)));
+        self.serve.on_inode("open", request, ino, reply, |inode| {
+            self.files.clone().open(inode, ino, flags, Caller::of(request))
+        });
     }
 
     fn read(
-        &self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        let from = |inode| Spot { inode, node: ino, offset };
         // Only a read on behalf of one process names an owner.
-        if owner.is_some() {
-            self.on_inode("read", ino, reply, |mount, inode| mount.read(from(inode), length));
-        } else {
-            self.on_inode("read", ino, reply, |mount, inode| mount.read_pages(from(inode), length));
-        }
+        let is_for_pages = owner.is_none();
+        self.serve.on_inode("read", request, ino, reply, |inode| {
+            self.files.clone().read(Position { inode, node: ino, offset }, length, is_for_pages)
+        });
     }
 
     fn write(
         &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let (caller, has_o_append) = (Caller::of(request), flags.0 & libc::O_APPEND != 0);
         let drop_set_id = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let write = Write { offset: Some(offset), data: Bytes::copy_from_slice(data), drop_set_id };
-        self.mount.sizes.note_change(ino);
-        if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            self.on_inode("write", ino, reply, |mount, inode| mount.write_back(inode, handle, caller, write));
+        let mode = if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            WriteMode::WriteBack(handle)
         } else {
-            self.on_inode("write", ino, reply, |mount, inode| {
-                let written = Written { inode, node: ino, caller, offset, has_o_append };
-                mount.clone().extending(ino, offset, mount.write_or_append(written, write))
-            });
-        }
+            WriteMode::Direct { has_o_append: flags.0 & libc::O_APPEND != 0 }
+        };
+        self.attrs.note_write_request(ino);
+        self.serve.on_inode("write", request, ino, reply, |inode| {
+            self.files.clone().write(Position { inode, node: ino, offset }, mode, write, Caller::of(request))
+        });
     }
 
     fn copy_file_range(
         &self, request: &Request, from: INodeNo, _: FileHandle, from_offset: u64, to: INodeNo, _: FileHandle,
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
-        let from = Spot { inode: self.inode(from), node: from, offset: from_offset };
-        self.on_inode("copy", to, reply, |mount, inode| {
-            let copy = mount.clone().copy(from, Spot { inode, node: to, offset }, length, Caller::of(request));
-            mount.extending(to, offset, copy)
+        let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
+        self.serve.on_inode("copy", request, to, reply, |inode| {
+            self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
         });
     }
 
@@ -222,12 +247,13 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.on_inode("fallocate", ino, reply, |mount, inode| {
-            mount.allocate(Spot { inode, node: ino, offset }, length, mode, Caller::of(request))
+        self.serve.on_inode("fallocate", request, ino, reply, |inode| {
+            self.files.clone().allocate(Position { inode, node: ino, offset }, length, mode, Caller::of(request))
         });
     }
 
-    /// There is never anything to sync. After `ENOSYS` the kernel reports success without asking.
+    /// Every write is committed before it is answered, so there is nothing to sync. After
+    /// `ENOSYS` the kernel reports success without asking.
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         reply.error(Errno::ENOSYS);
     }
@@ -239,61 +265,61 @@ impl Filesystem for Dispatcher {
         reply.error(Errno::ENOTTY);
     }
 
-    fn flush(&self, _: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        let process = self.mount.lock_owner(owner, false);
-        self.on_inode("close", ino, reply, |mount, inode| mount.flush(inode, process));
+    fn flush(&self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        let process = self.locks.owner(owner, false);
+        self.serve.on_inode("close", request, ino, reply, |inode| self.locks.clone().flush(inode, process));
     }
 
     fn release(
-        &self, _: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        self.on_inode("close", ino, reply, |mount, inode| mount.release(inode, handle));
+        self.serve.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
     }
 
     // Directories.
 
     fn opendir(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
-        let caller = Caller::of(request);
-        self.on_inode("opendir", ino, reply, async move |mount, dir| {
-            mount.check_open(caller, dir, flags).await?;
-            mount.open_dir(dir, ino, caller.thread).await
+        self.serve.on_inode("opendir", request, ino, reply, |dir| {
+            self.files.clone().open(dir, ino, flags, Caller::of(request))
         });
     }
 
-    fn readdir(&self, _: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
-        self.on_inode("readdir", ino, reply, |mount, dir| mount.list(dir, after));
+    fn readdir(&self, request: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectory) {
+        self.serve.on_inode("readdir", request, ino, reply, |dir| self.directories.clone().list(dir, after));
     }
 
-    fn readdirplus(&self, _: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectoryPlus) {
+    fn readdirplus(&self, request: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectoryPlus) {
         let room = reply.remaining_capacity();
-        self.on_inode("readdir", ino, reply, |mount, dir| mount.list_and_fetch(dir, after, room));
+        self.serve.on_inode("readdir", request, ino, reply, |dir| {
+            self.directories.clone().list_and_fetch(dir, after, room)
+        });
     }
 
-    fn releasedir(&self, _: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.mount.nodes.lock().close_directory(ino);
-        self.on_inode("closedir", ino, reply, |mount, dir| mount.release(dir, handle));
+    fn releasedir(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.tree.close_directory(ino);
+        self.serve.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, handle));
     }
 
     // File locks. The kernel's ranges include their last byte.
 
     fn getlk(
-        &self, _: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, first: u64, last: u64,
+        &self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, reply: ReplyLock,
     ) {
-        let (owner, bytes) = (self.mount.lock_owner(owner, false), first..last.saturating_add(1));
+        let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0, serial: 0 };
-        self.on_inode("fcntl", ino, reply, |mount, inode| mount.test_lock(inode, lock));
+        self.serve.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, lock));
     }
 
     fn setlk(
         &self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
-        let (owner, bytes) = (self.mount.lock_owner(owner, false), first..last.saturating_add(1));
+        let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let wait = wait.then(|| request.request_id());
-        self.on_inode("fcntl", ino, reply, |mount, inode| {
-            mount.set_lock(SetLock { inode, handle, owner, bytes, kind, pid, wait })
+        self.serve.on_inode("fcntl", request, ino, reply, |inode| {
+            self.locks.clone().set(SetLock { inode, handle, owner, bytes, kind, pid, wait })
         });
     }
 
@@ -301,9 +327,9 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, kind: LockType,
         pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
-        let (owner, wait) = (self.mount.lock_owner(owner, true), wait.then(|| request.request_id()));
-        self.on_inode("flock", ino, reply, |mount, inode| {
-            mount.set_lock(SetLock { inode, handle, owner, bytes: WHOLE_FILE, kind, pid, wait })
+        let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
+        self.serve.on_inode("flock", request, ino, reply, |inode| {
+            self.locks.clone().set(SetLock { inode, handle, owner, bytes: WHOLE_FILE, kind, pid, wait })
         });
     }
 }

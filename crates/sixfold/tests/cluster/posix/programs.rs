@@ -44,7 +44,7 @@ fn git_commits_clones_packs_and_finds_nothing_wrong() {
          git config --global user.name Test; git config --global user.email test@example.com
          cp -a source mnt/0/first; cd mnt/0/first; git init -q; git add .; git commit -qm one
          cd ../../1; git clone -q first second; cd second
-         git mv proto moved; echo more >> twin; git commit -qam two; git gc -q --prune=now
+         git mv protocol moved; echo more >> twin; git commit -qam two; git gc -q --prune=now
          cd ../../0/second; git fsck --full --strict; git status --short; git log --format=%s",
     );
     assert_eq!(log, "two\none\n");

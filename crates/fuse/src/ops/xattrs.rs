@@ -1,54 +1,63 @@
 //! Extended attributes, in the `user` and `trusted` namespaces.
 //!
-//! The others carry access lists, labels and capabilities. Storing those without enforcing them would
+//! The other namespaces carry access lists, labels and capabilities. Storing those without enforcing them would
 //! mislead. Refusing them here also spares the cluster the questions that `ls` and the kernel keep asking.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
+use sixfold_client::Client;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Name;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Callers};
 use crate::failure::Result;
-use crate::mount::Mount;
 
 const USER: &[u8] = b"user.";
 const TRUSTED: &[u8] = b"trusted.";
 
 /// The answer to a call that first asks how much room it needs.
-pub(crate) enum Measured {
+pub(crate) enum XattrReply {
     Size(u32),
     Data(Bytes),
 }
 
-impl Mount {
-    pub(crate) async fn xattr(
+pub(crate) struct Xattrs {
+    client: Client,
+    callers: Callers,
+}
+
+impl Xattrs {
+    pub(crate) fn new(client: Client, callers: Callers) -> Self {
+        Self { client, callers }
+    }
+
+    pub(crate) async fn get(
         self: Arc<Self>,
         caller: Caller,
         inode: InodeId,
         name: Name,
         room: u32,
-    ) -> Result<Measured> {
+    ) -> Result<XattrReply> {
         let name = supported(name)?;
-        measure(self.act(caller, async |client| client.xattr(inode, name.clone()).await).await?, room)
+        measure(self.callers.act(caller, async |client| client.xattr(inode, name.clone()).await).await?, room)
     }
 
     /// The kernel guards the values of `trusted` attributes, but leaves it to us to hide their names.
-    pub(crate) async fn xattrs(
+    pub(crate) async fn list(
         self: Arc<Self>,
         inode: InodeId,
         is_root: bool,
         room: u32,
-    ) -> Result<Measured> {
+    ) -> Result<XattrReply> {
         let names = self.client.xattrs(inode).await?;
         let shown =
             names.iter().filter(|name| name.starts_with(USER) || is_root && name.starts_with(TRUSTED));
         measure(shown.flat_map(|name| name.iter().copied().chain([0])).collect(), room)
     }
 
-    pub(crate) async fn set_xattr(
+    pub(crate) async fn set(
         self: Arc<Self>,
         caller: Caller,
         inode: InodeId,
@@ -64,18 +73,14 @@ impl Mount {
         };
         let name = supported(name)?;
         Ok(self
+            .callers
             .act(caller, async |client| client.set_xattr(inode, name.clone(), value.clone(), exists).await)
             .await?)
     }
 
-    pub(crate) async fn remove_xattr(
-        self: Arc<Self>,
-        caller: Caller,
-        inode: InodeId,
-        name: Name,
-    ) -> Result<()> {
+    pub(crate) async fn remove(self: Arc<Self>, caller: Caller, inode: InodeId, name: Name) -> Result<()> {
         let name = supported(name)?;
-        Ok(self.act(caller, async |client| client.remove_xattr(inode, name.clone()).await).await?)
+        Ok(self.callers.act(caller, async |client| client.remove_xattr(inode, name.clone()).await).await?)
     }
 }
 
@@ -83,10 +88,10 @@ fn supported(name: Name) -> Result<Name> {
     if name.starts_with(USER) || name.starts_with(TRUSTED) { Ok(name) } else { Err(Errno::EOPNOTSUPP.into()) }
 }
 
-fn measure(data: Bytes, room: u32) -> Result<Measured> {
+fn measure(data: Bytes, room: u32) -> Result<XattrReply> {
     match room as usize {
-        0 => Ok(Measured::Size(data.len() as u32)),
+        0 => Ok(XattrReply::Size(data.len() as u32)),
         room if room < data.len() => Err(Errno::ERANGE.into()),
-        _ => Ok(Measured::Data(data)),
+        _ => Ok(XattrReply::Data(data)),
     }
 }

@@ -1,4 +1,4 @@
-//! Makes the kernel's own size for a file at least some size, even while it ignores our answers.
+//! Makes the kernel's own size for a file at least some size, even while the kernel discards our replies.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -11,8 +11,8 @@ use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 256;
 
-/// Its threads do the waiting: a raise waits for any page that is being read, and so for the mount.
-pub(crate) struct Raiser(Mutex<Pool<Raise>>);
+/// Notifications are sent from a pool of threads, because one waits for any page that is being read, and so for the mount.
+pub(super) struct SizeNotifier(Mutex<Pool<Raise>>);
 
 struct Raise {
     node: INodeNo,
@@ -20,22 +20,22 @@ struct Raise {
     done: oneshot::Sender<()>,
 }
 
-impl Raiser {
-    pub(crate) fn new(device: File, notifier: Notifier, connection: Connection) -> Self {
-        Self(Mutex::new(Pool::new("raiser", THREADS_MAX, move |Raise { node, size, done }| {
+impl SizeNotifier {
+    pub(super) fn new(device: File, notifier: Notifier, connection: Connection) -> Self {
+        Self(Mutex::new(Pool::new("size-notifier", THREADS_MAX, move |Raise { node, size, done }| {
             if done.is_canceled() {
                 return;
             }
             store_nothing(&device, node, size);
-            // As the kernel does when it sees a new size. It fails only if the node is forgotten.
+            // The kernel drops its pages when it sees a new size, and so do we. This fails only if the node is forgotten.
             _ = notifier.inval_inode(node, 0, 0);
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = done.send(()) });
         })))
     }
 
-    /// It also makes the kernel drop every answer about the file that is on its way.
-    pub(crate) async fn raise(&self, node: INodeNo, size: u64) {
+    /// A raise also makes the kernel discard every reply about the file that is on its way.
+    pub(super) async fn raise(&self, node: INodeNo, size: u64) {
         let (done, finished) = oneshot::channel();
         self.0.lock().submit(Raise { node, size, done });
         _ = finished.await;
@@ -43,7 +43,7 @@ impl Raiser {
 }
 
 /// Offers the page cache a file's last byte, from an address that cannot be read. The kernel takes the size
-/// from that, and then fails to copy the byte. A real one could overwrite a program's store to a mapped page.
+/// from that, and then fails to copy the byte. A real byte could overwrite a program's store to a mapped page.
 fn store_nothing(device: &File, node: INodeNo, size: u64) {
     const NOTIFY_STORE: u32 = 4;
     /// The kernel's `fuse_out_header`, and then its `fuse_notify_store_out`.

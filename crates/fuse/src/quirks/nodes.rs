@@ -1,15 +1,13 @@
 //! The kernel's inodes, which FUSE calls nodes, and which of them a lookup is answered with.
 //!
-//! An inode normally has one node, whose number is its id. The page cache, a FIFO's pipe and the locks on a
-//! directory all belong to the node, so one is what programs need. A lookup gets a second node, an **alias**, only
+//! An inode normally has one node, whose number is the inode's id. The page cache, a FIFO's pipe and the locks on a
+//! directory all belong to the node, so programs need to share it. A lookup gets a second node, an **alias**, only
 //! where the first would make the kernel give a wrong answer:
 //!
-//! - The first is the source of the rename whose target this is, and the kernel would skip the rename (`trails`).
-//! - The first is the source of a `link`, and the kernel's count of its links may be or become zero (`bounds`).
-//! - It is a directory that another machine has given a new parent, and the kernel cannot follow. To do so
-//!   the kernel *tries* for its rename lock, and fails the call with `ESTALE` if any thread holds that.
-//!
-//! Two nodes of one directory are never open at once, for each would grant an exclusive `flock`.
+//! - The lookup is for the target of a rename whose source has the first node, so the kernel would skip the rename.
+//! - The lookup is for a `link` or an `unlink`, and the kernel's link count may be or become zero (`link_count`).
+//! - The inode is a directory that another machine has given a new parent, and the kernel cannot follow. To move a
+//!   node the kernel *tries* for its rename lock, and fails the call with `ESTALE` if any thread holds that lock.
 
 use std::time::Instant;
 
@@ -17,16 +15,16 @@ use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use sixfold_protocol::InodeId;
 
-use crate::bounds::Bounds;
-use crate::names::Place;
-use crate::trails::{Context, Step};
+use super::history::{Context, Lookup};
+use super::link_count::LinkCount;
+use crate::ops::Place;
 
 /// Far above any inode's id.
 const ALIAS_MIN: u64 = 1 << 63;
 
 /// The nodes that the kernel remembers, other than the root.
 #[derive(Default)]
-pub(crate) struct Nodes {
+pub(super) struct Nodes {
     /// The oldest first.
     by_inode: FxHashMap<InodeId, Vec<Node>>,
     aliases: FxHashMap<INodeNo, InodeId>,
@@ -37,72 +35,78 @@ struct Node {
     number: INodeNo,
     /// How often the kernel has been given the node, less what it has forgotten.
     lookups: u64,
-    /// No lookup gets it again. It lasts for those who have it.
+    /// No lookup gets this node again. It lasts while the threads that have it do.
     is_retired: bool,
-    /// The name under which a hidden thread has it, and may be renaming it.
+    /// The name under which a hidden thread has this node, and may be renaming it.
     hidden_at: Option<Box<Place>>,
-    shape: Shape,
+    kind: NodeKind,
 }
 
-enum Shape {
+enum NodeKind {
     Directory(Directory),
-    Other(Bounds),
+    Other(LinkCount),
 }
 
 struct Directory {
-    /// Where the kernel last had it for certain.
-    home: Place,
-    /// The kernel has since been asked to move it to another parent, and may have done so.
+    /// Where the kernel last had the directory for certain.
+    place: Place,
+    /// The kernel has since been asked to move the directory to another parent, and may have done so.
     may_have_moved: bool,
-    /// When this machine last renamed it. A lookup that began earlier is no news of where it is.
+    /// When this machine last renamed the directory. A lookup that began earlier is no news of its place.
     renamed_at: Option<Instant>,
     opens: u32,
 }
 
 /// A lookup's answer, for which a node is needed.
-pub(crate) struct Found<'a> {
-    pub(crate) place: &'a Place,
-    pub(crate) inode: InodeId,
-    pub(crate) began: Instant,
-    pub(crate) context: &'a Context,
+pub(super) struct Found<'a> {
+    pub(super) place: &'a Place,
+    pub(super) inode: InodeId,
+    pub(super) began: Instant,
+    pub(super) context: &'a Context,
     /// A node that the kernel wrongly has above the other directory of this rename.
-    pub(crate) false_ancestor: Option<INodeNo>,
+    pub(super) false_ancestor: Option<INodeNo>,
     /// The file's link count, if the caller is in `link` and some node may have a lower one.
-    pub(crate) links_needed: Option<u32>,
+    pub(super) links_needed: Option<u32>,
+    /// The node must be a new one, which no later lookup gets.
+    pub(super) is_private: bool,
+}
+
+impl<'a> Found<'a> {
+    /// An answer that puts no condition on the node.
+    pub(super) fn plain(place: &'a Place, inode: InodeId, began: Instant, context: &'a Context) -> Self {
+        Self { place, inode, began, context, false_ancestor: None, links_needed: None, is_private: false }
+    }
 }
 
 impl Nodes {
-    pub(crate) fn inode(&self, number: INodeNo) -> InodeId {
+    pub(super) fn inode(&self, number: INodeNo) -> InodeId {
         self.aliases.get(&number).copied().unwrap_or(InodeId(number.0))
     }
 
     /// Chooses the node for a name and counts the lookup. Also says whether that asks the kernel to move the
     /// node from another parent, which must then be [confirmed](Self::confirm_move).
-    pub(crate) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
-        // Such a rename must reach us. If it succeeds, the kernel takes the target's node for deleted, so no
-        // other thread may ever get that one.
-        let is_onto_itself = found.context.source.as_ref().is_some_and(|source| source.inode == found.inode);
-        let number = self.choose(found).filter(|_| !is_onto_itself).unwrap_or_else(|| self.add(found));
-        let node = self.get_mut(number).expect("it was just chosen or added");
-        node.is_retired = is_onto_itself;
+    pub(super) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
+        let number = self.choose(found).filter(|_| !found.is_private).unwrap_or_else(|| self.add(found));
+        let node = self.get_mut(number).expect("the node was just chosen or added");
+        node.is_retired = found.is_private;
         node.lookups += 1;
         if found.context.is_hidden {
             node.hidden_at = Some(Box::new(found.place.clone()));
         }
-        let Shape::Directory(dir) = &mut node.shape else { return (number, false) };
+        let NodeKind::Directory(dir) = &mut node.kind else { return (number, false) };
         if dir.was_renamed_since(found.began) {
             return (number, false);
         }
         dir.may_have_moved = dir.needs_move(found.place);
         if !dir.may_have_moved {
-            dir.home = found.place.clone();
+            dir.place = found.place.clone();
         }
         (number, dir.may_have_moved)
     }
 
     fn choose(&self, found: &Found) -> Option<INodeNo> {
         let mut usable = self.of(found.inode).iter().filter(|node| self.is_usable(node, found));
-        let rank = |node: &&Node| node.directory().map(|dir| (dir.opens > 0, dir.home == *found.place));
+        let rank = |node: &&Node| node.directory().map(|dir| (dir.opens > 0, dir.place == *found.place));
         let chosen = if found.inode.is_directory() { usable.max_by_key(rank) } else { usable.next() };
         chosen.map(|node| node.number)
     }
@@ -114,14 +118,15 @@ impl Nodes {
     ) -> bool {
         let may_be_source = context.is_hidden && node.hidden_at.as_deref().is_some_and(|name| name != *place);
         // The kernel refuses to move a node beneath itself, with `ELOOP`.
-        let can_move = || context.may_move && self.path_up(place.node).all(|step| step.node != node.number);
+        let can_move =
+            || context.may_move && self.path_up(place.node).all(|lookup| lookup.node != node.number);
         let fits = |dir: &Directory| dir.was_renamed_since(*began) || !dir.needs_move(place) || can_move();
         !node.is_retired
             && !may_be_source
             && *false_ancestor != Some(node.number)
-            && match &node.shape {
-                Shape::Directory(dir) => fits(dir),
-                Shape::Other(bounds) => !links_needed.is_some_and(|links| bounds.may_undercount(links)),
+            && match &node.kind {
+                NodeKind::Directory(dir) => fits(dir),
+                NodeKind::Other(count) => !links_needed.is_some_and(|links| count.may_be_below(links)),
             }
     }
 
@@ -133,27 +138,27 @@ impl Nodes {
             number = INodeNo(ALIAS_MIN + self.aliases_made);
             self.aliases.insert(number, inode);
         }
-        let shape = if inode.is_directory() {
-            Shape::Directory(Directory {
-                home: place.clone(),
+        let kind = if inode.is_directory() {
+            NodeKind::Directory(Directory {
+                place: place.clone(),
                 may_have_moved: false,
                 renamed_at: None,
                 opens: 0,
             })
         } else {
-            Shape::Other(Bounds::new())
+            NodeKind::Other(LinkCount::new())
         };
-        nodes.push(Node { number, lookups: 0, is_retired: false, hidden_at: None, shape });
+        nodes.push(Node { number, lookups: 0, is_retired: false, hidden_at: None, kind });
         number
     }
 
     /// Counts the lookup that comes with the answer to a `link`.
-    pub(crate) fn enter_again(&mut self, number: INodeNo) {
+    pub(super) fn enter_again(&mut self, number: INodeNo) {
         self.get_mut(number).into_iter().for_each(|node| node.lookups += 1);
     }
 
     /// Returns whether that was the node's last lookup.
-    pub(crate) fn forget(&mut self, number: INodeNo, lookups: u64) -> bool {
+    pub(super) fn forget(&mut self, number: INodeNo, lookups: u64) -> bool {
         let inode = self.inode(number);
         let Some(node) = self.get_mut(number) else { return true };
         node.lookups = node.lookups.saturating_sub(lookups);
@@ -169,76 +174,76 @@ impl Nodes {
         true
     }
 
-    pub(crate) fn confirm_move(&mut self, Step { place, node, .. }: Step) {
+    pub(super) fn confirm_move(&mut self, Lookup { place, node, .. }: Lookup) {
         if let Some(dir) = self.directory_mut(node) {
-            (dir.home, dir.may_have_moved) = (place, false);
+            (dir.place, dir.may_have_moved) = (place, false);
         }
     }
 
     /// Follows a rename on this machine, after which the kernel moves the node that it had found.
-    pub(crate) fn note_rename(&mut self, number: INodeNo, from: &Place, to: &Place) {
+    pub(super) fn note_rename(&mut self, number: INodeNo, from: &Place, to: &Place) {
         let Some(node) = self.get_mut(number) else { return };
         node.hidden_at.take_if(|name| **name == *from);
-        if let Shape::Directory(dir) = &mut node.shape {
-            (dir.home, dir.may_have_moved, dir.renamed_at) = (to.clone(), false, Some(Instant::now()));
+        if let NodeKind::Directory(dir) = &mut node.kind {
+            (dir.place, dir.may_have_moved, dir.renamed_at) = (to.clone(), false, Some(Instant::now()));
         }
     }
 
     /// Follows the removal or replacement of a name on this machine. The kernel takes a link from the node that
     /// it had found there, even if another machine has since moved that inode away.
-    pub(crate) fn note_removal(&mut self, number: INodeNo, place: &Place) {
+    pub(super) fn note_removal(&mut self, number: INodeNo, place: &Place) {
         let Some(node) = self.get_mut(number) else { return };
         node.hidden_at.take_if(|name| **name == *place);
-        match &mut node.shape {
-            // The kernel marks it dead, and looks nothing up in it again.
-            Shape::Directory(_) => node.is_retired = true,
-            Shape::Other(bounds) => bounds.end_unlink(),
+        match &mut node.kind {
+            // The kernel marks the node dead, and looks nothing up in that directory node again.
+            NodeKind::Directory(_) => node.is_retired = true,
+            NodeKind::Other(count) => count.end_unlink(),
         }
     }
 
-    pub(crate) fn retire(&mut self, number: INodeNo) {
+    pub(super) fn retire(&mut self, number: INodeNo) {
         self.get_mut(number).into_iter().for_each(|node| node.is_retired = true);
     }
 
     /// Counts an open of a directory, unless another of its nodes is open.
-    pub(crate) fn open_directory(&mut self, number: INodeNo) -> bool {
+    pub(super) fn open_directory(&mut self, number: INodeNo) -> bool {
         let is_open = |node: &Node| node.directory().is_some_and(|dir| dir.opens > 0);
         let may_open = !self.of(self.inode(number)).iter().any(|node| node.number != number && is_open(node));
         self.directory_mut(number).into_iter().for_each(|dir| dir.opens += u32::from(may_open));
         may_open
     }
 
-    pub(crate) fn is_open_directory(&self, number: INodeNo) -> bool {
+    pub(super) fn is_open_directory(&self, number: INodeNo) -> bool {
         self.get(number).and_then(Node::directory).is_some_and(|dir| dir.opens > 0)
     }
 
     /// Whether this is a directory's node that any lookup may be given.
-    pub(crate) fn is_shared_directory(&self, number: INodeNo) -> bool {
+    pub(super) fn is_shared_directory(&self, number: INodeNo) -> bool {
         self.get(number).is_some_and(|node| node.directory().is_some() && !node.is_retired)
     }
 
-    pub(crate) fn close_directory(&mut self, number: INodeNo) {
+    pub(super) fn close_directory(&mut self, number: INodeNo) {
         self.directory_mut(number).into_iter().for_each(|dir| dir.opens = dir.opens.saturating_sub(1));
     }
 
     /// A directory's node and those above it, as the kernel has them.
-    pub(crate) fn path_up(&self, from: INodeNo) -> impl Iterator<Item = Step> {
-        let step = |node| {
-            let place = self.get(node)?.directory()?.home.clone();
-            Some(Step { place, inode: self.inode(node), node })
+    pub(super) fn path_up(&self, from: INodeNo) -> impl Iterator<Item = Lookup> {
+        let lookup = |node| {
+            let place = self.get(node)?.directory()?.place.clone();
+            Some(Lookup { place, inode: self.inode(node), node })
         };
         // The limit ends a loop, which a move that was never confirmed can leave here.
-        std::iter::successors(step(from), move |below| step(below.place.node)).take(self.by_inode.len())
+        std::iter::successors(lookup(from), move |below| lookup(below.place.node)).take(self.by_inode.len())
     }
 
-    /// The bounds of a node that is not a directory.
-    pub(crate) fn bounds(&mut self, number: INodeNo) -> Option<&mut Bounds> {
-        let Shape::Other(bounds) = &mut self.get_mut(number)?.shape else { return None };
-        Some(bounds)
+    /// Gives nothing for a directory.
+    pub(super) fn link_count(&mut self, number: INodeNo) -> Option<&mut LinkCount> {
+        let NodeKind::Other(count) = &mut self.get_mut(number)?.kind else { return None };
+        Some(count)
     }
 
     /// The node that an ordinary lookup of a file gets, if it has one.
-    pub(crate) fn current(&self, inode: InodeId) -> Option<INodeNo> {
+    pub(super) fn current(&self, inode: InodeId) -> Option<INodeNo> {
         self.of(inode).iter().find(|node| !node.is_retired).map(|node| node.number)
     }
 
@@ -255,14 +260,14 @@ impl Nodes {
     }
 
     fn directory_mut(&mut self, number: INodeNo) -> Option<&mut Directory> {
-        let Shape::Directory(dir) = &mut self.get_mut(number)?.shape else { return None };
+        let NodeKind::Directory(dir) = &mut self.get_mut(number)?.kind else { return None };
         Some(dir)
     }
 }
 
 impl Node {
     fn directory(&self) -> Option<&Directory> {
-        let Shape::Directory(dir) = &self.shape else { return None };
+        let NodeKind::Directory(dir) = &self.kind else { return None };
         Some(dir)
     }
 }
@@ -270,7 +275,7 @@ impl Node {
 impl Directory {
     /// The kernel needs no lock to give a node another name under the same parent.
     fn needs_move(&self, to: &Place) -> bool {
-        self.may_have_moved || self.home.node != to.node
+        self.may_have_moved || self.place.node != to.node
     }
 
     fn was_renamed_since(&self, time: Instant) -> bool {
@@ -289,14 +294,7 @@ mod tests {
     }
 
     fn enter(nodes: &mut Nodes, place: &Place, inode: InodeId, context: &Context) -> (INodeNo, bool) {
-        nodes.enter(&Found {
-            place,
-            inode,
-            began: Instant::now(),
-            context,
-            false_ancestor: None,
-            links_needed: None,
-        })
+        nodes.enter(&Found::plain(place, inode, Instant::now(), context))
     }
 
     fn ordinary() -> Context {

@@ -5,16 +5,14 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, FopenFlags, INodeNo};
 use futures::future::join_all;
+use sixfold_client::Client;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::item::{DirEntry, Name};
 use sixfold_protocol::metadata::Kind;
 use sixfold_protocol::op::Listed;
 
 use crate::failure::Result;
-use crate::files::Opened;
-use crate::mount::Mount;
 
 /// The positions of `.` and `..`.
 const HERE: u64 = 1;
@@ -22,19 +20,13 @@ const ABOVE: u64 = 2;
 /// The size of the kernel's `fuse_direntplus`, without the name.
 const LINE_BYTES: usize = 152;
 
-impl Mount {
-    /// The kernel answers `ESTALE` by walking the path again, which may then lead to the node that is open.
-    pub(crate) async fn open_dir(
-        self: Arc<Self>,
-        dir: InodeId,
-        node: INodeNo,
-        thread: u32,
-    ) -> Result<Opened> {
-        if !self.nodes.lock().open_directory(node) {
-            self.trails.lock().allow_moves(thread);
-            return Err(Errno::ESTALE.into());
-        }
-        Ok(Opened { handle: self.make_handle(dir), flags: FopenFlags::empty() })
+pub(crate) struct Directories {
+    client: Client,
+}
+
+impl Directories {
+    pub(crate) fn new(client: Client) -> Self {
+        Self { client }
     }
 
     /// Some of the entries after a position; none at the end.
@@ -56,7 +48,7 @@ impl Mount {
     }
 
     /// As many entries as fit in `room` bytes. Their attributes are fetched all at once, into the client's cache,
-    /// for the `stat` calls that usually follow one by one. The kernel would not keep them, so it gets none.
+    /// for the `stat` calls that usually follow one by one. The kernel would not keep attributes, so it gets none.
     pub(crate) async fn list_and_fetch(
         self: Arc<Self>,
         dir: InodeId,

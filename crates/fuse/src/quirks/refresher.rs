@@ -1,7 +1,8 @@
 //! Makes the kernel take an inode's present permissions or size, by using the mount as a program would.
 //!
 //! `statx` can ask for fresh attributes, and can also show the kernel's copy without asking. If the copy is still
-//! old, a `chown` that changes nothing follows: the kernel keeps writers out for that, and always takes its answer.
+//! old, a `chown` that changes nothing follows: the kernel keeps writers out during a `chown`, and always takes
+//! the reply.
 
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
@@ -20,19 +21,19 @@ use sixfold_protocol::identity::Permissions;
 use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 64;
-/// Each try fails only if yet another answer or write overtakes it.
+/// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 
 /// What the kernel must have afterwards.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Goal {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Goal {
     Permissions,
     Size,
     /// The size, for a caller that holds the inode's lock, which a `chown` would wait for.
     SizeWhileLocked,
 }
 
-pub(crate) struct Refresher {
+pub(super) struct Refresher {
     pool: Mutex<Pool<Job>>,
     shared: Arc<Shared>,
 }
@@ -55,7 +56,7 @@ struct Job {
 
 impl Refresher {
     /// `mount_point` must be absolute, and the volume mounted there.
-    pub(crate) fn new(mount_point: PathBuf, connection: Connection) -> io::Result<Self> {
+    pub(super) fn new(mount_point: PathBuf, connection: Connection) -> io::Result<Self> {
         // With an empty mask the kernel sends no request, which nobody would answer yet.
         let top = statx(CWD, &mount_point, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
         let shared = Arc::new(Shared { mount_point, device: device(&top), threads: Mutex::default() });
@@ -80,7 +81,7 @@ impl Refresher {
     }
 
     /// Gives the permissions that the kernel has afterwards.
-    pub(crate) async fn refresh(
+    pub(super) async fn refresh(
         &self,
         inode: InodeId,
         node: INodeNo,
@@ -92,13 +93,13 @@ impl Refresher {
         finished.await.ok()?
     }
 
-    pub(crate) fn has_thread(&self, thread: u32) -> bool {
+    pub(super) fn has_thread(&self, thread: u32) -> bool {
         self.shared.threads.lock().contains(&thread)
     }
 }
 
 impl Shared {
-    /// A thread that waits for a request which the mount has read cannot be killed. If it shared the mount's
+    /// A thread that waits for a request which the mount has read cannot be killed. If that thread shared the mount's
     /// descriptors, a mount that was killed would keep `/dev/fuse` open, and so wait for itself for ever.
     fn run_apart(&self, job: &Job) -> io::Result<Permissions> {
         // SAFETY: the descriptors are closed for this thread alone, which uses only those that it opens itself.
@@ -133,7 +134,7 @@ impl Shared {
                 force()?;
             }
         } else if job.goal == Goal::SizeWhileLocked || force().is_err() {
-            // Once the copy matches an answer, every older answer that is still on its way is void.
+            // Once the copy matches a reply, the kernel discards every older reply that is still on its way.
             let mut size = seen.stx_size;
             for _ in 0..SIZE_TRIES_MAX {
                 if look(AtFlags::STATX_DONT_SYNC)?.1.stx_size == size {

@@ -1,8 +1,8 @@
 //! `flock` and `fcntl` locks. The volume keeps them; the mount waits for them and frees them on close.
 //!
-//! The kernel reports a close in two ways. A *flush* comes with every `close`, which waits for it, and
+//! The kernel reports a close in two ways. A *flush* comes with every `close`, which waits for the flush, and
 //! frees the process's `fcntl` locks. A *release* follows the last `close` of an open file, and frees
-//! whatever was locked through that. Whether an open file gets flushes is fixed before anybody has locked it,
+//! whatever was locked through that open file. Whether an open file gets flushes is fixed before anybody has locked it,
 //! so all of them do.
 
 use std::ops::Range;
@@ -11,39 +11,44 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use sixfold_client::Unlocked;
+use sixfold_client::{Client, Unlocked};
 use sixfold_protocol::metadata::{FileLock, FileLockOwner};
 use sixfold_protocol::{Error, InodeId};
 
 use crate::failure::Result;
-use crate::mount::Mount;
+use crate::handles::Handles;
+use crate::meter::Meter;
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
-/// A waiter looks again after a pause that doubles from the first of these to the second.
+/// A waiter tests the lock again after a pause that doubles from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(32);
 
+pub(crate) struct FileLocks {
+    client: Client,
+    handles: Arc<Handles>,
+    meter: Meter,
+    local: Mutex<Local>,
+}
+
 /// Who on this machine may hold a lock, and who waits for one.
 #[derive(Default)]
-pub(crate) struct FileLocks {
+struct Local {
     /// Each owner, and the open files through which it has asked for a lock.
     owners: FxHashMap<InodeId, FxHashMap<FileLockOwner, FxHashSet<FileHandle>>>,
     /// Each request that may wait, and whether a signal has interrupted it.
     waits: FxHashMap<RequestId, bool>,
 }
 
-impl FileLocks {
-    pub(crate) fn interrupt(&mut self, request: RequestId) {
-        self.waits.entry(request).and_modify(|interrupted| *interrupted = true);
-    }
-
+impl Local {
     fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) {
         self.owners.entry(inode).or_default().entry(owner).or_default().insert(handle);
     }
 
-    /// Strikes off the owners that `has_closed` picks, and returns them.
+    /// Removes the owners that `has_closed` picks, and returns them.
     fn extract(
         &mut self,
         inode: InodeId,
@@ -70,16 +75,20 @@ pub(crate) struct SetLock {
     pub(crate) wait: Option<RequestId>,
 }
 
-impl Mount {
-    pub(crate) fn lock_owner(&self, owner: LockOwner, flock: bool) -> FileLockOwner {
+impl FileLocks {
+    pub(crate) fn new(client: Client, handles: Arc<Handles>, meter: Meter) -> Self {
+        Self { client, handles, meter, local: Mutex::default() }
+    }
+
+    pub(crate) fn interrupt(&self, request: RequestId) {
+        self.local.lock().waits.entry(request).and_modify(|interrupted| *interrupted = true);
+    }
+
+    pub(crate) fn owner(&self, owner: LockOwner, flock: bool) -> FileLockOwner {
         FileLockOwner { client: self.client.id(), token: owner.0, flock }
     }
 
-    pub(crate) async fn test_lock(
-        self: Arc<Self>,
-        inode: InodeId,
-        lock: FileLock,
-    ) -> Result<Option<FileLock>> {
+    pub(crate) async fn test(self: Arc<Self>, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         let conflict = self.client.test_file_lock(inode, lock).await?;
         // Another machine's process id would name an innocent process here.
         let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
@@ -87,30 +96,32 @@ impl Mount {
     }
 
     /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
-    pub(crate) fn set_lock(self: Arc<Self>, request: SetLock) -> impl Future<Output = Result<()>> {
+    pub(crate) fn set(self: Arc<Self>, request: SetLock) -> impl Future<Output = Result<()>> {
         let wait = request.wait;
-        self.file_locks.lock().waits.extend(wait.map(|wait| (wait, false)));
+        self.local.lock().waits.extend(wait.map(|wait| (wait, false)));
         async move {
             let result = match request.kind {
                 LockType::Unlock => self.free(request.inode, request.owner, request.bytes).await,
                 LockType::Read | LockType::Write => self.take(request).await,
             };
             if let Some(wait) = wait {
-                self.file_locks.lock().waits.remove(&wait);
+                self.local.lock().waits.remove(&wait);
             }
             result
         }
     }
 
     pub(crate) async fn flush(self: Arc<Self>, inode: InodeId, process: FileLockOwner) -> Result<()> {
-        let owners = self.file_locks.lock().extract(inode, |owner, _| *owner == process);
+        let owners = self.local.lock().extract(inode, |owner, _| *owner == process);
         self.free_all(inode, owners).await
     }
 
-    pub(crate) async fn free_locks_taken_through(&self, inode: InodeId, handle: FileHandle) -> Result<()> {
+    /// Closes an open file or directory, and frees the locks that were taken through it.
+    pub(crate) async fn release(self: Arc<Self>, inode: InodeId, handle: FileHandle) -> Result<()> {
+        let _open_until_unlocked = self.handles.take(handle);
         // A release can come long after its `close`, when the process has locked again through another descriptor.
         let owners =
-            self.file_locks.lock().extract(inode, |_, handles| handles.remove(&handle) && handles.is_empty());
+            self.local.lock().extract(inode, |_, handles| handles.remove(&handle) && handles.is_empty());
         self.free_all(inode, owners).await
     }
 
@@ -121,12 +132,12 @@ impl Mount {
         let mut may_be_converting = owner.flock;
         loop {
             // From here on, a late release of the owner's earlier file leaves its locks alone.
-            self.file_locks.lock().note(inode, owner, handle);
-            // An attempt always runs to its end. Dropped halfway, it might take a lock that nobody frees.
+            self.local.lock().note(inode, owner, handle);
+            // An attempt always runs to its end. An attempt that was dropped halfway might take a lock that nobody frees.
             let attempt = self.client.try_file_lock(inode, lock.clone()).await;
             if !matches!(attempt, Ok(Some(_))) {
-                // Again, because another thread's close may have struck the owner off meanwhile.
-                self.file_locks.lock().note(inode, owner, handle);
+                // The owner is noted again, because another thread's close may have removed the owner meanwhile.
+                self.local.lock().note(inode, owner, handle);
                 return Ok(attempt.map(drop)?);
             }
             if owner.flock {
@@ -143,12 +154,12 @@ impl Mount {
         }
     }
 
-    /// Only looks, which costs no round trip while the file is quiet.
+    /// Only tests the lock, which costs no round trip while the file is quiet.
     async fn wait_until_free(&self, inode: InodeId, lock: &FileLock, wait: RequestId) -> Result<()> {
         let mut pause = PAUSE_MIN;
         loop {
             self.client.sleep(pause).await;
-            if self.file_locks.lock().waits.get(&wait) == Some(&true) {
+            if self.local.lock().waits.get(&wait) == Some(&true) {
                 return Err(Errno::EINTR.into());
             }
             if self.client.test_file_lock(inode, lock.clone()).await?.is_none() {
@@ -171,7 +182,7 @@ impl Mount {
         // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
         // pages that were changed under that lock.
         if !matches!(result, Ok(Unlocked::Cleanly) | Err(Error::TooManyFileLocks)) {
-            self.refuse_write_back(inode);
+            self.handles.refuse_write_back(inode);
         }
         Ok(result.map(drop)?)
     }

@@ -1,20 +1,20 @@
-//! Making and removing names.
+//! Looking up, making and removing names.
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use fuser::{Errno, FileAttr, INodeNo, OpenFlags, Owner, RenameFlags};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo, OpenFlags, Owner, RenameFlags};
 use sixfold_client::{Client, NewInode, Rename};
 use sixfold_protocol::item::Name;
-use sixfold_protocol::metadata::Kind;
+use sixfold_protocol::metadata::{Attrs, Kind};
 use sixfold_protocol::op::{SetAttrs, SetTime};
 use sixfold_protocol::{Error, InodeId};
 
-use crate::bounds::Bounds;
-use crate::caller::Caller;
+use super::files::rights_to_open;
+use crate::caller::{Caller, Callers};
 use crate::failure::Result;
-use crate::files::{Opened, rights_to_open};
-use crate::mount::Mount;
+use crate::handles::Handles;
+use crate::quirks::{KernelAttrs, KernelTree};
 
 /// A name in a directory.
 #[derive(Clone, PartialEq)]
@@ -25,7 +25,33 @@ pub(crate) struct Place {
     pub(crate) name: Name,
 }
 
-impl Mount {
+pub(crate) struct Names {
+    client: Client,
+    callers: Callers,
+    tree: Arc<KernelTree>,
+    attrs: Arc<KernelAttrs>,
+    handles: Arc<Handles>,
+}
+
+impl Names {
+    pub(crate) fn new(
+        client: Client,
+        tree: Arc<KernelTree>,
+        attrs: Arc<KernelAttrs>,
+        handles: Arc<Handles>,
+    ) -> Self {
+        Self { callers: Callers::new(client.clone(), attrs.clone()), client, tree, attrs, handles }
+    }
+
+    pub(crate) async fn lookup(self: Arc<Self>, place: Place, caller: Caller) -> Result<FileAttr> {
+        let began = Instant::now();
+        // The times in these attributes may be old. The kernel asks again before it shows attributes to a program.
+        let search = async |client: Client| client.lookup_at_a_glance(place.dir, place.name.clone()).await;
+        let found = self.tree.lookup(&place, caller.thread, self.callers.act(caller, search)).await?;
+        self.handles.note_name(&place, found.1);
+        Ok(self.attrs.lookup(found, began, caller.thread).await)
+    }
+
     pub(crate) async fn make(
         self: Arc<Self>,
         place: Place,
@@ -34,6 +60,7 @@ impl Mount {
     ) -> Result<FileAttr> {
         let began = Instant::now();
         let made = self
+            .callers
             .transact(caller, async |client| client.create(place.dir, place.name.clone(), new.clone()).await)
             .await?;
         Ok(self.entry(&place, made, began).await)
@@ -47,13 +74,13 @@ impl Mount {
         flags: OpenFlags,
         drop_set_id: bool,
         caller: Caller,
-    ) -> Result<(FileAttr, Opened)> {
+    ) -> Result<(FileAttr, FileHandle)> {
         let began = Instant::now();
         loop {
             let create =
                 async |client: Client| client.create(place.dir, place.name.clone(), new.clone()).await;
-            match self.transact(caller, create).await {
-                Ok(made) => return Ok((self.entry(&place, made, began).await, self.opened(made.0))),
+            match self.callers.transact(caller, create).await {
+                Ok(made) => return Ok((self.entry(&place, made, began).await, self.handles.open(made.0))),
                 Err(Error::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
             }
@@ -61,8 +88,8 @@ impl Mount {
                 Err(Error::NotFound) => continue,
                 found => found?,
             };
-            // The kernel checks nothing on a file that it takes to be new. ESTALE makes it start again, but only
-            // once, so that is kept for what only the kernel can do: follow a symlink, open a special file, or
+            // The kernel checks nothing on a file that it takes to be new. `ESTALE` makes the kernel start again, but
+            // only once, so `ESTALE` is kept for what only the kernel can do: follow a symlink, open a special file, or
             // judge a caller whose groups are hidden from us.
             let opener = self.client.acting_as(caller.identity_without_kernel());
             match (attrs.kind, opener.check_access(inode, &attrs, rights_to_open(flags))) {
@@ -77,7 +104,7 @@ impl Mount {
                     SetAttrs { size: Some(0), mtime: Some(SetTime::Now), drop_set_id, ..SetAttrs::default() };
                 attrs = opener.set_attrs(inode, empty).await?;
             }
-            return Ok((self.entry(&place, (inode, attrs), began).await, self.opened(inode)));
+            return Ok((self.entry(&place, (inode, attrs), began).await, self.handles.open(inode)));
         }
     }
 
@@ -91,30 +118,25 @@ impl Mount {
     ) -> Result<FileAttr> {
         let began = Instant::now();
         let attrs = self
+            .callers
             .transact(caller, async |client| client.link(inode, place.dir, place.name.clone()).await)
             .await?;
-        self.nodes.lock().enter_again(node);
-        let attr = self.node_attr(node, inode, attrs, began).await;
-        self.with_bounds(node, |bounds| bounds.note_exact(attr.nlink, attr.size));
-        Ok(attr)
+        self.tree.enter_again(node);
+        Ok(self.attrs.link(node, inode, attrs, began).await)
     }
 
     pub(crate) async fn unlink(self: Arc<Self>, place: Place, caller: Caller) -> Result<()> {
-        let node = self.trails.lock().found_at(caller.thread, &place);
-        node.and_then(|node| self.with_bounds(node, Bounds::begin_unlink));
-        self.transact(caller, async |client| client.unlink(place.dir, place.name.clone()).await).await?;
-        node.into_iter().for_each(|node| self.nodes.lock().note_removal(node, &place));
-        Ok(())
+        let unlink = async |client: Client| client.unlink(place.dir, place.name.clone()).await;
+        self.tree.remove(&place, caller.thread, |_| self.callers.transact(caller, unlink)).await
     }
 
     pub(crate) async fn rmdir(self: Arc<Self>, place: Place, caller: Caller) -> Result<()> {
-        let node = self.trails.lock().found_at(caller.thread, &place);
-        let victim = self.expected_victim(node, caller);
-        let rmdir =
-            async |client: Client| client.rmdir_expecting(place.dir, place.name.clone(), victim).await;
-        self.transact(caller, rmdir).await.inspect_err(|error| self.note_refusal(error, caller))?;
-        node.into_iter().for_each(|node| self.nodes.lock().note_removal(node, &place));
-        Ok(())
+        let rmdir = async |expected| {
+            let rmdir =
+                async |client: Client| client.rmdir_expecting(place.dir, place.name.clone(), expected).await;
+            self.callers.transact(caller, rmdir).await
+        };
+        self.tree.remove(&place, caller.thread, rmdir).await
     }
 
     pub(crate) async fn rename(
@@ -130,42 +152,21 @@ impl Mount {
             _ if flags.is_empty() => Rename::Replace,
             _ => return Err(Errno::EINVAL.into()),
         };
-        let [source, target] = [&from, &to].map(|place| self.trails.lock().found_at(caller.thread, place));
-        let replaced = target.filter(|_| how == Rename::Replace);
-        replaced.and_then(|node| self.with_bounds(node, Bounds::begin_unlink));
-        let victim = self.expected_victim(replaced, caller);
-        let rename = async |client: Client| {
-            client
-                .rename_expecting((from.dir, from.name.clone()), (to.dir, to.name.clone()), how, victim)
-                .await
+        let rename = async |expected| {
+            let rename = async |client: Client| {
+                client
+                    .rename_expecting((from.dir, from.name.clone()), (to.dir, to.name.clone()), how, expected)
+                    .await
+            };
+            self.callers.transact(caller, rename).await
         };
-        self.transact(caller, rename).await.inspect_err(|error| self.note_refusal(error, caller))?;
-        let mut nodes = self.nodes.lock();
-        source.into_iter().for_each(|node| nodes.note_rename(node, &from, &to));
-        match target {
-            Some(node) if how == Rename::Exchange => nodes.note_rename(node, &to, &from),
-            Some(node) => nodes.note_removal(node, &to),
-            None => {}
-        }
-        Ok(())
+        self.tree.rename([&from, &to], how, caller.thread, rename).await
     }
 
-    /// The directory that an `rmdir` or a rename must remove, or else fail with `ESTALE`.
-    ///
-    /// After a success the kernel marks the node that it had found as dead, even if another machine has meanwhile
-    /// moved that directory away, and whoever is in it then gets `ENOENT`. The kernel repeats a call only once after
-    /// `ESTALE`. So the repeat removes whatever it meets, unless the node is open.
-    fn expected_victim(&self, node: Option<INodeNo>, caller: Caller) -> Option<InodeId> {
-        let (node, is_repeat) = (node?, self.trails.lock().may_be_repeating(caller.thread));
-        let nodes = self.nodes.lock();
-        (nodes.is_open_directory(node) || nodes.is_shared_directory(node) && !is_repeat)
-            .then(|| nodes.inode(node))
-    }
-
-    fn note_refusal(&self, error: &Error, caller: Caller) {
-        if let Error::Gone(_) = error {
-            self.trails.lock().note_repeat(caller.thread);
-        }
+    /// The reply to a request that has made a name, or has lost a race to make it.
+    async fn entry(&self, place: &Place, (inode, attrs): (InodeId, Attrs), began: Instant) -> FileAttr {
+        self.handles.note_name(place, inode);
+        self.attrs.entry(self.tree.enter(place, inode, began), inode, attrs, began).await
     }
 }
 

@@ -1,0 +1,75 @@
+//! The files and directories that are open, and the paths by which the log names them.
+
+use std::sync::Arc;
+
+use fuser::FileHandle;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use sixfold_client::{Client, Open};
+use sixfold_protocol::InodeId;
+
+use crate::ops::Place;
+use crate::paths::Paths;
+
+pub(crate) struct Handles {
+    client: Client,
+    table: Mutex<Table>,
+}
+
+struct Table {
+    open: FxHashMap<FileHandle, Handle>,
+    opened: u64,
+    paths: Paths,
+}
+
+/// An open file or directory. Its inode stays alive, named or not, until this is dropped.
+pub(crate) struct Handle {
+    inode: InodeId,
+    path: Arc<str>,
+    /// A file lock on the inode was lost while this was open, so pages mapped through this handle must not be committed.
+    outlived_a_lock: bool,
+    _open: Open,
+}
+
+impl Handles {
+    pub(crate) fn new(client: Client) -> Self {
+        Self {
+            client,
+            table: Mutex::new(Table { open: FxHashMap::default(), opened: 0, paths: Paths::new() }),
+        }
+    }
+
+    pub(crate) fn open(&self, inode: InodeId) -> FileHandle {
+        let (_open, table) = (self.client.open(inode), &mut *self.table.lock());
+        table.opened += 1;
+        let handle = Handle { inode, path: table.paths.of(inode), outlived_a_lock: false, _open };
+        table.open.insert(FileHandle(table.opened), handle);
+        FileHandle(table.opened)
+    }
+
+    pub(crate) fn take(&self, id: FileHandle) -> Option<Handle> {
+        self.table.lock().open.remove(&id)
+    }
+
+    /// Makes the write-back of mapped pages fail for every handle that `inode` has now.
+    pub(crate) fn refuse_write_back(&self, inode: InodeId) {
+        for handle in self.table.lock().open.values_mut() {
+            handle.outlived_a_lock |= handle.inode == inode;
+        }
+    }
+
+    pub(crate) fn may_write_back(&self, id: FileHandle) -> bool {
+        self.table.lock().open.get(&id).is_none_or(|handle| !handle.outlived_a_lock)
+    }
+
+    pub(crate) fn note_name(&self, place: &Place, inode: InodeId) {
+        self.table.lock().paths.remember(place.dir, &place.name, inode);
+    }
+
+    /// The path by which an inode was opened, or else last reached. Another machine may have changed it since.
+    pub(crate) fn path(&self, inode: InodeId) -> Arc<str> {
+        let table = self.table.lock();
+        let opened = table.open.values().find(|handle| handle.inode == inode);
+        opened.map_or_else(|| table.paths.of(inode), |handle| handle.path.clone())
+    }
+}

@@ -1,0 +1,13 @@
+//! The file system's operations, by subject. Each turns a request into calls on the client, as the request's caller.
+
+mod directories;
+mod file_locks;
+mod files;
+mod names;
+mod xattrs;
+
+pub(crate) use directories::Directories;
+pub(crate) use file_locks::{FileLocks, SetLock, WHOLE_FILE};
+pub(crate) use files::{Files, Position, WriteMode};
+pub(crate) use names::{Names, Place, new_inode};
+pub(crate) use xattrs::{XattrReply, Xattrs};

@@ -1,0 +1,206 @@
+//! Opening, reading and writing. Every change is committed before it is answered.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
+use sixfold_client::{Client, Rights, Write};
+use sixfold_protocol::message::Capacity;
+use sixfold_protocol::op::{Allocate, SetAttrs};
+use sixfold_protocol::{Error, IO_BYTES_MAX, InodeId};
+
+use crate::caller::{Caller, Callers};
+use crate::failure::Result;
+use crate::handles::Handles;
+use crate::kernel;
+use crate::meter::Meter;
+use crate::quirks::{KernelAttrs, KernelTree};
+
+/// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
+const OPEN_TO_RUN: i32 = 0x20;
+
+/// A byte of a file.
+#[derive(Clone, Copy)]
+pub(crate) struct Position {
+    pub(crate) inode: InodeId,
+    pub(crate) node: INodeNo,
+    pub(crate) offset: u64,
+}
+
+/// Where a write comes from.
+pub(crate) enum WriteMode {
+    /// From a program's `write`, or the like.
+    Direct { has_o_append: bool },
+    /// From pages that were mapped through this handle.
+    WriteBack(FileHandle),
+}
+
+pub(crate) struct Files {
+    client: Client,
+    callers: Callers,
+    tree: Arc<KernelTree>,
+    attrs: Arc<KernelAttrs>,
+    handles: Arc<Handles>,
+    meter: Meter,
+}
+
+impl Files {
+    pub(crate) fn new(
+        client: Client,
+        tree: Arc<KernelTree>,
+        attrs: Arc<KernelAttrs>,
+        handles: Arc<Handles>,
+        meter: Meter,
+    ) -> Self {
+        Self { callers: Callers::new(client.clone(), attrs.clone()), client, tree, attrs, handles, meter }
+    }
+
+    pub(crate) async fn write(
+        self: Arc<Self>,
+        to: Position,
+        mode: WriteMode,
+        mut write: Write,
+        caller: Caller,
+    ) -> Result<u32> {
+        match mode {
+            WriteMode::Direct { has_o_append } => {
+                if self.attrs.is_append(to.node, to.offset, has_o_append, caller.thread).await {
+                    write.offset = None;
+                }
+                let length = self.commit(to.inode, write, caller).await?;
+                self.attrs.note_written(to.node, to.offset.saturating_add(length.into()));
+                Ok(length)
+            }
+            WriteMode::WriteBack(handle) if self.handles.may_write_back(handle) => {
+                self.commit(to.inode, write, caller).await
+            }
+            // The pages may have been changed under a file lock that has since been lost.
+            WriteMode::WriteBack(_) => Err(Error::FileLockLost(to.inode).into()),
+        }
+    }
+
+    async fn commit(&self, inode: InodeId, write: Write, caller: Caller) -> Result<u32> {
+        let length = write.data.len() as u32;
+        self.callers.act(caller, async |client| client.write_with(inode, write.clone()).await).await?;
+        self.meter.note(|usage| usage.written_bytes += u64::from(length));
+        Ok(length)
+    }
+
+    pub(crate) async fn read(
+        self: Arc<Self>,
+        from: Position,
+        length: u32,
+        is_for_pages: bool,
+    ) -> Result<Bytes> {
+        let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
+        self.meter.note(|usage| usage.read_bytes += data.len() as u64);
+        if data.len() < length as usize {
+            self.attrs.note_short_read(from.node, from.offset + data.len() as u64);
+            if is_for_pages {
+                self.attrs.wait_for_truncation(from.node).await;
+            }
+        }
+        Ok(data)
+    }
+
+    /// Copies as many of `length` bytes as one read gives. Left to itself, the kernel would go through its page cache.
+    pub(crate) async fn copy(
+        self: Arc<Self>,
+        from: Position,
+        to: Position,
+        length: u64,
+        caller: Caller,
+    ) -> Result<u32> {
+        let data = self.clone().read(from, length.try_into().unwrap_or(u32::MAX), false).await?;
+        let length =
+            self.commit(to.inode, Write { offset: Some(to.offset), data, drop_set_id: true }, caller).await?;
+        self.attrs.note_growth(to.node, to.offset.saturating_add(length.into()));
+        Ok(length)
+    }
+
+    pub(crate) async fn allocate(
+        self: Arc<Self>,
+        from: Position,
+        length: u64,
+        mode: FallocateFlags,
+        caller: Caller,
+    ) -> Result<()> {
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let allocate = Allocate {
+            bytes: from.offset..from.offset.saturating_add(length),
+            zero: mode
+                .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
+            keep_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+        };
+        self.callers.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
+        if !allocate.keep_size {
+            self.attrs.note_growth(from.node, allocate.bytes.end);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn set_attrs(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        changes: SetAttrs,
+        caller: Caller,
+    ) -> Result<FileAttr> {
+        let change = self.callers.act(caller, async |client| client.set_attrs(inode, changes).await);
+        self.attrs.set_attrs(inode, node, caller.thread, change).await
+    }
+
+    pub(crate) async fn read_link(self: Arc<Self>, inode: InodeId) -> Result<Bytes> {
+        Ok(self.client.read_link(inode).await?)
+    }
+
+    pub(crate) async fn space(self: Arc<Self>) -> Result<Capacity> {
+        Ok(self.client.space().await?)
+    }
+
+    /// Opens a file or a directory.
+    pub(crate) async fn open(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        flags: OpenFlags,
+        caller: Caller,
+    ) -> Result<(FileHandle, FopenFlags)> {
+        let check = self.check_open(inode, flags, caller);
+        if inode.is_directory() {
+            check.await?;
+            self.tree.open_directory(node, caller.thread)?;
+            return Ok((self.handles.open(inode), FopenFlags::empty()));
+        }
+        match flags.acc_mode() {
+            OpenAccMode::O_WRONLY => _ = check.await?,
+            _ => self.attrs.open_to_read(inode, node, check).await?,
+        }
+        Ok((self.handles.open(inode), kernel::OPEN_FLAGS))
+    }
+
+    /// Checks that the caller may open the inode, and gives its size. Later reads and writes rest on this check.
+    async fn check_open(&self, inode: InodeId, flags: OpenFlags, caller: Caller) -> Result<u64> {
+        let attrs = match self.client.glance(inode).await {
+            // The file has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
+            // kernel's one retry.
+            Err(Error::Gone(_)) => return Ok(0),
+            attrs => attrs?,
+        };
+        self.callers
+            .act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags)))
+            .await?;
+        Ok(attrs.size)
+    }
+}
+
+pub(super) fn rights_to_open(flags: OpenFlags) -> Rights {
+    match flags.0 & libc::O_ACCMODE {
+        _ if flags.0 & OPEN_TO_RUN != 0 => Rights::EXECUTE,
+        libc::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => Rights::READ,
+        libc::O_WRONLY => Rights::WRITE,
+        _ => Rights::READ | Rights::WRITE,
+    }
+}

@@ -1,0 +1,21 @@
+//! Keeps the kernel from answering a program wrongly out of its own state.
+//!
+//! The kernel is told to cache nothing. It still keeps a tree of inodes and a copy of their attributes, and answers
+//! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
+//! changed the file. [`KernelTree`] guards the tree, and [`KernelAttrs`] guards the attributes. Nothing in this
+//! module bears on what is stored.
+
+mod attributes;
+mod history;
+mod link_count;
+mod nodes;
+mod permissions;
+mod refresher;
+mod size_notifier;
+mod sizes;
+mod syscall;
+mod tree;
+
+pub(crate) use attributes::KernelAttrs;
+pub(crate) use syscall::IS_PROC_OURS;
+pub(crate) use tree::KernelTree;

@@ -1,0 +1,302 @@
+//! Every reply with attributes in it passes through here on its way to the kernel.
+//!
+//! The kernel silently discards the attributes in a reply if a write to the file, or another reply, has finished
+//! since the request was sent (`fuse_change_attributes`). The program's call then goes on with the old copy. So
+//! before it replies, the mount makes sure that the kernel's copy of the size (`sizes`) and of the permissions
+//! (`permissions`) will not mislead that call.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use fuser::{FileAttr, INodeNo, Notifier};
+use futures::future::{Either, select};
+use sixfold_client::Client;
+use sixfold_cluster::Connection;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::identity::Permissions;
+use sixfold_protocol::metadata::Attrs;
+
+use super::KernelTree;
+use super::permissions::{KernelPermissions, ReplyKind};
+use super::refresher::{Goal, Refresher};
+use super::size_notifier::SizeNotifier;
+use super::sizes::Sizes;
+use super::syscall::Syscall;
+use crate::attrs::file_attr;
+use crate::failure::Result;
+use crate::handles::Handles;
+
+/// A refresh of permissions may need a kernel lock that the waiting caller holds. Such a caller keeps writers out
+/// itself, so the reply is safe to send after this long.
+const PERMISSION_REFRESH_MAX: Duration = Duration::from_secs(1);
+/// A refresh of the size needs no lock that the caller holds. This limit is for a pool full of refreshes that do.
+const SIZE_REFRESH_MAX: Duration = Duration::from_secs(10);
+
+/// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
+pub(crate) struct KernelAttrs {
+    client: Client,
+    tree: Arc<KernelTree>,
+    handles: Arc<Handles>,
+    sizes: Sizes,
+    permissions: KernelPermissions,
+    refresher: OnceLock<Refresher>,
+}
+
+impl KernelAttrs {
+    pub(crate) fn new(client: Client, tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
+        let (sizes, permissions) = (Sizes::new(client.clone()), KernelPermissions::default());
+        Self { client, tree, handles, sizes, permissions, refresher: OnceLock::new() }
+    }
+
+    /// Supplies what exists only once the volume is mounted. This must come before the first request is read.
+    pub(crate) fn attach(
+        &self,
+        mount_point: PathBuf,
+        device: OwnedFd,
+        notifier: Notifier,
+        connection: Connection,
+    ) -> io::Result<()> {
+        _ = self.refresher.set(Refresher::new(mount_point, connection.clone())?);
+        self.sizes.attach(SizeNotifier::new(device.into(), notifier, connection));
+        Ok(())
+    }
+
+    pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
+        self.permissions.forget(self.tree.inode(node), node, lookups);
+        self.tree.forget(node, lookups, || self.sizes.forget(node));
+    }
+
+    /// Whether the kernel has made its checks of this inode against these permissions.
+    pub(crate) fn has_checked_against(&self, permissions: Permissions) -> bool {
+        self.permissions.are_surely(permissions)
+    }
+
+    /// The reply to a `LOOKUP` that arrived at `began`.
+    pub(crate) async fn lookup(
+        &self,
+        found: (INodeNo, InodeId, Attrs),
+        began: Instant,
+        thread: u32,
+    ) -> FileAttr {
+        let (node, inode, attrs) = found;
+        let attr = self.node_attr(node, inode, attrs, began).await;
+        self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
+        attr
+    }
+
+    /// The reply to a request that has made a name. The kernel checks no permission by this reply.
+    pub(crate) async fn entry(
+        &self,
+        node: INodeNo,
+        inode: InodeId,
+        attrs: Attrs,
+        began: Instant,
+    ) -> FileAttr {
+        let attr = self.node_attr(node, inode, attrs, began).await;
+        self.permissions.note(inode, node, &attr, ReplyKind::Entry);
+        attr
+    }
+
+    /// The reply to a `LINK`, which the kernel never discards.
+    pub(crate) async fn link(&self, node: INodeNo, inode: InodeId, attrs: Attrs, began: Instant) -> FileAttr {
+        let attr = self.entry(node, inode, attrs, began).await;
+        self.note_exact(node, attr.nlink, attr.size);
+        attr
+    }
+
+    /// The reply to a `GETATTR`. An `lseek` sends one too, names its open file, and then uses the kernel's size.
+    pub(crate) async fn stat(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+        is_for_open_file: bool,
+    ) -> Result<FileAttr> {
+        let is_permission_check = || Syscall::at_once(thread).is_some_and(|call| call.shows_no_attrs());
+        // A read of the attributes that begins after this line, and finds a smaller size, shows a truncation.
+        let (began, size_max) = (Instant::now(), self.sizes.max(node));
+        if is_for_open_file {
+            self.sizes.note_next_request(node);
+        }
+        let mut guard = self.sizes.lock_shared(node).await;
+        let mut attrs = if self.client.is_hot_directory(inode) && is_permission_check() {
+            self.client.glance(inode).await?
+        } else {
+            self.client.stat(inode).await?
+        };
+        if self.sizes.would_lower(node, attrs.size, began) {
+            drop(guard);
+            guard = self.sizes.lock_exclusive(node).await;
+            attrs = self.client.stat(inode).await?;
+        }
+        let attr = self.note_reply(node, inode, &attrs, began);
+        let must_lower = is_for_open_file && size_max > attrs.size;
+        // A raise makes the kernel discard the reply, and a permission check would then use an older one.
+        if self.sizes.may_be_below(node, attrs.size) && !must_lower && !is_permission_check() {
+            self.sizes.raise(node, attrs.size).await;
+        }
+        drop(guard);
+        if must_lower {
+            self.refresh(inode, node, Goal::SizeWhileLocked).await;
+            // This second refresh runs once the `lseek` is over, and spares the next `lseek` the same work.
+            let this = self.clone();
+            self.client.spawn(async move { _ = this.refresh(inode, node, Goal::Size).await });
+        }
+        self.ensure_permissions(node, inode, &attr, ReplyKind::Getattr, thread).await;
+        Ok(attr)
+    }
+
+    /// Runs the `change` that a `SETATTR` asks for, and makes the reply.
+    pub(crate) async fn set_attrs(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+        change: impl Future<Output = sixfold_protocol::Result<Attrs>>,
+    ) -> Result<FileAttr> {
+        let _under_way = self.sizes.begin_setattr(node);
+        let shared_before = self.sizes.times_shared(node);
+        // The refresher's `chown` changes nothing: it only wants a reply that the kernel cannot discard.
+        let mut attrs =
+            if self.is_refresher(thread) { self.client.stat(inode).await? } else { change.await? };
+        let _guard = self.sizes.lock_exclusive(node).await;
+        // A `stat` that has overtaken this reply may yet be shown this reply's size, which must then be as new.
+        if self.sizes.times_shared(node) != shared_before {
+            attrs = self.client.stat(inode).await.unwrap_or(attrs);
+        }
+        self.sizes.note_setter(node, thread, attrs.size);
+        self.note_exact(node, attrs.links, attrs.size);
+        let attr = self.note_reply(node, inode, &attrs, Instant::now());
+        self.permissions.note(inode, node, &attr, ReplyKind::Setattr);
+        Ok(attr)
+    }
+
+    /// Runs the `check` of an open for reading, and gives the kernel the size that the check has found.
+    ///
+    /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's size, and ask nothing
+    /// first. The kernel may have discarded the size in the reply to this call's lookup.
+    pub(crate) async fn open_to_read(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        check: impl Future<Output = Result<u64>>,
+    ) -> Result<()> {
+        let guard = self.sizes.lock_shared(node).await;
+        let size_max = self.sizes.max(node);
+        let size = check.await?;
+        if self.sizes.may_be_below(node, size) {
+            self.sizes.note_growth(node, size);
+            self.sizes.raise(node, size).await;
+        }
+        drop(guard);
+        if size_max > size {
+            self.refresh(inode, node, Goal::Size).await;
+        }
+        Ok(())
+    }
+
+    /// Notes a read that has met the end of the file. The kernel lowers its size to match.
+    pub(crate) fn note_short_read(&self, node: INodeNo, end: u64) {
+        self.sizes.note_end(node, end);
+    }
+
+    /// The kernel fills a short page with zeroes, and `sendfile` sends those as far as the kernel's size goes. So a
+    /// read for the page cache must not show a truncation by this machine before the kernel has lowered its size.
+    pub(crate) async fn wait_for_truncation(&self, node: INodeNo) {
+        self.sizes.wait_for_truncation(node).await;
+    }
+
+    /// Notes that a write has arrived. This must be called in the order of the kernel's requests.
+    pub(crate) fn note_write_request(&self, node: INodeNo) {
+        self.sizes.note_next_request(node);
+    }
+
+    /// Notes a finished write, copy or allocation, after which the kernel extends its size to `end`.
+    pub(crate) fn note_growth(&self, node: INodeNo, end: u64) {
+        self.sizes.note_growth(node, end);
+    }
+
+    /// Like `note_growth`, for a write that did not come from the page cache.
+    pub(crate) fn note_written(&self, node: INodeNo, end: u64) {
+        self.sizes.note_written(node, end);
+    }
+
+    /// Whether a write must land at the end of the file as its leader knows it, and not at the kernel's `offset`.
+    ///
+    /// A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor `RWF_NOAPPEND`
+    /// (`fuse_write_flags`). `/proc` shows those among the arguments of the caller's `pwritev2`. A plain write below
+    /// the kernel's size is surely no append, and only such a write is spared the read of `/proc`.
+    pub(crate) async fn is_append(
+        &self,
+        node: INodeNo,
+        offset: u64,
+        has_o_append: bool,
+        thread: u32,
+    ) -> bool {
+        if !has_o_append && self.sizes.is_surely_inside(node, offset) {
+            return false;
+        }
+        let flags = Syscall::of(thread, &self.client).await.and_then(|call| call.write_flags()).unwrap_or(0);
+        if has_o_append { flags & libc::RWF_NOAPPEND == 0 } else { flags & libc::RWF_APPEND != 0 }
+    }
+
+    async fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: Attrs, began: Instant) -> FileAttr {
+        let attr = if self.sizes.would_lower(node, attrs.size, began) {
+            let _guard = self.sizes.lock_exclusive(node).await;
+            self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began)
+        } else {
+            self.note_reply(node, inode, &attrs, began)
+        };
+        FileAttr { ino: node, ..attr }
+    }
+
+    fn note_reply(&self, node: INodeNo, inode: InodeId, attrs: &Attrs, began: Instant) -> FileAttr {
+        if !inode.is_directory() {
+            self.sizes.note(node, attrs.size, began);
+            self.tree.with_link_count(node, |count| count.note(attrs.links, began));
+        }
+        file_attr(inode, attrs)
+    }
+
+    fn note_exact(&self, node: INodeNo, links: u32, size: u64) {
+        self.tree.with_link_count(node, |count| count.note_exact(links));
+        self.sizes.note_exact(node, size);
+    }
+
+    /// Delays a reply with new permissions until the kernel has taken them.
+    async fn ensure_permissions(
+        &self,
+        node: INodeNo,
+        inode: InodeId,
+        attr: &FileAttr,
+        kind: ReplyKind,
+        thread: u32,
+    ) {
+        if let Some(changes) = self.permissions.note(inode, node, attr, kind)
+            && !self.is_refresher(thread)
+            && let Some(taken) = self.refresh(inode, node, Goal::Permissions).await
+        {
+            self.permissions.confirm(node, changes, taken);
+        }
+    }
+
+    /// A request from one of the refresher's threads must never wait for another refresh.
+    fn is_refresher(&self, thread: u32) -> bool {
+        self.refresher.get().is_some_and(|refresher| refresher.has_thread(thread))
+    }
+
+    /// Gives the permissions that the kernel has afterwards, unless the refresh fails or takes too long.
+    async fn refresh(&self, inode: InodeId, node: INodeNo, goal: Goal) -> Option<Permissions> {
+        let limit = if goal == Goal::Permissions { PERMISSION_REFRESH_MAX } else { SIZE_REFRESH_MAX };
+        let refresh = self.refresher.get()?.refresh(inode, node, self.handles.path(inode), goal);
+        let Either::Left((taken, _)) = select(pin!(refresh), pin!(self.client.sleep(limit))).await else {
+            tracing::warn!(%inode, ?goal, "waited {limit:?} for the kernel to take an inode's attributes");
+            return None;
+        };
+        taken
+    }
+}

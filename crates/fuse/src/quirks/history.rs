@@ -1,0 +1,194 @@
+//! Each thread's latest requests, which show what its lookups are for.
+//!
+//! The kernel answers some renames without asking. It reports success if both names lead to one node, and
+//! `EINVAL` or `ENOTEMPTY` if its own tree has one name above the other. Both can be wrong once another machine
+//! has moved something, so a lookup must know whether it belongs to a rename.
+//!
+//! No request says so, but their order does. The kernel checks a directory's permissions just before it looks a
+//! name up there, and since the kernel caches no attributes, that check is a `GETATTR`. A rename checks both its
+//! directories first, and then looks up the source and the target with no request in between.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+use sixfold_protocol::InodeId;
+
+use crate::ops::Place;
+
+/// The kernel gives this number for every thread outside the mount's process namespace.
+const HIDDEN: u32 = 0;
+
+/// A rename has two names. All hidden threads share one history, which therefore keeps more lookups.
+const LOOKUPS_MAX: usize = 2;
+const HIDDEN_LOOKUPS_MAX: usize = 64;
+/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing
+/// shows when the repeat has ended, so it is assumed to last this long.
+const REPEAT_MAX: Duration = Duration::from_secs(5);
+/// Threads that have ended are cleared out when there are this many histories, or twice as many as last time.
+const PRUNE_AT_MIN: usize = 1024;
+
+/// A name that was looked up, and the answer.
+#[derive(Clone)]
+pub(super) struct Lookup {
+    pub(super) place: Place,
+    pub(super) inode: InodeId,
+    pub(super) node: INodeNo,
+}
+
+/// What a thread's history says about its next lookup.
+#[derive(Default)]
+pub(super) struct Context {
+    /// The rename's source, if this lookup is for its target.
+    pub(super) source: Option<Lookup>,
+    /// The rename's other directory, if it has two. The caller then holds the kernel's rename lock.
+    pub(super) other_dir: Option<INodeNo>,
+    /// The kernel may be asked to move a directory's node here from another parent.
+    pub(super) may_move: bool,
+    /// The thread is [`HIDDEN`], so nothing is known, and any lookup may be for a rename.
+    pub(super) is_hidden: bool,
+}
+
+#[derive(Default)]
+pub(super) struct RequestHistory {
+    by_thread: FxHashMap<u32, ThreadHistory>,
+    prune_at: usize,
+}
+
+#[derive(Default)]
+struct ThreadHistory {
+    /// The node of the thread's last `GETATTR`.
+    checked: Option<INodeNo>,
+    /// The last different names that the thread found, the newest first.
+    lookups: VecDeque<Lookup>,
+    /// How many of `lookups` came after that `GETATTR`.
+    lookups_since_getattr: usize,
+    /// The newest lookup asked the kernel to move a node from another parent.
+    is_moving: bool,
+    /// When one of the thread's calls last met `ESTALE`, which the kernel answers by repeating the call.
+    repeated_at: Option<Instant>,
+}
+
+impl RequestHistory {
+    /// Drops what the thread found at this place before, since the lookup may now find nothing.
+    pub(super) fn begin_lookup(&mut self, thread: u32, place: &Place) -> Context {
+        let history = self.of(thread);
+        // The kernel looks a name up twice in a row if the first answer was not what it remembered.
+        if let Some(index) = history.lookups.iter().position(|lookup| lookup.place == *place) {
+            history.lookups.remove(index);
+            history.lookups_since_getattr -= usize::from(index < history.lookups_since_getattr);
+        }
+        history.is_moving = false;
+        if thread == HIDDEN {
+            return Context { is_hidden: true, ..Context::default() };
+        }
+        let source = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
+        let other_dir =
+            source.map(|lookup| lookup.place.node).or(history.checked).filter(|dir| *dir != place.node);
+        let may_move = source.is_none() && other_dir.is_none() && !history.may_be_repeating();
+        Context { source: source.cloned(), other_dir, may_move, is_hidden: false }
+    }
+
+    pub(super) fn note_lookup(&mut self, thread: u32, lookup: Lookup, is_moving: bool) {
+        let history = self.of(thread);
+        history.lookups.truncate(if thread == HIDDEN { HIDDEN_LOOKUPS_MAX } else { LOOKUPS_MAX } - 1);
+        history.lookups.push_front(lookup);
+        history.lookups_since_getattr = (history.lookups_since_getattr + 1).min(history.lookups.len());
+        history.is_moving = is_moving;
+    }
+
+    /// Notes a `GETATTR`, and returns the move that it confirms, if any. A thread whose move has succeeded
+    /// goes on to the node that was moved. One whose move has failed starts its path again.
+    pub(super) fn note_getattr(&mut self, thread: u32, node: INodeNo) -> Option<Lookup> {
+        let history = self.of(thread);
+        (history.checked, history.lookups_since_getattr) = (Some(node), 0);
+        let lookup = history.lookups.front().filter(|_| std::mem::take(&mut history.is_moving))?;
+        if lookup.node != node {
+            history.repeated_at = Some(Instant::now());
+            return None;
+        }
+        Some(lookup.clone())
+    }
+
+    pub(super) fn note_repeat(&mut self, thread: u32) {
+        self.of(thread).repeated_at = Some(Instant::now());
+    }
+
+    pub(super) fn may_be_repeating(&mut self, thread: u32) -> bool {
+        self.of(thread).may_be_repeating()
+    }
+
+    /// Lets the thread's next lookup ask for a move, although an earlier one has failed.
+    pub(super) fn allow_moves(&mut self, thread: u32) {
+        self.of(thread).repeated_at = None;
+    }
+
+    /// The node that the kernel has in hand for a name that this thread is removing or renaming.
+    pub(super) fn found_at(&self, thread: u32, place: &Place) -> Option<INodeNo> {
+        self.by_thread
+            .get(&thread)?
+            .lookups
+            .iter()
+            .find(|lookup| lookup.place == *place)
+            .map(|lookup| lookup.node)
+    }
+
+    fn of(&mut self, thread: u32) -> &mut ThreadHistory {
+        if self.by_thread.len() >= self.prune_at.max(PRUNE_AT_MIN) {
+            self.by_thread.retain(|thread, _| !has_ended(*thread));
+            self.prune_at = 2 * self.by_thread.len();
+        }
+        self.by_thread.entry(thread).or_default()
+    }
+}
+
+impl ThreadHistory {
+    fn may_be_repeating(&self) -> bool {
+        self.repeated_at.is_some_and(|at| at.elapsed() < REPEAT_MAX)
+    }
+}
+
+/// Age is no evidence, because a thread can wait for any length of time between a rename's two lookups.
+fn has_ended(thread: u32) -> bool {
+    Pid::from_raw(thread as i32).is_some_and(|thread| test_kill_process(thread) == Err(Errno::SRCH))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const THREAD: u32 = 1;
+
+    fn lookup(dir: u64, name: &'static str, node: u64) -> Lookup {
+        let place = Place { dir: InodeId(dir), node: INodeNo(dir), name: name.into() };
+        Lookup { place, inode: InodeId(node), node: INodeNo(node) }
+    }
+
+    #[test]
+    fn only_a_lookup_with_no_check_before_it_is_for_a_renames_target() {
+        let (mut history, target) = (RequestHistory::default(), lookup(3, "b", 8));
+        let source = |history: &mut RequestHistory| {
+            history.begin_lookup(THREAD, &target.place).source.map(|lookup| lookup.node)
+        };
+        history.note_getattr(THREAD, INodeNo(3));
+        history.note_lookup(THREAD, lookup(3, "a", 6), false);
+        assert_eq!(source(&mut history), Some(INodeNo(6)));
+        history.note_lookup(THREAD, target.clone(), false);
+        assert_eq!(source(&mut history), Some(INodeNo(6)), "the kernel may ask for the target twice");
+        history.note_getattr(THREAD, INodeNo(3));
+        assert_eq!(source(&mut history), None);
+    }
+
+    #[test]
+    fn a_thread_that_lives_is_remembered_however_many_others_come_and_go() {
+        let (mut history, thread) = (RequestHistory::default(), std::process::id());
+        history.note_lookup(thread, lookup(3, "a", 6), false);
+        // No thread's number is as high as these.
+        (1 << 23..).take(10 * PRUNE_AT_MIN).for_each(|other| _ = history.note_getattr(other, INodeNo(3)));
+        assert!(history.by_thread.len() <= PRUNE_AT_MIN);
+        assert!(history.begin_lookup(thread, &lookup(3, "b", 6).place).source.is_some());
+    }
+}

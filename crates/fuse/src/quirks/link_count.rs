@@ -1,0 +1,52 @@
+//! A lower bound on the link count that the kernel has for one node.
+//!
+//! The kernel subtracts each `unlink` from its copy of the count, and refuses a `link` with `ENOENT` once that copy is
+//! zero. The copy can be too low, because the kernel silently discards the attributes in a reply if a write to the
+//! file, or another reply, has finished since the request was sent. So the kernel may have any count that it was
+//! told since the last reply that it cannot discard.
+
+use std::time::Instant;
+
+pub(super) struct LinkCount {
+    min: u32,
+    /// The kernel can be told a count that an unlink has already lowered, and then subtract that unlink again.
+    has_lost_a_link: bool,
+    /// When the kernel last got a reply that it cannot discard. It discards the replies to all earlier requests.
+    exact_at: Option<Instant>,
+}
+
+impl LinkCount {
+    /// For a node that has not been given to the kernel yet.
+    pub(super) fn new() -> Self {
+        Self { min: u32::MAX, has_lost_a_link: false, exact_at: None }
+    }
+
+    /// Notes a reply that the kernel may discard, to a request that arrived at `began`.
+    pub(super) fn note(&mut self, links: u32, began: Instant) {
+        if self.exact_at.is_none_or(|at| at <= began) {
+            self.min = self.min.min(links);
+        }
+    }
+
+    /// Notes the reply to a `link` or a `SETATTR`. Their callers hold the kernel lock that an `unlink` needs.
+    pub(super) fn note_exact(&mut self, links: u32) {
+        *self = Self { min: links, has_lost_a_link: false, exact_at: Some(Instant::now()) };
+    }
+
+    /// Must come before one of the file's names is removed or replaced.
+    pub(super) fn begin_unlink(&mut self) {
+        self.has_lost_a_link = true;
+    }
+
+    pub(super) fn end_unlink(&mut self) {
+        self.min = self.min.saturating_sub(1);
+    }
+
+    pub(super) fn may_be_below(&self, links: u32) -> bool {
+        self.has_lost_a_link || self.min < links
+    }
+
+    pub(super) fn may_be_zero(&self) -> bool {
+        self.min == 0
+    }
+}

@@ -1,0 +1,264 @@
+//! Tracks the kernel's copy of each file's size, and keeps that copy from hiding the true size.
+//!
+//! `lseek`, `sendfile` and others use the kernel's copy, even after the kernel has discarded a reply. And while a thread
+//! is extending a file with `truncate` or `fallocate`, Linux 7.3 shows `stat` the smaller of our reply and that copy.
+//! Such a call can begin after we have replied, and before the caller of `stat` wakes. Two rules keep the copy large
+//! enough:
+//!
+//! 1. If the kernel may have less than a `stat`, an `lseek` or an `open` has found, we raise its size before we reply.
+//! 2. A reply may lower the size again only to a size that was read after that call began.
+//!
+//! For the second rule each node has a read-write lock. A `stat` holds the lock shared, from before it reads the size
+//! until it replies. A reply that can lower the size holds the lock exclusively, and reads the size again if it must.
+
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use fuser::INodeNo;
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use sixfold_client::Client;
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
+
+use super::size_notifier::SizeNotifier;
+use super::syscall::{POLL_EVERY, Progress, Waking};
+
+/// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
+/// or a raise that such a caller may be holding up.
+const THREAD_WAIT_MAX: Duration = Duration::from_millis(400);
+
+pub(super) struct Sizes {
+    client: Client,
+    files: Mutex<FxHashMap<INodeNo, Told>>,
+    notifier: OnceLock<SizeNotifier>,
+}
+
+/// The kernel discards a reply that has raced with another, so it may have any size that it was told.
+#[derive(Default)]
+struct Told {
+    /// A lower bound on the kernel's size, which only a raise increases.
+    least: u64,
+    /// Another lower bound, which only this machine's writes increase.
+    least_written: u64,
+    /// An upper bound on the kernel's size.
+    most: u64,
+    /// When the kernel last got a reply that it cannot discard. It discards the replies to all earlier requests.
+    exact_at: Option<Instant>,
+    /// When a reply last told of less than `least` or `goal`.
+    lowered_at: Option<Instant>,
+    /// The most that any raise is trying for.
+    goal: u64,
+    /// The thread whose `SETATTR` was answered last, and when. On waking, that thread sets the kernel's size to the
+    /// size in its reply, whatever has happened since.
+    setter: Option<(u32, Instant)>,
+    /// The setter's reply may be below the size that the kernel had.
+    setter_lowers: bool,
+    /// A `SETATTR` has arrived, and has not been answered.
+    is_being_set: bool,
+    lock: Arc<RwLock<()>>,
+    times_shared: u64,
+}
+
+/// A task replies before any other task runs, so it need only keep the guard until it returns.
+#[expect(dead_code, reason = "the guards are there to be dropped")]
+pub(super) enum Guard {
+    Shared(OwnedRwLockReadGuard<()>),
+    Exclusive(OwnedRwLockWriteGuard<()>),
+}
+
+/// Lives as long as a `SETATTR` is unanswered.
+pub(super) struct Setattr<'a>(&'a Sizes, INodeNo);
+
+impl Drop for Setattr<'_> {
+    fn drop(&mut self) {
+        self.0.with(self.1, |told| told.is_being_set = false);
+    }
+}
+
+impl Sizes {
+    pub(super) fn new(client: Client) -> Self {
+        Self { client, files: Mutex::default(), notifier: OnceLock::new() }
+    }
+
+    pub(super) fn attach(&self, notifier: SizeNotifier) {
+        _ = self.notifier.set(notifier);
+    }
+
+    /// Must come before the kernel is told `size`, in reply to a request that arrived at `began`.
+    pub(super) fn note(&self, node: INodeNo, size: u64, began: Instant) {
+        let mut files = self.files.lock();
+        let told = files.entry(node).or_insert_with(|| Told::new(size));
+        told.note(size);
+        if told.exact_at.is_none_or(|at| at <= began) {
+            told.most = told.most.max(size);
+        }
+    }
+
+    /// Notes the size in a reply that the kernel cannot discard.
+    pub(super) fn note_exact(&self, node: INodeNo, size: u64) {
+        self.with(node, |told| (told.most, told.exact_at) = (size, Some(Instant::now())));
+    }
+
+    /// Notes a read that has met the end of the file at `size`.
+    pub(super) fn note_end(&self, node: INodeNo, size: u64) {
+        self.with(node, |told| told.note(size));
+    }
+
+    /// Notes a size that the kernel takes if its own is smaller.
+    pub(super) fn note_growth(&self, node: INodeNo, end: u64) {
+        self.with(node, |told| told.most = told.most.max(end));
+    }
+
+    /// Notes the end of a finished write, by the offset that the kernel sent.
+    pub(super) fn note_written(&self, node: INodeNo, end: u64) {
+        self.with(node, |told| {
+            (told.most, told.least_written) = (told.most.max(end), told.least_written.max(end))
+        });
+    }
+
+    pub(super) fn begin_setattr(&self, node: INodeNo) -> Setattr<'_> {
+        self.with(node, |told| (told.is_being_set, told.setter) = (true, None));
+        Setattr(self, node)
+    }
+
+    /// Must come just before a `SETATTR` is answered with `size`, under the exclusive lock.
+    pub(super) fn note_setter(&self, node: INodeNo, thread: u32, size: u64) {
+        let setter = Some((thread, Instant::now()));
+        self.with(node, |told| (told.setter, told.setter_lowers) = (setter, told.most > size));
+    }
+
+    /// Notes a write or an `lseek`. The kernel sends those only once the last setter has finished.
+    pub(super) fn note_next_request(&self, node: INodeNo) {
+        self.with(node, |told| told.setter = None);
+    }
+
+    pub(super) fn forget(&self, node: INodeNo) {
+        self.files.lock().remove(&node);
+    }
+
+    /// Whether a reply to a request that arrived at `began` could take the kernel below a size that it has had since.
+    pub(super) fn would_lower(&self, node: INodeNo, size: u64, began: Instant) -> bool {
+        self.with(node, |told| size < told.least || told.lowered_at > Some(began)) == Some(true)
+    }
+
+    pub(super) fn may_be_below(&self, node: INodeNo, size: u64) -> bool {
+        self.with(node, |told| told.least < size) == Some(true)
+    }
+
+    pub(super) fn is_surely_inside(&self, node: INodeNo, offset: u64) -> bool {
+        self.with(node, |told| offset < told.least_written) == Some(true)
+    }
+
+    /// The largest size that the kernel can have.
+    pub(super) fn max(&self, node: INodeNo) -> u64 {
+        self.with(node, |told| told.most).unwrap_or(0)
+    }
+
+    /// A count that changes whenever the lock is granted shared.
+    pub(super) fn times_shared(&self, node: INodeNo) -> Option<u64> {
+        self.with(node, |told| told.times_shared)
+    }
+
+    pub(super) async fn lock_shared(&self, node: INodeNo) -> Option<Guard> {
+        let guard = Guard::Shared(self.with(node, |told| told.lock.clone())?.read_owned().await);
+        self.with(node, |told| told.times_shared += 1);
+        Some(guard)
+    }
+
+    pub(super) async fn lock_exclusive(&self, node: INodeNo) -> Option<Guard> {
+        Some(Guard::Exclusive(self.with(node, |told| told.lock.clone())?.write_owned().await))
+    }
+
+    /// Makes the kernel's size at least `size`. The caller must hold the lock, which keeps further setters away.
+    pub(super) async fn raise(&self, node: INodeNo, size: u64) {
+        let Some(notifier) = self.notifier.get() else { return };
+        self.wait_for_setter(node).await;
+        let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
+        let mut raising = pin!(notifier.raise(node, size));
+        while let Either::Right(_) = select(&mut raising, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
+            // The raise may be waiting for a page, the page for a setter, and the setter for our lock.
+            if self.with(node, |told| told.is_being_set) != Some(false) {
+                return;
+            }
+        }
+        self.with(node, |told| told.end_raise(size, lowered_at));
+    }
+
+    /// Waits until the kernel has taken the size from a truncation on this machine, if one is under way.
+    pub(super) async fn wait_for_truncation(&self, node: INodeNo) {
+        while self.with(node, |told| told.is_being_set) == Some(true) {
+            self.client.sleep(POLL_EVERY).await;
+        }
+        if self.with(node, |told| told.setter_lowers) == Some(true) {
+            self.wait_for_setter(node).await;
+        }
+    }
+
+    async fn wait_for_setter(&self, node: INodeNo) {
+        let mut waking = Waking::default();
+        while let Some((thread, answered_at)) = self.with(node, |told| told.setter).flatten() {
+            match waking.progress(thread) {
+                Progress::Unknown if answered_at.elapsed() < THREAD_WAIT_MAX => {}
+                // The setter needs nothing from the mount, so this wait needs no limit.
+                Progress::Runnable => {}
+                Progress::Unknown | Progress::Finished => return self.note_next_request(node),
+            }
+            self.client.sleep(POLL_EVERY).await;
+        }
+    }
+
+    fn with<R>(&self, node: INodeNo, work: impl FnOnce(&mut Told) -> R) -> Option<R> {
+        self.files.lock().get_mut(&node).map(work)
+    }
+}
+
+impl Told {
+    fn new(size: u64) -> Self {
+        Self { least: size, least_written: size, ..Self::default() }
+    }
+
+    fn note(&mut self, size: u64) {
+        self.least_written = self.least_written.min(size);
+        if size < self.least.max(self.goal) {
+            (self.least, self.goal, self.lowered_at) = (self.least.min(size), 0, Some(Instant::now()));
+        }
+    }
+
+    /// Returns what `end_raise` will need.
+    fn begin_raise(&mut self, size: u64) -> Option<Instant> {
+        self.goal = self.goal.max(size);
+        self.lowered_at
+    }
+
+    fn end_raise(&mut self, size: u64, lowered_at: Option<Instant>) {
+        if self.lowered_at == lowered_at {
+            self.least = self.least.max(size);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_raise_makes_sure_that_the_kernel_has_a_larger_size() {
+        let mut told = Told::new(10);
+        told.note(20);
+        assert_eq!(told.least, 10);
+        let lowered_at = told.begin_raise(20);
+        told.end_raise(20, lowered_at);
+        assert_eq!(told.least, 20);
+    }
+
+    #[test]
+    fn a_smaller_size_told_during_a_raise_outlasts_it() {
+        let mut told = Told::new(10);
+        let lowered_at = told.begin_raise(20);
+        told.note(15);
+        told.end_raise(20, lowered_at);
+        assert_eq!(told.least, 10);
+    }
+}

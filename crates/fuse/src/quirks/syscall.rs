@@ -1,0 +1,197 @@
+//! Finds out which system call lies behind a request.
+//!
+//! A request does not say: the `GETATTR` of a permission check looks like that of a `stat`, and the lookup of a `link`
+//! like any other. But `/proc` shows the call in which a thread is waiting, and the call's arguments. Where `/proc`
+//! hides the thread, each user of this module makes its own safest assumption.
+
+use std::io::Read;
+use std::sync::LazyLock;
+use std::time::Duration;
+use std::{fs, process, thread};
+
+use libc::c_long;
+use sixfold_client::Client;
+
+use crate::kernel;
+
+/// How often to check on a thread that is only waiting for a processor.
+pub(super) const POLL_EVERY: Duration = Duration::from_millis(1);
+const POLLS_MAX: usize = 1000;
+/// A caller that we have overtaken needs a moment to fall asleep.
+const YIELDS_MAX: usize = 3;
+
+const LINKS: &[c_long] = &[
+    libc::SYS_linkat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_link,
+];
+const UNLINKS: &[c_long] = &[
+    libc::SYS_unlinkat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_unlink,
+];
+const RENAMES_WITHOUT_FLAGS: &[c_long] = &[
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    libc::SYS_renameat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+];
+const OTHERS_ON_NAMES: &[c_long] =
+    &[libc::SYS_mkdirat, libc::SYS_openat, libc::SYS_renameat2, libc::SYS_symlinkat];
+
+/// Before this version of Linux, reading `/proc` for a thread in `exec` waits for that thread, and so for the mount.
+const LINUX_MIN: [u32; 2] = [5, 11];
+
+/// Whether `/proc` numbers threads as requests do. It does not if it belongs to another PID namespace.
+pub(crate) static IS_PROC_OURS: LazyLock<bool> =
+    LazyLock::new(|| fs::read_link("/proc/self").is_ok_and(|link| *link == *process::id().to_string()));
+
+static MAY_READ_PROC: LazyLock<bool> = LazyLock::new(|| kernel::is_at_least(LINUX_MIN) && *IS_PROC_OURS);
+
+/// The system call in which a thread is waiting.
+pub(super) struct Syscall {
+    number: c_long,
+    arguments: [u64; 6],
+}
+
+/// Why a thread's call cannot be seen.
+enum Unseen {
+    /// The thread has not fallen asleep yet.
+    Running,
+    Hidden,
+}
+
+impl Syscall {
+    /// The call of a thread that has sent a request, unless `/proc` hides it. This waits for the thread to fall asleep.
+    pub(super) async fn of(thread: u32, client: &Client) -> Option<Self> {
+        for _ in 0..POLLS_MAX {
+            match Self::read_soon(thread) {
+                Err(Unseen::Running) => client.sleep(POLL_EVERY).await,
+                seen => return seen.ok(),
+            }
+        }
+        None
+    }
+
+    /// Like `of`, but gives nothing if the thread is slow to fall asleep.
+    pub(super) fn at_once(thread: u32) -> Option<Self> {
+        Self::read_soon(thread).ok()
+    }
+
+    fn read_soon(thread: u32) -> Result<Self, Unseen> {
+        let read = |line: &mut [u8]| fs::File::open(format!("/proc/{thread}/syscall")).ok()?.read(line).ok();
+        for _ in 0..YIELDS_MAX {
+            let mut line = [0; 256];
+            let length = MAY_READ_PROC.then(|| read(&mut line)).flatten().ok_or(Unseen::Hidden)?;
+            if !line.starts_with(b"running") {
+                return str::from_utf8(&line[..length]).ok().and_then(Self::parse).ok_or(Unseen::Hidden);
+            }
+            thread::yield_now();
+        }
+        Err(Unseen::Running)
+    }
+
+    /// The line has the call's number, six arguments, the stack pointer and the program counter. An io_uring worker
+    /// has no program counter, and shows whatever call it was started from, so its line counts for nothing.
+    fn parse(line: &str) -> Option<Self> {
+        let mut words = line.split_whitespace();
+        let number = words.next()?.parse().ok()?;
+        let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+        let arguments = [next()?, next()?, next()?, next()?, next()?, next()?];
+        let (_stack_pointer, program_counter) = (next()?, next()?);
+        (program_counter != 0).then_some(Self { number, arguments })
+    }
+
+    pub(super) fn is_link(&self) -> bool {
+        LINKS.contains(&self.number)
+    }
+
+    pub(super) fn is_unlink(&self) -> bool {
+        UNLINKS.contains(&self.number)
+    }
+
+    /// The flags of the call, if it is a rename.
+    pub(super) fn rename_flags(&self) -> Option<u32> {
+        match self.number {
+            libc::SYS_renameat2 => Some(self.arguments[4] as u32),
+            number => RENAMES_WITHOUT_FLAGS.contains(&number).then_some(0),
+        }
+    }
+
+    /// The flags of the call, if it is a `pwritev2`.
+    pub(super) fn write_flags(&self) -> Option<i32> {
+        (self.number == libc::SYS_pwritev2).then_some(self.arguments[5] as i32)
+    }
+
+    /// Whether the call hands no attributes back to the program, so that its `GETATTR` only checks permissions.
+    pub(super) fn shows_no_attrs(&self) -> bool {
+        [LINKS, UNLINKS, RENAMES_WITHOUT_FLAGS, OTHERS_ON_NAMES]
+            .iter()
+            .any(|calls| calls.contains(&self.number))
+    }
+}
+
+/// Watches a thread that we have answered, to tell when it has finished with the answer.
+#[derive(Default)]
+pub(super) struct Waking {
+    first_ticks: Option<u64>,
+}
+
+/// How far such a thread has got.
+pub(super) enum Progress {
+    /// The thread is gone, or asleep again, or has been back in its own code. A thread cannot sleep before it has
+    /// set the size (`fuse_do_setattr`).
+    Finished,
+    /// The thread has a processor or is waiting for one.
+    Runnable,
+    Unknown,
+}
+
+impl Waking {
+    pub(super) fn progress(&mut self, thread: u32) -> Progress {
+        /// The kernel's share-out of a thread's time between its own code and the program's is rough.
+        const TICKS_MIN: u64 = 2;
+        if !*MAY_READ_PROC || thread == 0 {
+            return Progress::Unknown;
+        }
+        let Ok(line) = fs::read_to_string(format!("/proc/{thread}/stat")) else { return Progress::Finished };
+        match state_and_user_ticks(&line) {
+            Some((_, ticks)) if ticks >= *self.first_ticks.get_or_insert(ticks) + TICKS_MIN => {
+                Progress::Finished
+            }
+            Some(("R", _)) => Progress::Runnable,
+            None => Progress::Unknown,
+            Some(_) => Progress::Finished,
+        }
+    }
+}
+
+fn state_and_user_ticks(line: &str) -> Option<(&str, u64)> {
+    let mut fields = line.rsplit_once(") ")?.1.split(' ');
+    Some((fields.next()?, fields.nth(10)?.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_calls_that_cannot_show_a_time_count_as_permission_checks() {
+        let judge = |number: c_long, counter: u64| {
+            let line = format!("{number} 0x1 0x2 0x3 0x4 0x5 0x6 0x7 {counter:#x}\n");
+            Syscall::parse(&line).is_some_and(|call| call.shows_no_attrs())
+        };
+        assert!(judge(libc::SYS_renameat2, 8));
+        assert!(!judge(libc::SYS_statx, 8));
+        assert!(!judge(libc::SYS_renameat2, 0));
+        assert!(Syscall::parse("-1 0x7 0x8\n").is_none());
+    }
+
+    #[test]
+    fn a_threads_name_cannot_pass_for_its_state() {
+        assert_eq!(
+            state_and_user_ticks("7 (a) S b) R 1 7 7 0 -1 4194304 90 0 0 0 12 34 0 0"),
+            Some(("R", 12))
+        );
+    }
+}

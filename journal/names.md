@@ -36,7 +36,7 @@ never showed. With 600 mounts on 30 machines, `peak` asks for 55 moves a second,
 of milliseconds. The queue grew until calls failed after 20 s, and the run had no score.
 
 Now a mover lays its intent and *then* walks the new ancestors, and withdraws if one of them is moving
-(a8e1b3b; `crates/client/src/fs/ancestry.rs` has the argument). The model check covers it. Two movers that meet pause
+(a8e1b3b; `crates/log/src/fs/ancestry.rs` has the argument). The model check covers it. Two movers that meet pause
 for random times, so freedom from starvation is only probable.
 
 ## Fewer records

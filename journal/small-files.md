@@ -16,7 +16,7 @@ last two are a durable round trip each, about 1 ms.
 
 `rm -r`, `find -delete` and the like remove names in the order of their listing, and the client has that listing in its
 cache. It expects the first entry after a listing, and the next after each removal. Once two expectations have come true
-within 25 ms, it lays intents on the next 4 to 32 files (`crates/client/src/fs/clearing.rs`). They go out together and
+within 25 ms, it lays intents on the next 4 to 32 files (`crates/log/src/fs/clearing.rs`). They go out together and
 share their syncs: 763 files took 975 syncs on one server. `rm *` goes by the alphabet, and gains nothing.
 
 A wrong guess costs two records, and can hold up another machine's `stat` of that file for 0.1 s. So we wanted evidence
@@ -75,7 +75,7 @@ were ten for each name, but those that write nothing take about 15 µs each. So 
 | Let the commit carry the time | No third record, but it changes the format on disk and every resolver. Not built. |
 | **Set the time right beside the commit** | One more record, which shares the commit's round trip. Chosen. |
 
-The guess is that the next file has the directory, mode and owner of the last (`crates/client/src/fs/filling.rs`). It is made
+The guess is that the next file has the directory, mode and owner of the last (`crates/log/src/fs/filling.rs`). It is made
 while such guesses would mostly have been right, and creates follow each other within 0.1 s.
 
 **Our first version gained next to nothing.** A wrong guess takes two inode numbers, only one had its lock ready, and the create then waited

@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use sixfold_client::NewInode;
 use sixfold_cluster::{Access, Connection, Options};
+use sixfold_fs::NewInode;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
-use sixfold_protocol::item::Name;
-use sixfold_protocol::metadata::Kind;
 
 /// Creates in flight while the directory is being filled.
 const TASKS: u64 = 256;
@@ -52,7 +52,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn create(connection: &Connection, dir: InodeId, numbers: Range<u64>) -> sixfold_protocol::Result<()> {
+fn create(connection: &Connection, dir: InodeId, numbers: Range<u64>) -> sixfold_fs::Result<()> {
     let client = connection.client().clone();
     connection.block_on(async move {
         let task = async |first| {
@@ -65,7 +65,7 @@ fn create(connection: &Connection, dir: InodeId, numbers: Range<u64>) -> sixfold
     })
 }
 
-fn median(call: impl Fn(u64) -> sixfold_protocol::Result<()>) -> sixfold_protocol::Result<Duration> {
+fn median(call: impl Fn(u64) -> sixfold_fs::Result<()>) -> sixfold_fs::Result<Duration> {
     let time = |sample| {
         let started = Instant::now();
         call(sample).map(|()| started.elapsed())

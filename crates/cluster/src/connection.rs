@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use sixfold_client::{Client, Config, Locking};
+use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, ServerId};
 use sixfold_transport::{SystemClock, random};
@@ -33,7 +33,7 @@ pub enum OpenError {
     #[error("cannot start the client: {0}")]
     Start(io::Error),
     #[error("cannot read the volume's top directory: {cause}{faults}")]
-    Root { cause: sixfold_protocol::Error, faults: String },
+    Root { cause: sixfold_fs::Error, faults: String },
 }
 
 /// A running client. Clones share it.

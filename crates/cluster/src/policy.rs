@@ -1,6 +1,7 @@
 //! What the transport is told about a volume: who may connect, what a frame holds, and which requests get through.
 
 use serde::{Deserialize, Serialize};
+use sixfold_fs::InodeState;
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::machine::Sixfold;
@@ -102,7 +103,7 @@ impl Policy for Access {
                 Ok(Incoming::Membership(self.with_volume(volume)))
             }
             Packet::Volume(_) => Ok(Incoming::Ignored),
-            Packet::Message(request) => match validator.judge(&request) {
+            Packet::Message(request) => match validator.judge::<InodeState>(&request) {
                 Verdict::Allow => Ok(Incoming::Message(request)),
                 Verdict::Ignore => Ok(Incoming::Ignored),
                 Verdict::Refuse(invalid) => Err(Fault::Refused(invalid.to_string())),

@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
-use sixfold_protocol::metadata::{Attrs, Kind};
-use sixfold_protocol::op::{SetAttrs, SetTime};
+use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::ops::{SetAttrs, SetTime};
 use sixfold_protocol::{InodeId, STRIPE, WallTime};
 
 /// Programs size their buffers by this, and every write costs a round trip and a sync.

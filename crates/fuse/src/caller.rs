@@ -14,9 +14,8 @@ use std::sync::{Arc, LazyLock};
 
 use fuser::Request;
 use rustix::process::Pid;
-use sixfold_client::Client;
-use sixfold_protocol::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
-use sixfold_protocol::{Error, Result};
+use sixfold_fs::identity::{Capability, Identity, KnownPrivileges, Namespace, Privileges};
+use sixfold_fs::{Client, Error, Result};
 
 use crate::quirks::{IS_PROC_OURS, KernelAttrs};
 

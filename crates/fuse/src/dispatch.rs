@@ -10,8 +10,8 @@ use fuser::{INodeNo, Request};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sixfold_cluster::Connection;
+use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::item::Name;
 
 use crate::handles::Handles;
 use crate::meter::{Meter, may_wait_for_programs};

@@ -1,7 +1,7 @@
 //! Errors become error numbers here, and nowhere else.
 
 use fuser::Errno;
-use sixfold_protocol::Error;
+use sixfold_fs::{Error, LogError};
 
 pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
@@ -59,17 +59,8 @@ fn errno(error: &Error) -> Errno {
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::GroupChanged => Errno::ESTALE,
-        Error::Full(_) | Error::Reclaiming(_) => Errno::ENOSPC,
-        Error::ReadOnly { .. } | Error::LostData { is_readable: true, .. } => Errno::EROFS,
-        Error::FileLockLost(_)
-        | Error::Unreachable { .. }
-        | Error::LostData { is_readable: false, .. }
-        | Error::Undecided { .. }
-        | Error::Stalled(_)
-        | Error::Unknown { .. }
-        | Error::Interrupted { .. }
-        | Error::Damaged(_)
-        | Error::Silent(_)
-        | Error::Rejected { .. } => Errno::EIO,
+        Error::Log(LogError::Full(_) | LogError::Reclaiming(_)) => Errno::ENOSPC,
+        Error::Log(LogError::ReadOnly { .. } | LogError::LostData { is_readable: true, .. }) => Errno::EROFS,
+        Error::FileLockLost(_) | Error::Conflict(_) | Error::Log(_) => Errno::EIO,
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sixfold_client::{Client, Open};
+use sixfold_fs::{Client, Open};
 use sixfold_protocol::InodeId;
 
 use crate::ops::Place;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sixfold_client::Client;
+use sixfold_fs::Client;
 use sixfold_protocol::activity::{FileLockWait, FileUsage, Usage};
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;

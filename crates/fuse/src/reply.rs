@@ -9,10 +9,10 @@ use fuser::{
     ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen,
     ReplyStatfs, ReplyWrite, ReplyXattr,
 };
-use sixfold_protocol::item::NAME_BYTES_MAX;
-use sixfold_protocol::message::Capacity;
-use sixfold_protocol::metadata::FileLock;
-use sixfold_protocol::op::Listed;
+use sixfold_fs::Capacity;
+use sixfold_fs::inode::FileLock;
+use sixfold_fs::item::NAME_BYTES_MAX;
+use sixfold_fs::ops::Listed;
 use sixfold_protocol::{FILE_BYTES_MAX, STRIPE};
 
 use crate::attrs::file_type;

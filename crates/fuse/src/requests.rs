@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::*;
-use sixfold_client::{NewInode, Write};
 use sixfold_cluster::Connection;
-use sixfold_protocol::metadata::{FileLock, Kind};
+use sixfold_fs::inode::{FileLock, Kind};
+use sixfold_fs::{NewInode, Write};
 
 use crate::caller::{Caller, Callers};
 use crate::dispatch::{Dispatcher, bytes};

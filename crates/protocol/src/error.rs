@@ -1,60 +1,18 @@
-//! Why an operation did not succeed.
+//! Why the log could not run an operation. The state machine has errors of its own.
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Permissions;
 use crate::{InodeId, ServerId, SetId};
 
-/// The result of an operation on a volume.
-pub type Result<T> = std::result::Result<T, Error>;
-
-/// After any error but [`Error::Unknown`], the operation has changed nothing and never will.
+/// After any error but [`LogError::Unknown`], the operation has changed nothing and never will.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Error {
-    #[error("no such name")]
-    NotFound,
-    #[error("the name is taken")]
-    Exists,
-    #[error("not a directory")]
-    NotDirectory,
-    #[error("is a directory")]
-    IsDirectory,
-    #[error("the directory is not empty")]
-    NotEmpty,
-    #[error("the name is too long")]
-    NameTooLong,
-    #[error("the argument is not valid")]
-    Invalid,
-    #[error("not permitted for this caller, or for this kind of file")]
-    NotPermitted,
-    #[error("the mode does not give the caller that right")]
-    Denied,
-    #[error("whether inode {} allows that depends on groups or capabilities that were not given", .0.inode)]
-    Undetermined(Permissions),
-    #[error("directory {0} is sticky, so the caller must be shown to own what the name leads to")]
-    Sticky(InodeId),
-    #[error("the directory no longer hands down the group that the new inode was given")]
-    GroupChanged,
-    #[error("the file has too many links")]
-    TooManyLinks,
-    #[error("the file would be too large")]
-    FileTooLarge,
-    #[error("the value is too large")]
-    ValueTooLarge,
-    #[error("no such extended attribute")]
-    NoXattr,
+pub enum LogError {
     #[error("inode {0} has been deleted")]
     Gone(InodeId),
-    #[error(
-        "the file lock on inode {0} was lost while this client was out of touch; unlock it, and lock it again"
-    )]
-    FileLockLost(InodeId),
-    #[error("the file or this client would have too many file locks")]
-    TooManyFileLocks,
     #[error("set {0} is full; delete files or add a set")]
     Full(SetId),
-    /// A client tries again by itself, and gives its caller [`Error::Full`] if no room comes.
+    /// The caller should try again, and report [`LogError::Full`] if no room comes.
     #[error("set {0} has no room until it has freed the space of overwritten or deleted data")]
     Reclaiming(SetId),
     #[error("set {set} is read-only: a change needs 5 of its 6 servers, and {down:?} do not answer")]

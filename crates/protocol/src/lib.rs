@@ -10,18 +10,18 @@ pub mod error;
 pub mod generation;
 pub mod histogram;
 pub mod id;
-pub mod identity;
+
 pub mod item;
 pub mod machine;
 pub mod message;
 pub mod metadata;
-pub mod op;
+
 pub mod query;
 pub mod time;
 pub mod validate;
 pub mod wire;
 
-pub use error::{Error, Result};
+pub use error::LogError;
 pub use id::{
     BootId, ClientId, CredentialId, GrantId, GroupId, InodeId, OpId, ServerId, SetId, TermId, Version,
     VolumeId,

@@ -8,17 +8,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
-use crate::identity::Identity;
 use crate::item::{Key, Page};
 use crate::metadata::Metadata;
-use crate::op::{Op, Outcome};
 use crate::query::{Answer, Query};
-use crate::{
-    BootId, ClientId, GrantId, InodeId, Instant, OpId, Result, ServerId, TermId, Ticket, Version, VolumeId,
-};
+use crate::{BootId, ClientId, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId};
 
 /// From a client to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,10 +167,8 @@ pub struct Forward {
     pub serial: u64,
     /// The operation's id, which stays the same however often it is tried.
     pub id: OpId,
-    /// The operation.
-    pub op: Op,
-    /// The user on whose behalf it runs.
-    pub identity: Identity,
+    /// The operation, as the state machine encodes it.
+    pub op: Bytes,
     /// Another try may have taken effect, or may yet.
     pub in_doubt: bool,
     /// The client has had the answers to all its write operations of this inode whose counters are below this.
@@ -190,8 +185,8 @@ pub struct Forward {
 pub enum Forwarded {
     /// It has run.
     Done {
-        /// Its result, which is committed.
-        result: Result<Outcome>,
+        /// Its committed answer, as the state machine encodes it.
+        result: Bytes,
         /// The inode has calmed down, and the client would do better with the lock itself.
         quiet: bool,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
@@ -300,17 +295,6 @@ pub struct Space {
     pub free_bytes: u64,
     /// Nothing is left, but the server is freeing the space of overwritten or deleted data. Writers should wait.
     pub reclaiming: bool,
-}
-
-/// What a whole volume holds, and has room for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Capacity {
-    /// The bytes of files that it can hold in all.
-    pub total_bytes: u64,
-    /// What is left of those.
-    pub free_bytes: u64,
-    /// The files and directories that exist, including those that are open and have no name.
-    pub files: u64,
 }
 
 /// From a server to a client, about one inode. A server reports only what it has synced.

@@ -8,7 +8,7 @@ use crate::activity::{Activity, Claim, Usage};
 use crate::entry::{LogEntry, ReplicaState};
 use crate::generation::{Greeting, Loss};
 use crate::message::{Data, Participation, Space, Want};
-use crate::metadata::{FileLockId, Metadata};
+use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::{BootId, ClientId, InodeId, Version};
 
 /// Inodes fall into this many buckets, so that two servers can find where they differ.
@@ -107,7 +107,7 @@ pub struct Inspected {
     /// The clients with file locks on it of whom the server has heard nothing for a long time.
     pub absent: Vec<ClientId>,
     /// Its file locks whose clients have told the server that they no longer hold them.
-    pub given_up: Vec<FileLockId>,
+    pub given_up: Vec<AdvisoryLockId>,
 }
 
 /// How one server is.

@@ -17,17 +17,16 @@
 #![deny(clippy::wildcard_enum_match_arm, clippy::rest_pat_in_fully_bound_structs)]
 
 mod entry;
-mod op;
 mod reply;
 mod request;
 
 use std::ops::Range;
 
-pub use self::op::{commit, own_op};
-pub use self::reply::{outcome, reply};
+pub use self::reply::reply;
 pub use self::request::{Validator, Verdict};
 use crate::access::Role;
-use crate::{ClientId, Error, FILE_BYTES_MAX, InodeId, STRIPE, SetId};
+use crate::metadata::Metadata;
+use crate::{ClientId, FILE_BYTES_MAX, InodeId, STRIPE, SetId, wire};
 
 /// The most bytes in an item's key, or in either bound of a range of keys.
 pub const KEY_BYTES_MAX: usize = 512;
@@ -35,16 +34,14 @@ pub const KEY_BYTES_MAX: usize = 512;
 pub const TEXT_BYTES_MAX: usize = 1024;
 /// The most inodes that one [`OpenRef`](crate::message::Request::OpenRef) adds, and the most that it removes.
 pub const OPEN_REFS_MAX: usize = 2048;
-/// Metadata that encodes to more bytes than this takes no new intent or commit.
-pub const METADATA_BYTES_FULL: usize = 1 << 20;
-/// No log entry has larger metadata. The room above [`METADATA_BYTES_FULL`] is for file locks.
-pub const METADATA_BYTES_MAX: usize = METADATA_BYTES_FULL * 3 / 2;
+/// No log entry has larger metadata.
+pub const METADATA_BYTES_MAX: usize = 3 << 19;
 /// The most that one message may raise an inode's epoch or sequence number. Failed recoveries would need a
 /// week to leave a server so far behind.
 pub const STEP_MAX: u64 = 1 << 24;
 
 /// One past the last stripe of the largest file.
-const STRIPES_END: u64 = FILE_BYTES_MAX.div_ceil(STRIPE as u64);
+pub const STRIPES_END: u64 = FILE_BYTES_MAX.div_ceil(STRIPE as u64);
 
 /// What is wrong with a message.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,62 +57,73 @@ pub enum Invalid {
     ForeignClient { what: &'static str, named: ClientId },
     #[error("inode {0} belongs to another set")]
     ForeignInode(InodeId),
-    #[error("a name has {0} bytes, which is too many")]
-    NameTooLong(usize),
     #[error("{what} is {size}, and the limit is {limit}")]
     TooLarge { what: &'static str, size: u64, limit: u64 },
     #[error("{0}")]
     Malformed(&'static str),
 }
 
-/// What a program is told if its own operation is invalid.
-impl From<Invalid> for Error {
-    fn from(invalid: Invalid) -> Self {
-        match invalid {
-            Invalid::Role { .. } | Invalid::ForeignClient { .. } => Self::NotPermitted,
-            Invalid::NameTooLong(_) => Self::NameTooLong,
-            Invalid::TooLarge { .. } => Self::ValueTooLarge,
-            Invalid::ForeignId(_)
-            | Invalid::ForeignHost(_)
-            | Invalid::ForeignInode(_)
-            | Invalid::Malformed(_) => Self::Invalid,
-        }
+impl From<wire::Malformed> for Invalid {
+    fn from(_: wire::Malformed) -> Self {
+        Self::Malformed("the state machine cannot decode its part of a message")
     }
 }
 
-type Checked = Result<(), Invalid>;
+/// The result of a check.
+pub type Checked = Result<(), Invalid>;
+
+/// The state machine's checks of what messages carry as opaque bytes.
+pub trait Payloads {
+    /// Checks an object's state, and that the rest of the metadata matches it. Returns the highest `seq` that the state
+    /// relies on, which must not be ahead of the log.
+    fn check_state(metadata: &Metadata) -> Result<u64, Invalid>;
+
+    /// Checks a forwarded operation, and that its sender may ask for it.
+    fn check_op(op: &[u8], sender: Sender) -> Checked;
+}
 
 /// Who sent a request.
 #[derive(Clone, Copy)]
-struct Sender {
+pub struct Sender {
     role: Role,
     /// Absent until its hello.
     client: Option<ClientId>,
 }
 
 impl Sender {
-    fn needs(self, needed: Role) -> Checked {
+    /// A client that has this role.
+    pub fn new(role: Role, client: ClientId) -> Self {
+        Self { role, client: Some(client) }
+    }
+
+    /// Checks that the sender has this role or a higher one.
+    pub fn needs(self, needed: Role) -> Checked {
         if self.role >= needed { Ok(()) } else { Err(Invalid::Role { needed, held: self.role }) }
     }
 
-    fn is(self, what: &'static str, named: ClientId) -> Checked {
+    /// Checks that the sender is the client that `what` names.
+    pub fn is(self, what: &'static str, named: ClientId) -> Checked {
         if self.client == Some(named) { Ok(()) } else { Err(Invalid::ForeignClient { what, named }) }
     }
 }
 
-fn ensure(holds: bool, complaint: &'static str) -> Checked {
+/// Checks that a condition holds.
+pub fn ensure(holds: bool, complaint: &'static str) -> Checked {
     if holds { Ok(()) } else { Err(Invalid::Malformed(complaint)) }
 }
 
-fn at_most(what: &'static str, size: u64, limit: u64) -> Checked {
+/// Checks a number against its limit.
+pub fn at_most(what: &'static str, size: u64, limit: u64) -> Checked {
     if size <= limit { Ok(()) } else { Err(Invalid::TooLarge { what, size, limit }) }
 }
 
-fn count(what: &'static str, count: usize, limit: usize) -> Checked {
+/// Checks a length against its limit.
+pub fn count(what: &'static str, count: usize, limit: usize) -> Checked {
     at_most(what, count as u64, limit as u64)
 }
 
-fn range(what: &'static str, range: &Range<u64>, length_max: u64) -> Checked {
+/// Checks that a range runs forwards, and is no longer than its limit.
+pub fn range(what: &'static str, range: &Range<u64>, length_max: u64) -> Checked {
     ensure(range.start <= range.end, "a range ends before it starts")?;
     at_most(what, range.end - range.start, length_max)
 }

@@ -96,14 +96,13 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::metadata::Edit;
 
     #[test]
     fn a_long_list_is_refused_and_long_data_is_not() {
         let data = Bytes::from(vec![7; 2 * STRUCTURE_BYTES_MAX]);
         assert_eq!(decode_bounded::<Bytes>(&encode(&data)).unwrap(), data);
         let mut list = encode(&STRUCTURE_BYTES_MAX);
-        list.extend(encode(&Edit::Link).repeat(STRUCTURE_BYTES_MAX));
-        assert!(decode_bounded::<Vec<Edit>>(&list).is_err());
+        list.extend(encode(&None::<u64>).repeat(STRUCTURE_BYTES_MAX));
+        assert!(decode_bounded::<Vec<Option<u64>>>(&list).is_err());
     }
 }

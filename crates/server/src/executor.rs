@@ -9,12 +9,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sixfold_client::Client;
+use sixfold_fs::{Client, ops};
 use sixfold_protocol::access::CredentialPrefix;
-use sixfold_protocol::item::XATTR_BYTES_MAX;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
-use sixfold_protocol::op::{Op, ReadOp};
 use sixfold_protocol::{ClientId, Instant, SetId, wire};
 
 use crate::Limits;
@@ -40,16 +38,8 @@ pub struct Executor {
 
 /// Roughly what a forwarded request, its inode's state and its result take in memory until the forwarded request
 /// is answered.
-fn weight(forward: &Forward) -> usize {
-    let result = match &forward.op {
-        Op::Read(read_op) | Op::Supposing(_, read_op) => match read_op {
-            ReadOp::Read(bytes) => (bytes.end - bytes.start) as usize,
-            ReadOp::List(_) | ReadOp::Xattr(_) | ReadOp::Xattrs => XATTR_BYTES_MAX,
-            _ => 0,
-        },
-        Op::Write(..) => 0,
-    };
-    FORWARD_BYTES + 2 * wire::size(forward) + result
+fn weight(forward: &Forward, request: &ops::Request) -> usize {
+    FORWARD_BYTES + 2 * wire::size(forward) + request.op.properties().reply_bytes
 }
 
 impl Executor {
@@ -97,7 +87,9 @@ impl Machine<Sixfold> for Executor {
                 .refusals
                 .push(Action::Reply(link, Reply::Rejected("the session is not open".into())));
         }
-        let (credential, weight) = (forward.id.client.credential(), weight(&forward));
+        let request =
+            ops::Request::decode(&forward.op).expect("a forwarded request is validated when it arrives");
+        let (credential, weight) = (forward.id.client.credential(), weight(&forward, &request));
         let used = self.forward_bytes.entry(credential).or_default();
         if *used + weight > self.forward_bytes_max {
             let late = InodeReply::Forwarded(forward.serial, Forwarded::Late { in_doubt: false });
@@ -105,7 +97,7 @@ impl Machine<Sixfold> for Executor {
         }
         *used += weight;
         self.unanswered.entry((link, forward.serial)).or_default().push((credential, weight));
-        self.client.execute(link, inode, *forward);
+        self.client.execute(link, inode, *forward, request);
     }
 
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant {

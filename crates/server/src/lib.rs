@@ -30,7 +30,7 @@ mod voting;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sixfold_client::{Client, Locking};
+use sixfold_fs::{Client, Locking};
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Reply;
@@ -49,7 +49,7 @@ pub use crate::service::{Probe, ServeError, serve, with_kept_volume};
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The settings of the clients inside it. `host` says which server this is.
-    pub client: sixfold_client::Config,
+    pub client: sixfold_fs::Config,
     /// Must be random, and new at every start.
     pub boot: BootId,
     /// How much it keeps for its peers.
@@ -99,7 +99,7 @@ pub struct Stats {
     pub flushes: Histogram,
     /// Of the two clients inside.
     #[serde(skip)]
-    pub client: sixfold_client::Stats,
+    pub client: sixfold_fs::Stats,
     /// Of the disk.
     #[serde(skip)]
     pub store: sixfold_store::Stats,
@@ -125,7 +125,7 @@ impl Server {
         let [healer_client, executor_client] = [0, 1].map(|bit| {
             let id = ClientId(config.client.id.0 ^ bit);
             Client::new(
-                sixfold_client::Config { id, locking: Locking::Eager, ..config.client.clone() },
+                sixfold_fs::Config { id, locking: Locking::Eager, ..config.client.clone() },
                 clock.clone(),
             )
         });

@@ -314,11 +314,13 @@ impl Core {
 
     /// Spares the new holder a round trip, if that costs this server no wait for its disk.
     fn add_fragments(&mut self, inode: InodeId, grant: &mut Grant, needed: Needed) -> Result<()> {
-        let Life::Alive(attrs) = grant.metadata.life else { return Ok(()) };
+        if grant.metadata.life != Life::Alive {
+            return Ok(());
+        }
         let stripes = match needed {
             // A read may ask for bytes beyond the end of any file.
             Needed::Stripes(stripes) => stripes.start..stripes.end.min(stripes_of(0..FILE_BYTES_MAX).end),
-            Needed::Tail => stripes_of(attrs.size.saturating_sub(1)..attrs.size),
+            Needed::Tail => stripes_of(grant.metadata.length.saturating_sub(1)..grant.metadata.length),
         };
         if !stripes.is_empty() {
             let read = self.store.fragments(inode, grant.replica_state.last, stripes.clone())?;

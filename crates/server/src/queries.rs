@@ -8,7 +8,6 @@ use serde::Serialize;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Reply;
-use sixfold_protocol::metadata::FileLock;
 use sixfold_protocol::query::{Answer, BUCKETS, Health, Inspected, Query};
 use sixfold_protocol::time::OPEN_REF_LEASE;
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
@@ -134,8 +133,8 @@ impl Core {
         let replica = self.store.replica(inode)?;
         // Clients that were here before a restart get as long to come back as they would have had.
         let knows_all = self.now - self.started_at >= OPEN_REF_LEASE;
-        let lockers = replica.metadata.file_locks.iter().map(|lock| lock.owner.client);
-        let ids = replica.metadata.file_locks.iter().map(FileLock::id);
+        let lockers = replica.metadata.locks.iter().map(|lock| lock.client);
+        let ids = replica.metadata.locks.iter().copied();
         Ok(Inspected {
             replica_state: replica.replica_state,
             voter: self.peering.votes_on(inode).then_some(self.boot),

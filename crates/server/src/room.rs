@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::message::Space;
-use sixfold_protocol::metadata::{Edit, Life};
+use sixfold_protocol::metadata::Life;
 
 use crate::core::Core;
 
@@ -30,12 +30,9 @@ impl Core {
 /// Whether a log entry deletes data, or is the intent to take a file's last name.
 pub(crate) fn frees_space(entry: &LogEntry) -> bool {
     let metadata = &entry.change.metadata;
-    let loses_name = || metadata.intents.iter().any(|intent| intent.edits.contains(&Edit::Unlink));
     match &metadata.life {
         Life::Gone => true,
-        Life::Alive(attrs) => {
-            !entry.change.holes.is_empty() || attrs.stripes > 0 && attrs.links == 1 && loses_name()
-        }
+        Life::Alive => !entry.change.holes.is_empty() || metadata.stripes > 0 && metadata.is_dying,
         Life::Unborn => false,
     }
 }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use sixfold_protocol::activity::Usage;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{HeldFileLocks, Hello, Lease, Reply};
-use sixfold_protocol::metadata::{FileLock, FileLockId};
+use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::time::{LEASE_MAX, OPEN_REF_LEASE};
 use sixfold_protocol::{ClientId, InodeId, Instant};
 
@@ -121,16 +121,16 @@ impl Sessions {
     /// If the inode is open, and by the client of each of `locks` at least, has it put in `unreferenced` when a
     /// client closes it, gives one of the locks up or falls silent. Otherwise nothing would tell when its GC tasks
     /// fall due, and this returns false.
-    pub(crate) fn await_close(&mut self, inode: InodeId, locks: &[FileLock], now: Instant) -> bool {
+    pub(crate) fn await_close(&mut self, inode: InodeId, locks: &[AdvisoryLockId], now: Instant) -> bool {
         let links =
             self.open_refs.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX))).map(|(_, link)| *link);
         let links: Vec<LinkId> =
             links.filter(|link| now - self.by_link[link].pinged_at < OPEN_REF_LEASE).collect();
         let openers: BTreeSet<ClientId> = links.iter().map(|link| self.by_link[link].hello.client).collect();
-        let is_open = !openers.is_empty() && locks.iter().all(|lock| openers.contains(&lock.owner.client));
+        let is_open = !openers.is_empty() && locks.iter().all(|lock| openers.contains(&lock.client));
         for link in links.into_iter().filter(|_| is_open) {
             let Some(session) = self.by_link.get_mut(&link) else { continue };
-            let own = locks.iter().filter(|lock| lock.owner.client == session.hello.client);
+            let own = locks.iter().filter(|lock| lock.client == session.hello.client);
             let serials: BTreeSet<u64> = own.map(|lock| lock.serial).collect();
             session.awaited.insert(inode);
             session.awaited_locks.extend((!serials.is_empty()).then_some((inode, serials)));
@@ -161,7 +161,7 @@ impl Sessions {
         session.file_locks = held;
     }
 
-    pub(crate) fn has_given_up(&self, lock: FileLockId) -> bool {
+    pub(crate) fn has_given_up(&self, lock: AdvisoryLockId) -> bool {
         self.all().any(|session| {
             session.hello.client == lock.client && session.file_locks.has_given_up(lock.serial)
         })

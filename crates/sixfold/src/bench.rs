@@ -7,7 +7,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow};
 use sixfold_bench::Report;
-use sixfold_client::Locking;
+use sixfold_fs::Locking;
 use sixfold_transport::random;
 
 use crate::dev::{Cluster, Shape};

@@ -6,9 +6,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use sixfold_fs::InodeState;
+use sixfold_fs::inode::FileLock;
 use sixfold_protocol::activity::Claim;
 use sixfold_protocol::message::Mode;
-use sixfold_protocol::metadata::FileLock;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::time::LEASE_MAX;
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, InodeId, ServerId};
@@ -105,8 +106,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         claims: merge(&callers, claims.into_iter().flatten().flatten().collect()),
         file_locks: newest
             .iter()
-            .flat_map(|copy| &copy.metadata.file_locks)
-            .map(|lock| locked(&callers, lock))
+            .flat_map(|copy| InodeState::decode(inode, &copy.metadata))
+            .flat_map(|state| state.file_locks)
+            .map(|lock| locked(&callers, &lock))
             .collect(),
         file_lock_waits: Vec::new(),
         users: Vec::new(),

@@ -138,7 +138,7 @@ impl Page {
         page
     }
 
-    pub(crate) fn of_mount(totals: &Totals, stats: &sixfold_client::Stats) -> Self {
+    pub(crate) fn of_mount(totals: &Totals, stats: &sixfold_fs::Stats) -> Self {
         let mut page = Self::of_client(stats);
         let calls = totals.calls.iter().map(|(call, &(count, time))| (call.to_string(), count, time));
         page.add("mount_call_seconds", Calls(calls.collect()));
@@ -149,7 +149,7 @@ impl Page {
         page
     }
 
-    fn of_client(stats: &sixfold_client::Stats) -> Self {
+    fn of_client(stats: &sixfold_fs::Stats) -> Self {
         let mut page = Self(Registry::with_prefix("sixfold"));
         page.counters("client", stats);
         page.add("client_batch_operations", Buckets(stats.batches.clone(), 1.0));

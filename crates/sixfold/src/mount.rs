@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
-use sixfold_client::Locking;
 use sixfold_cluster::{Connection, Options};
+use sixfold_fs::Locking;
 use sixfold_protocol::access::Role;
 
 use crate::allocator;

@@ -4,9 +4,9 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
-use sixfold_client::Client;
-use sixfold_protocol::op::Listed;
-use sixfold_protocol::{Error, InodeId, Result};
+use sixfold_fs::ops::Listed;
+use sixfold_fs::{Client, Error, Result};
+use sixfold_protocol::InodeId;
 
 /// Every entry of a directory.
 pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed>> {

@@ -6,13 +6,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use sixfold_client::Client;
 use sixfold_cluster::{Access, Connection, Options};
+use sixfold_fs::Client;
+use sixfold_fs::LogError;
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::time::LEASE_MAX;
-use sixfold_protocol::{Error, SET_SIZE, ServerId, SetId};
+use sixfold_protocol::{SET_SIZE, ServerId, SetId};
 
 /// How often to ask again while waiting for servers to change.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -100,7 +101,7 @@ impl Survey {
         let outcomes = asked.collect::<Vec<_>>().into_iter().map(|(server, answer)| {
             match answer.recv().expect("a task runs to its end") {
                 Ok(answer) => pick(answer).ok_or(Absence::Silent),
-                Err(Error::Rejected { reason, .. }) => Err(Absence::Refused(reason)),
+                Err(LogError::Rejected { reason, .. }) => Err(Absence::Refused(reason)),
                 Err(_) => Err(self.connection.fault(server).map_or(Absence::Silent, Absence::Refused)),
             }
         });

@@ -56,7 +56,7 @@ pub struct Counts {
 impl Counts {
     fn of(inode: InodeId, state: &State) -> Self {
         let is_quarantined = state.replica.quarantined.is_some();
-        let is_file = matches!(state.replica.metadata.life, Life::Alive(_))
+        let is_file = state.replica.metadata.life == Life::Alive
             && !is_quarantined
             && ![InodeId::ROOT, InodeId::VOLUME].contains(&inode);
         Self {

@@ -189,7 +189,7 @@ impl State {
         let Replica { replica_state, metadata, prepared, .. } = &self.replica;
         let undecided = !prepared.is_empty() || replica_state.promised > replica_state.last.epoch;
         let is_set_apart = self.replica.is_tombstone() || self.replica.quarantined.is_some();
-        self.exists && !is_set_apart && (undecided || replica_state.partial || metadata.needs_gc())
+        self.exists && !is_set_apart && (undecided || replica_state.partial || !metadata.is_settled)
     }
 
     /// Which rows of the index the state takes.
@@ -211,7 +211,7 @@ impl State {
     }
 
     fn stripes(&self) -> u64 {
-        if let Life::Alive(attrs) = &self.replica.metadata.life { attrs.stripes } else { 0 }
+        self.replica.metadata.stripes
     }
 
     fn promise(&mut self, epoch: u64) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use sixfold_fs::InodeState;
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
 use sixfold_protocol::message::{InodeReply, Reply};
@@ -96,8 +97,7 @@ impl Set {
             )
             .unwrap();
             let id = principal(server.slot(), Role::Server(server)).client_id(0);
-            let client =
-                sixfold_client::Config { host: Some(server), ..sixfold_client::Config::new(VOLUME, 1, id) };
+            let client = sixfold_fs::Config { host: Some(server), ..sixfold_fs::Config::new(VOLUME, 1, id) };
             Server::new(Config { client, boot: BootId(0), limits: Limits::tiny() }, store, clock.clone())
         });
         let (servers, executors) = servers.collect();
@@ -186,7 +186,7 @@ impl Set {
             Action::Send(server, request) => {
                 let Some(&id) = self.calls.get(&(machine, server)) else { return };
                 let Some(link) = self.links.get_mut(&id) else { return };
-                match (link.validator.judge(&request), Event::Request(id, request)) {
+                match (link.validator.judge::<InodeState>(&request), Event::Request(id, request)) {
                     (Verdict::Allow, event) if Executor::wants(&event) => {
                         self.executors[server.slot()].handle(event)
                     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sixfold_client::recovery::{self, Promises};
+use sixfold_log::recovery::{self, Promises};
 use sixfold_model::entries::LogEntries;
 use sixfold_model::entries::state::{Disk, Id, Kind, Log, State};
 use sixfold_model::search::{Model, Next, Promise, require, search};

@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sixfold_client::{Client, NewInode, Rename};
-use sixfold_protocol::identity::{Identity, Privileges};
-use sixfold_protocol::item::DirEntry;
-use sixfold_protocol::metadata::{Attrs, Edit, Kind};
-use sixfold_protocol::op::{Allocate, SetAttrs, WriteOp};
-use sixfold_protocol::{Error, InodeId, Result};
+use sixfold_fs::identity::{Identity, Privileges};
+use sixfold_fs::inode::{Attrs, Edit, Kind};
+use sixfold_fs::item::DirEntry;
+use sixfold_fs::ops::{
+    Allocate, CommitEdits, FreeFileLock, Op, Prune, SetAttrs, SetXattr, TakeFileLock, Write,
+};
+use sixfold_fs::{Client, Error, LogError, NewInode, Rename, Result};
+use sixfold_protocol::InodeId;
 
 use crate::check::LockContext;
 use crate::file_lock::{Conflict, LockCall, Verb};
@@ -60,8 +62,8 @@ impl Place {
     }
 
     /// Whether this write operation of `inode` commits an edit of this name, or an intent on its directory.
-    fn is_committed_by(self, inode: InodeId, write_op: &WriteOp) -> bool {
-        let WriteOp::Commit(commit, edits, _) = write_op else { return false };
+    fn is_committed_by(self, inode: InodeId, write_op: &Op) -> bool {
+        let Op::CommitEdits(CommitEdits { commit, edits, .. }) = write_op else { return false };
         commit.others.contains(&self.dir.inode) || inode == self.dir.inode && self.change_by(edits).is_some()
     }
 }
@@ -189,24 +191,26 @@ impl Call {
     }
 
     /// Whether this is the write operation with which the call takes effect. Intents alone change nothing.
-    pub(crate) fn is_decided_by(&self, inode: InodeId, write_op: &WriteOp) -> bool {
+    pub(crate) fn is_decided_by(&self, inode: InodeId, write_op: &Op) -> bool {
         let commits = |places: &[&Place]| places.iter().all(|place| place.is_committed_by(inode, write_op));
         let fits = match (self.bare(), write_op) {
-            (Self::Write(_, at, ink), WriteOp::Write { offset, data, .. }) => {
+            (Self::Write(_, at, ink), Op::Write(Write { offset, data, .. })) => {
                 *offset == Some(*at) && data == ink.as_slice()
             }
-            (Self::Append(_, ink), WriteOp::Write { offset: None, data, .. }) => data == ink.as_slice(),
-            (Self::Truncate(_, size), WriteOp::SetAttrs(set)) => set.size == Some(*size),
-            (Self::SetGroup(_, group), WriteOp::SetAttrs(set)) => set.gid == Some(*group),
-            (Self::SetMode(_, mode), WriteOp::SetAttrs(set)) => set.mode == Some(*mode),
-            (Self::FileLock(_, call), WriteOp::TakeFileLock(lock)) => {
+            (Self::Append(_, ink), Op::Write(Write { offset: None, data, .. })) => data == ink.as_slice(),
+            (Self::Truncate(_, size), Op::SetAttrs(set)) => set.size == Some(*size),
+            (Self::SetGroup(_, group), Op::SetAttrs(set)) => set.gid == Some(*group),
+            (Self::SetMode(_, mode), Op::SetAttrs(set)) => set.mode == Some(*mode),
+            (Self::FileLock(_, call), Op::TakeFileLock(TakeFileLock(lock))) => {
                 call.verb == Verb::Take && call.bytes == lock.bytes
             }
-            (Self::FileLock(_, call), WriteOp::FreeFileLock { bytes, .. }) => {
+            (Self::FileLock(_, call), Op::FreeFileLock(FreeFileLock { bytes, .. })) => {
                 call.verb == Verb::Free && call.bytes == *bytes
             }
-            (Self::Punch(_, bytes), WriteOp::Allocate(allocate)) => allocate.bytes == *bytes,
-            (Self::SetXattr(_, ink), WriteOp::SetXattr { value: Some(value), .. }) => value == ink.as_slice(),
+            (Self::Punch(_, bytes), Op::Allocate(allocate)) => allocate.bytes == *bytes,
+            (Self::SetXattr(_, ink), Op::SetXattr(SetXattr { value: Some(value), .. })) => {
+                value == ink.as_slice()
+            }
             (Self::Create(at, ..) | Self::Link(_, at) | Self::Unlink(at) | Self::Rmdir(at), _) => {
                 commits(&[at])
             }
@@ -275,9 +279,7 @@ impl Call {
                 client.allocate(inode, Allocate { bytes, zero: true, keep_size: true }).await?;
             }
             Self::SetXattr(_, ink) => client.set_xattr(inode, XATTR, ink.to_bytes(), None).await?,
-            Self::Prune(_) => {
-                drop(client.write_op(inode, WriteOp::Prune { before: u64::MAX, keep: 0 }).await?)
-            }
+            Self::Prune(_) => client.apply(inode, Prune { before: u64::MAX, keep: 0 }).await?,
             Self::Link(_, to) => drop(client.link(inode, to.dir.inode, to.name()).await?),
             Self::Unlink(at) => client.unlink(inode, at.name()).await?,
             Self::Rmdir(at) => client.rmdir(inode, at.name()).await?,
@@ -325,13 +327,15 @@ impl From<Result<Output>> for Ending {
         match result {
             Ok(output) => Self::Ok(output),
             Err(error) => match error {
-                Error::Unknown { .. } => Self::Unknown(error),
-                Error::Full(_)
-                | Error::ReadOnly { .. }
-                | Error::Unreachable { .. }
-                | Error::LostData { .. } => Self::Failed(error),
-                Error::Undecided { .. } | Error::Stalled(_) | Error::Silent(_) => Self::Failed(error),
-                Error::Interrupted { .. } => Self::Failed(error),
+                Error::Log(LogError::Unknown { .. }) => Self::Unknown(error),
+                Error::Log(LogError::Full(_))
+                | Error::Log(LogError::ReadOnly { .. })
+                | Error::Log(LogError::Unreachable { .. })
+                | Error::Log(LogError::LostData { .. }) => Self::Failed(error),
+                Error::Log(LogError::Undecided { .. })
+                | Error::Log(LogError::Stalled(_))
+                | Error::Log(LogError::Silent(_)) => Self::Failed(error),
+                Error::Log(LogError::Interrupted { .. }) => Self::Failed(error),
                 _ => Self::Refused(error),
             },
         }
@@ -358,7 +362,7 @@ impl fmt::Display for Observed {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_protocol::metadata::{Commit, Intent};
+    use sixfold_fs::inode::{Commit, Intent};
     use sixfold_protocol::{ClientId, OpId, WallTime};
 
     use super::*;
@@ -366,15 +370,26 @@ mod tests {
     #[test]
     fn a_call_is_decided_only_by_its_own_write_or_commit() {
         let (root, ink) = (InodeId::ROOT, Ink::default().next(16));
-        let append = |ink: Ink| WriteOp::Write { offset: None, data: ink.to_bytes(), drop_set_id: false };
+        let append = |ink: Ink| Op::Write(Write { offset: None, data: ink.to_bytes(), drop_set_id: false });
         assert!(Call::Append(Handle::ROOT, ink).is_decided_by(root, &append(ink)));
         assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(root, &append(ink.next(16))));
         assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(InodeId(2), &append(ink)));
 
         let tx = OpId { client: ClientId(0), counter: 0 };
-        let intend = |edits| WriteOp::Intend(Intent { tx, primaries: Vec::new(), edits, time: WallTime(0) });
+        let intend = |edits| {
+            Op::Intend(sixfold_fs::ops::Intend(Intent {
+                tx,
+                primaries: Vec::new(),
+                edits,
+                time: WallTime(0),
+            }))
+        };
         let edits = vec![Edit::Name { name: "a".into(), from: None, to: None }];
-        let commit = WriteOp::Commit(Commit { tx, others: Vec::new() }, edits.clone(), 0);
+        let commit = Op::from(CommitEdits {
+            commit: Commit { tx, others: Vec::new() },
+            edits: edits.clone(),
+            seen: 0,
+        });
         let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
         assert!(unlink(b'a').is_decided_by(root, &commit));
         let vote = Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } };

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sixfold_client::{Client, Locking, NewInode, Rename};
-use sixfold_protocol::metadata::Kind;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Client, Error, Locking, LogError, NewInode, Rename, Result};
 use sixfold_protocol::time::LEASE_MAX;
-use sixfold_protocol::{Error, InodeId, Result, SET_SIZE};
+use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
@@ -273,7 +273,10 @@ fn a_call_ends_even_if_its_servers_answer_and_their_disks_hang() {
     // The first is cut short, and the second waits for a lock that the two cannot grant.
     for _ in 0..2 {
         let (error, took) = crowd.fail_to_append();
-        assert!(matches!(error, Error::Stalled(_) | Error::Unknown { .. }), "{error}");
+        assert!(
+            matches!(error, Error::Log(LogError::Stalled(_)) | Error::Log(LogError::Unknown { .. })),
+            "{error}"
+        );
         assert!(took < 27 * SECOND, "{took:?}");
     }
 }
@@ -293,7 +296,7 @@ fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
     crowd.world.stop(1, Stop::Crash);
     crowd.rest();
     let (error, took) = crowd.fail_to_append();
-    assert!(matches!(error, Error::Undecided { .. }), "{error}");
+    assert!(matches!(error, Error::Log(LogError::Undecided { .. })), "{error}");
     assert!(took < 21 * SECOND, "{took:?}");
 }
 
@@ -308,7 +311,7 @@ fn a_server_that_restarts_out_of_reach_of_its_peers_counts_as_down() {
     crowd.world.stop(1, Stop::Crash);
     crowd.rest();
     let (error, took) = crowd.fail_to_append();
-    assert!(matches!(error, Error::ReadOnly { .. }), "{error}");
+    assert!(matches!(error, Error::Log(LogError::ReadOnly { .. })), "{error}");
     assert!(took < 21 * SECOND, "{took:?}");
 }
 

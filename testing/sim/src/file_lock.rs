@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use fastrand::Rng;
-use sixfold_client::{Client, Unlocked};
-use sixfold_protocol::metadata::{FileLock, FileLockOwner};
-use sixfold_protocol::{ClientId, Error, InodeId, Result};
+use sixfold_fs::inode::{FileLock, FileLockOwner};
+use sixfold_fs::{Client, Error, Result, Unlocked};
+use sixfold_protocol::{ClientId, InodeId};
 
 use crate::call::Output;
 use crate::dice::Dice;

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use sixfold_protocol::op::WriteOp;
-use sixfold_protocol::{ClientId, Error};
+use sixfold_fs::Error;
+use sixfold_fs::ops::{Intend, Op};
+use sixfold_protocol::ClientId;
 
 use crate::call::{Call, Ending, Handle, Observed, Output};
 use crate::check::{self, LockContext, Service};
@@ -107,8 +108,8 @@ impl History {
         if observed.ending == Ending::Crashed {
             // A dead client cannot take back what it has forwarded, and nobody else knows of it.
             let (forwards, votes) = (world.forwards(running.caller.node), world.votes(running.caller.node));
-            let is_its_own = |inode, write_op: &WriteOp| match write_op {
-                WriteOp::Intend(intent) if intent.is_vote() => {
+            let is_its_own = |inode, write_op: &Op| match write_op {
+                Op::Intend(Intend(intent)) if intent.is_vote() => {
                     observed.call.is_voted_for(|dir| votes.edits(intent.tx, dir))
                 }
                 _ => observed.call.is_decided_by(inode, write_op),

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sixfold_client::{Client, Locking, NewInode, Open};
-use sixfold_protocol::metadata::{FileLock, FileLockOwner, Kind, Life, Metadata};
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::{Client, Error, Locking, NewInode, Open};
+use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::time::OPEN_REF_LEASE;
-use sixfold_protocol::{Error, InodeId, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
 use sixfold_store::{FileName, Identity, Options, Store, WalRecord};
 
 use crate::plan::{Plan, Scenario};

@@ -4,7 +4,7 @@
 //! everything at once rarely gets deep into anything.
 
 use fastrand::Rng;
-use sixfold_client::{Locking, Rename};
+use sixfold_fs::{Locking, Rename};
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Role;
 

@@ -7,10 +7,10 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use fastrand::Rng;
-use sixfold_client::{Client, Locking, NewInode, Open};
-use sixfold_protocol::metadata::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::{Client, Error, Locking, NewInode, Open, Result};
 use sixfold_protocol::time::LEASE_MAX;
-use sixfold_protocol::{Error, InodeId, Result, SET_SIZE};
+use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::fault::some_of_set;
 use crate::plan::{Plan, Scenario};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use fastrand::Rng;
-use sixfold_client::Rename;
-use sixfold_protocol::metadata::Kind;
+use sixfold_fs::Rename;
+use sixfold_fs::inode::Kind;
 use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
 
 use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag, User};
@@ -198,7 +198,7 @@ impl Workload {
                     }
                 }
             }
-            Ending::Refused(sixfold_protocol::Error::Gone(inode)) if *inode != Handle::ROOT.inode => {
+            Ending::Refused(sixfold_fs::Error::Gone(inode)) if *inode != Handle::ROOT.inode => {
                 self.likely.retain(|handle| handle.inode != *inode);
             }
             _ => {}

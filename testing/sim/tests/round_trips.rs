@@ -8,18 +8,17 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use sixfold_client::{Client, Config, Locking, NewInode, Rename};
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::item::Family;
+use sixfold_fs::ops::{self, CollectOrphan, Decide, Prune, RevokeFileLocks, Write};
+use sixfold_fs::{Client, Config, Error, Locking, LogError, NewInode, Rename};
 use sixfold_protocol::generation::{Greeting, Superblock};
-use sixfold_protocol::item::Family;
+use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Hello, InodeRequest, Request};
-use sixfold_protocol::metadata::{FileLock, FileLockOwner, Kind};
-use sixfold_protocol::op::{Op, WriteOp};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::time::{LEASE_MAX, ManualClock};
-use sixfold_protocol::{
-    BootId, ClientId, Clock, Error, InodeId, OpId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId,
-};
+use sixfold_protocol::{BootId, ClientId, Clock, InodeId, OpId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId};
 use sixfold_server::Server;
 use sixfold_store::{Identity, MemoryDisk, Options, Store};
 
@@ -43,7 +42,7 @@ struct Lockstep {
     /// Three stripes long, and last written by client 0.
     file: InodeId,
     /// The servers are sent bytes that do not decode in place of every item of this family.
-    spoiled: Option<Family>,
+    spoiled: Option<u8>,
 }
 
 impl Lockstep {
@@ -195,9 +194,9 @@ fn run(machine: &mut impl Machine<Sixfold>) -> Vec<Action> {
     actions
 }
 
-fn spoil(request: &mut Request, family: Family) {
+fn spoil(request: &mut Request, family: u8) {
     if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {
-        for (_, value) in Arc::make_mut(entry).change.items.range_mut(family.keys()) {
+        for (_, value) in Arc::make_mut(entry).change.items.range_mut(Key::family(family)) {
             value.iter_mut().for_each(|value| *value = Bytes::from_static(&[0xff]));
         }
     }
@@ -246,20 +245,19 @@ fn an_executor_keeps_only_the_end_of_a_log() {
     let mut world = Lockstep::new(Locking::Eager);
     for serial in 0..30 {
         let data = vec![serial as u8; LINE as usize].into();
-        let op = Op::Write(WriteOp::Write { offset: None, data, drop_set_id: false }, Vec::new());
+        let request = ops::Request::new(Write { offset: None, data, drop_set_id: false }, Default::default());
         let id = OpId { client: ClientId(9), counter: serial };
         let start_by = world.time.now() + LEASE_MAX;
         let forward = Forward {
             serial,
             id,
-            op,
-            identity: Default::default(),
+            op: request.encode(),
             in_doubt: false,
             confirmed: serial,
             seen: Some(0),
             start_by,
         };
-        world.clients[0].execute(LinkId(0), world.file, forward);
+        world.clients[0].execute(LinkId(0), world.file, forward, request);
         world.pass(10 * ROUND);
     }
     for (line, is_kept) in [(29, true), (22, true), (15, false), (1, false)] {
@@ -341,9 +339,7 @@ fn the_lock_of_a_deleted_file_is_given_up_at_once() {
     world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
     world.pass(LEASE_MAX);
     let rounds = world
-        .call(0, async |client, file| {
-            client.write_op(file, WriteOp::CollectOrphan { was_born: true }).await.unwrap()
-        })
+        .call(0, async |client, file| client.apply(file, CollectOrphan { was_born: true }).await.unwrap())
         .1;
     assert!(rounds.concat().contains(&"release"), "{rounds:?}");
 }
@@ -354,7 +350,7 @@ fn orphan_collection_meant_for_an_unborn_file_spares_an_unlinked_one() {
     let collect_orphan_late = async |client: Client, file| {
         client.unlink(InodeId::ROOT, NAME).await?;
         assert_eq!(client.stat(file).await?.links, 0);
-        client.write_op(file, WriteOp::CollectOrphan { was_born: false }).await?;
+        client.apply(file, CollectOrphan { was_born: false }).await?;
         client.stat(file).await
     };
     world.call(0, collect_orphan_late).0.unwrap();
@@ -497,10 +493,12 @@ fn a_prune_clears_only_old_pegs_and_keeps_their_votes() {
     let prune_and_count_commits = |keep| {
         async move |client: Client, _| {
             assert_eq!(client.entry(from, &NAME).await, Ok(None));
-            client.write_op(from, WriteOp::Prune { before: u64::MAX, keep }).await.unwrap();
+            client.apply(from, Prune { before: u64::MAX, keep }).await.unwrap();
             client.sleep(LEASE_MAX).await;
             match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
-                Ok(Answer::Inspected(inspected)) => inspected[0].metadata.commits.len(),
+                Ok(Answer::Inspected(inspected)) => {
+                    sixfold_fs::InodeState::decode(from, &inspected[0].metadata).unwrap().commits.len()
+                }
                 answer => panic!("{answer:?}"),
             }
         }
@@ -525,7 +523,7 @@ fn a_deleted_directory_remembers_its_vote_for_as_long_as_the_other_has_its_inten
         client.rmdir(InodeId::ROOT, "from".into()).await.unwrap();
         // Until it is forgotten, the removal's own commit would keep the directory.
         client.sleep(LEASE_MAX).await;
-        client.write_op(from, WriteOp::CollectOrphan { was_born: true }).await.unwrap();
+        client.apply(from, CollectOrphan { was_born: true }).await.unwrap();
         client.lookup(to, NAME).await.map(|(inode, _)| inode)
     };
     assert_eq!(world.call(1, delete).0, Ok(world.file));
@@ -546,8 +544,8 @@ fn take(world: &mut Lockstep, client: usize) -> Result<Option<FileLock>, Error> 
 fn a_client_that_was_given_up_for_gone_keeps_a_lock_that_it_has_taken_since() {
     let mut world = Lockstep::new(Locking::Eager);
     let free_all = |world: &mut Lockstep, seen: FileLock| {
-        let free = WriteOp::RevokeFileLocks([seen.id()].into());
-        world.call(1, async move |client, file| client.write_op(file, free).await).0.unwrap();
+        let free = RevokeFileLocks([seen.id()].into());
+        world.call(1, async move |client, file| client.apply(file, free).await).0.unwrap();
     };
     assert_eq!(take(&mut world, 0), Ok(None));
     let old = take(&mut world, 1).unwrap().unwrap();
@@ -581,7 +579,7 @@ fn a_failed_unlock_that_is_tried_again_never_frees_a_later_lock() {
 #[test]
 fn an_entry_that_does_not_decode_is_an_error_and_no_free_name() {
     let (mut world, name) = (Lockstep::new(Locking::Eager), || Bytes::from_static(b"spoiled"));
-    world.spoiled = Some(Family::DirEntry);
+    world.spoiled = Some(Family::DirEntry as u8);
     world.create(name());
     world.spoiled = None;
     let errors = world.call(1, async move |client, file| {
@@ -591,7 +589,7 @@ fn an_entry_that_does_not_decode_is_an_error_and_no_free_name() {
         let listed = client.list(InodeId::ROOT, 0).await.err();
         [found, found_again, listed, client.link(file, InodeId::ROOT, name()).await.err()]
     });
-    assert_eq!(errors.0, [const { Some(Error::Damaged(InodeId::ROOT)) }; 4]);
+    assert_eq!(errors.0, [const { Some(Error::Log(LogError::Damaged(InodeId::ROOT))) }; 4]);
     assert_eq!(world.call(1, async |client, file| client.stat(file).await).0.unwrap().links, 1);
 }
 
@@ -600,19 +598,14 @@ fn forward_an_append(world: &mut Lockstep, executor: usize, in_doubt: bool) -> u
     let size =
         |world: &mut Lockstep| world.call(executor, async |it, file| it.stat(file).await).0.unwrap().size;
     let before = size(world);
-    let op = Op::Write(WriteOp::Write { offset: None, data: "line".into(), drop_set_id: false }, Vec::new());
+    let request = ops::Request::new(
+        Write { offset: None, data: "line".into(), drop_set_id: false },
+        Default::default(),
+    );
     let (id, start_by) = (OpId { client: ClientId(9), counter: 1 }, world.time.now() + LEASE_MAX);
-    let forward = Forward {
-        serial: 0,
-        id,
-        op,
-        identity: Default::default(),
-        in_doubt,
-        confirmed: 0,
-        seen: Some(0),
-        start_by,
-    };
-    world.clients[executor].execute(LinkId(0), world.file, forward);
+    let forward =
+        Forward { serial: 0, id, op: request.encode(), in_doubt, confirmed: 0, seen: Some(0), start_by };
+    world.clients[executor].execute(LinkId(0), world.file, forward, request);
     world.pass(20 * ROUND);
     size(world) - before
 }
@@ -620,7 +613,7 @@ fn forward_an_append(world: &mut Lockstep, executor: usize, in_doubt: bool) -> u
 #[test]
 fn a_write_whose_cached_reply_does_not_decode_is_not_run_again() {
     let mut world = Lockstep::new(Locking::Eager);
-    world.spoiled = Some(Family::ReplyCache);
+    world.spoiled = Some(Key::REPLY_CACHE);
     assert_eq!(forward_an_append(&mut world, 0, false), 4);
     assert_eq!(forward_an_append(&mut world, 1, true), 0);
 }
@@ -629,14 +622,14 @@ fn a_write_whose_cached_reply_does_not_decode_is_not_run_again() {
 fn a_vote_that_does_not_decode_is_not_taken_for_a_refusal() {
     let mut world = Lockstep::new(Locking::Eager);
     let [from, to] = abandon_a_move(&mut world);
-    world.spoiled = Some(Family::Peg);
+    world.spoiled = Some(Family::Peg as u8);
     assert_eq!(world.call(1, async move |client, _| client.entry(from, &NAME).await).0, Ok(None));
     let config = Config { locking: Locking::Eager, ..Config::new(VOLUME, 1, ClientId(4)) };
     world.clients[1] = Client::new(config, world.time.clone());
     // To abort the other half now would leave the file with no name at all.
     assert_eq!(
         world.call(1, async move |client, _| client.entry(to, &NAME).await).0,
-        Err(Error::Damaged(from))
+        Err(Error::Log(LogError::Damaged(from)))
     );
 }
 
@@ -644,8 +637,8 @@ fn a_vote_that_does_not_decode_is_not_taken_for_a_refusal() {
 fn a_write_whose_cached_reply_was_pruned_is_not_run_again() {
     let mut world = Lockstep::new(Locking::Eager);
     assert_eq!(forward_an_append(&mut world, 0, false), 4);
-    let prune = WriteOp::Prune { before: u64::MAX, keep: 0 };
-    world.call(0, async |client, file| client.write_op(file, prune).await).0.unwrap();
+    let prune = Prune { before: u64::MAX, keep: 0 };
+    world.call(0, async |client, file| client.apply(file, prune).await).0.unwrap();
     assert_eq!(forward_an_append(&mut world, 1, true), 0);
     world.write(1, 0, 10);
 }
@@ -653,7 +646,7 @@ fn a_write_whose_cached_reply_was_pruned_is_not_run_again() {
 #[test]
 fn no_abort_can_fence_off_the_transactions_that_begin_after_it() {
     let mut world = Lockstep::new(Locking::Eager);
-    let decide = WriteOp::Decide(OpId { client: world.clients[0].id(), counter: u64::MAX }, u64::MAX);
-    world.call(1, async |client, _| client.write_op(InodeId::ROOT, decide).await).0.unwrap();
+    let decide = Decide { tx: OpId { client: world.clients[0].id(), counter: u64::MAX }, seen: u64::MAX };
+    world.call(1, async |client, _| client.apply(InodeId::ROOT, decide).await).0.unwrap();
     world.create("later".into());
 }

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use sixfold_client::Client;
+use sixfold_fs::Client;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::item::{DirEntry, Name};
+use sixfold_fs::ops::Listed;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::item::{DirEntry, Name};
-use sixfold_protocol::metadata::Kind;
-use sixfold_protocol::op::Listed;
 
 use crate::failure::Result;
 

@@ -13,9 +13,9 @@ use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use sixfold_client::{Client, Unlocked};
-use sixfold_protocol::metadata::{FileLock, FileLockOwner};
-use sixfold_protocol::{Error, InodeId};
+use sixfold_fs::inode::{FileLock, FileLockOwner};
+use sixfold_fs::{Client, Error, Unlocked};
+use sixfold_protocol::InodeId;
 
 use crate::failure::Result;
 use crate::handles::Handles;

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileAttr, FileHandle, FopenFlags, INodeNo, OpenAccMode, OpenFlags};
-use sixfold_client::{Client, Rights, Write};
-use sixfold_protocol::message::Capacity;
-use sixfold_protocol::op::{Allocate, SetAttrs};
-use sixfold_protocol::{Error, IO_BYTES_MAX, InodeId};
+use sixfold_fs::ops::{Allocate, SetAttrs};
+use sixfold_fs::{Capacity, Client, Error, Rights, Write};
+use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use crate::caller::{Caller, Callers};
 use crate::failure::Result;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo, OpenFlags, Owner, RenameFlags};
-use sixfold_client::{Client, NewInode, Rename};
-use sixfold_protocol::item::Name;
-use sixfold_protocol::metadata::{Attrs, Kind};
-use sixfold_protocol::op::{SetAttrs, SetTime};
-use sixfold_protocol::{Error, InodeId};
+use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::item::Name;
+use sixfold_fs::ops::{SetAttrs, SetTime};
+use sixfold_fs::{Client, Error, NewInode, Rename};
+use sixfold_protocol::InodeId;
 
 use super::files::rights_to_open;
 use crate::caller::{Caller, Callers};

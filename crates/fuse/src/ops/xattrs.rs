@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
-use sixfold_client::Client;
+use sixfold_fs::Client;
+use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::item::Name;
 
 use crate::caller::{Caller, Callers};
 use crate::failure::Result;

@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 
 use fuser::{FileAttr, INodeNo, Notifier};
 use futures::future::{Either, select};
-use sixfold_client::Client;
 use sixfold_cluster::Connection;
+use sixfold_fs::Client;
+use sixfold_fs::identity::Permissions;
+use sixfold_fs::inode::Attrs;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::identity::Permissions;
-use sixfold_protocol::metadata::Attrs;
 
 use super::KernelTree;
 use super::permissions::{KernelPermissions, ReplyKind};
@@ -156,7 +156,7 @@ impl KernelAttrs {
         inode: InodeId,
         node: INodeNo,
         thread: u32,
-        change: impl Future<Output = sixfold_protocol::Result<Attrs>>,
+        change: impl Future<Output = sixfold_fs::Result<Attrs>>,
     ) -> Result<FileAttr> {
         let _under_way = self.sizes.begin_setattr(node);
         let shared_before = self.sizes.times_shared(node);

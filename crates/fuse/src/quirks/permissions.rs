@@ -8,8 +8,8 @@
 use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use sixfold_fs::identity::Permissions;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::identity::Permissions;
 
 /// What the kernel has been told, for each of its nodes. An inode has several nodes if it has aliases.
 #[derive(Default)]

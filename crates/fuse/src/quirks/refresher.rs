@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
 use sixfold_cluster::Connection;
+use sixfold_fs::identity::Permissions;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::identity::Permissions;
 use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 64;

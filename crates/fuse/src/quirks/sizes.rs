@@ -19,7 +19,7 @@ use fuser::INodeNo;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sixfold_client::Client;
+use sixfold_fs::Client;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::size_notifier::SizeNotifier;

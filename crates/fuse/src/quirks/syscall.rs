@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{fs, process, thread};
 
 use libc::c_long;
-use sixfold_client::Client;
+use sixfold_fs::Client;
 
 use crate::kernel;
 

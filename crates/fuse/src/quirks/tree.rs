@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use sixfold_client::{Client, Rename};
-use sixfold_protocol::metadata::{Attrs, Kind};
-use sixfold_protocol::{Error, InodeId};
+use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::{Client, Error, Rename};
+use sixfold_protocol::InodeId;
 
 use super::history::{Context, Lookup, RequestHistory};
 use super::link_count::LinkCount;
@@ -36,7 +36,7 @@ impl KernelTree {
         &self,
         place: &Place,
         thread: u32,
-        search: impl Future<Output = sixfold_protocol::Result<(InodeId, Attrs)>>,
+        search: impl Future<Output = sixfold_fs::Result<(InodeId, Attrs)>>,
     ) -> Result<(INodeNo, InodeId, Attrs)> {
         let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
         let (inode, attrs) = search.await?;
@@ -90,7 +90,7 @@ impl KernelTree {
     }
 
     /// Runs an `unlink` or an `rmdir`. `remove` is given the directory that it must find at `place`, if any.
-    pub(crate) async fn remove<F: Future<Output = sixfold_protocol::Result<()>>>(
+    pub(crate) async fn remove<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         place: &Place,
         thread: u32,
@@ -103,7 +103,7 @@ impl KernelTree {
     }
 
     /// Runs a rename. `rename` is given the directory that it must find at `to`, if any.
-    pub(crate) async fn rename<F: Future<Output = sixfold_protocol::Result<()>>>(
+    pub(crate) async fn rename<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         [from, to]: [&Place; 2],
         how: Rename,
@@ -126,7 +126,7 @@ impl KernelTree {
     /// meanwhile moved that directory away, and whoever is in the directory then gets `ENOENT`. So the change must
     /// meet that very directory, or fail with `ESTALE`. The kernel repeats a call only once after `ESTALE`, so the
     /// repeat removes whatever it meets, unless the node is open.
-    async fn remove_node<F: Future<Output = sixfold_protocol::Result<()>>>(
+    async fn remove_node<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
         node: Option<INodeNo>,
         thread: u32,

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
-use super::op::{attrs, commit, file_lock, intent};
-use super::{Checked, KEY_BYTES_MAX, METADATA_BYTES_MAX, STEP_MAX, STRIPES_END, count, ensure, range};
+use super::{
+    Checked, Invalid, KEY_BYTES_MAX, METADATA_BYTES_MAX, Payloads, STEP_MAX, STRIPES_END, count, ensure,
+    range,
+};
 use crate::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
 use crate::item::Key;
-use crate::metadata::{FILE_LOCKS_MAX, Life, Metadata};
+use crate::metadata::Metadata;
 use crate::runs::Runs;
 use crate::wire::{self, MESSAGE_BYTES_MAX};
 
@@ -30,24 +32,23 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
         true => (1..=STEP_MAX.saturating_add(epochs)).contains(&entries),
         false => (entries, epochs) == (1, 0),
     };
-    // A low-water mark or an abort watermark ahead of the log would refuse every later write operation or
-    // transaction.
-    let marks = change.metadata.low_water_mark.max(change.metadata.abort_watermark) <= version.seq;
     let parts = change.items.len() + change.holes.len() + change.runs.iter().count();
     follows
-        && marks
         && parts <= PARTS_MAX
         && wire::size(&change.metadata) <= METADATA_BYTES_MAX
         && wire::size(entry) <= ENTRY_BYTES_MAX
 }
 
-pub(super) fn entry(LogEntry { version, prev, members: _, change, redundancy }: &LogEntry) -> Checked {
+/// Returns whether the metadata stays within the log. A `seq` ahead of the log would refuse every later write.
+pub(super) fn entry<P: Payloads>(
+    LogEntry { version, prev, members: _, change, redundancy }: &LogEntry,
+) -> Result<bool, Invalid> {
     let Change { metadata: new, items, holes, runs: fragments } = change;
     ensure(
         prev.seq < version.seq && prev.epoch <= version.epoch,
         "a log entry does not follow the one before it",
     )?;
-    metadata(new)?;
+    let named = metadata::<P>(new)?;
     items.keys().try_for_each(item_key)?;
     holes.iter().try_for_each(|hole| stripes(hole, u64::MAX))?;
     runs(fragments)?;
@@ -55,20 +56,13 @@ pub(super) fn entry(LogEntry { version, prev, members: _, change, redundancy }: 
         Redundancy::None => Ok(()),
         Redundancy::Neighbour(fragments) => runs(fragments),
         Redundancy::Whole(stripes) => runs(stripes),
-    }
+    }?;
+    Ok(named <= version.seq)
 }
 
-pub(super) fn metadata(metadata: &Metadata) -> Checked {
-    let Metadata { life, low_water_mark: _, abort_watermark: _, intents, commits, file_locks, permits: _ } =
-        metadata;
-    match life {
-        Life::Alive(alive) => attrs(alive)?,
-        Life::Unborn | Life::Gone => {}
-    }
-    intents.iter().try_for_each(intent)?;
-    commits.iter().try_for_each(commit)?;
-    count("the number of file locks", file_locks.len(), FILE_LOCKS_MAX)?;
-    file_locks.iter().try_for_each(file_lock)
+/// Returns the highest `seq` that the metadata names. The state machine answers for all but the low-water mark.
+pub(super) fn metadata<P: Payloads>(metadata: &Metadata) -> Result<u64, Invalid> {
+    Ok(P::check_state(metadata)?.max(metadata.low_water_mark))
 }
 
 /// Checks a key, or with `extra` bytes a bound on keys. The index could not even compare a long one.

@@ -5,18 +5,16 @@
 //! and counts may have any value, and the arithmetic on them saturates.
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, stripes};
-use super::op::{attrs, file_lock, intent};
 use super::request::{buckets, greeting, lease, usage};
-use super::{Checked, TEXT_BYTES_MAX, count, ensure, in_set};
+use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
-use crate::op::{Listed, Outcome};
 use crate::query::{Answer, INSPECT_MAX, Inspected};
 
 /// Checks a reply from a server of `set`.
-pub fn reply(set: SetId, reply: &Reply) -> Checked {
+pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
     match reply {
         Reply::Welcome
         | Reply::Evicted
@@ -24,8 +22,8 @@ pub fn reply(set: SetId, reply: &Reply) -> Checked {
         | Reply::Space(Space { total_bytes: _, free_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
         Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _ } => lease(given),
-        Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply(about)),
-        Reply::Answer(_, given) => answer(set, given),
+        Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(about)),
+        Reply::Answer(_, given) => answer::<P>(set, given),
     }
 }
 
@@ -33,55 +31,38 @@ fn text(text: &str) -> Checked {
     count("the length of a text", text.len(), TEXT_BYTES_MAX)
 }
 
-fn inode_reply(reply: &InodeReply) -> Checked {
+fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
     match reply {
-        InodeReply::Granted(_, given) | InodeReply::CaughtUp(given) => grant(given),
+        InodeReply::Granted(_, given) | InodeReply::CaughtUp(given) => grant::<P>(given),
         InodeReply::Hot(_) | InodeReply::Recall(_, _) | InodeReply::Revoked(_) => Ok(()),
         InodeReply::TicketTooOld(_, _) | InodeReply::Released | InodeReply::Accepted(_) => Ok(()),
         InodeReply::Forwarded(_, given) => forwarded(given),
-        InodeReply::Promised(_, given) => promise(given),
+        InodeReply::Promised(_, given) => promise::<P>(given),
         InodeReply::Fetched(_, given) => given.iter().try_for_each(data),
     }
 }
 
-fn grant(Grant { id: _, replica_state: _, metadata: last, waiter: _, fragments }: &Grant) -> Checked {
-    metadata(last)?;
+fn grant<P: Payloads>(
+    Grant { id: _, replica_state: _, metadata: last, waiter: _, fragments }: &Grant,
+) -> Checked {
+    metadata::<P>(last)?;
     fragments.iter().try_for_each(|(brought, fragments)| {
         stripes(brought, Needed::STRIPES_MAX).and_then(|()| fragment_range(fragments))
     })
 }
 
-fn promise(Promise { boot: _, committed: _, metadata: committed, prepared, buffered }: &Promise) -> Checked {
-    metadata(committed)?;
-    prepared.iter().chain(buffered).try_for_each(|share| entry(share))
+fn promise<P: Payloads>(
+    Promise { boot: _, committed: _, metadata: committed, prepared, buffered }: &Promise,
+) -> Checked {
+    metadata::<P>(committed)?;
+    prepared.iter().chain(buffered).try_for_each(|share| entry::<P>(share).map(drop))
 }
 
-/// An error is only ever shown.
+/// The leader checks an answer as it decodes it.
 fn forwarded(forwarded: &Forwarded) -> Checked {
     match forwarded {
-        Forwarded::Done { result, quiet: _, seen: _ } => result.iter().try_for_each(outcome),
+        Forwarded::Done { result: _, quiet: _, seen: _ } => Ok(()),
         Forwarded::BelowLowWaterMark(_) | Forwarded::Late { in_doubt: _ } | Forwarded::Declined => Ok(()),
-    }
-}
-
-/// Checks an outcome. One that is read from a cached reply has passed no other check.
-///
-/// Bytes and names may have any length, because they come from items, which a writer can fill as it likes.
-pub fn outcome(outcome: &Outcome) -> Checked {
-    match outcome {
-        Outcome::Done | Outcome::Number(_) | Outcome::DirEntry(_) | Outcome::Parent(_) => Ok(()),
-        Outcome::Committed(_)
-        | Outcome::Outdated
-        | Outcome::Busy
-        | Outcome::BelowAbortWatermark(_)
-        | Outcome::Permits(_) => Ok(()),
-        Outcome::Bytes(_) | Outcome::Names(_) => Ok(()),
-        Outcome::DirEntries(lines) => {
-            lines.iter().try_for_each(|Listed { position: _, name: _, entry: _ }| Ok(()))
-        }
-        Outcome::Attrs(shown) => attrs(shown),
-        Outcome::Conflict(lock) => file_lock(lock),
-        Outcome::Blocked(laid) => intent(laid),
     }
 }
 
@@ -96,7 +77,7 @@ fn data(data: &Data) -> Checked {
     }
 }
 
-fn answer(set: SetId, answer: &Answer) -> Checked {
+fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
     match answer {
         Answer::Health(_) | Answer::AntiEntropy(_) | Answer::Done | Answer::Unable => Ok(()),
         Answer::Greeting(said) => greeting(said),
@@ -104,12 +85,12 @@ fn answer(set: SetId, answer: &Answer) -> Checked {
         Answer::Inventory(inodes) => inodes.iter().try_for_each(|(inode, _)| in_set(set, *inode)),
         Answer::Inspected(copies) => {
             count("the number of inspected inodes", copies.len(), INSPECT_MAX)?;
-            copies.iter().try_for_each(inspected)
+            copies.iter().try_for_each(inspected::<P>)
         }
         Answer::Copied(_, copied) => data(copied),
         Answer::RecoveryEntry(recovery_entry) => {
             ensure(recovery_entry.is_recovery_entry(), "a recovery entry lacks its data")?;
-            entry(recovery_entry)
+            entry::<P>(recovery_entry).map(drop)
         }
         Answer::Activity(shown) => activity(shown),
         Answer::Claims(claims) => {
@@ -118,7 +99,7 @@ fn answer(set: SetId, answer: &Answer) -> Checked {
     }
 }
 
-fn inspected(
+fn inspected<P: Payloads>(
     Inspected {
         replica_state: _,
         voter: _,
@@ -129,7 +110,7 @@ fn inspected(
         given_up: _,
     }: &Inspected,
 ) -> Checked {
-    recovery_entry_metadata.iter().chain([committed]).try_for_each(metadata)
+    recovery_entry_metadata.iter().chain([committed]).try_for_each(|shown| metadata::<P>(shown).map(drop))
 }
 
 fn activity(activity: &Activity) -> Checked {

@@ -1,8 +1,9 @@
 //! What a client may say to a server.
 
 use super::entry::{entry, is_within_bounds, key, stripes};
-use super::op::{identity, op, op_id};
-use super::{Checked, Invalid, OPEN_REFS_MAX, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range};
+use super::{
+    Checked, Invalid, OPEN_REFS_MAX, Payloads, Sender, TEXT_BYTES_MAX, count, ensure, in_set, range,
+};
 use crate::access::{Principal, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
 use crate::generation::{Greeting, History, Superblock};
@@ -37,8 +38,8 @@ impl Validator {
         Self { principal, set, client: None }
     }
 
-    /// Decides on the connection's next request.
-    pub fn judge(&mut self, request: &Request) -> Verdict {
+    /// Decides on the connection's next request. `P` checks the parts that are the state machine's.
+    pub fn judge<P: Payloads>(&mut self, request: &Request) -> Verdict {
         let sender = Sender { role: self.principal.role, client: self.client };
         let checked = match request {
             Request::Hello(hello) => self.hello(hello),
@@ -52,7 +53,7 @@ impl Validator {
                 .needs(Role::Client)
                 .and_then(|()| count("the number of file locks held", serials.len(), HeldFileLocks::MAX)),
             Request::Inode(inode, request) => {
-                let verdict = in_set(self.set, *inode).and_then(|()| inode_request(sender, request));
+                let verdict = in_set(self.set, *inode).and_then(|()| inode_request::<P>(sender, request));
                 return verdict.unwrap_or_else(Verdict::Refuse);
             }
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
@@ -81,24 +82,23 @@ pub(super) fn lease(Lease { from: _, lasts }: &Lease) -> Checked {
 }
 
 /// Grants, versions and epochs mean something only beside the server's own, so the server compares those.
-fn inode_request(sender: Sender, request: &InodeRequest) -> Result<Verdict, Invalid> {
+fn inode_request<P: Payloads>(sender: Sender, request: &InodeRequest) -> Result<Verdict, Invalid> {
     match request {
         InodeRequest::Lock(asked) => lock(sender, asked)?,
         InodeRequest::Yield(_) | InodeRequest::Release { confirm: _ } => {}
         InodeRequest::RequestPromise { grant: _, epoch: _ } => sender.needs(Role::Client)?,
         InodeRequest::Append { entry: share, committed: _ } => {
             sender.needs(Role::Client)?;
-            if !is_within_bounds(share) {
+            if !(is_within_bounds(share) && entry::<P>(share)?) {
                 return Ok(Verdict::Ignore);
             }
-            entry(share)?;
         }
         // A reader passes on what its grants showed, but only a writer is believed.
         InodeRequest::Committed(_) | InodeRequest::CatchUp if sender.role == Role::ReadOnly => {
             return Ok(Verdict::Ignore);
         }
         InodeRequest::Committed(_) | InodeRequest::CatchUp => {}
-        InodeRequest::Forward(forwarded) => forward(sender, forwarded)?,
+        InodeRequest::Forward(forwarded) => forward::<P>(sender, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
     }
     Ok(Verdict::Allow)
@@ -122,20 +122,10 @@ fn lock(
 }
 
 /// The executor shortens a deadline that is too far off, and `confirmed` bears only on the sender's cached reply.
-fn forward(sender: Sender, forward: &Forward) -> Checked {
-    let Forward {
-        serial: _,
-        id,
-        op: forwarded,
-        in_doubt: _,
-        confirmed: _,
-        seen: _,
-        start_by: _,
-        identity: user,
-    } = forward;
-    identity(user)?;
-    sender.is("a forwarded operation", op_id(id))?;
-    op(sender, forwarded)
+fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
+    let Forward { serial: _, id, op: forwarded, in_doubt: _, confirmed: _, seen: _, start_by: _ } = forward;
+    sender.is("a forwarded operation", id.client)?;
+    P::check_op(forwarded, sender)
 }
 
 fn want(want: &Want) -> Checked {

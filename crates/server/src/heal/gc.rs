@@ -15,9 +15,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sixfold_client::Timeout;
-use sixfold_protocol::metadata::{FileLock, Life};
-use sixfold_protocol::op::WriteOp;
+use sixfold_fs::inode::{InodeState, Life};
+use sixfold_fs::ops::{CollectOrphan, Hold, RevokeFileLocks};
+use sixfold_fs::transaction::{conclude, resolve_abandoned};
+use sixfold_log::Timeout;
+use sixfold_protocol::metadata;
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::{InodeId, Instant, READ_QUORUM, Version, WRITE_QUORUM};
 
@@ -89,7 +91,7 @@ impl Queue {
         if !self.inspections.contains_key(&inode) && core.store.is_unsettled(inode)? {
             core.stats.gc_inspections += 1;
             let inspection = core.inspect(inode)?;
-            if matches!(&inspection.metadata.life, Life::Alive(attrs) if attrs.links == 0 && attrs.stripes > 0)
+            if matches!(state(&inspection).life, Life::Alive(attrs) if attrs.links == 0 && attrs.stripes > 0)
                 && !inspection.referenced
             {
                 core.expect_room();
@@ -105,7 +107,7 @@ impl Queue {
         let now = core.inspect(inode)?;
         let due = is_abandoned(&then, &now).then(|| (inode, then.clone(), now.clone()));
         let is_at_rest = due.is_none() && then.replica_state == now.replica_state;
-        if !(is_at_rest && core.sessions.await_close(inode, &now.metadata.file_locks, core.now)) {
+        if !(is_at_rest && core.sessions.await_close(inode, &now.metadata.locks, core.now)) {
             self.insert(core, inode, core.now, now);
         }
         Ok(due)
@@ -169,7 +171,7 @@ impl Healer {
             let has_later_recovery_entry =
                 now.replica_state.recovery_entry && now.replica_state.last > view.replica_state.committed;
             view.replica_state.committed > now.replica_state.committed
-                && (!has_later_recovery_entry || view.metadata.life == Life::Gone)
+                && (!has_later_recovery_entry || view.metadata.life == metadata::Life::Gone)
         };
         if now.replica_state.partial || others().any(ahead) {
             return self.catch_up(inode, &views);
@@ -185,35 +187,36 @@ impl Healer {
     /// Does what a client has left undone in both inspections.
     async fn finish_abandoned(&self, inode: InodeId, then: &Inspected, now: &Inspected, views: &[View]) {
         let others = || views.iter().map(|(_, view)| view);
-        let mut write_ops = Vec::new();
+        let mut done = 0;
         if has_stuck_tail(then, now) {
-            write_ops.push(WriteOp::Settle);
+            done += u64::from(self.client.apply(inode, Hold { recover: true }).await.is_ok());
         }
         if stays_nameless(then, now) && !now.referenced && others().all(|view| !view.referenced) {
-            write_ops.push(WriteOp::CollectOrphan { was_born: now.metadata.life != Life::Unborn });
+            done += u64::from(
+                self.client
+                    .apply(inode, CollectOrphan { was_born: now.metadata.life != metadata::Life::Unborn })
+                    .await
+                    .is_ok(),
+            );
         }
         let is_absent = |client| {
             now.absent.contains(client)
                 && others().filter(|view| view.absent.contains(client)).count() >= READ_QUORUM
         };
-        let absent =
-            now.metadata.file_locks.iter().filter(|lock| is_absent(&lock.owner.client)).map(FileLock::id);
+        let absent = now.metadata.locks.iter().filter(|lock| is_absent(&lock.client)).copied();
         // Silence needs witnesses, but a client's own word that it has given a lock up needs none.
         let revoked: BTreeSet<_> = absent.chain(now.given_up.iter().copied()).collect();
         if !revoked.is_empty() {
-            write_ops.push(WriteOp::RevokeFileLocks(revoked));
+            done += u64::from(self.client.apply(inode, RevokeFileLocks(revoked)).await.is_ok());
         }
-        let mut done = 0;
-        for write_op in write_ops {
-            done += u64::from(self.client.write_op(inode, write_op).await.is_ok());
-        }
-        for intent in now.metadata.intents.iter().filter(|intent| then.metadata.intents.contains(intent)) {
-            done += u64::from(self.client.resolve_abandoned(inode, intent).await.is_ok());
+        let (then, now) = (state(then), state(now));
+        for intent in now.intents.iter().filter(|intent| then.intents.contains(intent)) {
+            done += u64::from(resolve_abandoned(&self.client, inode, intent).await.is_ok());
         }
         // Pegs are cleared many at a time, and their commits can share log entries.
-        let commits = now.metadata.commits.iter().filter(|commit| then.metadata.commits.contains(commit));
+        let commits = now.commits.iter().filter(|commit| then.commits.contains(commit));
         let concluded =
-            join_all(commits.map(|commit| self.client.conclude(inode, commit.clone(), true))).await;
+            join_all(commits.map(|commit| conclude(&self.client, inode, commit.clone(), true))).await;
         done += concluded.iter().flatten().count() as u64;
         self.core.lock().stats.gc_tasks += done;
     }
@@ -234,13 +237,19 @@ impl Healer {
     }
 }
 
+/// A state that does not decode shows nothing to finish. Each task checks the state again under the lock anyway.
+fn state(inspected: &Inspected) -> InodeState {
+    InodeState::decode(InodeId::ROOT, &inspected.metadata).unwrap_or_default()
+}
+
 fn is_abandoned(then: &Inspected, now: &Inspected) -> bool {
+    let (before, after) = (state(then), state(now));
     now.replica_state.partial
         || has_stuck_tail(then, now)
         || stays_nameless(then, now) && !now.referenced
         || !(now.absent.is_empty() && now.given_up.is_empty())
-        || now.metadata.intents.iter().any(|intent| then.metadata.intents.contains(intent))
-        || now.metadata.commits.iter().any(|commit| then.metadata.commits.contains(commit))
+        || after.intents.iter().any(|intent| before.intents.contains(intent))
+        || after.commits.iter().any(|commit| before.commits.contains(commit))
 }
 
 /// A log entry has stayed prepared, or a recovery has got no further than its promise.
@@ -253,8 +262,9 @@ fn has_stuck_tail(then: &Inspected, now: &Inspected) -> bool {
 
 /// Between two inspections an inode can be born, opened and unlinked, so both must show the same kind of lack.
 fn stays_nameless(then: &Inspected, now: &Inspected) -> bool {
-    match (&then.metadata.life, &now.metadata.life) {
-        (Life::Unborn, Life::Unborn) => now.metadata.intents.is_empty(),
+    let (then, now) = (state(then), state(now));
+    match (&then.life, &now.life) {
+        (Life::Unborn, Life::Unborn) => now.intents.is_empty(),
         (Life::Alive(then), Life::Alive(now)) => then.links == 0 && now.links == 0,
         _ => false,
     }

@@ -19,7 +19,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sixfold_client::Client;
+use sixfold_fs::Client;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::{InodeId, ServerId};

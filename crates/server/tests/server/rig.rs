@@ -55,7 +55,7 @@ impl Rig {
             sixfold_store::Format::New,
         )
         .unwrap();
-        let mut client = sixfold_client::Config::new(SERVER.volume, 1, ClientId(0));
+        let mut client = sixfold_fs::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
         let (server, _) = Server::new(Config { client, boot: BootId(1), limits }, store, clock.clone());

@@ -19,11 +19,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use rustix::process::{getegid, geteuid};
-use sixfold_client::Locking;
 use sixfold_cluster::{Access, Connection, Options, Volume, replace_file};
+use sixfold_fs::Locking;
+use sixfold_fs::inode::Attrs;
+use sixfold_fs::ops::SetAttrs;
 use sixfold_protocol::access::Role;
-use sixfold_protocol::metadata::Attrs;
-use sixfold_protocol::op::SetAttrs;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::random;
 

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use serde::Serialize;
+use sixfold_fs::inode::{Attrs, InodeState, Life};
+use sixfold_fs::ops::Listed;
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::metadata::{Attrs, Life, Metadata};
-use sixfold_protocol::op::Listed;
 use sixfold_protocol::query::{Answer, BUCKETS, INSPECT_MAX, Query};
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId};
 
@@ -29,10 +29,11 @@ pub(super) struct Stored {
     /// By slot.
     pub(super) replica_states: [ReplicaState; SET_SIZE],
     /// From the newest whole copy.
-    pub(super) metadata: Metadata,
+    pub(super) state: InodeState,
+    pub(super) is_settled: bool,
     pub(super) open: bool,
     /// A directory's entries, as a client lists them.
-    pub(super) listing: sixfold_protocol::Result<Vec<Listed>>,
+    pub(super) listing: sixfold_fs::Result<Vec<Listed>>,
 }
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -46,7 +47,7 @@ pub(super) struct Totals {
 
 impl Stored {
     pub(super) fn attrs(&self) -> Option<&Attrs> {
-        if let Life::Alive(attrs) = &self.metadata.life { Some(attrs) } else { None }
+        if let Life::Alive(attrs) = &self.state.life { Some(attrs) } else { None }
     }
 
     pub(super) fn entries(&self) -> &[Listed] {
@@ -64,7 +65,7 @@ impl Census {
             for (inode, replica_states) in inventory(survey, set, progress)? {
                 let stored = before.remove(&inode).filter(|stored| stored.replica_states == replica_states);
                 self.changed.extend((stored.is_none() && !is_first).then_some(inode));
-                match stored.filter(|stored| !stored.metadata.needs_gc() && stored.listing.is_ok()) {
+                match stored.filter(|stored| stored.is_settled && stored.listing.is_ok()) {
                     Some(stored) => _ = self.inodes.insert(inode, stored),
                     None => stale.push((inode, replica_states)),
                 }
@@ -118,8 +119,10 @@ impl Census {
             else {
                 bail!("set {set} says nothing of inode {inode}");
             };
-            let (metadata, open) = (newest.metadata.clone(), copies().any(|copy| copy.referenced));
-            self.inodes.insert(inode, Stored { replica_states, metadata, open, listing });
+            let (state, is_settled) =
+                (InodeState::decode(inode, &newest.metadata)?, newest.metadata.is_settled);
+            let open = copies().any(|copy| copy.referenced);
+            self.inodes.insert(inode, Stored { replica_states, state, is_settled, open, listing });
         }
         Ok(())
     }

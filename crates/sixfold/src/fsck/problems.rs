@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
-use sixfold_protocol::item::Name;
-use sixfold_protocol::metadata::Attrs;
+use sixfold_fs::inode::Attrs;
+use sixfold_fs::item::Name;
 use sixfold_protocol::{InodeId, Version};
 
 use super::census::{Census, Stored};
@@ -88,13 +88,13 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
 /// What the servers should have tidied or healed.
 fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
-    for intent in &stored.metadata.intents {
+    for intent in &stored.state.intents {
         let primaries =
             Vec::from_iter(intent.primaries.iter().map(|primary| format!("inode {}", primary.inode)));
         let detail = format!("waits for {} to decide {:?}", primaries.join(" and "), intent.tx);
         found.push((Kind::LeftoverIntent, detail));
     }
-    for commit in &stored.metadata.commits {
+    for commit in &stored.state.commits {
         found.push((Kind::LeftoverCommit, format!("has not forgotten {:?}", commit.tx)));
     }
     if stored.attrs().is_none_or(|attrs| attrs.links == 0 && !stored.open) {

@@ -7,16 +7,17 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
-use sixfold_client::{Client, Config};
 use sixfold_cluster::{Access, Connection, Options, Runtime};
+use sixfold_fs::LogError;
+use sixfold_fs::{Client, Config, Error};
+use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
-use sixfold_protocol::{Error, InodeId};
 use sixfold_transport::SystemClock;
 
 use crate::support::{BASE_PORT, Cluster, Node, eventually, noise, sixfold};
 
 /// Reads a file in the top directory.
-async fn read(client: &Client, name: String) -> sixfold_protocol::Result<Vec<u8>> {
+async fn read(client: &Client, name: String) -> sixfold_fs::Result<Vec<u8>> {
     let (inode, _) = client.lookup(InodeId::ROOT, name.into()).await?;
     Ok(client.read(inode, 0, 1 << 20).await?.into())
 }
@@ -84,7 +85,9 @@ fn a_read_only_credential_changes_nothing_even_in_a_client_that_tries() {
     });
     // It gives up after two refusals, from whichever servers it reached first.
     let written = outcome.recv().unwrap();
-    let Err(Error::Rejected { server, reason }) = written else { panic!("not refused: {written:?}") };
+    let Err(Error::Log(LogError::Rejected { server, reason })) = written else {
+        panic!("not refused: {written:?}")
+    };
     assert!(reason.contains("takes the role client"), "{reason}");
     eventually("the server says why", || cluster.log(Node::Server(server.0.into())).contains(&*reason));
 

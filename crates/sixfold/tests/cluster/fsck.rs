@@ -7,10 +7,10 @@ use std::thread;
 
 use serde_json::Value;
 use sixfold_cluster::{Connection, Options};
+use sixfold_fs::inode::{Commit, Edit, Intent, Kind, Primary};
+use sixfold_fs::item::DirEntry;
+use sixfold_fs::ops::{CommitEdits, Intend, Operation};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::item::DirEntry;
-use sixfold_protocol::metadata::{Commit, Edit, Intent, Kind, Primary};
-use sixfold_protocol::op::{Outcome, WriteOp};
 use sixfold_protocol::{InodeId, OpId, SetId, WallTime};
 
 use crate::support::{Cluster, Node};
@@ -31,18 +31,22 @@ impl Vandal {
     fn intend_to_link(&self, inode: InodeId, primary: InodeId) {
         let primaries = vec![Primary { inode: primary, seen: 0 }];
         let intent = Intent { tx: self.tx(), primaries, edits: vec![Edit::Link], time: WallTime(0) };
-        self.write_op(inode, WriteOp::Intend(intent));
+        self.apply(inode, Intend(intent));
     }
 
-    fn write_op(&self, inode: InodeId, write_op: WriteOp) {
+    fn apply(&self, inode: InodeId, op: impl Operation<Output = ()> + Send + 'static) {
         let client = self.0.client().clone();
-        assert_eq!(self.0.block_on(async move { client.write_op(inode, write_op).await }), Ok(Outcome::Done));
+        assert_eq!(self.0.block_on(async move { client.apply(inode, op).await }), Ok(()));
     }
 
     fn edit(&self, inode: InodeId, edit: Edit) {
-        self.write_op(
+        self.apply(
             inode,
-            WriteOp::Commit(Commit { tx: self.tx(), others: Vec::new() }, vec![edit], u64::MAX),
+            CommitEdits {
+                commit: Commit { tx: self.tx(), others: Vec::new() },
+                edits: vec![edit],
+                seen: u64::MAX,
+            },
         );
     }
 
@@ -88,9 +92,13 @@ fn every_planted_fault_is_reported_and_nothing_else() {
     vandal.point(home, "dangling", None, Some(nowhere));
     vandal.intend_to_link(intended, nowhere);
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
-    vandal.write_op(
+    vandal.apply(
         leaked,
-        WriteOp::Commit(Commit { tx: vandal.tx(), others: vec![nowhere] }, vec![Edit::Unlink], u64::MAX),
+        CommitEdits {
+            commit: Commit { tx: vandal.tx(), others: vec![nowhere] },
+            edits: vec![Edit::Unlink],
+            seen: u64::MAX,
+        },
     );
 
     let report = report(&cluster, "--wait 15");

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use sixfold_client::{Client, Config};
 use sixfold_cluster::{Access, Runtime};
+use sixfold_fs::ops::{self, GetXattr};
+use sixfold_fs::{Client, Config};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, InodeRequest, Reply, Request, Want};
-use sixfold_protocol::op::{Op, ReadOp};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, Version};
 use sixfold_transport::SystemClock;
 
@@ -87,8 +87,7 @@ fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
             *request = InodeRequest::Forward(Box::new(Forward {
                 serial: 0,
                 id: OpId { client, counter: 1 },
-                op: Op::Read(ReadOp::Xattr(vec![b'x'; OVERSIZED].into())),
-                identity: Default::default(),
+                op: ops::Request::new(GetXattr(vec![b'x'; OVERSIZED].into()), Default::default()).encode(),
                 in_doubt: false,
                 confirmed: 0,
                 seen: None,
@@ -96,7 +95,7 @@ fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
             }));
         }
     });
-    assert!(reason.contains("a name has 70000 bytes"), "{reason}");
+    assert!(reason.contains("the length of a name is 70000"), "{reason}");
 }
 
 #[test]

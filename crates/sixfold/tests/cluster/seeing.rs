@@ -6,9 +6,10 @@ use std::thread;
 
 use serde_json::Value;
 use sixfold_cluster::{Connection, Options};
+use sixfold_fs::LogError;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::query::Query;
-use sixfold_protocol::{ClientId, Error, InodeId, ServerId};
+use sixfold_protocol::{ClientId, InodeId, ServerId};
 
 use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold};
 
@@ -97,7 +98,7 @@ fn evicting_a_client_frees_its_file_lock_and_it_stays_out_even_after_the_servers
         let connection = Connection::open(&client, Options::default()).unwrap();
         let client = connection.client().clone();
         let answer = connection.block_on(async move { client.ask(ServerId(0), query).await });
-        assert!(matches!(answer, Err(Error::Rejected { .. })), "only an administrator may: {answer:?}");
+        assert!(matches!(answer, Err(LogError::Rejected { .. })), "only an administrator may: {answer:?}");
     }
     cluster.tool("evict nobody").failed_with(&["knows a client \"nobody\""]);
     let evicted = json(cluster.tool(&format!("evict --json {}", holder["client"].as_str().unwrap())));

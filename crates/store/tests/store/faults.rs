@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::{Change, FragmentRange};
-use sixfold_protocol::item::{Family, Key};
+use sixfold_protocol::item::Key;
 use sixfold_protocol::message::Space;
-use sixfold_protocol::metadata::Life;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 use sixfold_store::{Disk, FileName, Job, MemoryDisk, Options, Patch, Store, StoreError, WalRecord};
 
@@ -346,7 +345,7 @@ fn a_write_that_finds_the_disk_full_waits_for_room() {
 #[test]
 fn pages_of_items_and_extents_leave_nothing_out() {
     let (_, mut store, mut now) = new();
-    let key = |number: u64| Family::DirEntry.key(&number.to_be_bytes());
+    let key = |number: u64| Key::new(1, &number.to_be_bytes());
     let log = |store: &mut Store, seq, numbers: Vec<u64>, present: bool| {
         let mut change = Change { metadata: alive(), ..Change::default() };
         for number in numbers {
@@ -463,9 +462,7 @@ fn a_large_deletion_is_freed_within_seconds_although_the_store_is_never_quiet() 
         Store::open_or_format(disk.clone(), IDENTITY, Options::default(), sixfold_store::Format::New)
             .unwrap();
     let mut large = Arc::unwrap_or_clone(write(1, 0..20_000));
-    if let Life::Alive(attrs) = &mut large.change.metadata.life {
-        attrs.stripes = 20_000;
-    }
+    large.change.metadata.stripes = 20_000;
     sync(&mut store, FILE, WalRecord::Learn(large.into()));
     rest(&mut store, &mut now);
     sync(&mut store, FILE, delete(2));

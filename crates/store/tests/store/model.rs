@@ -74,7 +74,7 @@ impl Model {
         self.exists
             && !is_tombstone
             && self.quarantined.is_none()
-            && (undecided || self.partial || self.metadata.needs_gc())
+            && (undecided || self.partial || !self.metadata.is_settled)
     }
 
     pub(crate) fn after(mut self, inode: InodeId, record: &WalRecord) -> Self {

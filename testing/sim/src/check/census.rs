@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use sixfold_client::Client;
+use sixfold_fs::Client;
+use sixfold_fs::inode::{self, Attrs, InodeState, Kind};
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{Data, Want};
-use sixfold_protocol::metadata::{Attrs, Kind, Life, Metadata};
+use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::{InodeId, ServerId, SetId, Version};
 
@@ -113,10 +114,15 @@ impl Census {
                     copies.iter().map(|copy| copy.replica_state).collect();
                 return Err(format!("the copies of inode {inode} have not healed: {replica_states:?}"));
             }
-            match metadata.life {
-                Life::Alive(attrs) if !metadata.needs_gc() => drop(alive.insert(*inode, attrs)),
-                Life::Unborn if *metadata == Metadata::default() => {}
-                _ => return Err(format!("inode {inode} was never tidied: {metadata:?}")),
+            let state = InodeState::decode(*inode, metadata).map_err(|error| error.to_string())?;
+            let is_plain =
+                state.intents.is_empty() && state.commits.is_empty() && state.file_locks.is_empty();
+            match state.life {
+                inode::Life::Alive(attrs) if attrs.links > 0 && is_plain && metadata.is_settled => {
+                    _ = alive.insert(*inode, attrs)
+                }
+                inode::Life::Unborn if state == InodeState::default() => {}
+                _ => return Err(format!("inode {inode} was never tidied: {state:?}")),
             }
         }
         Ok(alive)
@@ -145,7 +151,7 @@ async fn count_stripes(
 
 #[cfg(test)]
 mod tests {
-    use sixfold_protocol::metadata::Intent;
+    use sixfold_fs::inode::Intent;
     use sixfold_protocol::{ClientId, OpId, SET_SIZE, WallTime};
 
     use super::*;
@@ -158,7 +164,7 @@ mod tests {
         let mut census = Census::default();
         for (inode, links) in [(InodeId::ROOT, 3), (DIR, 2), (FILE, 1)] {
             let attrs = Attrs { links, ..Attrs::new(Kind::File, 0, WallTime(0)) };
-            let metadata = Metadata { life: Life::Alive(attrs), ..Metadata::default() };
+            let metadata = InodeState { life: inode::Life::Alive(attrs), ..InodeState::default() }.encode();
             let copy = Inspected {
                 replica_state: ReplicaState::default(),
                 voter: None,
@@ -176,8 +182,12 @@ mod tests {
         census.check().unwrap_err()
     }
 
-    fn change_file(census: &mut Census, change: impl Fn(&mut Metadata)) {
-        census.copies.get_mut(&FILE).unwrap().iter_mut().for_each(|copy| change(&mut copy.metadata));
+    fn change_file(census: &mut Census, change: impl Fn(&mut InodeState)) {
+        census.copies.get_mut(&FILE).unwrap().iter_mut().for_each(|copy| {
+            let mut state = InodeState::decode(FILE, &copy.metadata).unwrap();
+            change(&mut state);
+            copy.metadata = state.encode();
+        });
     }
 
     #[test]
@@ -203,10 +213,10 @@ mod tests {
             time: WallTime(0),
             edits: vec![],
         };
-        let intend = |metadata: &mut Metadata| metadata.intents.push(intent.clone());
+        let intend = |metadata: &mut InodeState| metadata.intents.push(intent.clone());
         assert!(complaint(|census| change_file(census, intend)).contains("never tidied"));
         assert!(
-            complaint(|census| change_file(census, |metadata| metadata.life = Life::Gone))
+            complaint(|census| change_file(census, |state| state.life = inode::Life::Gone))
                 .contains("never tidied")
         );
     }

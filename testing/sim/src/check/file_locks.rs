@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use sixfold_protocol::{ClientId, Error};
+use sixfold_fs::Error;
+use sixfold_protocol::ClientId;
 
 use crate::call::{Call, Ending, Observed, Output};
 use crate::file_lock::{Conflict, Holder, LOCKED_BYTES, LockCall, Verb};

@@ -119,7 +119,7 @@ fn was_cut_short(observed: &Observed) -> bool {
 fn changes_nothing(observed: &Observed) -> bool {
     match &observed.ending {
         // After this the inode has to stay deleted.
-        Ending::Refused(sixfold_protocol::Error::Gone(_)) => false,
+        Ending::Refused(sixfold_fs::Error::Gone(_)) => false,
         Ending::Refused(_) | Ending::Ok(Output::Conflict(_)) => true,
         _ => observed.call.is_read(),
     }
@@ -129,9 +129,10 @@ fn changes_nothing(observed: &Observed) -> bool {
 mod tests {
     use std::time::Duration;
 
-    use sixfold_client::Rename;
-    use sixfold_protocol::metadata::Kind;
-    use sixfold_protocol::{Error, InodeId, SetId};
+    use sixfold_fs::Rename;
+    use sixfold_fs::inode::Kind;
+    use sixfold_fs::{Error, LogError};
+    use sixfold_protocol::{InodeId, SetId};
 
     use super::*;
     use crate::call::{Call, Place};
@@ -186,7 +187,7 @@ mod tests {
     #[test]
     fn an_unknown_ending_on_a_file_with_a_name_is_caught_where_nothing_may_fail() {
         let (call, unknown) =
-            write(0, Ending::Unknown(Error::Unknown { inode: FILE.inode, down: Vec::new() }));
+            write(0, Ending::Unknown(Error::Log(LogError::Unknown { inode: FILE.inode, down: Vec::new() })));
         assert!(holds(&[&[(call.clone(), unknown.clone())]]));
         let judged = crate::check::Service::PROMPT.judge(&call, unknown);
         assert!(!holds(&[&[(call, judged)]]));
@@ -231,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_write_that_failed_cleanly_must_be_absent() {
-        let failed: &[Step] = &[write(1, Ending::Failed(Error::Full(SetId(0))))];
+        let failed: &[Step] = &[write(1, Ending::Failed(Error::Log(LogError::Full(SetId(0)))))];
         assert!(holds(&[failed, &[read(&[])]]));
         assert!(!holds(&[failed, &[read(&[ink(1)])]]));
     }

@@ -7,9 +7,8 @@ mod rights;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use sixfold_client::Rename;
-use sixfold_protocol::Error;
-use sixfold_protocol::metadata::Kind;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Error, Rename};
 
 use super::contents::Contents;
 use super::file_locks::FileLocks;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use sixfold_protocol::{Error, WRITE_QUORUM};
+use sixfold_fs::{Error, LogError};
+use sixfold_protocol::WRITE_QUORUM;
 
 use crate::call::{Call, Ending, Observed};
 
@@ -33,7 +34,7 @@ impl Service {
     /// operations must succeed, that is held to what `Gone` means: the inode had no name, and nothing changed.
     pub(crate) fn judge(self, call: &Call, ending: Ending) -> Ending {
         match ending {
-            Ending::Unknown(Error::Unknown { inode, .. })
+            Ending::Unknown(Error::Log(LogError::Unknown { inode, .. }))
                 if self.writes_succeed && call.handles().iter().any(|handle| handle.inode == inode) =>
             {
                 Ending::Refused(Error::Gone(inode))
@@ -110,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_needless_error_is_caught() {
-        let failed = write_op(Ending::Failed(Error::Full(SetId(0))), 0);
+        let failed = write_op(Ending::Failed(Error::Log(LogError::Full(SetId(0)))), 0);
         assert!(Service::DELAYED.check(&failed, Duration::ZERO).is_err());
         assert!(Service::READ_ONLY.check(&failed, Duration::ZERO).is_ok());
     }

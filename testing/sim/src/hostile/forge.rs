@@ -3,9 +3,13 @@
 //! So a new field or variant is attacked as soon as it exists. Most numbers and lengths are ordinary, or few
 //! messages would get past the first check. The rest lie at the edges of their types and of our limits.
 
-use serde::Serialize;
 use serde::de::value::Error;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};
+use serde::{Deserialize, Serialize};
+use sixfold_fs::InodeState;
+use sixfold_fs::ops::{Output, Request};
+use sixfold_log::StateMachine;
+use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::{ClientId, InodeId, STRIPE, wire};
 
 /// Gives a number below its argument. The simulator draws it from a seed, and a fuzzer from its input.
@@ -30,12 +34,14 @@ pub struct Forge<'a> {
     unit: usize,
     /// The variant of the next enum, if that is settled.
     variant: Option<u32>,
+    /// The next bytes, if they are an encoding of the state machine's.
+    payload: Option<Vec<u8>>,
 }
 
 impl<'a> Forge<'a> {
     /// Its values name no inodes but these, and mostly this client.
     pub fn new(choose: Choose<'a>, inodes: &'a [InodeId], client: ClientId) -> Self {
-        Self { choose, inodes, client, elements_left: 0, rising: None, unit: 1, variant: None }
+        Self { choose, inodes, client, elements_left: 0, rising: None, unit: 1, variant: None, payload: None }
     }
 
     /// Any value of a type.
@@ -143,6 +149,9 @@ impl<'de> de::Deserializer<'de> for &mut Forge<'_> {
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if let Some(payload) = self.payload.take() {
+            return visitor.visit_byte_buf(payload);
+        }
         // Thousands of large values in one list would only take time.
         let mut bytes = self.bytes();
         bytes.truncate(if self.elements_left < ELEMENTS_MAX - 100 { 300 } else { usize::MAX });
@@ -200,6 +209,17 @@ impl<'de> de::Deserializer<'de> for &mut Forge<'_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        // Random bytes would hardly ever decode, so most opaque parts are made up as the state machine's types.
+        if name == "Metadata" && !self.one_in(EXTREME_ODDS) {
+            let state = InodeState::deserialize(&mut *self)?;
+            let metadata = Metadata { low_water_mark: u64::deserialize(&mut *self)?, ..state.encode() };
+            let metadata = serde_json::to_value(metadata).expect("metadata has no large numbers");
+            return de::Deserializer::deserialize_struct(metadata, name, fields, visitor)
+                .map_err(de::Error::custom);
+        }
+        if name == "Forward" && !self.one_in(EXTREME_ODDS) {
+            self.payload = Some(Request::deserialize(&mut *self)?.encode().into());
+        }
         self.rising = (name == "Range").then_some(0);
         let value = visitor.visit_seq(self.parts(fields.len()));
         self.rising = None;
@@ -274,6 +294,10 @@ impl<'de> de::VariantAccess<'de> for Parts<'_, '_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if fields.contains(&"result") && !self.forge.one_in(EXTREME_ODDS) {
+            let answer = sixfold_fs::Result::<Output>::deserialize(&mut *self.forge)?;
+            self.forge.payload = Some(InodeState::encode_answer(&answer).into());
+        }
         visitor.visit_seq(self.forge.parts(fields.len()))
     }
 }

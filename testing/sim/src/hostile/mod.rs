@@ -8,6 +8,9 @@ mod forge;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use sixfold_fs::inode::{Attrs, Commit, InodeState, Kind, Life};
+use sixfold_fs::item::peg_key;
+use sixfold_fs::ops::{self, Decide, Hold, Op, Read};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::item::Key;
@@ -15,8 +18,6 @@ use sixfold_protocol::machine::{Action, Event};
 use sixfold_protocol::message::{
     Forward, Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request,
 };
-use sixfold_protocol::metadata::{Attrs, Commit, Kind, Life, Metadata};
-use sixfold_protocol::op::{Op, ReadOp, WriteOp};
 use sixfold_protocol::query::Query;
 use sixfold_protocol::time::LEASE_MAX;
 use sixfold_protocol::{
@@ -125,16 +126,13 @@ impl Attacker {
             0..2 => self.send_to_all(own, forge.any()),
             2..6 => self.write(forge, own),
             6..9 => {
-                let op = Op::Write(forge.any(), Vec::new());
-                self.forward(forge, own, op);
+                let op = any_op(forge, true);
+                self.forward(forge, own, op, Vec::new());
             }
             9 => {
-                let op = if forge.one_in(4) {
-                    Op::Supposing(forge.any(), forge.any())
-                } else {
-                    Op::Read(forge.any())
-                };
-                self.forward(forge, either, op);
+                let verdicts = if forge.one_in(4) { forge.any() } else { Vec::new() };
+                let op = any_op(forge, false);
+                self.forward(forge, either, op, verdicts);
             }
             10 => {
                 let at = self
@@ -210,29 +208,29 @@ impl Attacker {
             let [links, size] =
                 [(); 2].map(|()| if forge.one_in(4) { forge.extreme() } else { forge.below(3) as u64 });
             let attrs = Attrs { links: links as u32, size, ..Attrs::new(kind, 0o777, WallTime(0)) };
-            change.metadata = Metadata {
-                life: Life::Alive(attrs),
-                low_water_mark: 0,
-                abort_watermark: 0,
-                ..change.metadata
-            };
+            let state = InodeState::decode(inode, &change.metadata).unwrap_or_default();
+            change.metadata = InodeState { life: Life::Alive(attrs), abort_watermark: 0, ..state }.encode();
         }
         // The next holder decodes these, and moves a peg's commit to the metadata.
         if forge.one_in(4) {
-            change.items.insert(Key::reply_cache(self.client), forge.any());
-            change.items.insert(Key::peg(self.client, 0), Some(wire::encode(&forge.any::<Commit>()).into()));
+            change.items.insert(Key::new(Key::REPLY_CACHE, &self.client.0.to_be_bytes()), forge.any());
+            change.items.insert(peg_key(self.client, 0), Some(wire::encode(&forge.any::<Commit>()).into()));
         }
         let version = Version { seq: prev.seq.saturating_add(1), term: TermId(self.serial), ..prev };
         LogEntry { version, prev, members: [None; SET_SIZE], change, redundancy: forge.any() }
     }
 
-    fn forward(&mut self, forge: &mut Forge, inode: InodeId, op: Op) {
+    fn forward(&mut self, forge: &mut Forge, inode: InodeId, op: Op, verdicts: Vec<(OpId, bool)>) {
         self.serial += 1;
-        let mut forward = Forward { op, start_by: Instant(u64::MAX), ..forge.any() };
+        let mut request = ops::Request::new(op, forge.any());
+        request.verdicts = verdicts;
+        let mut forward = Forward { start_by: Instant(u64::MAX), ..forge.any() };
         if !forge.one_in(4) {
             let id = OpId { client: self.client, counter: self.serial };
-            forward = Forward { id, seen: Some(u64::MAX), identity: Default::default(), ..forward };
+            forward = Forward { id, seen: Some(u64::MAX), ..forward };
+            request.identity = Default::default();
         }
+        forward.op = request.encode();
         self.send(
             SetId(0).server(inode.slots()[0]),
             Request::Inode(inode, InodeRequest::Forward(Box::new(forward))),
@@ -266,9 +264,12 @@ impl Attacker {
             }
             _ => {
                 let tx = OpId { client: self.client, counter: forge.extreme() };
-                let write_op =
-                    if forge.one_in(2) { WriteOp::Hold } else { WriteOp::Decide(tx, forge.extreme()) };
-                self.forward(forge, honest, Op::Write(write_op, Vec::new()));
+                let op = if forge.one_in(2) {
+                    Hold { recover: false }.into()
+                } else {
+                    Decide { tx, seen: forge.extreme() }.into()
+                };
+                self.forward(forge, honest, op, Vec::new());
             }
         }
     }
@@ -313,9 +314,11 @@ impl Attacker {
                 4 => Request::Inode(inode, InodeRequest::CatchUp),
                 5 => Request::Query(0, Query::Evict(self.principal.client_id(self.serial))),
                 _ => {
-                    let (id, op) =
-                        (OpId { client: self.client, counter: 0 }, Op::Read(ReadOp::Read(0..1 << 20)));
-                    let forward = Forward { id, op, identity: Default::default(), ..forge.any() };
+                    let (id, op) = (
+                        OpId { client: self.client, counter: 0 },
+                        ops::Request::new(Read(0..1 << 20), Default::default()).encode(),
+                    );
+                    let forward = Forward { id, op, ..forge.any() };
                     Request::Inode(inode, InodeRequest::Forward(Box::new(forward)))
                 }
             };
@@ -369,4 +372,10 @@ fn lock(mode: Mode) -> InodeRequest {
         prefers_forwarding: false,
         fragments: None,
     })
+}
+
+/// Any write, or any read. An input that has run out gives the same operation for ever, so the tries are few.
+fn any_op(forge: &mut Forge, is_write: bool) -> Op {
+    let made_up = (0..8).map(|_| forge.any::<Op>()).find(|op| op.properties().is_write == is_write);
+    made_up.unwrap_or(if is_write { Hold { recover: false }.into() } else { ops::Stat.into() })
 }

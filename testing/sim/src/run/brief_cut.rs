@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use sixfold_client::{Locking, Rename};
-use sixfold_protocol::metadata::Kind;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Locking, Rename};
 
 use super::Run;
 use crate::Verdict;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use sixfold_client::Open;
+use sixfold_fs::Open;
 use sixfold_protocol::access::Role;
 
 use super::Run;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use sixfold_client::Locking;
+use sixfold_fs::Locking;
 use sixfold_protocol::time::LEASE_MAX;
 use sixfold_protocol::{SET_SIZE, Ticket};
 

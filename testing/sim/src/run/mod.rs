@@ -14,7 +14,7 @@ mod wrong_folders;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sixfold_protocol::metadata::Kind;
+use sixfold_fs::inode::Kind;
 use sixfold_protocol::time::LEASE_MAX;
 
 use self::bursts::{Cue, Task};

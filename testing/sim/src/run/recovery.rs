@@ -5,9 +5,9 @@
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
-use sixfold_client::Locking;
+use sixfold_fs::Locking;
+use sixfold_fs::inode::Kind;
 use sixfold_protocol::access::Role;
-use sixfold_protocol::metadata::Kind;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId};
 
 use super::Run;

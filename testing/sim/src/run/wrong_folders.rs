@@ -6,7 +6,7 @@
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
-use sixfold_client::Locking;
+use sixfold_fs::Locking;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Query, Salvage};
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, SetId};

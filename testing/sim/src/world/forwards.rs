@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
+use sixfold_fs::ops::{Op, Request};
 use sixfold_protocol::message::{Forward, Forwarded};
-use sixfold_protocol::op::{Op, WriteOp};
 use sixfold_protocol::{InodeId, OpId};
 
 #[derive(Default)]
@@ -15,7 +15,7 @@ struct Unanswered {
     serial: u64,
     id: OpId,
     inode: InodeId,
-    write_op: WriteOp,
+    write_op: Op,
     sent: Duration,
     /// The true time at which its executor's clock passes its deadline.
     deadline: Duration,
@@ -30,15 +30,11 @@ impl Forwards {
         deadline: Duration,
     ) {
         self.0.retain(|earlier| earlier.deadline > sent);
-        if let Forward { serial, id, op: Op::Write(write_op, _), seen: Some(_), .. } = forward {
-            self.0.push(Unanswered {
-                serial: *serial,
-                id: *id,
-                inode,
-                write_op: write_op.clone(),
-                sent,
-                deadline,
-            });
+        if let Forward { serial, id, op, seen: Some(_), .. } = forward
+            && let Ok(Request { op: write_op, .. }) = Request::decode(op)
+            && write_op.properties().is_write
+        {
+            self.0.push(Unanswered { serial: *serial, id: *id, inode, write_op, sent, deadline });
         }
     }
 
@@ -53,7 +49,7 @@ impl Forwards {
     pub(crate) fn last_start(
         &self,
         since: Duration,
-        chosen: impl Fn(InodeId, &WriteOp) -> bool,
+        chosen: impl Fn(InodeId, &Op) -> bool,
     ) -> Option<Duration> {
         let forwards =
             self.0.iter().filter(|forward| forward.sent >= since && chosen(forward.inode, &forward.write_op));
@@ -63,7 +59,7 @@ impl Forwards {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_protocol::op::Outcome;
+    use sixfold_fs::ops::Hold;
     use sixfold_protocol::{ClientId, Instant};
 
     use super::*;
@@ -72,17 +68,9 @@ mod tests {
     fn last_start(serial: u64, answer: Forwarded) -> Option<u64> {
         let (mut forwards, id) = (Forwards::default(), OpId { client: ClientId(1), counter: 1 });
         for serial in [1, 2] {
-            let (op, confirmed, start_by) = (Op::Write(WriteOp::Hold, Vec::new()), 0, Instant(0));
-            let forward = Forward {
-                serial,
-                id,
-                op,
-                identity: Default::default(),
-                in_doubt: false,
-                confirmed,
-                seen: Some(0),
-                start_by,
-            };
+            let (op, confirmed, start_by) =
+                (Request::new(Hold { recover: false }, Default::default()).encode(), 0, Instant(0));
+            let forward = Forward { serial, id, op, in_doubt: false, confirmed, seen: Some(0), start_by };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             forwards.note_sent(InodeId::ROOT, &forward, sent, deadline);
         }
@@ -95,7 +83,7 @@ mod tests {
         assert_eq!(last_start(1, Forwarded::Declined), Some(4));
         assert_eq!(last_start(2, Forwarded::Declined), Some(3));
         assert_eq!(
-            last_start(2, Forwarded::Done { result: Ok(Outcome::Done), quiet: false, seen: None }),
+            last_start(2, Forwarded::Done { result: Default::default(), quiet: false, seen: None }),
             None
         );
     }

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sixfold_client::{Client, Config, Locking};
+use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
@@ -107,17 +107,18 @@ impl World {
 
     pub(crate) fn add_node(&mut self, host: Option<ServerId>, locking: Locking) -> NodeId {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
-        let mut config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
-        if self.guesses_always(self.nodes()) {
-            config.guess_after = 0;
-        }
+        let config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
+        let guesses_always = self.guesses_always(self.nodes());
         let clock = MachineClock::new(self.time.clone(), &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
         // The clients that come after the workload's also look into the servers.
         let works = self.nodes() < self.servers() + self.plan.lockings.len();
         let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
-        self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
+        self.nodes.push(Node {
+            guesses_always,
+            ..Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies))
+        });
         if let (Scenario::Attack(_), Some(node)) = (&self.plan.scenario, self.nodes.last_mut()) {
             node.limits = sixfold_server::Limits::tiny();
         }

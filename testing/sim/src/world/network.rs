@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
+use sixfold_fs::InodeState;
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Principal;
 use sixfold_protocol::machine::{Action, Event, LinkId};
@@ -168,7 +169,7 @@ impl Network {
 
     /// Checks a request that has arrived on `link`, as a real server's network layer does.
     pub(super) fn judge(&mut self, link: LinkId, request: &Request) -> Verdict {
-        self.sockets[link.0 as usize].validator.judge(request)
+        self.sockets[link.0 as usize].validator.judge::<InodeState>(request)
     }
 
     /// Has `socket` looked at again after `wait`.

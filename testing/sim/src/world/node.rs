@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sixfold_client::{Client, Config};
+use sixfold_fs::{Client, Config};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::machine::{Action, Event, Machine};
 use sixfold_protocol::{BootId, ClientId, CredentialId, Instant, ServerId, Ticket};
@@ -95,6 +95,8 @@ pub(super) struct Node {
     pub(super) config: Config,
     pub(super) role: Role,
     pub(super) limits: Limits,
+    /// Its client lays the intent of every unlink that it can foresee.
+    pub(super) guesses_always: bool,
     pub(super) clock: Arc<MachineClock>,
     pub(super) drive: Drive,
     pub(super) process: Option<Process>,
@@ -124,6 +126,7 @@ impl Node {
             config,
             role,
             limits: Limits::default(),
+            guesses_always: false,
             clock: Arc::new(clock),
             drive,
             process: None,
@@ -156,7 +159,11 @@ impl Node {
         self.config.id = ClientId(rng.u64(..));
         let config = self.config.clone();
         let Some(server) = config.host else {
-            self.process = Some(Process::Client(Client::new(config, self.clock.clone())));
+            let client = Client::new(config, self.clock.clone());
+            if self.guesses_always {
+                client.guess_after(0);
+            }
+            self.process = Some(Process::Client(client));
             return Ok(());
         };
         self.drive.do_damage();

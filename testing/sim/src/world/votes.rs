@@ -5,10 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sixfold_protocol::message::{Forward, Forwarded, InodeRequest};
-use sixfold_protocol::metadata::{Edit, Intent};
-use sixfold_protocol::op::{Op, Outcome, WriteOp};
-use sixfold_protocol::{Error, InodeId, OpId};
+use sixfold_fs::InodeState;
+use sixfold_fs::inode::{Edit, Intent};
+use sixfold_fs::ops::{Intend, Op, Output, Request};
+use sixfold_fs::{Error, LogError};
+use sixfold_log::StateMachine;
+use sixfold_protocol::message::{Forwarded, InodeRequest};
+use sixfold_protocol::{InodeId, OpId};
 
 /// A transaction, and one of its two directories.
 type Voter = (OpId, InodeId);
@@ -31,14 +34,14 @@ impl Votes {
     pub(super) fn note_sent(&mut self, dir: InodeId, request: &InodeRequest) {
         match request {
             InodeRequest::Append { entry, .. } => {
-                entry.change.metadata.intents.iter().for_each(|intent| self.note_try(dir, intent, None));
+                let state = InodeState::decode(dir, &entry.change.metadata).unwrap_or_default();
+                state.intents.iter().for_each(|intent| self.note_try(dir, intent, None));
             }
             InodeRequest::Forward(forward)
-                if let Forward {
-                    serial, op: Op::Write(WriteOp::Intend(intent), _), seen: Some(_), ..
-                } = &**forward =>
+                if forward.seen.is_some()
+                    && let Ok(Op::Intend(Intend(intent))) = Request::decode(&forward.op).map(|it| it.op) =>
             {
-                self.note_try(dir, intent, Some(*serial));
+                self.note_try(dir, &intent, Some(forward.serial));
             }
             _ => {}
         }
@@ -58,8 +61,10 @@ impl Votes {
             return;
         };
         match answer {
-            Forwarded::Done { result: Ok(Outcome::Done) | Err(Error::Unknown { .. }), .. } => {}
-            Forwarded::Done { .. } => vote.tries.clear(),
+            Forwarded::Done { result, .. } => match InodeState::decode_answer(result) {
+                Ok(Ok(Output::Done(())) | Err(Error::Log(LogError::Unknown { .. }))) => {}
+                _ => vote.tries.clear(),
+            },
             Forwarded::Late { in_doubt: false } | Forwarded::BelowLowWaterMark(_) => {
                 _ = vote.tries.remove(&Some(serial))
             }
@@ -75,7 +80,7 @@ impl Votes {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_protocol::metadata::Commit;
+    use sixfold_fs::inode::Commit;
     use sixfold_protocol::{ClientId, WallTime};
 
     use super::*;
@@ -92,10 +97,11 @@ mod tests {
 
     #[test]
     fn a_vote_that_was_never_sent_never_started_or_was_refused_does_not_count() {
-        let done = |outcome| Forwarded::Done { result: Ok(outcome), quiet: false, seen: None };
-        assert!(counts(1, done(Outcome::Done)) && counts(1, Forwarded::Declined));
+        let done =
+            |answer| Forwarded::Done { result: InodeState::encode_answer(&answer), quiet: false, seen: None };
+        assert!(counts(1, done(Ok(Output::Done(())))) && counts(1, Forwarded::Declined));
         assert!(!counts(0, Forwarded::Declined));
-        assert!(!counts(2, done(Outcome::Outdated)));
+        assert!(!counts(2, done(Err(Error::Conflict(sixfold_fs::Conflict::Outdated)))));
         assert!(!counts(1, Forwarded::Late { in_doubt: false }));
         assert!(counts(2, Forwarded::Late { in_doubt: false }));
     }

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Instant;
 
 use rustix::process::Signal;
-use sixfold_client::FORWARD_OVER_AFTER;
+use sixfold_fs::FORWARD_OVER_AFTER;
 use sixfold_protocol::SET_SIZE;
 
 use super::cluster_for_load;

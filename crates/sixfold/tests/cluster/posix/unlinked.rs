@@ -5,9 +5,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
 
 use sixfold_cluster::Connection;
+use sixfold_fs::Error;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::time::OPEN_REF_LEASE;
-use sixfold_protocol::{Error, InodeId};
 
 use super::shell;
 use crate::support::{Cluster, Node, eventually, noise};

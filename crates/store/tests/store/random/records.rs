@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy};
-use sixfold_protocol::item::{Family, Key};
+use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Stripes;
 use sixfold_protocol::{FRAGMENT, TermId, Version};
@@ -49,7 +49,7 @@ pub(super) fn stripes(rng: &mut Rng) -> Range<u64> {
 }
 
 pub(super) fn key(rng: &mut Rng) -> Key {
-    Family::Xattr.key(&[rng.u8(..6), 0][..rng.usize(1..=2)])
+    Key::new(2, &[rng.u8(..6), 0][..rng.usize(1..=2)])
 }
 
 fn next(rng: &mut Rng, prev: Version, epoch: u64) -> Version {

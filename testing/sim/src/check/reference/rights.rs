@@ -1,7 +1,6 @@
 //! The reference's own rules of permission. They share nothing with the client's.
 
-use sixfold_client::Rename;
-use sixfold_protocol::Error;
+use sixfold_fs::{Error, Rename};
 
 use super::Reference;
 use crate::call::{Call, Place, Tag, User};

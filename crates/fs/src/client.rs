@@ -1,0 +1,171 @@
+//! The handle through which programs use a volume. Its calls are in `file`, `names` and `rename`.
+
+mod file;
+mod names;
+mod rename;
+
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sixfold_log::{Config, Leader, Way};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
+use sixfold_protocol::validate::Sender;
+use sixfold_protocol::{Clock, InodeId, Instant, LogError};
+
+pub use self::file::{Capacity, Open};
+pub use self::names::NewInode;
+pub use self::rename::Rename;
+use crate::file_locks::FileLocks;
+use crate::head_starts::HeadStarts;
+use crate::identity::Identity;
+use crate::numbers::InodeNumbers;
+use crate::ops::{Op, Operation, Output, Request};
+use crate::permits::Permits;
+use crate::transaction::{self, Coordinator};
+use crate::{Conflict, Error, InodeState, Result, Stats};
+
+/// The pauses between the tries of a call that waits for the servers to free space, and how long it waits in all.
+const ROOM_POLL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(200);
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// A client of one volume. Clones share its locks and its cache.
+///
+/// Its async methods must be awaited inside tasks given to [`spawn`](Leader::spawn). A change is durable by the time
+/// that it returns, so there is nothing to flush. It acts as the superuser, unless it came from
+/// [`acting_as`](Self::acting_as).
+#[derive(Clone)]
+pub struct Client {
+    leader: Leader<InodeState>,
+    identity: Identity,
+    shared: Arc<Shared>,
+}
+
+/// What the file system remembers between calls.
+#[derive(Default)]
+struct Shared {
+    numbers: InodeNumbers,
+    file_locks: FileLocks,
+    permits: Permits,
+    head_starts: HeadStarts,
+    coordinator: Coordinator,
+    stats: Mutex<Stats>,
+}
+
+impl Client {
+    /// A client that has not yet spoken to any server.
+    pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
+        Self { leader: Leader::new(config, clock), identity: Identity::default(), shared: Arc::default() }
+    }
+
+    /// A clone whose operations are checked against the permissions of a user.
+    pub fn acting_as(&self, identity: Identity) -> Self {
+        Self { leader: self.leader.clone(), identity, shared: self.shared.clone() }
+    }
+
+    /// What the client has done so far.
+    pub fn stats(&self) -> Stats {
+        Stats { log: self.leader.stats(), ..self.shared.stats.lock().clone() }
+    }
+
+    /// Makes the client give head starts once this many unlinks have gone as it foresaw. Tests lower it.
+    pub fn guess_after(&self, unlinks: usize) {
+        self.head_starts().guess_after(unlinks);
+    }
+
+    /// Runs one operation on one inode. Servers and tools use this, and programs want the file system's calls.
+    pub async fn apply<O: Operation>(&self, inode: InodeId, op: O) -> Result<O::Output> {
+        let request = self.request(op);
+        let at_once = if O::PROPERTIES.is_write { None } else { self.leader.read_at_once(inode, &request) };
+        match at_once {
+            Some(output) => output,
+            // Boxed, so that a task is no larger than its usual path needs. A task is copied whole when it starts.
+            None => Box::pin(self.send(inode, request, Way::Any)).await?,
+        }
+        .try_into()
+    }
+
+    /// Like [`apply`](Self::apply), but it does not wait for room, and reports an intent that is in the way.
+    pub(crate) async fn apply_once<O: Operation>(&self, inode: InodeId, op: O) -> Result<O::Output> {
+        self.send_once(inode, self.request(op), Way::Any).await?.try_into()
+    }
+
+    pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
+        Request::new(op, self.identity.clone())
+    }
+
+    /// Runs a request, clearing away any abandoned transaction that blocks it, and waiting for room that is on its
+    /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
+    pub(crate) async fn send(&self, inode: InodeId, request: Request, way: Way) -> Result<Output> {
+        let mut waited = Duration::ZERO;
+        loop {
+            match self.send_once(inode, request.clone(), way).await {
+                Err(Error::Conflict(Conflict::Blocked(intent))) => {
+                    if let Some(output) =
+                        Box::pin(transaction::get_past(self, inode, *intent, &request)).await?
+                    {
+                        return Ok(output);
+                    }
+                }
+                Err(Error::Log(LogError::Reclaiming(set))) if waited >= ROOM_WAIT_MAX => {
+                    return Err(LogError::Full(set).into());
+                }
+                Err(Error::Log(LogError::Reclaiming(_))) => {
+                    self.count(|stats| stats.waits_for_room += u64::from(waited.is_zero()));
+                    let pause = (waited / 4).clamp(ROOM_POLL.start, ROOM_POLL.end);
+                    self.sleep(pause).await;
+                    waited += pause;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
+    pub(crate) async fn send_once(&self, inode: InodeId, request: Request, way: Way) -> Result<Output> {
+        let role = if self.is_read_only() { Role::ReadOnly } else { Role::Admin };
+        request.validate(Sender::new(role, self.id()))?;
+        self.leader.call(inode, request, way).await
+    }
+
+    pub(crate) fn count(&self, count: impl FnOnce(&mut Stats)) {
+        count(&mut self.shared.stats.lock());
+    }
+
+    pub(crate) fn file_locks(&self) -> &FileLocks {
+        &self.shared.file_locks
+    }
+
+    pub(crate) fn permits(&self) -> &Permits {
+        &self.shared.permits
+    }
+
+    pub(crate) fn head_starts(&self) -> &HeadStarts {
+        &self.shared.head_starts
+    }
+
+    pub(crate) fn coordinator(&self) -> &Coordinator {
+        &self.shared.coordinator
+    }
+}
+
+/// The client's tasks, clock and queries to servers are its leader's.
+impl Deref for Client {
+    type Target = Leader<InodeState>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.leader
+    }
+}
+
+impl Machine<Sixfold> for Client {
+    fn handle(&mut self, event: Event) {
+        self.leader.handle(event);
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        self.leader.run(actions)
+    }
+}

@@ -1,0 +1,185 @@
+//! Contents and attributes.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use sixfold_protocol::message::Space;
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::{DATA_FRAGMENTS, IO_BYTES_MAX, InodeId, SetId};
+
+use crate::identity::Permissions;
+use crate::inode::{Attrs, Edit};
+use crate::item::Name;
+use crate::ops::{Allocate, GetXattr, ListXattrs, Read, ReadLink, SetAttrs, SetXattr, Stat, Write};
+use crate::permission::{Check, Rights};
+use crate::transaction::Claim;
+use crate::{Client, Conflict, Error, Result, permits};
+
+/// While this lives, its inode outlives its last name.
+pub struct Open {
+    client: Client,
+    inode: InodeId,
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.client.drop_ref(self.inode);
+    }
+}
+
+/// What a whole volume holds, and has room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Capacity {
+    /// The bytes of files that it can hold in all.
+    pub total_bytes: u64,
+    /// What is left of those.
+    pub free_bytes: u64,
+    /// The files and directories that exist, including those that are open and have no name.
+    pub files: u64,
+}
+
+impl Client {
+    /// Keeps an inode in use. It costs no round trip.
+    pub fn open(&self, inode: InodeId) -> Open {
+        self.add_ref(inode);
+        Open { client: self.clone(), inode }
+    }
+
+    /// An inode's attributes.
+    pub async fn stat(&self, inode: InodeId) -> Result<Attrs> {
+        match self.head_starts().stat(self, inode).await {
+            Some(result) => result,
+            None => self.apply(inode, Stat).await,
+        }
+    }
+
+    /// Like [`stat`](Self::stat), but of a directory only the mode, owner and group are sure to be current.
+    /// The rest may be old, and the directory may have been deleted since.
+    pub async fn glance(&self, inode: InodeId) -> Result<Attrs> {
+        if let Some(attrs) = self.is_hot_directory(inode).then(|| self.permits().get(self, inode)).flatten() {
+            self.count(|stats| stats.glances += 1);
+            return Ok(attrs);
+        }
+        let attrs = self.stat(inode).await?;
+        // Only now has an executor vouched that others are changing the directory. Counting a permit is a write, which
+        // would take the lock of a quiet directory from all its readers, and which a read-only client cannot make.
+        if self.is_hot_directory(inode) && !self.is_read_only() {
+            self.permits().note_miss(self, inode);
+        }
+        Ok(attrs)
+    }
+
+    /// Whether this is a directory whose operations go to an executor at present.
+    pub fn is_hot_directory(&self, inode: InodeId) -> bool {
+        inode.is_directory() && self.is_hot(inode)
+    }
+
+    /// Whether the caller has these rights to an inode, as `open` must know. An `open` changes nothing, so it
+    /// takes effect at the [`stat`](Self::stat) that gave `attrs`, and needs no operation of its own.
+    pub fn check_access(&self, inode: InodeId, attrs: &Attrs, rights: Rights) -> Result<()> {
+        Check { caller: &self.identity, file: Permissions::of(inode, attrs) }.access(rights)
+    }
+
+    /// Up to [`IO_BYTES_MAX`] bytes of one version of a file. Fewer than `length` means that it ends there.
+    pub async fn read(&self, inode: InodeId, offset: u64, length: usize) -> Result<Bytes> {
+        if length > IO_BYTES_MAX {
+            return Err(Error::ValueTooLarge);
+        }
+        self.apply(inode, Read(offset..offset.saturating_add(length as u64))).await
+    }
+
+    /// Writes up to [`IO_BYTES_MAX`] bytes, atomically.
+    pub async fn write(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
+        self.write_with(inode, Write { offset: Some(offset), data, drop_set_id: false }).await.map(drop)
+    }
+
+    /// Like [`write`](Self::write), at wherever the file ends by then. Returns that offset.
+    pub async fn append(&self, inode: InodeId, data: Bytes) -> Result<u64> {
+        self.write_with(inode, Write { offset: None, data, drop_set_id: false }).await
+    }
+
+    /// Writes or appends, and returns the offset at which the bytes start.
+    pub async fn write_with(&self, inode: InodeId, write: Write) -> Result<u64> {
+        self.apply_under_file_locks(inode, write).await
+    }
+
+    /// Changes attributes, the size among them, and returns them all.
+    pub async fn set_attrs(&self, inode: InodeId, mut set: SetAttrs) -> Result<Attrs> {
+        let mut pause = Claim::new(self, inode);
+        let until_done = async {
+            loop {
+                match self.apply_under_file_locks(inode, set).await {
+                    Err(Error::Conflict(Conflict::Permits(given))) => {
+                        set.permits_ended = given;
+                        permits::revoke(self, inode).await.map_err(Error::nothing_changed)?;
+                    }
+                    Err(Error::Conflict(Conflict::Busy)) => _ = pause.lay(Edit::PauseNames).await?,
+                    result => return result,
+                }
+            }
+        };
+        let result = until_done.await;
+        pause.withdraw();
+        result
+    }
+
+    /// Grows a file, or zeroes part of it.
+    pub async fn allocate(&self, inode: InodeId, allocate: Allocate) -> Result<()> {
+        self.apply_under_file_locks(inode, allocate).await
+    }
+
+    /// Where a symlink points.
+    pub async fn read_link(&self, inode: InodeId) -> Result<Bytes> {
+        self.apply(inode, ReadLink).await
+    }
+
+    /// The value of an extended attribute.
+    pub async fn xattr(&self, inode: InodeId, name: Name) -> Result<Bytes> {
+        self.apply(inode, GetXattr(name)).await
+    }
+
+    /// The names of an inode's extended attributes.
+    pub async fn xattrs(&self, inode: InodeId) -> Result<Vec<Name>> {
+        self.apply(inode, ListXattrs).await
+    }
+
+    /// Sets an extended attribute. `exists` says whether it must be there already, or must not.
+    pub async fn set_xattr(
+        &self,
+        inode: InodeId,
+        name: Name,
+        value: Bytes,
+        exists: Option<bool>,
+    ) -> Result<()> {
+        self.apply_under_file_locks(inode, SetXattr { name, value: Some(value), exists }).await
+    }
+
+    /// Removes an extended attribute.
+    pub async fn remove_xattr(&self, inode: InodeId, name: Name) -> Result<()> {
+        self.apply_under_file_locks(inode, SetXattr { name, value: None, exists: Some(true) }).await
+    }
+
+    /// What the volume holds, and has room for. A set is as small as its smallest disk.
+    pub async fn space(&self) -> Result<Capacity> {
+        let sets = self.sets() as u16;
+        // No server counts the top directory, which exists without any log entry.
+        let mut volume = Capacity { files: 1, ..Capacity::default() };
+        for set in (0..sets).map(SetId) {
+            let answers = join_all(set.servers().map(|server| self.ask(server, Query::Health))).await;
+            let healths = answers.iter().filter_map(|answer| match answer {
+                Ok(Answer::Health(health)) => Some(health),
+                _ => None,
+            });
+            let disks = healths.clone().map(|health| health.space);
+            let least = |bytes: fn(Space) -> u64| {
+                disks.clone().map(bytes).min().unwrap_or(0).saturating_mul(DATA_FRAGMENTS as u64)
+            };
+            volume.total_bytes = volume.total_bytes.saturating_add(least(|disk| disk.total_bytes));
+            volume.free_bytes = volume.free_bytes.saturating_add(least(|disk| disk.free_bytes));
+            // A server that is catching up may count too few files or too many, so the median is taken.
+            let mut counts: Vec<u64> = healths.map(|health| health.files).collect();
+            counts.sort_unstable();
+            volume.files = volume.files.saturating_add(*counts.get(counts.len() / 2).unwrap_or(&0));
+        }
+        Ok(volume)
+    }
+}

@@ -1,0 +1,195 @@
+//! Looking names up, and making and removing them.
+
+use bytes::Bytes;
+use sixfold_protocol::InodeId;
+
+use crate::identity::Permissions;
+use crate::inode::{Attrs, Edit, Kind};
+use crate::item::{DirEntry, NAME_BYTES_MAX, Name, TARGET_BYTES_MAX};
+use crate::ops::{List, Listed, Lookup};
+use crate::permission::{Check, inherited_group};
+use crate::transaction::Transaction;
+use crate::{Client, Error, Result};
+
+/// What to create.
+#[derive(Clone, Debug)]
+pub struct NewInode {
+    /// Its type.
+    pub kind: Kind,
+    /// Its permissions.
+    pub mode: u16,
+    /// Its owner.
+    pub uid: u32,
+    /// Its group, unless its directory hands one down.
+    pub gid: u32,
+    /// The device, for a device file.
+    pub device: u32,
+    /// Where it points, for a symlink.
+    pub target: Bytes,
+}
+
+impl Client {
+    /// What a name leads to.
+    pub async fn lookup(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
+        self.find(dir, name, |inode| self.stat(inode)).await
+    }
+
+    /// What a name leads to, with only a [`glance`](Self::glance) at its attributes.
+    pub async fn lookup_at_a_glance(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
+        self.find(dir, name, |inode| self.glance(inode)).await
+    }
+
+    async fn find<F>(
+        &self,
+        dir: InodeId,
+        name: Name,
+        attrs: impl Fn(InodeId) -> F,
+    ) -> Result<(InodeId, Attrs)>
+    where
+        F: Future<Output = Result<Attrs>>,
+    {
+        let mut entry = self.existing(dir, &name).await?;
+        loop {
+            match attrs(entry.inode).await {
+                // The inode may have been replaced, and deleted, since the lookup.
+                Err(gone @ Error::Gone(_)) => {
+                    if std::mem::replace(&mut entry, self.existing(dir, &name).await?) == entry {
+                        return Err(gone);
+                    }
+                }
+                attrs => return Ok((entry.inode, attrs?)),
+            }
+        }
+    }
+
+    /// The next entries of a directory, after a position. Start at 0, and stop when there are none.
+    ///
+    /// An entry that stays throughout a listing appears in it exactly once.
+    pub async fn list(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
+        let listed = self.apply(dir, List(after)).await.map_err(Error::not_found_if_gone)?;
+        if after == 0 {
+            self.head_starts().note_listing(self, dir);
+        }
+        Ok(listed)
+    }
+
+    /// Makes a new inode of any kind, under a name that must be free.
+    pub async fn create(&self, dir: InodeId, name: Name, new: NewInode) -> Result<(InodeId, Attrs)> {
+        check_name(&name)?;
+        if new.target.len() > TARGET_BYTES_MAX {
+            return Err(Error::NameTooLong);
+        }
+        let (mut attrs, mut group) = self.newborn_attrs(dir, &new).await?;
+        let NewInode { kind, ref target, .. } = new;
+        loop {
+            let mut transaction = Transaction::default();
+            let inode = self.shared.numbers.new_inode(self, kind).await?;
+            transaction.edit(inode, Edit::Birth { attrs, target: target.clone() });
+            transaction
+                .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(DirEntry { inode, kind }) });
+            transaction.edit(dir, Edit::RequireInheritedGroup(group));
+            match transaction.run(self).await {
+                Ok(true) => return Ok((inode, attrs.shown())),
+                Ok(false) => return Err(Error::Exists),
+                // This client was so slow that garbage collection took the new inode for abandoned.
+                Err(Error::Gone(gone)) if gone == inode => {}
+                Err(Error::GroupChanged) => (attrs, group) = self.newborn_attrs(dir, &new).await?,
+                Err(error) => return Err(error.not_found_if_gone()),
+            }
+        }
+    }
+
+    /// The attributes of a new inode, and the group that its directory handed down for them, if any.
+    async fn newborn_attrs(&self, dir: InodeId, new: &NewInode) -> Result<(Attrs, Option<u32>)> {
+        let parent = Permissions::of(dir, &self.glance(dir).await.map_err(Error::not_found_if_gone)?);
+        let NewInode { kind, mode, uid, gid, device, ref target } = *new;
+        let born = Attrs::new(kind, mode & 0o7777, self.wall());
+        let attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };
+        Ok((Check { caller: &self.identity, file: parent }.inherit(attrs)?, inherited_group(parent)))
+    }
+
+    /// Gives a file another name, and returns its attributes.
+    pub async fn link(&self, inode: InodeId, dir: InodeId, name: Name) -> Result<Attrs> {
+        check_name(&name)?;
+        if inode.is_directory() {
+            return Err(Error::NotPermitted);
+        }
+        let before = self.stat(inode).await.map_err(Error::not_found_if_gone)?;
+        let mut transaction = Transaction::default();
+        transaction.edit(inode, Edit::Link);
+        transaction
+            .edit(dir, Edit::Name { name, from: None, to: Some(DirEntry { inode, kind: before.kind }) });
+        if !transaction.run(self).await.map_err(Error::not_found_if_gone)? {
+            return Err(Error::Exists);
+        }
+        // The link has been made, so a failure to look at it must not be reported as its own.
+        Ok(self.stat(inode).await.unwrap_or(Attrs { links: before.links.saturating_add(1), ..before }))
+    }
+
+    /// Removes a name of anything but a directory.
+    pub async fn unlink(&self, dir: InodeId, name: Name) -> Result<()> {
+        self.remove(dir, name, false, None).await
+    }
+
+    /// Removes an empty directory.
+    pub async fn rmdir(&self, dir: InodeId, name: Name) -> Result<()> {
+        self.rmdir_expecting(dir, name, None).await
+    }
+
+    /// Like [`rmdir`](Self::rmdir), but fails with [`Error::Gone`] if the name leads to another than `victim`.
+    pub async fn rmdir_expecting(&self, dir: InodeId, name: Name, victim: Option<InodeId>) -> Result<()> {
+        self.remove(dir, name, true, victim).await
+    }
+
+    async fn remove(&self, dir: InodeId, name: Name, directory: bool, victim: Option<InodeId>) -> Result<()> {
+        loop {
+            let entry = self.existing(dir, &name).await?;
+            check_kind(entry, directory)?;
+            check_victim(Some(entry), victim)?;
+            let head_start = self.head_starts().take(self, dir, &name, entry.inode).await;
+            let mut transaction = Transaction::with_head_start(head_start);
+            transaction.edit(entry.inode, Edit::Unlink);
+            transaction.edit(dir, Edit::Name { name: name.clone(), from: Some(entry), to: None });
+            match transaction.run(self).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error) if error.may_be_outdated() && self.entry(dir, &name).await? != Some(entry) => {}
+                Err(error) => return Err(error.not_found_if_gone()),
+            }
+        }
+    }
+
+    /// What a name leads to, if anything. Unlike a lookup, it takes no lock on what it finds.
+    pub async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<DirEntry>> {
+        self.apply(dir, Lookup(name.clone())).await.map_err(Error::not_found_if_gone)
+    }
+
+    async fn existing(&self, dir: InodeId, name: &Name) -> Result<DirEntry> {
+        self.entry(dir, name).await?.ok_or(Error::NotFound)
+    }
+}
+
+pub(super) fn check_name(name: &[u8]) -> Result<()> {
+    match name {
+        b"" => Err(Error::NotFound),
+        b"." | b".." => Err(Error::Invalid),
+        _ if name.len() > NAME_BYTES_MAX => Err(Error::NameTooLong),
+        _ if name.contains(&b'/') || name.contains(&0) => Err(Error::Invalid),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_victim(found: Option<DirEntry>, expected: Option<InodeId>) -> Result<()> {
+    match expected {
+        Some(victim) if found.is_none_or(|entry| entry.inode != victim) => Err(Error::Gone(victim)),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_kind(entry: DirEntry, directory: bool) -> Result<()> {
+    match (entry.kind == Kind::Directory, directory) {
+        (true, false) => Err(Error::IsDirectory),
+        (false, true) => Err(Error::NotDirectory),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,122 @@
+//! Why a call to the file system did not succeed.
+
+use serde::{Deserialize, Serialize};
+use sixfold_protocol::{InodeId, LogError};
+
+use crate::identity::Permissions;
+use crate::inode::{FileLock, Intent};
+
+/// The result of a call to the file system.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// After any error but [`LogError::Unknown`], the call has changed nothing and never will.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Error {
+    #[error("no such name")]
+    NotFound,
+    #[error("the name is taken")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("the argument is not valid")]
+    Invalid,
+    #[error("not permitted for this caller, or for this kind of file")]
+    NotPermitted,
+    #[error("the mode does not give the caller that right")]
+    Denied,
+    #[error("whether inode {} allows that depends on groups or capabilities that were not given", .0.inode)]
+    Undetermined(Permissions),
+    #[error("directory {0} is sticky, so the caller must be shown to own what the name leads to")]
+    Sticky(InodeId),
+    #[error("the directory no longer hands down the group that the new inode was given")]
+    GroupChanged,
+    #[error("the file has too many links")]
+    TooManyLinks,
+    #[error("the file would be too large")]
+    FileTooLarge,
+    #[error("the value is too large")]
+    ValueTooLarge,
+    #[error("no such extended attribute")]
+    NoXattr,
+    #[error("inode {0} has been deleted")]
+    Gone(InodeId),
+    #[error(
+        "the file lock on inode {0} was lost while this client was out of touch; unlock it, and lock it again"
+    )]
+    FileLockLost(InodeId),
+    #[error("the file or this client would have too many file locks")]
+    TooManyFileLocks,
+    #[error("another operation was in the way: {0:?}")]
+    Conflict(Conflict),
+    #[error(transparent)]
+    Log(LogError),
+}
+
+/// What another operation has put in the way of this one. The client deals with these, and programs never see them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Conflict {
+    /// A name no longer leads where the transaction thought, or an intent that a read supposed has been resolved.
+    Outdated,
+    /// The inode's [abort watermark](crate::inode::InodeState::abort_watermark) has risen to this.
+    BelowAbortWatermark(u64),
+    /// Transactions that the present permissions have let through are still under way.
+    Busy,
+    /// This many permits have been given, and some may still stand.
+    Permits(u64),
+    /// This intent is in the way, and is not worth waiting for any longer.
+    Blocked(Box<Intent>),
+    /// This file lock is in the way.
+    FileLock(Box<FileLock>),
+}
+
+impl From<LogError> for Error {
+    fn from(error: LogError) -> Self {
+        if let LogError::Gone(inode) = error { Self::Gone(inode) } else { Self::Log(error) }
+    }
+}
+
+impl Error {
+    /// Whether the change may or may not have been made.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Self::Log(LogError::Unknown { .. }))
+    }
+
+    /// For an error in a step that the caller cannot see: whatever became of the step, the caller's change was not made.
+    pub(crate) fn nothing_changed(self) -> Self {
+        match self {
+            Self::Log(LogError::Unknown { inode, down }) => Self::Log(LogError::Interrupted { inode, down }),
+            error => error,
+        }
+    }
+
+    /// To a program, a deleted directory simply has no names in it.
+    pub(crate) fn not_found_if_gone(self) -> Self {
+        if let Self::Gone(_) = self { Self::NotFound } else { self }
+    }
+
+    /// Whether a transaction can have met this error only because a name has changed since it was looked up.
+    pub(crate) fn may_be_outdated(&self) -> bool {
+        use Error::{
+            Denied, Exists, Gone, Invalid, IsDirectory, NotDirectory, NotEmpty, NotFound, NotPermitted,
+        };
+        matches!(
+            self,
+            NotFound
+                | Exists
+                | NotDirectory
+                | IsDirectory
+                | NotEmpty
+                | Invalid
+                | Gone(_)
+                | Denied
+                | NotPermitted
+        )
+    }
+}

@@ -1,0 +1,320 @@
+//! `flock` and `fcntl` locks across machines.
+//!
+//! The client keeps a **lock state** for each owner, from its first lock on a file until it has unlocked
+//! its last byte. Each state has a token that is never used again, and the committed locks carry that token in
+//! place of the program's. A lock state fills the role of a stateid in NFSv4:
+//!
+//! - Every change to the file names all of this client's lock states on it, and is refused if one of them has
+//!   no locks where the change runs. So a machine whose locks were revoked cannot write on unaware.
+//! - A state is **lost** once its committed locks may differ from those that the program believes it has: they
+//!   were revoked, an unlock failed, or a lock ended as unknown. The client then gives up what is left, and
+//!   the servers revoke it. A lost state never recovers. It ends when the program has unlocked all its bytes.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::select;
+use futures::lock::OwnedMutexGuard;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
+use sixfold_log::{HeldLocks, Timeout, Way};
+use sixfold_protocol::{InodeId, LogError};
+
+use crate::inode::{FileLock, FileLockOwner};
+use crate::ops::{FreeFileLock, Hold, Operation, RevokeFileLocks, TakeFileLock, TestFileLock};
+use crate::{Client, Conflict, Error, Result};
+
+/// An unlock that has not been committed after this long is left to the servers. The call itself may go on
+/// trying for much longer than other machines may be kept out.
+const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
+
+/// What came of an unlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unlocked {
+    /// The bytes are free, and the owner had held its locks without a break.
+    Cleanly,
+    /// The owner had lost its locks, and has now unlocked the last of them. Changes to the file are allowed
+    /// again, so the caller must discard whatever it buffered under those locks.
+    AfterLoss,
+}
+
+/// The lock states of this client, by file.
+#[derive(Default)]
+pub(crate) struct FileLocks(Mutex<FxHashMap<InodeId, Vec<Arc<LockState>>>>);
+
+struct LockState {
+    /// The owner as the program names it.
+    program: FileLockOwner,
+    /// The owner as the committed locks name it.
+    owner: FileLockOwner,
+    /// Held through each lock, test and unlock, so that they are committed in the order in which `belief` changes.
+    turn: Arc<futures::lock::Mutex<()>>,
+    belief: Mutex<Belief>,
+}
+
+#[derive(Default)]
+struct Belief {
+    /// What the program has been told that it holds.
+    bytes: RangeSet<u64>,
+    /// The serial that the committed locks carry, or 0 if there are none.
+    serial: u64,
+    is_lost: bool,
+    /// The unlock of its last bytes has begun.
+    is_ending: bool,
+}
+
+impl LockState {
+    fn holds_any(&self) -> bool {
+        !self.belief.lock().bytes.is_empty()
+    }
+
+    fn is_lost(&self) -> bool {
+        self.belief.lock().is_lost
+    }
+}
+
+/// The right to change a lock state. A state that is left with no bytes ends when this is dropped.
+struct Turn<'a> {
+    client: &'a Client,
+    inode: InodeId,
+    state: Arc<LockState>,
+    _guard: OwnedMutexGuard<()>,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut all = self.client.file_locks().0.lock();
+        if let Some(states) = all.get_mut(&self.inode).filter(|_| !self.state.holds_any()) {
+            states.retain(|state| !Arc::ptr_eq(state, &self.state));
+            if states.is_empty() {
+                all.remove(&self.inode);
+            }
+        }
+    }
+}
+
+impl Turn<'_> {
+    /// Commits a lock or an unlock, which gives all the owner's locks the serial that `op` is handed.
+    async fn commit<O: Operation<Output = ()>>(&self, op: impl FnOnce(u64) -> O) -> Result<()> {
+        let Self { client, inode, state, .. } = self;
+        if state.is_lost() {
+            return Err(Error::FileLockLost(*inode));
+        }
+        let serial = client.with_held_locks(HeldLocks::issue);
+        let owners = Vec::from_iter(state.holds_any().then_some(state.owner));
+        let result = client.apply_as_owners(*inode, op(serial), owners).await;
+        match &result {
+            Ok(()) => {
+                let replaced = std::mem::replace(&mut state.belief.lock().serial, serial);
+                client.with_held_locks(|held| held.retire(replaced));
+            }
+            Err(Error::Log(LogError::Unknown { .. }) | Error::FileLockLost(_)) => {
+                client.with_held_locks(|held| held.give_up(serial));
+                self.lose();
+            }
+            _ => client.with_held_locks(|held| held.retire(serial)),
+        }
+        result
+    }
+
+    fn lose(&self) {
+        self.state.belief.lock().is_lost = true;
+        self.client.give_up_file_locks(&self.state);
+    }
+}
+
+impl Client {
+    /// The lowest lock that stands in the way of `lock`, if any.
+    pub async fn test_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
+        loop {
+            // Without the turn, another thread could begin a new state for this program, whose lock the test would meet.
+            let turn = self.take_turn(inode, lock.owner).await;
+            let test = TestFileLock(FileLock { owner: turn.state.owner, ..lock.clone() });
+            let found = self.apply(inode, test).await?;
+            drop(turn);
+            match found {
+                Some(other) if self.clear_own_unlocked(inode, &other).await => {}
+                found => return Ok(found),
+            }
+        }
+    }
+
+    /// Takes a lock on a file that is [open](Self::open), or returns the lowest that is in the way.
+    ///
+    /// After [`LogError::Unknown`] the owner has lost any other locks that it had on the file.
+    pub async fn try_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
+        if lock.bytes.is_empty() {
+            return Err(Error::Invalid);
+        }
+        loop {
+            match self.take_file_lock(inode, &lock).await? {
+                Some(other) if self.clear_own_unlocked(inode, &other).await => {}
+                found => return Ok(found),
+            }
+        }
+    }
+
+    /// Frees an owner's locks on some bytes. It costs nothing if the owner has none there.
+    ///
+    /// After [`Error::TooManyFileLocks`] nothing has changed. After any other error the owner has lost all its
+    /// locks on the file, and the servers free them as soon as they can.
+    pub async fn free_file_lock(
+        &self,
+        inode: InodeId,
+        owner: FileLockOwner,
+        bytes: Range<u64>,
+    ) -> Result<Unlocked> {
+        let own_state = || self.lock_state(inode, |state| state.program == owner);
+        if bytes.is_empty() || own_state().is_none() {
+            return Ok(Unlocked::Cleanly);
+        }
+        let give_up_when_late = async {
+            loop {
+                self.sleep(self.allow(UNLOCK_WITHIN, inode.set())).await;
+                let is_concerned = |state: &Arc<LockState>| state.belief.lock().bytes.overlaps(&bytes);
+                own_state().filter(is_concerned).inspect(|state| self.give_up_file_locks(state));
+            }
+        };
+        let (unlock, timer) = (pin!(self.unlock(inode, owner, bytes.clone())), pin!(give_up_when_late));
+        select(unlock, timer).await.factor_first().0
+    }
+
+    /// Runs a change to a file, provided that this client has lost none of its locks on that file.
+    pub(crate) async fn apply_under_file_locks<O: Operation>(
+        &self,
+        inode: InodeId,
+        op: O,
+    ) -> Result<O::Output> {
+        let mut states = self.file_locks().0.lock().get(&inode).cloned().unwrap_or_default();
+        states.retain(|state| state.holds_any());
+        while !states.iter().any(|state| state.is_lost()) {
+            let owners = states.iter().map(|state| state.owner).collect();
+            match self.apply_as_owners(inode, op.clone(), owners).await {
+                Err(Error::FileLockLost(_)) => {}
+                result => return result,
+            }
+            // One of our own unlocks may have overtaken the change. Only the unlock's answer tells whether its
+            // locks had stood until then, and only in that case may the change go ahead without them.
+            for state in &states {
+                drop(state.turn.lock().await);
+            }
+            let named = states.len();
+            states.retain(|state| state.holds_any() || state.is_lost());
+            if states.len() == named {
+                break;
+            }
+        }
+        Err(Error::FileLockLost(inode))
+    }
+
+    /// Fences a change that leaves no intent on the file, as moving it does. Without file locks it costs nothing.
+    pub(crate) async fn check_file_locks_stand(&self, inode: InodeId) -> Result<()> {
+        if self.lock_state(inode, LockState::holds_any).is_some() {
+            Box::pin(self.apply_under_file_locks(inode, Hold { recover: false }))
+                .await
+                .map_err(Error::nothing_changed)?;
+        }
+        Ok(())
+    }
+
+    async fn apply_as_owners<O: Operation>(
+        &self,
+        inode: InodeId,
+        op: O,
+        owners: Vec<FileLockOwner>,
+    ) -> Result<O::Output> {
+        let mut request = self.request(op);
+        request.lock_owners = owners;
+        self.send(inode, request, Way::Any).await?.try_into()
+    }
+
+    async fn take_file_lock(&self, inode: InodeId, lock: &FileLock) -> Result<Option<FileLock>> {
+        let turn = self.take_turn(inode, lock.owner).await;
+        if !self.with_held_locks(|held| held.has_room()) {
+            return Err(Error::TooManyFileLocks);
+        }
+        let owner = turn.state.owner;
+        let take = |serial| TakeFileLock(FileLock { owner, serial, ..lock.clone() });
+        match turn.commit(take).await {
+            Ok(()) => turn.state.belief.lock().bytes.insert(lock.bytes.clone()),
+            Err(Error::Conflict(Conflict::FileLock(other))) => return Ok(Some(*other)),
+            Err(error) => return Err(error),
+        }
+        Ok(None)
+    }
+
+    async fn unlock(&self, inode: InodeId, program: FileLockOwner, bytes: Range<u64>) -> Result<Unlocked> {
+        let turn = self.take_turn(inode, program).await;
+        let (owner, belief) = (turn.state.owner, &turn.state.belief);
+        let mut kept = belief.lock().bytes.clone();
+        if !kept.overlaps(&bytes) {
+            return Ok(Unlocked::Cleanly);
+        }
+        kept.remove(bytes.clone());
+        let is_last = kept.is_empty();
+        belief.lock().is_ending = is_last;
+        let result = match turn.commit(|serial| FreeFileLock { owner, bytes, serial }).await {
+            Ok(_) => Ok(Unlocked::Cleanly),
+            Err(Error::TooManyFileLocks) => return Err(Error::TooManyFileLocks),
+            Err(Error::FileLockLost(_)) if is_last => Ok(Unlocked::AfterLoss),
+            Err(error @ Error::FileLockLost(_)) => Err(error),
+            // Any other error would tell the program that nothing has changed, yet its locks are going to be freed.
+            Err(_) => {
+                turn.lose();
+                Err(LogError::Unknown { inode, down: self.down(inode.set()) }.into())
+            }
+        };
+        belief.lock().bytes = kept;
+        if is_last {
+            let serial = belief.lock().serial;
+            self.with_held_locks(|held| held.retire(serial));
+        }
+        result
+    }
+
+    /// Waits for the turn on a program's lock state, and begins a state if the program has none.
+    async fn take_turn(&self, inode: InodeId, program: FileLockOwner) -> Turn<'_> {
+        loop {
+            let state = self.lock_state(inode, |state| state.program == program).unwrap_or_else(|| {
+                let owner = FileLockOwner { token: self.new_id().counter, ..program };
+                let state =
+                    Arc::new(LockState { program, owner, turn: Arc::default(), belief: Mutex::default() });
+                self.file_locks().0.lock().entry(inode).or_default().push(state.clone());
+                state
+            });
+            let guard = state.turn.clone().lock_owned().await;
+            // The state may have ended in the turn before ours.
+            if self.lock_state(inode, |other| other.owner == state.owner).is_some() {
+                return Turn { client: self, inode, state, _guard: guard };
+            }
+        }
+    }
+
+    /// Gets a lock out of the way if a program of this client has unlocked it or lost it, and says whether it
+    /// did. The kernel reports a last `close` only after it has returned, and a program that then locks the
+    /// file again must not meet its own old lock.
+    async fn clear_own_unlocked(&self, inode: InodeId, lock: &FileLock) -> bool {
+        if lock.owner.client != self.id() {
+            return false;
+        }
+        match self.lock_state(inode, |state| state.owner == lock.owner && !state.is_lost()) {
+            Some(state) if state.belief.lock().is_ending => {
+                drop(state.turn.lock().await);
+                true
+            }
+            Some(_) => false,
+            None => self.apply(inode, RevokeFileLocks([lock.id()].into())).await.is_ok(),
+        }
+    }
+
+    fn give_up_file_locks(&self, state: &LockState) {
+        let serial = state.belief.lock().serial;
+        self.with_held_locks(|held| held.give_up(serial));
+    }
+
+    fn lock_state(&self, inode: InodeId, chosen: impl Fn(&LockState) -> bool) -> Option<Arc<LockState>> {
+        self.file_locks().0.lock().get(&inode)?.iter().find(|state| chosen(state)).cloned()
+    }
+}

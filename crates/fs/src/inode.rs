@@ -1,0 +1,319 @@
+//! An inode's state: all that the file system keeps for it besides items and data.
+//!
+//! Every log entry and every grant carries the state whole, as the opaque part of the object's [`Metadata`].
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
+use sixfold_protocol::wire::{self, Malformed};
+use sixfold_protocol::{ClientId, InodeId, OpId, STRIPE, WallTime};
+
+use crate::item::{DirEntry, Name};
+
+/// The most ranges that may be locked on one file. Every log entry carries the whole list.
+pub const FILE_LOCKS_MAX: usize = 4096;
+
+/// One inode's state. This is the log's [state machine](sixfold_log::StateMachine).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InodeState {
+    /// Whether the inode exists, and its attributes if so.
+    pub life: Life,
+    /// A transaction can no longer commit here if its [`Primary::seen`] is below this.
+    pub abort_watermark: u64,
+    /// Edits that wait on a commit at another inode, in the order in which they were laid.
+    pub intents: Vec<Intent>,
+    /// Transactions that committed here, and may still have intents elsewhere.
+    pub commits: Vec<Commit>,
+    /// The locks that programs hold through `flock` and `fcntl`.
+    pub file_locks: Vec<FileLock>,
+    /// How many permits have ever been given to trust the mode, owner and group.
+    pub permits: u64,
+    /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
+    #[serde(skip)]
+    pub permissions_changed_after: Option<u64>,
+}
+
+impl InodeState {
+    /// The state in the metadata of the inode `id`.
+    pub fn decode(id: InodeId, metadata: &Metadata) -> Result<Self, Malformed> {
+        if !metadata.state.is_empty() {
+            return wire::decode(&metadata.state);
+        }
+        // The top directory and the volume's inode are alive before any log entry has given them a state.
+        let life = match metadata.life {
+            metadata::Life::Unborn => Life::Unborn,
+            metadata::Life::Alive if id.is_directory() => {
+                Life::Alive(Attrs::new(Kind::Directory, 0o755, WallTime(0)))
+            }
+            metadata::Life::Alive => Life::Alive(Attrs::new(Kind::File, 0, WallTime(0))),
+            metadata::Life::Gone => Life::Gone,
+        };
+        Ok(Self { life, ..Self::default() })
+    }
+
+    /// The metadata that holds this state, with a low-water mark of 0.
+    pub fn encode(&self) -> Metadata {
+        self.describe(wire::encode(self).into())
+    }
+
+    /// Adds to the encoded `state` the fields that tell replicas what they must know of it.
+    pub(crate) fn describe(&self, state: Bytes) -> Metadata {
+        let (life, length, stripes, links) = match self.life {
+            Life::Unborn => (metadata::Life::Unborn, 0, 0, 0),
+            Life::Alive(attrs) => (metadata::Life::Alive, attrs.size, attrs.stripes, attrs.links),
+            Life::Gone => (metadata::Life::Gone, 0, 0, 0),
+        };
+        let is_settled =
+            links > 0 && self.intents.is_empty() && self.commits.is_empty() && self.file_locks.is_empty();
+        let is_dying = links == 1 && self.edits().any(|edit| *edit == Edit::Unlink);
+        let locks = BTreeSet::from_iter(self.file_locks.iter().map(FileLock::id)).into_iter().collect();
+        Metadata { life, length, stripes, low_water_mark: 0, is_settled, is_dying, locks, state }
+    }
+
+    /// The attributes, if the inode is alive.
+    pub fn attrs(&self) -> Option<Attrs> {
+        if let Life::Alive(attrs) = self.life { Some(attrs) } else { None }
+    }
+
+    /// The edits of all the intents.
+    pub(crate) fn edits(&self) -> impl Iterator<Item = &Edit> {
+        self.intents.iter().flat_map(|intent| &intent.edits)
+    }
+}
+
+/// An inode passes through these once, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Life {
+    /// Not created yet.
+    #[default]
+    Unborn,
+    /// In use. With no links left, it lives until nobody has it open.
+    Alive(Attrs),
+    /// Deleted. It has no items or stripes.
+    Gone,
+}
+
+/// What `stat` shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attrs {
+    /// The type of file.
+    pub kind: Kind,
+    /// Permission, set-id and sticky bits.
+    pub mode: u16,
+    /// The owner.
+    pub uid: u32,
+    /// The group.
+    pub gid: u32,
+    /// Names that lead here, counting `.` and `..`.
+    pub links: u32,
+    /// Bytes in a file or a symlink's target; entries in a directory.
+    pub size: u64,
+    /// How many stripes hold data. The rest are holes.
+    pub stripes: u64,
+    /// The device that a device file stands for.
+    pub device: u32,
+    /// The directory above a directory.
+    pub parent: InodeId,
+    /// Set at birth and on request, never by a read.
+    pub atime: WallTime,
+    /// When the contents last changed.
+    pub mtime: WallTime,
+    /// When anything last changed.
+    pub ctime: WallTime,
+}
+
+impl Attrs {
+    /// An empty file of root's with one name, born at `time`.
+    pub fn new(kind: Kind, mode: u16, time: WallTime) -> Self {
+        Self {
+            kind,
+            mode,
+            uid: 0,
+            gid: 0,
+            links: if kind == Kind::Directory { 2 } else { 1 },
+            size: 0,
+            stripes: 0,
+            device: 0,
+            parent: InodeId::ROOT,
+            atime: time,
+            mtime: time,
+            ctime: time,
+        }
+    }
+
+    /// The attributes as programs see them. A directory's count of entries lags behind its unresolved intents, so
+    /// a directory shows a fixed size.
+    pub(crate) fn shown(self) -> Self {
+        if self.kind == Kind::Directory { Self { size: STRIPE as u64, ..self } } else { self }
+    }
+}
+
+/// The types of file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are POSIX's")]
+pub enum Kind {
+    File,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharDevice,
+    BlockDevice,
+}
+
+/// One inode's part in a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Points a name elsewhere, provided that it points where the transaction thought.
+    Name {
+        /// The name in this directory.
+        name: Name,
+        /// What it must lead to now.
+        from: Option<DirEntry>,
+        /// What it will lead to.
+        to: Option<DirEntry>,
+    },
+    /// Creates the inode.
+    Birth {
+        /// Its first attributes.
+        attrs: Attrs,
+        /// Where it points, if it is a symlink.
+        target: Bytes,
+    },
+    /// Counts one more name.
+    Link,
+    /// Counts one name fewer. A directory must be empty.
+    Unlink,
+    /// Gives a directory a new parent.
+    Parent(InodeId),
+    /// Changes nothing, but requires that the caller owns this inode, as a sticky directory demands.
+    RequireOwner,
+    /// Tells a sticky directory that whatever loses a name in it has an [`Edit::RequireOwner`].
+    OwnerRequired,
+    /// Changes nothing, but requires that this directory hands this group down to a new inode, or none.
+    RequireInheritedGroup(Option<u32>),
+    /// Changes nothing, but keeps new edits of names out of this directory, so that a `chmod` gets its turn.
+    PauseNames,
+    /// Changes nothing, but holds a place in the queue for this name.
+    Bid(Name),
+    /// Changes nothing, but counts as outdated while there is a bid for this name.
+    HeedBids(Name),
+    /// Makes the intent count as this directory's half of the commit.
+    Vote {
+        /// Which of its client's pegs remembers that, once the intent has been carried out.
+        peg: u32,
+        /// What hangs there.
+        commit: Commit,
+    },
+}
+
+impl Edit {
+    /// Whether a stat must know if this edit happens.
+    pub(crate) fn changes_stat(&self) -> bool {
+        match self {
+            Self::Name { from, to, .. } => subdirectories(from) != subdirectories(to),
+            _ => !self.changes_nothing(),
+        }
+    }
+
+    /// Whether this edit, once its intent is laid, makes `later` wait.
+    pub(crate) fn blocks(&self, later: &Self) -> bool {
+        match (self, later) {
+            (Self::PauseNames, Self::Name { .. }) => true,
+            (Self::Name { name: a, .. }, Self::Name { name: b, .. }) => a == b,
+            _ if self.changes_nothing() || later.changes_nothing() => false,
+            (Self::Name { .. }, Self::Parent(_)) | (Self::Parent(_), Self::Name { .. }) => false,
+            _ => true,
+        }
+    }
+
+    /// Whether the edit leaves alone all that programs can see, and relies on none of it to stay as it is.
+    fn changes_nothing(&self) -> bool {
+        use Edit::{Bid, HeedBids, OwnerRequired, PauseNames, RequireInheritedGroup, Vote};
+        matches!(
+            self,
+            Bid(_) | HeedBids(_) | Vote { .. } | OwnerRequired | PauseNames | RequireInheritedGroup(_)
+        )
+    }
+}
+
+/// What an entry adds to its directory's link count.
+pub(crate) fn subdirectories(entry: &Option<DirEntry>) -> u32 {
+    entry.is_some_and(|entry| entry.kind == Kind::Directory).into()
+}
+
+/// Edits that have been checked and are kept possible, but happen only if their transaction commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    /// The transaction.
+    pub tx: OpId,
+    /// The inode on which it commits, or the two that vote on it.
+    pub primaries: Vec<Primary>,
+    /// What is to happen here.
+    pub edits: Vec<Edit>,
+    /// When it was asked for. A read that finds it committed, but cannot resolve it, shows this as the ctime.
+    pub time: WallTime,
+}
+
+/// An inode on which a transaction commits or votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Primary {
+    /// The inode.
+    pub inode: InodeId,
+    /// The `seq` of one of its log entries that was committed before the transaction began, or 0. This is the
+    /// transaction's age there: raising the inode's [abort watermark](InodeState::abort_watermark) above it aborts the
+    /// transaction.
+    pub seen: u64,
+}
+
+impl Intent {
+    /// Whether it is one of the two that together commit their transaction.
+    pub fn is_vote(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::Vote { .. }))
+    }
+}
+
+/// The proof that a transaction committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The transaction.
+    pub tx: OpId,
+    /// The inodes on which it laid intents.
+    pub others: Vec<InodeId>,
+}
+
+/// An advisory lock, held by a program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLock {
+    /// Who holds it.
+    pub owner: FileLockOwner,
+    /// The bytes that it covers. A `flock` covers `0..u64::MAX`.
+    pub bytes: Range<u64>,
+    /// Whether it keeps readers' locks out too.
+    pub exclusive: bool,
+    /// The holder's process id on its own machine.
+    pub pid: u32,
+    /// Numbers its owner's latest lock or unlock on this file. The client fills it in.
+    pub serial: u64,
+}
+
+impl FileLock {
+    /// The name by which it can be revoked.
+    pub fn id(&self) -> AdvisoryLockId {
+        AdvisoryLockId { client: self.owner.client, serial: self.serial }
+    }
+}
+
+/// Locks with the same owner replace each other. Others may conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileLockOwner {
+    /// The machine.
+    pub client: ClientId,
+    /// The process or open file there. The client replaces a program's token by one that it never uses again.
+    pub token: u64,
+    /// `flock` and `fcntl` locks do not see each other.
+    pub flock: bool,
+}

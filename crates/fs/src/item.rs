@@ -1,0 +1,79 @@
+//! What the file system keeps in an inode's items.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::{ClientId, InodeId};
+
+use crate::inode::Kind;
+
+/// A name in a directory, or of an extended attribute.
+pub type Name = Bytes;
+
+/// The most bytes in a name.
+pub const NAME_BYTES_MAX: usize = 255;
+/// The most bytes in an extended attribute's value.
+pub const XATTR_BYTES_MAX: usize = 64 << 10;
+/// The most bytes in a symlink's target.
+pub const TARGET_BYTES_MAX: usize = 4095;
+
+/// What a name in a directory leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirEntry {
+    /// The inode.
+    pub inode: InodeId,
+    /// The inode's type, which never changes.
+    pub kind: Kind,
+}
+
+/// The families of item. Their numbers are stored.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Family {
+    /// A directory's entries, in the order of their positions.
+    DirEntry = Key::REPLY_CACHE + 1,
+    /// Extended attributes.
+    Xattr,
+    /// A symlink's target.
+    Target,
+    /// For each client, the last few commits that this directory voted for.
+    Peg,
+}
+
+impl Family {
+    /// The key of the item called `name`.
+    pub fn key(self, name: &[u8]) -> Key {
+        Key::new(self as u8, name)
+    }
+
+    /// Every key of the family.
+    pub fn keys(self) -> Range<Key> {
+        Key::family(self as u8)
+    }
+}
+
+/// The key of a directory entry. It starts with a hash of the name, the entry's **position**, so that a listing can
+/// resume from a number however the directory has changed.
+pub(crate) fn entry_key(name: &[u8]) -> Key {
+    // Positions must fit a signed offset, and the first few are left for `.` and `..`.
+    let position = (xxhash_rust::xxh3::xxh3_64(name) >> 2) + 16;
+    Family::DirEntry.key(&[&position.to_be_bytes(), name].concat())
+}
+
+/// The keys of all directory entries whose positions lie after `position`.
+pub(crate) fn entries_after(position: u64) -> Range<Key> {
+    Family::DirEntry.key(&position.saturating_add(1).to_be_bytes())..Family::DirEntry.keys().end
+}
+
+/// Takes the key of a directory entry apart.
+pub fn position_and_name(key: &Key) -> Option<(u64, Name)> {
+    let position = key.0.get(1..)?.first_chunk()?;
+    Some((u64::from_be_bytes(*position), key.0.slice(9..)))
+}
+
+/// The key of one of a client's pegs.
+pub fn peg_key(client: ClientId, number: u32) -> Key {
+    Family::Peg.key(&[&client.0.to_be_bytes()[..], &number.to_be_bytes()].concat())
+}

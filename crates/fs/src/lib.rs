@@ -1,0 +1,34 @@
+//! Sixfold's file system. It touches no socket, clock or disk.
+//!
+//! Each inode is one object of the [replicated log](sixfold_log), and this crate gives it its meaning. There are two
+//! layers:
+//!
+//! - The **state machine** runs on whichever machine leads an inode's log. [`inode`] and [`item`] say what is stored,
+//!   and [`ops`] what each operation on one inode does.
+//! - The [`Client`] is ordinary async code that builds calls such as `create` and `rename` from those operations.
+//!   Where a call changes several inodes, it uses a [`transaction`].
+
+mod client;
+mod error;
+mod file_locks;
+mod head_starts;
+pub mod identity;
+pub mod inode;
+pub mod item;
+mod numbers;
+pub mod ops;
+mod permission;
+mod permits;
+mod stats;
+pub mod transaction;
+mod validate;
+
+pub use client::{Capacity, Client, NewInode, Open, Rename};
+pub use error::{Conflict, Error, Result};
+pub use file_locks::Unlocked;
+pub use inode::InodeState;
+pub use ops::Write;
+pub use permission::Rights;
+pub use sixfold_log::{Config, FORWARD_OVER_AFTER, Locking};
+pub use sixfold_protocol::LogError;
+pub use stats::Stats;

@@ -1,0 +1,124 @@
+//! Reading directories. Their entries change only through transactions.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_log::{Properties, Snapshot};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::validate::{Checked, Sender};
+use sixfold_protocol::{InodeId, wire};
+
+use super::{Operation, Step, View};
+use crate::identity::{Identity, Permissions};
+use crate::inode::{Edit, InodeState, Kind};
+use crate::item::{DirEntry, Family, Name, entries_after, entry_key, position_and_name};
+use crate::permission::Check;
+use crate::{Error, Rights, validate};
+
+/// A directory up to this size is fetched whole, so that every failed lookup in it is free.
+const SMALL_DIRECTORY: u64 = 500;
+const LISTED_MAX: usize = 256;
+
+/// Gives what a name leads to, if anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lookup(pub Name);
+
+impl Operation for Lookup {
+    type Output = Option<DirEntry>;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        validate::name(&self.0)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Option<DirEntry>> {
+        inode.wait_for_intents(|edit| self.depends_on(edit))?;
+        search(inode, &self.0)
+    }
+
+    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, caller: &Identity) -> Option<Option<DirEntry>> {
+        let state = snapshot.latest();
+        let attrs = state.attrs().filter(|attrs| attrs.kind == Kind::Directory)?;
+        // A `chmod` that has not committed may still be dropped, so it must not let anybody in.
+        let may_change = state.permissions_changed_after.is_some_and(|seq| seq >= snapshot.committed());
+        if may_change || state.edits().any(|edit| self.depends_on(edit)) {
+            return None;
+        }
+        Check { caller, file: Permissions::of(snapshot.id(), &attrs) }.access(Rights::EXECUTE).ok()?;
+        snapshot.item(&entry_key(&self.0))?.map(|value| wire::decode(value)).transpose().ok()
+    }
+}
+
+impl Lookup {
+    fn depends_on(&self, edit: &Edit) -> bool {
+        matches!(edit, Edit::Name { name, .. } if *name == self.0)
+    }
+}
+
+/// What a name leads to, without regard to intents.
+pub(super) fn search(inode: &mut View, name: &Name) -> Step<Option<DirEntry>> {
+    let size = inode.directory()?.size;
+    inode.permission()?.access(Rights::EXECUTE)?;
+    let key = entry_key(name);
+    let value = match size {
+        ..=SMALL_DIRECTORY => inode.item_among(&key, || Family::DirEntry.keys())?,
+        _ => inode.item(&key)?,
+    };
+    Ok(value.map(|value| inode.decode(&key, &value)).transpose()?)
+}
+
+/// Gives some of the entries after a position. An empty list means that the directory has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List(pub u64);
+
+/// One line of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Listing from here gives the entries after this one. It is always above 2, and below 2^63.
+    pub position: u64,
+    pub name: Name,
+    pub entry: DirEntry,
+}
+
+impl Operation for List {
+    type Output = Vec<Listed>;
+    const PROPERTIES: Properties = Properties { reply_bytes: LISTED_MAX * 256, ..Properties::READ };
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Vec<Listed>> {
+        inode.wait_for_intents(|edit| matches!(edit, Edit::Name { .. }))?;
+        inode.directory()?;
+        let items = inode.items(entries_after(self.0), LISTED_MAX)?;
+        let listed = |(key, value): (Key, Bytes)| {
+            let (position, name) = position_and_name(&key).ok_or_else(|| inode.damaged(&key))?;
+            Ok(Listed { position, name, entry: inode.decode(&key, &value)? })
+        };
+        items.into_iter().map(listed).collect()
+    }
+}
+
+/// Gives a directory's parent, or `None` if the directory is being moved. It does not wait for the move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent;
+
+impl Operation for Parent {
+    type Output = Option<InodeId>;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Option<InodeId>> {
+        let attrs = inode.directory()?;
+        // A directory that has been removed still names the parent that it had.
+        if attrs.links == 0 {
+            return Err(Error::NotFound.into());
+        }
+        let is_moving =
+            inode.state().edits().any(|edit| matches!(edit, Edit::Parent(to) if *to != attrs.parent));
+        Ok((!is_moving).then_some(attrs.parent))
+    }
+}

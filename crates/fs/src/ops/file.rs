@@ -1,0 +1,331 @@
+//! Attributes and contents. Past the end of a file, every stripe is a hole and every byte zero.
+//!
+//! Offsets and sizes pass validation with any value, because whether a file grows too large depends on the file.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_log::{Data, Properties, Snapshot, ragged_ends};
+use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::validate::{Checked, Sender, count, range};
+use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, OpId, STRIPE, WallTime};
+
+use super::view::{refuse, wait_for};
+use super::{Operation, Step, View};
+use crate::identity::Identity;
+use crate::inode::{Attrs, Edit, InodeState};
+use crate::item::Family;
+use crate::{Conflict, Error};
+
+const STRIPE_BYTES: u64 = STRIPE as u64;
+
+/// Gives the attributes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat;
+
+impl Operation for Stat {
+    type Output = Attrs;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        inode.wait_for_intents(Edit::changes_stat)?;
+        Ok(inode.attrs()?.shown())
+    }
+
+    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
+        let state = snapshot.state()?;
+        state.attrs().filter(|_| !state.edits().any(Edit::changes_stat)).map(Attrs::shown)
+    }
+}
+
+/// Like [`Stat`], without waiting for this transaction, which the caller knows has not committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatBefore(pub OpId);
+
+impl Operation for StatBefore {
+    type Output = Attrs;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        let mut others = inode.state().intents.iter().filter(|intent| intent.tx != self.0);
+        wait_for(others.find(|intent| intent.edits.iter().any(Edit::changes_stat)))?;
+        Ok(inode.attrs()?.shown())
+    }
+}
+
+/// Gives these bytes of a file, as far as they exist.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read(pub Range<u64>);
+
+impl Operation for Read {
+    type Output = Bytes;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn properties(&self) -> Properties {
+        let bytes = self.0.end.saturating_sub(self.0.start) as usize;
+        Properties { data: Data::Read(self.0.clone()), bytes, reply_bytes: bytes, ..Self::PROPERTIES }
+    }
+
+    fn validate(&self, _: Sender) -> Checked {
+        range("the length of a read", &self.0, IO_BYTES_MAX as u64)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        let end = self.0.end.min(inode.file()?.size);
+        inode.read(self.0.start.min(end)..end)
+    }
+}
+
+/// Writes bytes, and gives the offset at which they start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Where to write, or `None` to append.
+    pub offset: Option<u64>,
+    pub data: Bytes,
+    /// Drop the set-id bits that the caller may not keep.
+    pub drop_set_id: bool,
+}
+
+impl Operation for Write {
+    type Output = u64;
+    const PROPERTIES: Properties = Properties::WRITE;
+
+    fn properties(&self) -> Properties {
+        let bytes = self.data.len();
+        let data = self.offset.map_or(Data::Append, |at| Data::Write(at..at.saturating_add(bytes as u64)));
+        Properties { data, bytes, ..Self::PROPERTIES }
+    }
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { offset: _, data, drop_set_id: _ } = self;
+        count("the length of a write", data.len(), IO_BYTES_MAX)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<u64> {
+        let attrs = inode.file()?;
+        let start = self.offset.unwrap_or(attrs.size);
+        let end = checked_size(start.saturating_add(self.data.len() as u64))?;
+        if !self.data.is_empty() {
+            inode.check_room()?;
+            let mode = if self.drop_set_id { inode.permission()?.mode_after_write()? } else { attrs.mode };
+            let touched = stripes_of(start..end);
+            // Both are asked for before either is awaited, so that they share a round trip.
+            let (ends, rewritten) =
+                (inode.need(ragged_ends(start..end)), inode.count_allocated(touched.clone()));
+            let stripes = attrs.stripes.saturating_add(touched.end - touched.start - ends.and(rewritten)?);
+            inode.overwrite(start, self.data.clone());
+            store_contents(inode, Attrs { stripes, mode, ..attrs }, attrs.size.max(end));
+        }
+        Ok(start)
+    }
+}
+
+/// Changes the attributes that are given, and gives them all. With none, only the ctime moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAttrs {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+    /// Drop the set-id bits that the caller may not keep, as a write, a truncation or a `chown` does.
+    pub drop_set_id: bool,
+    /// The size is set through a file that was opened for writing, which settled the right to do so.
+    pub is_through_open_file: bool,
+    /// This many of the inode's permits are known to have ended. The client fills it in.
+    pub permits_ended: u64,
+}
+
+/// A new time for a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SetTime {
+    /// The moment of the change.
+    Now,
+    /// A given time.
+    To(WallTime),
+}
+
+impl Operation for SetAttrs {
+    type Output = Attrs;
+    const PROPERTIES: Properties = Properties::WRITE;
+
+    /// The leader masks the mode, and the mount clamps a time to what the kernel can hold.
+    fn validate(&self, _: Sender) -> Checked {
+        let Self {
+            mode: _,
+            uid: _,
+            gid: _,
+            size: _,
+            atime: _,
+            mtime: _,
+            drop_set_id: _,
+            is_through_open_file: _,
+            permits_ended: _,
+        } = self;
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        // The check comes first, so that a stranger can neither end permits nor pause a directory.
+        let mode = inode.permission()?.set_attrs(self)?;
+        let changes_permissions = self.mode.is_some() || self.uid.is_some() || self.gid.is_some();
+        if changes_permissions {
+            self.wait_for_users_of_permissions(inode)?;
+        }
+        // The answer shows the link count, which an intent may be about to change.
+        inode.wait_for_intents(Edit::changes_stat)?;
+        let mut attrs = inode.attrs()?;
+        if let Some(size) = self.size {
+            inode.file()?;
+            attrs = zero(inode, checked_size(size)?..u64::MAX, attrs)?;
+            attrs = store_contents(inode, attrs, size);
+        }
+        let time = |time: SetTime| if let SetTime::To(time) = time { time } else { inode.wall() };
+        let attrs = Attrs {
+            mode,
+            uid: self.uid.unwrap_or(attrs.uid),
+            gid: self.gid.unwrap_or(attrs.gid),
+            atime: self.atime.map_or(attrs.atime, time),
+            mtime: self.mtime.map_or(attrs.mtime, time),
+            ..attrs
+        };
+        if changes_permissions {
+            inode.state_mut().permissions_changed_after = Some(inode.seq());
+        }
+        Ok(inode.store_attrs(attrs).shown())
+    }
+}
+
+impl SetAttrs {
+    /// Holds a `chmod` or `chown` up while a client may still act on the old permissions.
+    ///
+    /// A rename that this directory has let through may not have committed yet, and must not do so after a `chmod`
+    /// that forbids it. So the `chmod` waits for it, but only once no others can begin, or it might wait for ever.
+    fn wait_for_users_of_permissions(&self, inode: &View) -> Step<()> {
+        let state = inode.state();
+        if state.permits != self.permits_ended {
+            return refuse(Conflict::Permits(state.permits));
+        }
+        let is_paused = state.edits().any(|edit| *edit == Edit::PauseNames);
+        match inode.wait_for_intents(|edit| matches!(edit, Edit::Name { .. })) {
+            Err(_) if !is_paused => refuse(Conflict::Busy),
+            waited => waited,
+        }
+    }
+}
+
+/// Does what `fallocate` asks for. Space cannot be set aside, because an overwrite goes to fresh space anyway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allocate {
+    pub bytes: Range<u64>,
+    /// Turn the bytes into zeros.
+    pub zero: bool,
+    /// Do not grow the file to cover the bytes.
+    pub keep_size: bool,
+}
+
+impl Operation for Allocate {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::WRITE;
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { bytes, zero: _, keep_size: _ } = self;
+        range("an allocation", bytes, u64::MAX)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let attrs = inode.file()?;
+        let mut attrs = Attrs { mode: inode.permission()?.mode_after_write()?, ..attrs };
+        let end = checked_size(self.bytes.end)?;
+        if self.zero {
+            attrs = zero(inode, self.bytes.clone(), attrs)?;
+        } else {
+            inode.check_room()?;
+        }
+        store_contents(inode, attrs, if self.keep_size { attrs.size } else { attrs.size.max(end) });
+        Ok(())
+    }
+}
+
+/// Gives a symlink's target.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadLink;
+
+impl Operation for ReadLink {
+    type Output = Bytes;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Bytes> {
+        inode.attrs()?;
+        Ok(inode.item(&Family::Target.key(&[]))?.ok_or(Error::Invalid)?)
+    }
+}
+
+/// Counts one more permit, and gives the attributes whose mode, owner and group it covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit;
+
+impl Operation for Permit {
+    type Output = Attrs;
+    /// Permits are asked for because a directory is hot, so they must not keep it hot.
+    const PROPERTIES: Properties = Properties { keeps_hot: false, ..Properties::IDEMPOTENT_WRITE };
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        let attrs = inode.attrs()?;
+        inode.state_mut().permits = inode.state().permits.wrapping_add(1);
+        Ok(attrs.shown())
+    }
+}
+
+/// Zeroes bytes of a file, and gives its attributes with the new count of stripes. Whole stripes become holes.
+fn zero(inode: &mut View, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
+    let size = attrs.size;
+    if bytes.start >= bytes.end.min(size) {
+        return Ok(attrs);
+    }
+    let end = if bytes.end >= size { size.next_multiple_of(STRIPE_BYTES) } else { bytes.end };
+    let hole_start = bytes.start.next_multiple_of(STRIPE_BYTES).min(end);
+    let hole_end = (end - end % STRIPE_BYTES).max(hole_start);
+    let edges = [bytes.start..hole_start, hole_end..end];
+    let hole = stripes_of(hole_start..hole_end);
+    let old_edges = inode.need(edges.clone());
+    let freed =
+        if hole == stripes_of(0..size) { Ok(attrs.stripes) } else { inode.count_allocated(hole.clone()) };
+    let freed = old_edges.and(freed)?;
+    let counts = edges.clone().map(|edge| inode.count_allocated(stripes_of(edge)));
+    let counts = counts.into_iter().collect::<Step<Vec<_>>>()?;
+    // Zeroing part of a hole must not make it take space.
+    for (edge, _) in edges.into_iter().zip(counts).filter(|(_, count)| *count > 0) {
+        inode.overwrite(edge.start, vec![0; (edge.end - edge.start) as usize].into());
+    }
+    inode.punch(hole);
+    Ok(Attrs { stripes: attrs.stripes.saturating_sub(freed), ..attrs })
+}
+
+fn store_contents(inode: &mut View, attrs: Attrs, size: u64) -> Attrs {
+    // The count is exact, unless a faulty client has stored a false one.
+    let (stripes, mtime) = (attrs.stripes.min(stripes_of(0..size).end), inode.wall());
+    inode.store_attrs(Attrs { size, stripes, mtime, ..attrs })
+}
+
+fn checked_size(size: u64) -> Step<u64> {
+    if size <= FILE_BYTES_MAX { Ok(size) } else { Err(Error::FileTooLarge.into()) }
+}

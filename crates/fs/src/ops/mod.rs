@@ -1,0 +1,152 @@
+//! The operations on one inode. The leader of the inode's log runs each atomically, and at most once.
+//!
+//! To add one, write a type that implements [`Operation`], and name it in the list below. [`Client::apply`] then takes
+//! it, locally or through an executor, and gives back its [`Output`](Operation::Output).
+//!
+//! [`Client::apply`]: crate::Client::apply
+
+#![allow(missing_docs, reason = "an operation's documentation covers its fields")]
+
+mod directory;
+mod file;
+mod file_lock;
+mod request;
+mod transaction;
+mod upkeep;
+mod view;
+mod xattr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_log::{Properties, Snapshot};
+use sixfold_protocol::InodeId;
+use sixfold_protocol::validate::{Checked, Sender};
+
+pub use self::directory::*;
+pub use self::file::*;
+pub use self::file_lock::*;
+pub use self::request::Request;
+pub use self::transaction::*;
+pub use self::upkeep::*;
+pub use self::view::{Step, View};
+pub use self::xattr::*;
+use crate::Error;
+use crate::identity::Identity;
+use crate::inode::{Attrs, FileLock, InodeState};
+use crate::item::{DirEntry, Name};
+
+/// All that there is to say about one kind of operation.
+pub trait Operation: Clone + Into<Op> {
+    /// What the operation gives when it succeeds. [`Output`] lists the types to choose from.
+    type Output: Into<Output> + TryFrom<Output, Error = Error>;
+
+    /// How the log is to treat the operation. A write also needs a credential that may write.
+    const PROPERTIES: Properties;
+
+    /// [`PROPERTIES`](Self::PROPERTIES), with those added that depend on the operation's arguments.
+    fn properties(&self) -> Properties {
+        Self::PROPERTIES
+    }
+
+    /// Checks the arguments against their limits, and against who sent them. It must name every field, so that a new
+    /// field does not compile until somebody has decided its limits. A field bound to `_` may have any value.
+    fn validate(&self, sender: Sender) -> Checked;
+
+    /// Runs the operation. It must do all that can fail or wait before its first change, for nothing is undone.
+    fn apply(&self, inode: &mut View) -> Step<Self::Output>;
+
+    /// A short cut for the most frequent reads: the output, if the cache can give it without waiting or failing.
+    fn read_at_once(&self, _: &Snapshot<InodeState>, _: &Identity) -> Option<Self::Output> {
+        None
+    }
+}
+
+macro_rules! operations {
+    ($($name:ident,)*) => {
+        /// Any [`Operation`].
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum Op {
+            $($name($name),)*
+        }
+
+        $(impl From<$name> for Op {
+            fn from(op: $name) -> Self {
+                Self::$name(op)
+            }
+        })*
+
+        impl Op {
+            pub fn properties(&self) -> Properties {
+                match self { $(Self::$name(op) => Properties { name: stringify!($name), ..op.properties() },)* }
+            }
+
+            fn validate(&self, sender: Sender) -> Checked {
+                match self { $(Self::$name(op) => op.validate(sender),)* }
+            }
+
+            fn apply(&self, inode: &mut View) -> Step<Output> {
+                match self { $(Self::$name(op) => op.apply(inode).map(Output::from),)* }
+            }
+
+            fn read_at_once(&self, snapshot: &Snapshot<InodeState>, caller: &Identity) -> Option<Output> {
+                match self { $(Self::$name(op) => op.read_at_once(snapshot, caller).map(Output::from),)* }
+            }
+        }
+    };
+}
+
+// An operation's place in this list is its number on the wire, so a new one goes at the end.
+operations! {
+    Stat, StatBefore, Read, Write, SetAttrs, Allocate, ReadLink, Permit,
+    GetXattr, ListXattrs, SetXattr,
+    TestFileLock, TakeFileLock, FreeFileLock, RevokeFileLocks,
+    Lookup, List, Parent,
+    Intend, CommitEdits, Resolve, Forget, Decide, HasCommitted, AwaitTurn,
+    Reserve, Hold, CollectOrphan, Prune,
+}
+
+macro_rules! outputs {
+    ($($name:ident($type:ty),)*) => {
+        /// The output of any [`Operation`].
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum Output {
+            $($name($type),)*
+        }
+
+        $(impl From<$type> for Output {
+            fn from(value: $type) -> Self {
+                Self::$name(value)
+            }
+        }
+
+        impl TryFrom<Output> for $type {
+            type Error = Error;
+
+            fn try_from(output: Output) -> Result<Self, Error> {
+                if let Output::$name(value) = output { Ok(value) } else { Err(output.unexpected()) }
+            }
+        })*
+    };
+}
+
+// The reply cache stores these, so a new one goes at the end too.
+outputs! {
+    Done(()),
+    Flag(bool),
+    Number(u64),
+    Bytes(Bytes),
+    Names(Vec<Name>),
+    Attrs(Attrs),
+    Inode(Option<InodeId>),
+    DirEntry(Option<DirEntry>),
+    Listing(Vec<Listed>),
+    FileLock(Option<FileLock>),
+}
+
+impl Output {
+    /// Only a faulty executor, or a faulty leader's reply cache, can give an operation another's type of output.
+    fn unexpected(self) -> Error {
+        tracing::error!(output = ?self, "an operation had the wrong type of output");
+        Error::Invalid
+    }
+}

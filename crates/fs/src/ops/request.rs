@@ -1,0 +1,205 @@
+//! An operation with its caller and its conditions, and the state machine that runs it.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_log::{Object, Properties, Snapshot, StateMachine, Stop, Timeout};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
+use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
+
+use super::{Op, Operation, Output, Prune, Resolve, Step, View};
+use crate::identity::Identity;
+use crate::inode::{FileLockOwner, InodeState, Intent};
+use crate::item::Family;
+use crate::validate::{self, NAMED_MAX};
+use crate::{Conflict, Error, Result};
+
+/// How long an intent may hold an operation up before its transaction is taken for dead.
+const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
+
+/// What the log queues, forwards and runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub op: Op,
+    /// The user on whose behalf the operation runs.
+    pub identity: Identity,
+    /// The operation fails unless each of these owners still has a file lock on the inode. That stops a client whose
+    /// locks were revoked from changing the file as though it still had them.
+    pub lock_owners: Vec<FileLockOwner>,
+    /// If there are any, a read runs as if these transactions' intents had been carried out (`true`) or dropped.
+    pub verdicts: Vec<(OpId, bool)>,
+    /// The transactions that had intents when a read of a directory was first tried. The read waits for no later
+    /// ones, or a busy directory would starve it.
+    #[serde(skip)]
+    earlier: Option<Vec<OpId>>,
+    /// The transaction that the operation waits for, and since when.
+    #[serde(skip)]
+    blocker: Option<(OpId, Instant)>,
+}
+
+impl Request {
+    /// A request with no conditions.
+    pub fn new(op: impl Into<Op>, identity: Identity) -> Self {
+        let (lock_owners, verdicts) = Default::default();
+        Self { op: op.into(), identity, lock_owners, verdicts, earlier: None, blocker: None }
+    }
+
+    /// Encodes the request to be forwarded.
+    pub fn encode(&self) -> Bytes {
+        wire::encode(self).into()
+    }
+
+    /// Decodes a forwarded request.
+    pub fn decode(bytes: &[u8]) -> std::result::Result<Self, Invalid> {
+        Ok(wire::decode_bounded(bytes)?)
+    }
+
+    pub(crate) fn validate(&self, sender: Sender) -> Checked {
+        let Self { op, identity, lock_owners, verdicts, earlier: _, blocker: _ } = self;
+        if op.properties().is_write {
+            sender.needs(Role::Client)?;
+            ensure(verdicts.is_empty(), "a write supposes the verdicts of transactions")?;
+        }
+        count("the number of supposed transactions", verdicts.len(), NAMED_MAX)?;
+        count("the number of owners of file locks", lock_owners.len(), NAMED_MAX)?;
+        lock_owners.iter().try_for_each(|owner| validate::own_lock(sender, owner))?;
+        validate::identity(identity)?;
+        op.validate(sender)
+    }
+
+    fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
+        let state = object.state();
+        if !self.lock_owners.iter().all(|owner| state.file_locks.iter().any(|held| held.owner == *owner)) {
+            return Err(Error::FileLockLost(object.id()).into());
+        }
+        if object.id().is_directory() && self.earlier.is_none() && !self.op.properties().is_write {
+            self.earlier = Some(state.intents.iter().map(|intent| intent.tx).collect());
+        }
+        self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_deref()))
+    }
+
+    /// Resolves intents in a copy of the inode, and reads that copy.
+    fn run_supposing(&self, object: &mut Object<InodeState>) -> Step<Output> {
+        let laid = |(tx, _): &(OpId, bool)| object.state().intents.iter().find(|intent| intent.tx == *tx);
+        let intents = self.verdicts.iter().map(laid).collect::<Option<Vec<_>>>();
+        // The caller asks until it gets one answer twice, so a ctime must not come from the present.
+        let ctime = object.state().attrs().map_or(WallTime(0), |attrs| attrs.ctime);
+        let times = intents.ok_or(Error::Conflict(Conflict::Outdated))?.into_iter().map(|intent| intent.time);
+        object.speculate(times.fold(ctime, WallTime::max), |copy| {
+            let copy = &mut View::new(copy, &self.identity, None);
+            self.verdicts.iter().try_for_each(|&(tx, committed)| Resolve { tx, committed }.apply(copy))?;
+            self.op.apply(copy)
+        })
+    }
+
+    /// Whether to go on waiting for an intent. If not, the caller is told of it, and clears it away.
+    fn is_worth_waiting(&self, object: &Object<InodeState>, intent: &Intent, since: Instant) -> bool {
+        let sets = || intent.primaries.iter().map(|primary| primary.inode.set()).chain([object.id().set()]);
+        let may_wait = match &self.op {
+            // Votes are laid in no fixed order, so two that waited for each other would deadlock.
+            Op::Intend(own) => !own.0.is_vote(),
+            op if op.properties().is_write => true,
+            // A read can get past an intent that nobody is able to resolve.
+            _ => sets().all(|set| object.is_writable(set)),
+        };
+        may_wait && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
+    }
+}
+
+impl StateMachine for InodeState {
+    type Op = Request;
+    type Output = Output;
+    type Error = Error;
+
+    fn load(id: InodeId, metadata: &Metadata) -> Self {
+        Self::decode(id, metadata).expect("metadata is validated when it arrives")
+    }
+
+    fn to_metadata(&self) -> Metadata {
+        self.encode()
+    }
+
+    fn empty_keys(&self) -> Option<Range<Key>> {
+        self.attrs().is_none_or(|attrs| attrs.size == 0).then(|| Family::DirEntry.keys())
+    }
+
+    fn is_orphan(&self) -> bool {
+        self.attrs().is_some_and(|attrs| attrs.links == 0)
+    }
+
+    fn properties(id: InodeId, request: &Request) -> Properties {
+        let properties = request.op.properties();
+        // A side lock is of use only to the client that holds it.
+        Properties { may_forward: properties.may_forward && !id.is_side_lock(), ..properties }
+    }
+
+    fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {
+        if !request.verdicts.is_empty() {
+            return request.run_supposing(object);
+        }
+        let (step, blocker) = (request.run(object), request.blocker.take());
+        if let Err(Stop::Failed(Error::Conflict(Conflict::Blocked(intent)))) = &step {
+            let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(object.now(), |(_, since)| since);
+            if request.is_worth_waiting(object, intent, since) {
+                request.blocker = Some((intent.tx, since));
+                return Err(Stop::Blocked(intent.tx));
+            }
+        }
+        step
+    }
+
+    fn read_at_once(request: &Request, snapshot: &Snapshot<Self>) -> Option<Output> {
+        request.verdicts.is_empty().then(|| request.op.read_at_once(snapshot, &request.identity))?
+    }
+
+    /// An intent that the read saw resolved may be back.
+    fn forget_uncommitted(request: &mut Request) {
+        request.earlier = None;
+    }
+
+    fn prune(before: u64, keep: usize) -> Request {
+        Request::new(Prune { before, keep }, Identity::default())
+    }
+
+    fn encode_op(request: &Request) -> Bytes {
+        request.encode()
+    }
+
+    fn encode_answer(answer: &Result<Output>) -> Bytes {
+        wire::encode(answer).into()
+    }
+
+    fn decode_answer(bytes: &[u8]) -> std::result::Result<Result<Output>, Invalid> {
+        let answer = wire::decode_bounded(bytes)?;
+        validate::answer(&answer).map(|()| answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::ClientId;
+
+    use super::*;
+    use crate::inode::{Attrs, Edit, Kind, Life};
+    use crate::ops::Stat;
+
+    #[test]
+    fn a_stat_past_a_committed_intent_gives_one_answer_at_any_time() {
+        let tx = OpId { client: ClientId::default(), counter: 1 };
+        let intents = vec![Intent { tx, primaries: Vec::new(), edits: vec![Edit::Link], time: WallTime(2) }];
+        let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
+        let state = InodeState { life, intents, ..InodeState::default() };
+        let mut request = Request { verdicts: vec![(tx, true)], ..Request::new(Stat, Identity::default()) };
+        let [first, second] = [WallTime(3), WallTime(4)].map(|wall| {
+            sixfold_log::with_detached_object(&state, wall, |object| {
+                InodeState::apply(&mut request, object).ok()
+            })
+        });
+        assert!(matches!(first, Some(Output::Attrs(Attrs { links: 2, .. }))), "{first:?}");
+        assert_eq!(first, second);
+    }
+}

@@ -1,0 +1,357 @@
+//! One inode's part in a transaction. [`crate::transaction`] is the coordinator's part.
+//!
+//! An edit is checked when its intent is laid, and from then on the intent holds off everything that could make the
+//! check untrue. So carrying the edit out needs no data and cannot fail.
+//!
+//! A primary keeps a [`Commit`] in its state until it is told to forget it. A directory that voted keeps the commit
+//! in an item, a **peg**, until the same client uses that peg again.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_log::Properties;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::validate::{Checked, METADATA_BYTES_MAX, Sender, count};
+use sixfold_protocol::{ClientId, FILE_BYTES_MAX, LogError, OpId, wire};
+
+use super::directory::search;
+use super::view::{refuse, wait_for};
+use super::{Operation, Step, View};
+use crate::inode::{Attrs, Commit, Edit, Intent, Kind, Life, Primary, subdirectories};
+use crate::item::{Family, entry_key, peg_key};
+use crate::permission::{Rights, inherited_group};
+use crate::validate::{self, NAMED_MAX};
+use crate::{Conflict, Error};
+
+const LINKS_MAX: u32 = 65_000;
+/// A state that encodes to this many bytes takes no new intent or commit. The room above is for file locks.
+const STATE_BYTES_FULL: usize = METADATA_BYTES_MAX * 2 / 3;
+/// Every log entry carries the state, so pegs are cleared only while the state has fewer commits than this.
+const COMMITS_MAX: usize = 256;
+
+/// The steps that end a transaction. Others may be waiting for them, and any writer may send them, because the
+/// transaction's own client may have died.
+const ENDING: Properties =
+    Properties { is_step: true, skips_backpressure: true, ..Properties::IDEMPOTENT_WRITE };
+
+/// Checks a transaction's edits of this inode, and keeps them possible.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intend(pub Intent);
+
+impl Operation for Intend {
+    type Output = ();
+    const PROPERTIES: Properties = Properties { is_step: true, ..Properties::WRITE };
+
+    fn properties(&self) -> Properties {
+        Properties {
+            creates: self.0.edits.iter().any(|edit| matches!(edit, Edit::Birth { .. })),
+            // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
+            is_void_if_deleted: !self.0.is_vote(),
+            skips_backpressure: self.0.is_vote(),
+            ..Self::PROPERTIES
+        }
+    }
+
+    fn validate(&self, sender: Sender) -> Checked {
+        sender.is("a transaction", self.0.tx.client).and_then(|()| validate::intent(&self.0))
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let Self(intent) = self;
+        for Primary { seen, .. } in
+            intent.primaries.iter().filter(|it| intent.is_vote() && it.inode == inode.id())
+        {
+            check_abort_watermark(inode, *seen)?;
+        }
+        check(inode, &intent.edits)?;
+        // A directory's times move now, so that a stat need not wait for every change of a name.
+        touch_directory(inode, &intent.edits);
+        inode.state_mut().intents.push(intent.clone());
+        Ok(())
+    }
+}
+
+/// Checks and makes a transaction's edits of its primary. This alone decides the transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitEdits {
+    pub commit: Commit,
+    pub edits: Vec<Edit>,
+    /// The [`Primary::seen`] in the transaction's intents.
+    pub seen: u64,
+}
+
+impl Operation for CommitEdits {
+    type Output = ();
+    const PROPERTIES: Properties = Properties { skips_backpressure: true, ..Properties::WRITE };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        let Self { commit, edits, seen: _ } = self;
+        sender.is("a transaction", commit.tx.client)?;
+        validate::commit(commit).and_then(|()| validate::edits(commit.tx, edits))
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        check_abort_watermark(inode, self.seen)?;
+        check(inode, &self.edits)?;
+        touch_directory(inode, &self.edits);
+        self.edits.iter().for_each(|edit| make(inode, edit));
+        if !self.commit.others.is_empty() {
+            inode.state_mut().commits.push(self.commit.clone());
+        }
+        Ok(())
+    }
+}
+
+/// Carries out a transaction's intent if the transaction committed, or else drops the intent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolve {
+    pub tx: OpId,
+    pub committed: bool,
+}
+
+impl Operation for Resolve {
+    type Output = ();
+    const PROPERTIES: Properties = Properties { jumps_queue: true, may_defer: true, ..ENDING };
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { tx: _, committed: _ } = self;
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        if let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx) {
+            let intent = inode.state_mut().intents.remove(index);
+            if self.committed {
+                intent.edits.iter().for_each(|edit| make(inode, edit));
+            } else if inode.state().life == Life::Unborn {
+                inode.end_life();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Drops the commits of transactions that have no intents left.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forget(pub Vec<OpId>);
+
+impl Operation for Forget {
+    type Output = ();
+    const PROPERTIES: Properties = Properties { may_defer: true, ..ENDING };
+
+    fn validate(&self, _: Sender) -> Checked {
+        count("the number of transactions to forget", self.0.len(), NAMED_MAX)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        if inode.state().commits.iter().any(|commit| self.0.contains(&commit.tx)) {
+            inode.state_mut().commits.retain(|commit| !self.0.contains(&commit.tx));
+        }
+        Ok(())
+    }
+}
+
+/// Like [`HasCommitted`], but if the transaction has no commit or vote here, sees that it never will.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decide {
+    pub tx: OpId,
+    /// The [`Primary::seen`] for this inode in the transaction's intents.
+    pub seen: u64,
+}
+
+impl Operation for Decide {
+    type Output = bool;
+    const PROPERTIES: Properties = ENDING;
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { tx: _, seen: _ } = self;
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        let committed = HasCommitted(self.tx).apply(inode)?;
+        let state = inode.state();
+        // A commit may be waiting here for the inode's own birth to be resolved.
+        let may_commit = state.attrs().is_some() || !state.intents.is_empty();
+        // No transaction can have seen a log entry that is not written yet, so the watermark never passes the log.
+        let abort_watermark = self.seen.min(inode.seq()).saturating_add(1);
+        if !committed && state.abort_watermark < abort_watermark && may_commit {
+            inode.state_mut().abort_watermark = abort_watermark;
+        }
+        Ok(committed)
+    }
+}
+
+/// Gives whether a transaction has committed here or has this inode's vote, as things stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HasCommitted(pub OpId);
+
+impl Operation for HasCommitted {
+    type Output = bool;
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        let (Self(tx), state) = (*self, inode.state());
+        Ok(state.commits.iter().any(|commit| commit.tx == tx)
+            || state.intents.iter().any(|intent| intent.tx == tx && intent.is_vote())
+            || pegs(inode, peg_key(tx.client, 0)..peg_key(tx.client, u32::MAX).next())?
+                .iter()
+                .any(|(_, commit)| commit.tx == tx))
+    }
+}
+
+/// Waits until no earlier bid for the same name is ahead of this one. A bid that has been cleared away waits no more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitTurn(pub OpId);
+
+impl Operation for AwaitTurn {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::READ;
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        inode.attrs()?;
+        let intents = &inode.state().intents;
+        let place = intents.iter().position(|intent| intent.tx == self.0).unwrap_or(0);
+        wait_for(intents[..place].iter().find(|intent| intent.edits == intents[place].edits))
+    }
+}
+
+/// Refuses a transaction that [`Decide`] may already have reported as aborted.
+fn check_abort_watermark(inode: &View, seen: u64) -> Step<()> {
+    let watermark = inode.state().abort_watermark;
+    if seen < watermark { refuse(Conflict::BelowAbortWatermark(watermark)) } else { Ok(()) }
+}
+
+/// Checks that the edits can be made now, and that the caller may make them.
+fn check(inode: &mut View, edits: &[Edit]) -> Step<()> {
+    inode.wait_for_intents(|laid| edits.iter().any(|edit| laid.blocks(edit)))?;
+    if wire::size(inode.state()) >= STATE_BYTES_FULL {
+        return Err(Error::from(LogError::Stalled(inode.id())).into());
+    }
+    for edit in edits {
+        if let Edit::Birth { .. } = edit {
+            inode.check_room()?;
+            if inode.state().life != Life::Unborn {
+                return Err(Error::Gone(inode.id()).into());
+            }
+            continue;
+        }
+        let attrs = inode.attrs()?;
+        let is_directory = attrs.kind == Kind::Directory;
+        let has_bid = |inode: &View, name| {
+            inode.state().edits().any(|edit| matches!(edit, Edit::Bid(bid) if bid == name))
+        };
+        match edit {
+            Edit::PauseNames => {}
+            _ if attrs.links == 0 => return Err(Error::NotFound.into()),
+            Edit::Name { name, from, .. } if search(inode, name)? != *from => {
+                return refuse(Conflict::Outdated);
+            }
+            Edit::HeedBids(name) if has_bid(inode, name) => return refuse(Conflict::Outdated),
+            Edit::Link if is_directory => return Err(Error::NotPermitted.into()),
+            Edit::Link if attrs.links >= LINKS_MAX => return Err(Error::TooManyLinks.into()),
+            Edit::Unlink if is_directory && attrs.size > 0 => return Err(Error::NotEmpty.into()),
+            _ => {}
+        }
+    }
+    // A transaction that has the wrong idea of a name must hear that first, for it may need no change at all.
+    edits.iter().try_for_each(|edit| check_permission(inode, edit, edits))
+}
+
+fn check_permission(inode: &View, edit: &Edit, edits: &[Edit]) -> Step<()> {
+    match edit {
+        Edit::Name { from, to, .. } if from != to => {
+            let check = inode.permission()?;
+            check.access(Rights::WRITE | Rights::EXECUTE)?;
+            if from.is_some() && check.is_restricted_by_sticky_bit() && !edits.contains(&Edit::OwnerRequired)
+            {
+                return Err(Error::Sticky(inode.id()).into());
+            }
+        }
+        // A move to another parent rewrites the directory's `..`.
+        Edit::Parent(parent) if *parent != inode.attrs()?.parent => {
+            inode.permission()?.access(Rights::WRITE)?
+        }
+        Edit::RequireOwner => inode.permission()?.ownership()?,
+        Edit::RequireInheritedGroup(gid) if *gid != inherited_group(inode.permission()?.file) => {
+            return Err(Error::GroupChanged.into());
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn touch_directory(inode: &mut View, edits: &[Edit]) {
+    if let Some(attrs) = inode.state().attrs()
+        && edits.iter().any(|edit| matches!(edit, Edit::Name { from, to, .. } if from != to))
+    {
+        let mtime = inode.wall();
+        inode.store_attrs(Attrs { mtime, ..attrs });
+    }
+}
+
+/// Carries out an edit that has passed [`check`].
+fn make(inode: &mut View, edit: &Edit) {
+    match (edit, inode.state().attrs()) {
+        (Edit::Birth { attrs, target }, _) => {
+            inode.state_mut().life = Life::Alive(*attrs);
+            if attrs.kind == Kind::Symlink {
+                inode.store_item(Family::Target.key(&[]), Some(target.clone()));
+            }
+        }
+        (Edit::Name { name, from, to }, Some(mut attrs)) => {
+            // The arithmetic saturates, because a faulty leader may have stored false counts.
+            let size = (attrs.size + u64::from(to.is_some())).saturating_sub(from.is_some().into());
+            attrs.size = size.min(FILE_BYTES_MAX);
+            attrs.links = attrs.links.saturating_add(subdirectories(to)).saturating_sub(subdirectories(from));
+            inode.state_mut().life = Life::Alive(attrs);
+            inode.store_item(entry_key(name), to.map(|entry| wire::encode(&entry).into()));
+        }
+        (Edit::Link, Some(attrs)) => {
+            _ = inode.store_attrs(Attrs { links: attrs.links.saturating_add(1), ..attrs })
+        }
+        (Edit::Unlink, Some(attrs)) => {
+            let links = if attrs.kind == Kind::Directory { 0 } else { attrs.links.saturating_sub(1) };
+            inode.store_attrs(Attrs { links, ..attrs });
+        }
+        (Edit::Parent(parent), Some(attrs)) => _ = inode.store_attrs(Attrs { parent: *parent, ..attrs }),
+        (Edit::Vote { peg, commit }, _) => {
+            inode.store_item(peg_key(commit.tx.client, *peg), Some(wire::encode(commit).into()))
+        }
+        (Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_), _) => {}
+        (Edit::Bid(_) | Edit::HeedBids(_) | Edit::PauseNames, _) | (_, None) => {}
+    }
+}
+
+/// Moves the commits of the `chosen` clients from their pegs to the state, where garbage collection concludes them.
+pub(super) fn clear_pegs(inode: &mut View, chosen: impl Fn(ClientId) -> bool) -> Step<()> {
+    let old = pegs(inode, Family::Peg.keys())?.into_iter().filter(|(_, commit)| chosen(commit.tx.client));
+    for (key, commit) in old.take(COMMITS_MAX.saturating_sub(inode.state().commits.len())) {
+        inode.store_item(key, None);
+        inode.state_mut().commits.push(commit);
+    }
+    Ok(())
+}
+
+fn pegs(inode: &mut View, keys: Range<Key>) -> Step<Vec<(Key, Commit)>> {
+    if inode.state().attrs().is_none_or(|attrs| attrs.kind != Kind::Directory) {
+        return Ok(Vec::new());
+    }
+    let items = inode.items(keys, usize::MAX)?.into_iter();
+    let peg = |(key, value): (Key, Bytes)| {
+        // The commit may be moved to the state, and a server refuses a log entry that has an invalid one there.
+        let commit = inode.decode(&key, &value)?;
+        validate::commit(&commit).map_err(|_| inode.damaged(&key))?;
+        Ok((key, commit))
+    };
+    items.map(peg).collect()
+}

@@ -1,0 +1,108 @@
+//! Operations that no program asks for.
+
+use serde::{Deserialize, Serialize};
+use sixfold_log::{ExpiredReplies, Properties};
+use sixfold_protocol::FILE_BYTES_MAX;
+use sixfold_protocol::validate::{Checked, Sender};
+
+use super::transaction::clear_pegs;
+use super::{Operation, Step, View};
+use crate::inode::{Attrs, Life};
+
+/// Gives the number of a block of inode numbers that nobody else will use. The volume's inode counts them in its size.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reserve;
+
+impl Operation for Reserve {
+    type Output = u64;
+    const PROPERTIES: Properties = Properties::WRITE;
+
+    fn validate(&self, _: Sender) -> Checked {
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<u64> {
+        let attrs = inode.attrs()?;
+        Ok(inode.store_attrs(Attrs { size: FILE_BYTES_MAX.min(attrs.size + 1), ..attrs }).size)
+    }
+}
+
+/// Changes nothing, but takes the lock from every other client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Go through a recovery too, which keeps or drops whatever a dead leader left prepared.
+    pub recover: bool,
+}
+
+impl Operation for Hold {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+
+    fn properties(&self) -> Properties {
+        Properties { needs_recovery: self.recover, may_forward: !self.recover, ..Self::PROPERTIES }
+    }
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { recover: _ } = self;
+        Ok(())
+    }
+
+    fn apply(&self, _: &mut View) -> Step<()> {
+        Ok(())
+    }
+}
+
+/// Deletes an inode that has no names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectOrphan {
+    /// Whether the inode had been born when it was found abandoned. If it was born since, somebody may have it open.
+    pub was_born: bool,
+}
+
+impl Operation for CollectOrphan {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { was_born: _ } = self;
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let is_abandoned = match inode.state().life {
+            // A log entry for a blank inode would start the log of a forgotten one again.
+            Life::Unborn => !inode.is_blank(),
+            Life::Alive(attrs) => self.was_born && attrs.links == 0,
+            Life::Gone => false,
+        };
+        if is_abandoned {
+            clear_pegs(inode, |_| true)?;
+            inode.end_life();
+        }
+        Ok(())
+    }
+}
+
+/// Prunes the reply cache as [`ExpiredReplies::find`] says, and clears the pegs of the clients that drop out of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prune {
+    pub before: u64,
+    pub keep: usize,
+}
+
+impl Operation for Prune {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+
+    fn validate(&self, _: Sender) -> Checked {
+        let Self { before: _, keep: _ } = self;
+        Ok(())
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        let expired = ExpiredReplies::find(inode, self.before, self.keep)?;
+        clear_pegs(inode, |client| !expired.spares(client))?;
+        expired.prune(inode);
+        Ok(())
+    }
+}

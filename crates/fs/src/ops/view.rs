@@ -1,0 +1,108 @@
+//! An inode as one operation sees it.
+
+use std::ops::{Deref, DerefMut};
+
+use sixfold_log::{Object, Stop};
+use sixfold_protocol::OpId;
+
+use crate::identity::{Identity, Permissions};
+use crate::inode::{Attrs, Edit, InodeState, Intent, Kind, Life};
+use crate::permission::Check;
+use crate::{Conflict, Error};
+
+/// The result of a part of an operation, which may have to wait instead.
+pub type Step<T> = Result<T, Stop<Error>>;
+
+/// The log's [`Object`], with the caller, and with what all operations need to know of an inode.
+pub struct View<'a, 'b> {
+    object: &'a mut Object<'b, InodeState>,
+    identity: &'a Identity,
+    /// If set, the only transactions that a read must wait for.
+    earlier: Option<&'a [OpId]>,
+}
+
+impl<'a, 'b> View<'a, 'b> {
+    pub(super) fn new(
+        object: &'a mut Object<'b, InodeState>,
+        identity: &'a Identity,
+        earlier: Option<&'a [OpId]>,
+    ) -> Self {
+        Self { object, identity, earlier }
+    }
+
+    /// Holds the operation up behind the first intent that has an edit `in_the_way`.
+    pub(super) fn wait_for_intents(&self, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
+        let blocks = |intent: &&Intent| {
+            intent.edits.iter().any(&in_the_way) && self.earlier.is_none_or(|txs| txs.contains(&intent.tx))
+        };
+        wait_for(self.state().intents.iter().find(blocks))
+    }
+
+    /// The attributes of a live inode. One whose birth is only intended may yet be born, so the operation waits.
+    pub(super) fn attrs(&self) -> Step<Attrs> {
+        if let Some(attrs) = self.state().attrs() {
+            return Ok(attrs);
+        }
+        wait_for(self.state().intents.iter().find(|intent| !intent.edits.is_empty()))?;
+        Err(Error::Gone(self.id()).into())
+    }
+
+    /// The attributes of a regular file.
+    pub(super) fn file(&self) -> Step<Attrs> {
+        let attrs = self.attrs()?;
+        match attrs.kind {
+            Kind::File => Ok(attrs),
+            Kind::Directory => Err(Error::IsDirectory.into()),
+            _ => Err(Error::Invalid.into()),
+        }
+    }
+
+    /// The attributes of a directory.
+    pub(super) fn directory(&self) -> Step<Attrs> {
+        let attrs = self.attrs()?;
+        if attrs.kind == Kind::Directory { Ok(attrs) } else { Err(Error::NotDirectory.into()) }
+    }
+
+    /// The caller and this inode's permissions, ready to be checked.
+    pub(super) fn permission(&self) -> Step<Check<'_>> {
+        Ok(Check { caller: self.identity, file: Permissions::of(self.id(), &self.attrs()?) })
+    }
+
+    /// Stores new attributes, which moves the ctime.
+    pub(super) fn store_attrs(&mut self, attrs: Attrs) -> Attrs {
+        let attrs = Attrs { ctime: self.wall(), ..attrs };
+        self.state_mut().life = Life::Alive(attrs);
+        attrs
+    }
+
+    /// Deletes the inode, unless a transaction may still need it.
+    pub(super) fn end_life(&mut self) {
+        if self.state().intents.is_empty() && self.state().commits.is_empty() {
+            self.delete();
+        }
+    }
+}
+
+/// Holds the operation up if there is an intent in its way.
+pub(super) fn wait_for(intent: Option<&Intent>) -> Step<()> {
+    intent.map_or(Ok(()), |intent| refuse(Conflict::Blocked(Box::new(intent.clone()))))
+}
+
+/// Fails the operation in a way that its own client deals with.
+pub(super) fn refuse<T>(conflict: Conflict) -> Step<T> {
+    Err(Error::Conflict(conflict).into())
+}
+
+impl<'b> Deref for View<'_, 'b> {
+    type Target = Object<'b, InodeState>;
+
+    fn deref(&self) -> &Self::Target {
+        self.object
+    }
+}
+
+impl DerefMut for View<'_, '_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.object
+    }
+}

@@ -1,0 +1,255 @@
+//! Who may do what to an inode. These are Linux's rules, and every check in Sixfold is made here.
+//!
+//! The leader of an inode's log calls them from an operation, in the same step as the change, so no `chmod` or
+//! `chown` can come between the check and its use. Reads and writes through an open file are not checked again.
+//!
+//! A caller's groups and capabilities cost a mount some system calls to find, and most checks do not depend on
+//! them. So each condition has three values, where `None` means that it depends on what is not known. A rule
+//! that ends in `None` fails as [`Error::Undetermined`], and the mount tries again with more.
+
+use std::ops::{BitOr, Range};
+
+use crate::identity::{Capability, Identity, Permissions, Privileges};
+use crate::inode::{Attrs, Kind};
+use crate::ops::{SetAttrs, SetTime};
+use crate::{Error, Result};
+
+const SET_UID: u16 = 0o4000;
+const SET_GID: u16 = 0o2000;
+const STICKY: u16 = 0o1000;
+const GROUP_EXECUTE: u16 = 0o010;
+const ANY_EXECUTE: u16 = 0o111;
+
+/// Some of the rights to read, write and execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rights(u16);
+
+impl Rights {
+    /// To read a file, or list a directory.
+    pub const READ: Self = Self(4);
+    /// To write a file, or change a directory's entries.
+    pub const WRITE: Self = Self(2);
+    /// To run a file, or look a name up in a directory.
+    pub const EXECUTE: Self = Self(1);
+
+    fn are_in(self, bits: u16) -> bool {
+        bits & self.0 == self.0
+    }
+}
+
+impl BitOr for Rights {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+/// One caller before one inode.
+#[derive(Clone, Copy)]
+pub(crate) struct Check<'a> {
+    pub(crate) caller: &'a Identity,
+    pub(crate) file: Permissions,
+}
+
+impl Check<'_> {
+    /// Whether the mode gives the caller these rights, or a capability overrides it.
+    pub(crate) fn access(self, rights: Rights) -> Result<()> {
+        let Permissions { inode, mode, gid, .. } = self.file;
+        let (as_member, as_stranger) = (rights.are_in(mode >> 3), rights.are_in(mode));
+        let by_mode = if self.is_owner() {
+            Some(rights.are_in(mode >> 6))
+        } else if as_member == as_stranger {
+            Some(as_stranger)
+        } else {
+            self.is_in_group(gid).map(|is_member| if is_member { as_member } else { as_stranger })
+        };
+        let only_reads =
+            if inode.is_directory() { !Rights::WRITE.are_in(rights.0) } else { rights == Rights::READ };
+        // Not even the superuser may run a file that nobody may run.
+        let can_override =
+            inode.is_directory() || !Rights::EXECUTE.are_in(rights.0) || mode & ANY_EXECUTE != 0;
+        let by_capability = either(
+            if only_reads { self.has(Capability::DacReadSearch) } else { Some(false) },
+            if can_override { self.has(Capability::DacOverride) } else { Some(false) },
+        );
+        self.demand(either(by_mode, by_capability), Error::Denied)
+    }
+
+    /// Whether the caller owns the inode, or may act as if it did.
+    pub(crate) fn ownership(self) -> Result<()> {
+        self.demand(self.acts_as_owner(), Error::NotPermitted)
+    }
+
+    /// Whether this directory lets the caller remove only the names of what the caller owns.
+    pub(crate) fn is_restricted_by_sticky_bit(self) -> bool {
+        self.file.mode & STICKY != 0 && !self.is_owner() && self.caller.privileges != Privileges::All
+    }
+
+    /// Checks a change of attributes, and gives the mode that the inode is to have after it.
+    pub(crate) fn set_attrs(self, set: &SetAttrs) -> Result<u16> {
+        if set.size.is_some() && !set.is_through_open_file {
+            self.access(Rights::WRITE)?;
+        }
+        let or_chown =
+            |allowed| self.demand(either(allowed, self.has(Capability::Chown)), Error::NotPermitted);
+        if let Some(uid) = set.uid {
+            or_chown(Some(self.is_owner() && uid == self.file.uid))?;
+        }
+        if let Some(gid) = set.gid {
+            let is_callers = either(Some(gid == self.file.gid), self.is_in_group(gid));
+            or_chown(if self.is_owner() { is_callers } else { Some(false) })?;
+        }
+        match (set.atime, set.mtime) {
+            (None, None) => {}
+            // A truncation moves the mtime, as a write does.
+            (None, Some(SetTime::Now)) if set.size.is_some() => {}
+            (Some(SetTime::Now), Some(SetTime::Now)) => self.touch()?,
+            _ => self.ownership()?,
+        }
+        match set.mode {
+            Some(mode) => {
+                self.ownership()?;
+                self.mode_for_group(mode & 0o7777, set.gid.unwrap_or(self.file.gid))
+            }
+            None if set.drop_set_id && (set.uid.is_some() || set.gid.is_some()) => self.mode_without_set_id(),
+            None if set.drop_set_id => self.mode_after_write(),
+            None => Ok(self.file.mode),
+        }
+    }
+
+    /// The mode of a file once the caller has changed its contents.
+    pub(crate) fn mode_after_write(self) -> Result<u16> {
+        if self.file.mode & (SET_UID | SET_GID) == 0 || self.keeps(self.has_globally(Capability::Fsetid))? {
+            return Ok(self.file.mode);
+        }
+        self.mode_without_set_id()
+    }
+
+    /// Gives a new inode in this directory the group and set-group-id bit that the directory hands down.
+    pub(crate) fn inherit(self, mut child: Attrs) -> Result<Attrs> {
+        if let Some(gid) = inherited_group(self.file) {
+            child.gid = gid;
+            if child.kind == Kind::Directory {
+                child.mode |= SET_GID;
+            } else if child.mode & GROUP_EXECUTE != 0 {
+                child.mode = self.mode_for_group(child.mode, gid)?;
+            }
+        }
+        Ok(child)
+    }
+
+    /// Whether the caller may read or write the extended attribute called `name`.
+    pub(crate) fn xattr(self, name: &[u8], rights: Rights) -> Result<()> {
+        if name.starts_with(b"trusted.") {
+            let refusal = if rights == Rights::WRITE { Error::NotPermitted } else { Error::NoXattr };
+            return self.demand(self.has_globally(Capability::SysAdmin), refusal);
+        }
+        if rights == Rights::WRITE && self.file.inode.is_directory() && self.file.mode & STICKY != 0 {
+            self.ownership()?;
+        }
+        self.access(rights)
+    }
+
+    /// Setting both times to the present needs ownership or the right to write.
+    fn touch(self) -> Result<()> {
+        match (self.ownership(), self.access(Rights::WRITE)) {
+            (Ok(()), _) | (_, Ok(())) => Ok(()),
+            (Err(Error::NotPermitted), refusal) | (refusal, _) => refusal,
+        }
+    }
+
+    /// Nobody may make a program run as a group to which they do not belong. The bit is dropped in silence.
+    fn mode_for_group(self, mode: u16, gid: u32) -> Result<u16> {
+        if mode & SET_GID == 0 {
+            return Ok(mode);
+        }
+        Ok(if self.decide(self.speaks_for_group(gid))? { mode } else { mode & !SET_GID })
+    }
+
+    /// A set-group-id bit on a file that its group cannot run survives a change by a member of that group.
+    fn mode_without_set_id(self) -> Result<u16> {
+        let Permissions { mode, gid, .. } = self.file;
+        let keeps_gid =
+            mode & (SET_GID | GROUP_EXECUTE) == SET_GID && self.keeps(self.speaks_for_group(gid))?;
+        Ok(mode & !if keeps_gid { SET_UID } else { SET_UID | SET_GID })
+    }
+
+    /// A kernel that lets a write through vouches for no privilege, so a set-id bit in doubt is dropped.
+    fn keeps(self, condition: Option<bool>) -> Result<bool> {
+        match self.caller.privileges {
+            Privileges::Vouched(_) => Ok(condition == Some(true)),
+            _ => self.decide(condition),
+        }
+    }
+
+    fn demand(self, condition: Option<bool>, refusal: Error) -> Result<()> {
+        if self.decide(condition)? { Ok(()) } else { Err(refusal) }
+    }
+
+    fn decide(self, condition: Option<bool>) -> Result<bool> {
+        match (condition, &self.caller.privileges) {
+            (Some(holds), _) => Ok(holds),
+            (None, Privileges::Vouched(passed)) if passed.contains(&self.file) => Ok(true),
+            (None, _) => Err(Error::Undetermined(self.file)),
+        }
+    }
+
+    fn is_owner(self) -> bool {
+        self.caller.uid == self.file.uid
+    }
+
+    fn acts_as_owner(self) -> Option<bool> {
+        either(Some(self.is_owner()), self.has(Capability::Fowner))
+    }
+
+    fn speaks_for_group(self, gid: u32) -> Option<bool> {
+        either(self.is_in_group(gid), self.has(Capability::Fsetid))
+    }
+
+    fn is_in_group(self, gid: u32) -> Option<bool> {
+        match &self.caller.privileges {
+            _ if gid == self.caller.gid => Some(true),
+            Privileges::All => Some(false),
+            Privileges::Known(known) => Some(known.groups.contains(&gid)),
+            Privileges::Unread | Privileges::Vouched(_) => None,
+        }
+    }
+
+    /// Whether the caller has a capability that counts for this inode.
+    fn has(self, capability: Capability) -> Option<bool> {
+        let maps = |ranges: &[Range<u32>], id| ranges.iter().any(|range| range.contains(&id));
+        match &self.caller.privileges {
+            Privileges::All => Some(true),
+            Privileges::Known(known) => Some(
+                known.capabilities & capability.bit() != 0
+                    && known.namespace.as_ref().is_none_or(|namespace| {
+                        maps(&namespace.uids, self.file.uid) && maps(&namespace.gids, self.file.gid)
+                    }),
+            ),
+            Privileges::Unread => None,
+            // The kernel may have taken a former owner for the owner, so its word gives no user a capability.
+            Privileges::Vouched(_) => (self.caller.uid != 0).then_some(false),
+        }
+    }
+
+    /// Whether the caller has a capability that does not count when it is held in a user namespace.
+    fn has_globally(self, capability: Capability) -> Option<bool> {
+        match &self.caller.privileges {
+            Privileges::Known(known) if known.namespace.is_some() => Some(false),
+            _ => self.has(capability),
+        }
+    }
+}
+
+/// The group that a set-group-id directory gives to every new inode in it.
+pub(crate) fn inherited_group(directory: Permissions) -> Option<u32> {
+    (directory.mode & SET_GID != 0).then_some(directory.gid)
+}
+
+fn either(one: Option<bool>, other: Option<bool>) -> Option<bool> {
+    if one == Some(true) || other == Some(true) { Some(true) } else { one.and(other) }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,179 @@
+//! The checks of what the protocol carries as opaque bytes: an inode's state, a request, and an answer.
+//!
+//! [`sixfold_protocol::validate`] calls these, and its rules apply: every variant and field is named, and a limit
+//! must be one that no honest client can pass. Each operation checks its own arguments, with the helpers here.
+
+#![deny(clippy::rest_pat_in_fully_bound_structs)]
+
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::validate::{
+    Checked, Invalid, Payloads, STRIPES_END, Sender, at_most, count, ensure, range,
+};
+use sixfold_protocol::{FILE_BYTES_MAX, InodeId, OpId};
+
+use crate::identity::{
+    GROUPS_MAX, ID_RANGES_MAX, Identity, KnownPrivileges, Namespace, Permissions, Privileges,
+};
+use crate::inode::{
+    Attrs, Commit, Edit, FILE_LOCKS_MAX, FileLock, FileLockOwner, InodeState, Intent, Life, Primary,
+};
+use crate::item::{DirEntry, NAME_BYTES_MAX, TARGET_BYTES_MAX};
+use crate::ops::{Output, Request};
+use crate::{Conflict, Error, Result};
+
+/// The most inodes in a transaction, and the most edits of one. A rename needs half as many.
+const PARTS_MAX: usize = 16;
+/// The most transactions, or owners of file locks, that one operation names.
+pub(crate) const NAMED_MAX: usize = 4096;
+const NAME_LENGTH: &str = "the length of a name";
+
+impl Payloads for InodeState {
+    fn check_state(metadata: &Metadata) -> std::result::Result<u64, Invalid> {
+        let state = Self::decode(InodeId::ROOT, metadata)?;
+        let Self {
+            life,
+            abort_watermark,
+            intents,
+            commits,
+            file_locks,
+            permits: _,
+            permissions_changed_after: _,
+        } = &state;
+        match life {
+            Life::Alive(alive) => attrs(alive)?,
+            Life::Unborn | Life::Gone => {}
+        }
+        intents.iter().try_for_each(intent)?;
+        commits.iter().try_for_each(commit)?;
+        count("the number of file locks", file_locks.len(), FILE_LOCKS_MAX)?;
+        file_locks.iter().try_for_each(file_lock)?;
+        // Replicas go by the plain fields, and leaders by the state, so the two must say the same.
+        let low_water_mark = metadata.low_water_mark;
+        let expected = Metadata { low_water_mark, ..state.describe(metadata.state.clone()) };
+        ensure(*metadata == expected, "metadata does not match the state in it")?;
+        Ok(*abort_watermark)
+    }
+
+    fn check_op(op: &[u8], sender: Sender) -> Checked {
+        Request::decode(op)?.validate(sender)
+    }
+}
+
+/// Bytes and names may have any length, because they come from items, which a writer can fill as it likes.
+pub(crate) fn answer(answer: &Result<Output>) -> Checked {
+    match answer {
+        Ok(Output::Done(()) | Output::Flag(_) | Output::Number(_) | Output::Bytes(_) | Output::Names(_)) => {
+            Ok(())
+        }
+        Ok(Output::Inode(_) | Output::DirEntry(_) | Output::Listing(_)) => Ok(()),
+        Ok(Output::Attrs(shown)) => attrs(shown),
+        Ok(Output::FileLock(lock)) => lock.iter().try_for_each(file_lock),
+        Err(Error::Conflict(conflict)) => match conflict {
+            Conflict::Outdated | Conflict::BelowAbortWatermark(_) | Conflict::Busy | Conflict::Permits(_) => {
+                Ok(())
+            }
+            Conflict::Blocked(laid) => intent(laid),
+            Conflict::FileLock(lock) => file_lock(lock),
+        },
+        // Any other error is only ever shown.
+        Err(_) => Ok(()),
+    }
+}
+
+/// What a program is told if its own operation is invalid.
+impl From<Invalid> for Error {
+    fn from(invalid: Invalid) -> Self {
+        match invalid {
+            Invalid::Role { .. } | Invalid::ForeignClient { .. } => Self::NotPermitted,
+            Invalid::TooLarge { what: NAME_LENGTH, .. } => Self::NameTooLong,
+            Invalid::TooLarge { .. } => Self::ValueTooLarge,
+            _ => Self::Invalid,
+        }
+    }
+}
+
+/// A client is believed about its users, as with NFS.
+pub(crate) fn identity(Identity { uid: _, gid: _, privileges }: &Identity) -> Checked {
+    match privileges {
+        Privileges::All | Privileges::Unread => Ok(()),
+        Privileges::Known(known) => {
+            let KnownPrivileges { groups, capabilities: _, namespace } = &**known;
+            count("the number of groups", groups.len(), GROUPS_MAX)?;
+            namespace.iter().try_for_each(|Namespace { uids, gids }| {
+                count("the number of ranges of ids", uids.len().max(gids.len()), ID_RANGES_MAX)
+            })
+        }
+        Privileges::Vouched(checked) => {
+            for Permissions { inode: _, mode: _, uid: _, gid: _ } in checked {}
+            count("the number of vouched permissions", checked.len(), PARTS_MAX)
+        }
+    }
+}
+
+pub(crate) fn own_lock(
+    sender: Sender,
+    FileLockOwner { client, token: _, flock: _ }: &FileLockOwner,
+) -> Checked {
+    sender.is("a file lock", *client)
+}
+
+pub(crate) fn file_lock(FileLock { owner: _, bytes, exclusive: _, pid: _, serial: _ }: &FileLock) -> Checked {
+    range("a file lock", bytes, u64::MAX)
+}
+
+pub(crate) fn name(name: &[u8]) -> Checked {
+    count(NAME_LENGTH, name.len(), NAME_BYTES_MAX)
+}
+
+/// A leader's arithmetic on the link count saturates, so any count will do.
+fn attrs(attrs: &Attrs) -> Checked {
+    let Attrs {
+        kind: _,
+        mode,
+        uid: _,
+        gid: _,
+        links: _,
+        size,
+        stripes,
+        device: _,
+        parent: _,
+        atime: _,
+        mtime: _,
+        ctime: _,
+    } = attrs;
+    ensure(mode & !0o7777 == 0, "a mode has more than permission bits")?;
+    at_most("a size", *size, FILE_BYTES_MAX)?;
+    at_most("a count of stripes", *stripes, STRIPES_END)
+}
+
+pub(crate) fn intent(Intent { tx, primaries, edits: laid, time: _ }: &Intent) -> Checked {
+    for Primary { inode: _, seen: _ } in primaries {}
+    ensure((1..=2).contains(&primaries.len()), "an intent needs one primary or two")?;
+    edits(*tx, laid)
+}
+
+pub(crate) fn commit(Commit { tx: _, others }: &Commit) -> Checked {
+    count("the number of inodes in a transaction", others.len(), PARTS_MAX)
+}
+
+pub(crate) fn edits(tx: OpId, edits: &[Edit]) -> Checked {
+    count("the number of edits of one inode", edits.len(), PARTS_MAX)?;
+    edits.iter().try_for_each(|edit| match edit {
+        Edit::Name { name: edited, from, to } => {
+            for DirEntry { inode: _, kind: _ } in [from, to].into_iter().flatten() {}
+            name(edited)
+        }
+        Edit::Birth { attrs: first, target } => {
+            count("the length of a symlink's target", target.len(), TARGET_BYTES_MAX)?;
+            attrs(first)
+        }
+        Edit::Link | Edit::Unlink | Edit::Parent(_) | Edit::PauseNames => Ok(()),
+        Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_) => Ok(()),
+        Edit::Bid(wanted) | Edit::HeedBids(wanted) => name(wanted),
+        Edit::Vote { peg: _, commit: voted } => {
+            // The commit's client says whose peg it overwrites.
+            ensure(voted.tx == tx, "a vote is for another transaction")?;
+            commit(voted)
+        }
+    })
+}

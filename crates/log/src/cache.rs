@@ -1,0 +1,205 @@
+//! What a client knows of one version of an inode. It may be trusted only under the inode's lock.
+//!
+//! Write operations are written through it. Fetched data only fills gaps, so an answer that was overtaken by
+//! a write operation cannot undo that write operation.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use sixfold_protocol::entry::Extent;
+use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::runs::{Stripes, stripes_of};
+use sixfold_protocol::{InodeId, STRIPE, Version};
+
+use crate::StateMachine;
+
+/// What an item costs in memory besides its key and value.
+const ITEM_OVERHEAD: usize = 128;
+
+#[derive(Clone, Default)]
+pub(crate) struct Cache<S> {
+    /// The version that all of this belongs to.
+    pub(crate) version: Version,
+    pub(crate) metadata: Metadata,
+    /// The state in `metadata`, decoded. While a batch runs it is ahead of `metadata`.
+    pub(crate) state: S,
+    stripes: Stripes,
+    /// Stripes that are known. Those without bytes in `stripes` are holes.
+    known_stripes: RangeSet<u64>,
+    /// Stripes that the servers store. They are tracked apart from the bytes, which are much more to fetch.
+    allocated: RangeSet<u64>,
+    /// Stripes that are known to be either in `allocated`, or holes.
+    known_allocation: RangeSet<u64>,
+    items: BTreeMap<Key, Bytes>,
+    /// Keys that are known. Those not in `items` are absent.
+    known_keys: RangeSet<Key>,
+    /// Roughly the memory in use.
+    pub(crate) bytes: usize,
+}
+
+impl<S: StateMachine> Cache<S> {
+    /// A cache that knows only what follows from the metadata.
+    pub(crate) fn new(id: InodeId, version: Version, metadata: Metadata) -> Self {
+        let state = S::load(id, &metadata);
+        Self::with_state(version, metadata, state)
+    }
+
+    fn with_state(version: Version, metadata: Metadata, state: S) -> Self {
+        let mut cache = Self { version, state, ..Self::default() };
+        let (size, allocated) = (metadata.length, metadata.stripes);
+        let end = stripes_of(0..size).end;
+        cache.known_stripes.insert(end..u64::MAX);
+        cache.set_allocated(end..u64::MAX, false);
+        // The count tells all about a file that has no holes, or nothing else.
+        if allocated == end || allocated == 0 {
+            cache.set_allocated(0..end, allocated > 0);
+        }
+        if version == Version::ZERO {
+            cache.known_keys.insert(Key::all());
+        } else if let Some(keys) = cache.state.empty_keys() {
+            cache.known_keys.insert(keys);
+        }
+        cache.metadata = metadata;
+        cache
+    }
+
+    /// Whether the inode has no log entry at all: it is about to be born, or was deleted long ago.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.version == Version::ZERO && self.metadata == Metadata::default()
+    }
+
+    /// Forgets all items, and all stripes but `kept`.
+    pub(crate) fn shed(&mut self, kept: Range<u64>) {
+        let old = std::mem::take(self);
+        *self = Self::with_state(old.version, old.metadata, old.state);
+        old.stripes.within(kept).for_each(|(first, bytes)| self.write_stripes(first, bytes));
+    }
+
+    /// Forgets these stripes, and nothing else.
+    pub(crate) fn forget_stripes(&mut self, stripes: Range<u64>) {
+        if !stripes.is_empty() {
+            self.punch(stripes.clone());
+            self.known_stripes.remove(stripes);
+        }
+    }
+
+    /// The parts of `stripes` that are not known.
+    pub(crate) fn gaps(&self, stripes: Range<u64>) -> Vec<Range<u64>> {
+        if stripes.is_empty() { Vec::new() } else { self.known_stripes.gaps(&stripes).collect() }
+    }
+
+    /// These bytes of the file, which must have no gaps.
+    pub(crate) fn read(&self, bytes: Range<u64>) -> Bytes {
+        let length = (bytes.end - bytes.start) as usize;
+        let mut out = Vec::new();
+        for (first, run) in self.stripes.within(stripes_of(bytes.clone())) {
+            let start = first * STRIPE as u64;
+            let from = bytes.start.saturating_sub(start) as usize;
+            let part = run.slice(from..run.len().min((bytes.end - start) as usize));
+            if part.len() == length {
+                return part;
+            }
+            out.reserve(length - out.len());
+            out.resize(start.saturating_sub(bytes.start) as usize, 0);
+            out.extend_from_slice(&part);
+        }
+        out.resize(length, 0);
+        out.into()
+    }
+
+    pub(crate) fn write_stripes(&mut self, first: u64, bytes: Bytes) {
+        self.bytes += bytes.len();
+        self.punch(first..first + (bytes.len() / STRIPE) as u64);
+        self.stripes.insert(first, bytes);
+    }
+
+    pub(crate) fn punch(&mut self, stripes: Range<u64>) {
+        self.bytes -= self.stripes.within(stripes.clone()).map(|(_, run)| run.len()).sum::<usize>();
+        self.stripes.remove(stripes.clone());
+        self.known_stripes.insert(stripes);
+    }
+
+    pub(crate) fn fill_stripes(&mut self, first: u64, bytes: Bytes) {
+        let offset = |stripe: u64| (stripe - first) as usize * STRIPE;
+        for gap in self.gaps(first..first + (bytes.len() / STRIPE) as u64) {
+            self.write_stripes(gap.start, bytes.slice(offset(gap.start)..offset(gap.end)));
+        }
+    }
+
+    /// How many of `stripes` the servers store, or else the first for which that is not known.
+    pub(crate) fn count_allocated(&self, stripes: &Range<u64>) -> Result<u64, u64> {
+        if stripes.is_empty() {
+            return Ok(0);
+        }
+        if let Some(gap) = self.known_allocation.gaps(stripes).next() {
+            return Err(gap.start);
+        }
+        let within = |run: &Range<u64>| run.end.min(stripes.end) - run.start.max(stripes.start);
+        Ok(self.allocated.overlapping(stripes).map(within).sum())
+    }
+
+    pub(crate) fn set_allocated(&mut self, stripes: Range<u64>, is_allocated: bool) {
+        if stripes.is_empty() {
+            return;
+        }
+        self.known_allocation.insert(stripes.clone());
+        if is_allocated { self.allocated.insert(stripes) } else { self.allocated.remove(stripes) }
+    }
+
+    /// Takes in all the extents that a server has among `stripes`.
+    pub(crate) fn fill_allocation(&mut self, stripes: Range<u64>, extents: &[Extent]) {
+        if stripes.is_empty() {
+            return;
+        }
+        for gap in self.known_allocation.gaps(&stripes).collect::<Vec<_>>() {
+            self.set_allocated(gap.clone(), false);
+            let from = extents.partition_point(|extent| extent.stripes.end <= gap.start);
+            for Extent { stripes, .. } in extents[from..].iter().take_while(|it| it.stripes.start < gap.end) {
+                self.set_allocated(stripes.start.max(gap.start)..stripes.end.min(gap.end), true);
+            }
+        }
+    }
+
+    /// An item's value or its absence; `None` if that is not known.
+    pub(crate) fn item(&self, key: &Key) -> Option<Option<&Bytes>> {
+        self.known_keys.contains(key).then(|| self.items.get(key))
+    }
+
+    /// The items at the start of `keys`, and the first key that is not known, if that lies within.
+    pub(crate) fn items(&self, keys: &Range<Key>) -> (impl Iterator<Item = (&Key, &Bytes)>, Option<Key>) {
+        let known_to =
+            self.known_keys.get(&keys.start).map_or(&keys.start, |known| &known.end).min(&keys.end);
+        (
+            self.items.range(keys.start.clone()..known_to.clone()),
+            (*known_to < keys.end).then(|| known_to.clone()),
+        )
+    }
+
+    pub(crate) fn write_item(&mut self, key: Key, value: Option<Bytes>) {
+        if !self.known_keys.contains(&key) {
+            self.known_keys.insert(key.clone()..key.next());
+            self.bytes += ITEM_OVERHEAD;
+        }
+        let cost = |value: &Bytes| value.len() + ITEM_OVERHEAD;
+        self.bytes += value.as_ref().map_or(0, cost);
+        let old = match value {
+            Some(value) => self.items.insert(key, value),
+            None => self.items.remove(&key),
+        };
+        self.bytes -= old.as_ref().map_or(0, cost);
+    }
+
+    pub(crate) fn fill_items(&mut self, start: Key, page: Page) {
+        for (key, value) in page.items.into_iter().filter(|(key, _)| !self.known_keys.contains(key)) {
+            self.bytes += value.len() + ITEM_OVERHEAD;
+            self.items.insert(key, value);
+        }
+        if start < page.end {
+            self.known_keys.insert(start..page.end);
+            self.bytes += ITEM_OVERHEAD;
+        }
+    }
+}

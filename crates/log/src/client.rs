@@ -1,0 +1,264 @@
+//! The handle through which a state machine's callers use the log.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use parking_lot::{Mutex, MutexGuard};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
+use sixfold_protocol::message::{Forward, Mode};
+use sixfold_protocol::query::{self, Query};
+use sixfold_protocol::{
+    ClientId, Clock, InodeId, Instant, LogError, OpId, ServerId, SetId, TermId, WallTime,
+};
+
+use crate::engine::Engine;
+use crate::tasks::Tasks;
+use crate::{Answer, Config, HeldLocks, Locking, StateMachine, Stats, Timeout, Way};
+
+/// How often a call that is held back looks whether the overload has passed.
+const BACKPRESSURE_STEP: Duration = Duration::from_millis(100);
+
+/// How much of its pause is left after each such step at least. If all came back in the first lull, they would end it.
+const BACKPRESSURE_EASING: f32 = 0.99;
+
+/// One client of a volume's servers. It leads the logs of the objects whose locks it holds. Clones share everything.
+///
+/// Its async methods must be awaited inside tasks given to [`spawn`](Self::spawn).
+#[derive(Clone)]
+pub struct Leader<S: StateMachine>(Arc<Inner<S>>);
+
+struct Inner<S: StateMachine> {
+    id: ClientId,
+    locking: Locking,
+    is_read_only: bool,
+    engine: Mutex<Engine<S>>,
+    tasks: Tasks,
+}
+
+impl<S: StateMachine> Leader<S> {
+    /// A leader that has not yet spoken to any server.
+    pub fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
+        let Config { id, locking, read_only: is_read_only, .. } = config;
+        let (engine, tasks) = (Mutex::new(Engine::new(config, clock)), Tasks::default());
+        Self(Arc::new(Inner { id, locking, is_read_only, engine, tasks }))
+    }
+
+    /// Runs an operation on an object, and answers once all that it saw or changed is committed.
+    ///
+    /// The operation must be one that [`check_op`](sixfold_protocol::validate::Payloads::check_op) allows this client.
+    pub async fn call(&self, id: InodeId, op: S::Op, way: Way) -> Answer<S> {
+        if !self.engine().backpressure(id, &op).is_zero() {
+            self.backpressure(id, &op).await;
+        }
+        let answer = self.engine().submit(id, op, way);
+        answered(answer).await
+    }
+
+    /// Answers a read with no wait, if this client holds the lock and [`StateMachine::read_at_once`] can.
+    pub fn read_at_once(&self, id: InodeId, op: &S::Op) -> Option<S::Output> {
+        self.engine().read_at_once(id, op)
+    }
+
+    /// Runs `op`, decoded from another client's `forward`. The answer goes out on `link`, as an action of this leader.
+    pub fn execute(&self, link: LinkId, id: InodeId, forward: Forward, op: S::Op) {
+        self.engine().execute(link, id, forward, op);
+    }
+
+    /// The `seq` of the newest log entry of an object that this client knows to be committed.
+    pub fn seen(&self, id: InodeId) -> Option<u64> {
+        self.engine().seen(id)
+    }
+
+    /// Whether an object's operations go to an executor at present, so that even a read is a round trip.
+    pub fn is_hot(&self, id: InodeId) -> bool {
+        self.engine().with_held(id, |inode, _| Some(inode.is_hot())) == Some(true)
+    }
+
+    /// The term in which this client shares an object's lock, if nobody has recalled it and its leases stand.
+    pub fn shared_term(&self, id: InodeId) -> Option<TermId> {
+        self.engine().with_held(id, |inode, cx| inode.shared_term(cx))
+    }
+
+    /// The values of the first few items among `keys` when last seen. They may be stale, and are good only for a guess.
+    pub fn cached_items(&self, id: InodeId, keys: Range<Key>, limit: usize) -> Vec<Bytes> {
+        self.engine().with_held(id, |inode, _| Some(inode.cached_items(keys, limit))).unwrap_or_default()
+    }
+
+    /// Keeps garbage collection from deleting an object, until a matching [`drop_ref`](Self::drop_ref).
+    pub fn add_ref(&self, id: InodeId) {
+        self.engine().open_refs.open(id);
+    }
+
+    /// Undoes one [`add_ref`](Self::add_ref).
+    pub fn drop_ref(&self, id: InodeId) {
+        self.engine().open_refs.close(id);
+    }
+
+    /// Reads or changes the list of advisory locks that the servers are told this client holds.
+    pub fn with_held_locks<T>(&self, work: impl FnOnce(&mut HeldLocks) -> T) -> T {
+        work(&mut self.engine().held_locks)
+    }
+
+    /// An id that no operation has had.
+    pub fn new_id(&self) -> OpId {
+        self.engine().shared.ids.op()
+    }
+
+    /// A number from 0 to 1, by which clients that would act together choose different pauses.
+    pub fn jitter(&self) -> f32 {
+        self.engine().shared.ids.chance()
+    }
+
+    /// How the client uses locks.
+    pub fn locking(&self) -> Locking {
+        self.0.locking
+    }
+
+    /// Whether the servers would refuse every write from this client.
+    pub fn is_read_only(&self) -> bool {
+        self.0.is_read_only
+    }
+
+    /// How many sets take new objects.
+    pub fn sets(&self) -> usize {
+        self.engine().shared.config.sets
+    }
+
+    /// Whether this client reaches enough servers of a set to write there.
+    pub fn is_writable(&self, set: SetId) -> bool {
+        self.engine().shared.sessions.has_quorum(set, Mode::Exclusive)
+    }
+
+    /// Whether a set is known to have no room for new data.
+    pub fn is_full(&self, set: SetId) -> bool {
+        self.engine().shared.sessions.is_full(set)
+    }
+
+    /// The time of day.
+    pub fn wall(&self) -> WallTime {
+        self.engine().shared.clock.wall()
+    }
+
+    /// The name under which the servers know this client.
+    pub fn id(&self) -> ClientId {
+        self.0.id
+    }
+
+    /// The time on the client's steady clock.
+    pub fn now(&self) -> Instant {
+        self.engine().shared.clock.now()
+    }
+
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        self.engine().shared.stats.clone()
+    }
+
+    /// Sets what to call when the client has gone idle and freed most of its cache.
+    pub fn on_idle(&self, call: fn()) {
+        self.engine().on_idle = call;
+    }
+
+    /// Starts a task. It is polled inside [`Machine::run`], so it must never block.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.tasks.spawn(Box::pin(task));
+    }
+
+    /// Drops every task, and with them their clones of this client. A task must not call it.
+    pub fn halt(&self) {
+        self.0.tasks.clear();
+    }
+
+    /// At the next run, hands every lock back so that nobody waits for a lease. No call ends from now on.
+    pub fn leave(&self) {
+        self.engine().leave();
+    }
+
+    /// Calls a set's servers now, instead of at their first use.
+    pub fn connect(&self, set: SetId) {
+        let shared = &mut self.engine().shared;
+        shared.sessions.need(set, shared.clock.now());
+    }
+
+    /// Waits on the client's clock.
+    pub async fn sleep(&self, duration: Duration) {
+        let woken = self.engine().sleep(duration);
+        answered(woken).await;
+    }
+
+    /// How long a timeout lasts, as busy as a set is now.
+    pub fn allow(&self, timeout: Timeout, set: SetId) -> Duration {
+        let shared = &self.engine().shared;
+        shared.sessions.allow(timeout, set, shared.clock.now())
+    }
+
+    /// The servers of a set that have no session with this client, or have stopped answering it.
+    pub fn down(&self, set: SetId) -> Vec<ServerId> {
+        let shared = &mut self.engine().shared;
+        shared.sessions.need(set, shared.clock.now());
+        set.servers().filter(|&server| !shared.sessions[server].is_reachable()).collect()
+    }
+
+    /// Asks one server a question.
+    pub async fn ask(&self, server: ServerId, query: Query) -> Result<query::Answer, LogError> {
+        let answer = {
+            let engine = &mut *self.engine();
+            if usize::from(server.set().0) >= SetId::COUNT_MAX {
+                return Err(LogError::Silent(server));
+            }
+            let now = engine.shared.clock.now();
+            engine.shared.sessions.need(server.set(), now);
+            engine.queries.add(engine.shared.ids.serial(), server, query, now)
+        };
+        answered(answer).await
+    }
+
+    /// Each call waits for a share of its own, or all would come back together.
+    async fn backpressure(&self, inode: InodeId, op: &S::Op) {
+        let (share, mut waited) = (self.jitter(), Duration::ZERO);
+        self.engine().shared.stats.throttled += 1;
+        let mut pause = self.engine().backpressure(inode, op);
+        while waited < pause.mul_f32(share) {
+            self.sleep(BACKPRESSURE_STEP).await;
+            waited += BACKPRESSURE_STEP;
+            pause = self.engine().backpressure(inode, op).max(pause.mul_f32(BACKPRESSURE_EASING));
+        }
+    }
+
+    fn engine(&self) -> MutexGuard<'_, Engine<S>> {
+        self.0.engine.lock()
+    }
+}
+
+/// The engine answers everything, unless the client has left. Then there is never an answer.
+async fn answered<T>(answer: oneshot::Receiver<T>) -> T {
+    match answer.await {
+        Ok(answer) => answer,
+        Err(oneshot::Canceled) => std::future::pending().await,
+    }
+}
+
+impl<S: StateMachine> Machine<Sixfold> for Leader<S> {
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Reply(server, reply) => self.engine().handle_reply(server, reply),
+            Event::Lost(server) => self.engine().handle_lost(server),
+            Event::Reconfigured(sets) => self.engine().handle_grown(sets),
+            Event::Request(..) | Event::Closed(_) => {}
+        }
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        self.0.tasks.run();
+        loop {
+            let wake_at = self.engine().run(actions);
+            if !self.0.tasks.run() {
+                return wake_at;
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What a client is told when it starts.
+
+use std::fmt;
+use std::str::FromStr;
+
+use sixfold_protocol::{ClientId, ServerId, VolumeId};
+
+/// How a client uses locks. Every way keeps every promise, and clients may differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Locking {
+    /// Lock, mark, write, update and unlock for every operation. The yardstick.
+    PerOp,
+    /// Keep each lock until somebody else asks for it.
+    Eager,
+    /// Like `Eager`, but hand operations on a contended inode to a server, which runs them in batches.
+    #[default]
+    Forward,
+}
+
+impl Locking {
+    const NAMES: [(Self, &str); 3] =
+        [(Self::PerOp, "per-op"), (Self::Eager, "eager"), (Self::Forward, "forward")];
+}
+
+impl fmt::Display for Locking {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(Self::NAMES[*self as usize].1)
+    }
+}
+
+impl FromStr for Locking {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let found = Self::NAMES.iter().find(|(_, name)| *name == text);
+        let choices = || Self::NAMES.map(|(_, name)| name).join(", ");
+        found.map(|(locking, _)| *locking).ok_or_else(|| format!("choose one of: {}", choices()))
+    }
+}
+
+/// A client's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The volume to use.
+    pub volume: VolumeId,
+    /// How many of its sets take new inodes.
+    pub sets: usize,
+    /// Must be new at every start.
+    pub id: ClientId,
+    /// What operators see this client called.
+    pub name: String,
+    /// How to use locks.
+    pub locking: Locking,
+    /// The server that this client runs in, if it does.
+    pub host: Option<ServerId>,
+    /// The servers would take no change from it, so it tries none, and leaves recoveries to them.
+    pub read_only: bool,
+    /// The most memory for cached stripes and items, and for kept locks.
+    pub cache_bytes: usize,
+}
+
+impl Config {
+    /// The usual settings.
+    pub fn new(volume: VolumeId, sets: usize, id: ClientId) -> Self {
+        let name = id.to_string();
+        Self {
+            volume,
+            sets,
+            id,
+            name,
+            locking: Locking::default(),
+            host: None,
+            read_only: false,
+            cache_bytes: 64 << 20,
+        }
+    }
+}

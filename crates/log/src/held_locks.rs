@@ -1,0 +1,58 @@
+//! Which of its file locks this client still stands by.
+//!
+//! An unlock is committed like any other change, which takes five servers. A client that reaches fewer can still
+//! tell those few that it has given the lock up, and they then commit the unlock for it. Nothing is sent
+//! until that first happens.
+
+use sixfold_protocol::ServerId;
+use sixfold_protocol::message::{HeldFileLocks, Request};
+
+use crate::session::Sessions;
+
+/// The serials of the advisory locks that this client holds or is taking.
+#[derive(Default)]
+pub struct HeldLocks {
+    list: HeldFileLocks,
+    /// A lock has been given up at some time, so every new session needs the list.
+    is_needed: bool,
+    /// A lock has been given up since the open sessions were last told.
+    has_news: bool,
+}
+
+impl HeldLocks {
+    /// Whether another lock may be taken. Half of the list is kept for the serials of unlocks in flight.
+    pub fn has_room(&self) -> bool {
+        self.list.serials.len() < HeldFileLocks::MAX / 2
+    }
+
+    /// A serial for a lock or an unlock. It is on the list before any server can see it in metadata.
+    pub fn issue(&mut self) -> u64 {
+        self.list.issued += 1;
+        self.list.serials.insert(self.list.issued);
+        self.list.issued
+    }
+
+    /// Drops a serial that no committed lock carries.
+    pub fn retire(&mut self, serial: u64) {
+        self.list.serials.remove(&serial);
+    }
+
+    /// Drops a serial that committed locks may still carry, so that the servers revoke those locks.
+    pub fn give_up(&mut self, serial: u64) {
+        if self.list.serials.remove(&serial) {
+            (self.is_needed, self.has_news) = (true, true);
+        }
+    }
+
+    pub(crate) fn tell_changes(&mut self, sessions: &mut Sessions) {
+        if std::mem::take(&mut self.has_news) {
+            sessions.servers().for_each(|server| self.tell(sessions, server));
+        }
+    }
+
+    pub(crate) fn tell(&self, sessions: &mut Sessions, server: ServerId) {
+        if self.is_needed {
+            sessions.send(server, Request::HeldFileLocks(self.list.clone()));
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! The leader of an object's replicated log. It touches no socket, clock or disk, and knows nothing of files.
+//!
+//! An **object** is a little metadata, a sorted map of items, and a row of stripes. Six servers keep its log, and
+//! whoever holds its lock leads that log. A [`Leader`] runs each operation atomically and at most once: it takes the
+//! lock and keeps it, lets a [`StateMachine`] apply the operation to an [`Object`], and answers when five servers
+//! have the log entry. It recovers what a dead leader left, and forwards operations on a contended object to a server.
+
+mod cache;
+mod call;
+mod client;
+mod config;
+mod engine;
+mod held_locks;
+mod ids;
+mod inode;
+mod object;
+mod open_refs;
+mod queries;
+pub mod recovery;
+mod reply_cache;
+mod session;
+mod state_machine;
+mod stats;
+mod tasks;
+
+pub use call::Way;
+pub use client::Leader;
+pub use config::{Config, Locking};
+pub use held_locks::HeldLocks;
+pub use inode::FORWARD_OVER_AFTER;
+pub use object::{Object, Snapshot, ragged_ends, with_detached_object};
+pub use reply_cache::ExpiredReplies;
+pub use session::Timeout;
+pub use state_machine::{Answer, Data, Properties, StateMachine, Stop};
+pub use stats::Stats;

@@ -1,0 +1,307 @@
+//! An object as the state machine sees it while a batch of operations runs.
+//!
+//! Reads come from the leader's cache. One that misses notes what to fetch, and gives [`Stop::Missing`]. Writes go
+//! both to the cache and to the batch for the next log entry, so the two cannot differ.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use sixfold_protocol::entry::Batch;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::message::{Mode, Want};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::{InodeId, Instant, LogError, STRIPE, SetId, Version, WallTime, wire};
+
+use crate::cache::Cache;
+use crate::session::Sessions;
+use crate::{StateMachine, Stop, Timeout};
+
+type Step<T, S> = Result<T, Stop<<S as StateMachine>::Error>>;
+
+/// An object under its leader's lock, including the changes of log entries that are still in flight.
+pub struct Object<'a, S> {
+    id: InodeId,
+    now: Instant,
+    wall: WallTime,
+    sessions: &'a Sessions,
+    /// The `seq` of the newest log entry that is known to be committed.
+    committed: u64,
+    cache: &'a mut Cache<S>,
+    /// What the operations have changed so far, if anything.
+    batch: Option<Batch>,
+    /// Whether the batch has changed since [`take_changed`](Self::take_changed).
+    changed: bool,
+    /// What must be fetched before the waiting operations can run.
+    wants: Vec<Want>,
+}
+
+impl<'a, S: StateMachine> Object<'a, S> {
+    pub(crate) fn new(
+        id: InodeId,
+        (now, wall): (Instant, WallTime),
+        sessions: &'a Sessions,
+        committed: u64,
+        cache: &'a mut Cache<S>,
+    ) -> Self {
+        Self { id, now, wall, sessions, committed, cache, batch: None, changed: false, wants: Vec::new() }
+    }
+
+    /// Ends the batch. Returns what it has changed, if anything, and what its waiting operations need.
+    pub(crate) fn finish(self) -> (Option<Batch>, Vec<Want>) {
+        if self.batch.is_some() {
+            let low_water_mark = self.cache.metadata.low_water_mark;
+            self.cache.metadata = Metadata { low_water_mark, ..self.cache.state.to_metadata() };
+        }
+        (self.batch, self.wants)
+    }
+
+    /// Lets `work` change and read a copy of the object, and then discards the copy.
+    pub fn speculate<T>(&mut self, wall: WallTime, work: impl FnOnce(&mut Object<S>) -> T) -> T {
+        let cache = &mut self.cache.clone();
+        let mut copy = Object::new(self.id, (self.now, wall), self.sessions, self.committed, cache);
+        let result = work(&mut copy);
+        self.wants.append(&mut copy.wants);
+        result
+    }
+
+    /// The object's id.
+    pub fn id(&self) -> InodeId {
+        self.id
+    }
+
+    /// The time on the leader's steady clock.
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    /// The time of day.
+    pub fn wall(&self) -> WallTime {
+        self.wall
+    }
+
+    /// The `seq` of the last log entry before this batch.
+    pub fn seq(&self) -> u64 {
+        self.cache.version.seq
+    }
+
+    /// Whether the leader reaches enough servers of a set to write there.
+    pub fn is_writable(&self, set: SetId) -> bool {
+        self.sessions.has_quorum(set, Mode::Exclusive)
+    }
+
+    /// Whether a wait for a set, which began at `since`, has outlasted `timeout`.
+    pub fn is_overdue(&self, timeout: Timeout, set: SetId, since: Instant) -> bool {
+        self.sessions.is_overdue(timeout, set, since, self.now)
+    }
+
+    /// Fails if the object's servers have no room for new data.
+    pub fn check_room(&self) -> Result<(), S::Error> {
+        self.sessions.lack_of_room(self.id.set()).map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Whether the object has no log at all: it is about to be created, or was deleted long ago.
+    pub fn is_blank(&self) -> bool {
+        self.cache.is_blank() && self.batch.is_none()
+    }
+
+    /// The state machine's state.
+    pub fn state(&self) -> &S {
+        &self.cache.state
+    }
+
+    /// The state, to be changed. A log entry is sent whether or not it then changes.
+    pub fn state_mut(&mut self) -> &mut S {
+        self.batch();
+        &mut self.cache.state
+    }
+
+    /// Deletes the object for good, with its items, its data and its reply cache.
+    pub fn delete(&mut self) {
+        self.cache.metadata = Metadata { life: Life::Gone, ..Metadata::default() };
+        *self.state_mut() = S::load(self.id, &self.cache.metadata);
+    }
+
+    /// An item's value, or `None` if it is absent.
+    pub fn item(&mut self, key: &Key) -> Step<Option<Bytes>, S> {
+        self.item_among(key, || key.clone()..key.next())
+    }
+
+    /// Like [`item`](Self::item), but a miss fetches all of `keys`, because the neighbours will be wanted too.
+    pub fn item_among(&mut self, key: &Key, keys: impl FnOnce() -> Range<Key>) -> Step<Option<Bytes>, S> {
+        if let Some(value) = self.cache.item(key) {
+            return Ok(value.cloned());
+        }
+        let keys = keys();
+        let start = self.cache.items(&keys).1.unwrap_or(key.clone());
+        self.miss(Want::Items(start..keys.end))
+    }
+
+    /// The first `limit` items among `keys`, or all if there are fewer.
+    pub fn items(&mut self, keys: Range<Key>, limit: usize) -> Step<Vec<(Key, Bytes)>, S> {
+        let (known, unknown) = self.cache.items(&keys);
+        let items: Vec<_> = known.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect();
+        match unknown {
+            Some(start) if items.len() < limit => self.miss(Want::Items(start..keys.end)),
+            _ => Ok(items),
+        }
+    }
+
+    /// Sets an item, or removes it.
+    pub fn store_item(&mut self, key: Key, value: Option<Bytes>) {
+        self.batch().items.insert(key.clone(), value.clone());
+        self.cache.write_item(key, value);
+    }
+
+    /// Decodes an item's value. A value that does not decode is an error: to take it for absent could run a write
+    /// twice, or abort a committed transaction.
+    pub fn decode<T: DeserializeOwned>(&self, key: &Key, value: &[u8]) -> Result<T, S::Error> {
+        wire::decode(value).map_err(|_| self.damaged(key))
+    }
+
+    /// Logs that an item makes no sense, and returns the error for the caller.
+    pub fn damaged(&self, key: &Key) -> S::Error {
+        tracing::error!(inode = %self.id, key = %key.0.escape_ascii(), "a stored item cannot be decoded");
+        LogError::Damaged(self.id).into()
+    }
+
+    /// Stops the operation unless all these ranges of bytes are in the cache.
+    pub fn need(&mut self, parts: impl IntoIterator<Item = Range<u64>>) -> Step<(), S> {
+        let wanted_before = self.wants.len();
+        for part in parts {
+            self.wants.extend(self.cache.gaps(stripes_of(part)).into_iter().map(Want::Fragments));
+        }
+        if self.wants.len() == wanted_before { Ok(()) } else { Err(Stop::Missing) }
+    }
+
+    /// These bytes of the object's data. Holes read as zeros.
+    pub fn read(&mut self, bytes: Range<u64>) -> Step<Bytes, S> {
+        self.need([bytes.clone()])?;
+        Ok(self.cache.read(bytes))
+    }
+
+    /// How many of `stripes` are not holes. Only sparse data needs a fetch to tell.
+    pub fn count_allocated(&mut self, stripes: Range<u64>) -> Step<u64, S> {
+        self.cache.count_allocated(&stripes).or_else(|unknown| self.miss(Want::Extents(unknown)))
+    }
+
+    /// Writes `data` at `start`. The operation must first [`need`](Self::need) the [`ragged_ends`] of those bytes.
+    pub fn overwrite(&mut self, start: u64, data: Bytes) {
+        let [before, after] = ragged_ends(start..start + data.len() as u64);
+        let whole: Bytes = if before.is_empty() && after.is_empty() {
+            data
+        } else {
+            [self.cache.read(before), data, self.cache.read(after)].concat().into()
+        };
+        let (first, count) = (start / STRIPE as u64, whole.len() / STRIPE);
+        self.batch().runs.insert(first, whole.clone());
+        self.cache.write_stripes(first, whole);
+        self.cache.set_allocated(first..first + count as u64, true);
+    }
+
+    /// Makes `stripes` a hole.
+    pub fn punch(&mut self, stripes: Range<u64>) {
+        if !stripes.is_empty() {
+            self.batch().punch(stripes.clone());
+            self.cache.punch(stripes.clone());
+            self.cache.set_allocated(stripes, false);
+        }
+    }
+
+    pub(crate) fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    pub(crate) fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    pub(crate) fn is_deleted(&self) -> bool {
+        self.cache.metadata.life == Life::Gone
+    }
+
+    /// An item's value if the cache has it. Nothing is fetched.
+    pub(crate) fn cached_item(&self, key: &Key) -> Option<&Bytes> {
+        self.cache.item(key).flatten()
+    }
+
+    pub(crate) fn low_water_mark(&self) -> u64 {
+        self.cache.metadata.low_water_mark
+    }
+
+    pub(crate) fn raise_low_water_mark(&mut self, seq: u64) {
+        assert!(seq <= self.committed, "no client could name a committed entry above the low-water mark");
+        self.cache.metadata.low_water_mark = self.low_water_mark().max(seq);
+    }
+
+    fn miss<T>(&mut self, want: Want) -> Step<T, S> {
+        self.wants.push(want);
+        Err(Stop::Missing)
+    }
+
+    fn batch(&mut self) -> &mut Batch {
+        self.changed = true;
+        self.batch.get_or_insert_default()
+    }
+}
+
+/// What a read may see of an object without waiting for the log entries in flight, which may still fail.
+pub struct Snapshot<'a, S> {
+    pub(crate) id: InodeId,
+    pub(crate) cache: &'a Cache<S>,
+    pub(crate) committed: u64,
+    /// Absent if nothing is in flight. Otherwise the metadata from before those entries, if a read may still overtake them.
+    pub(crate) before_in_flight: Option<Option<&'a Metadata>>,
+    /// Whether a log entry in flight changes an item.
+    pub(crate) is_in_flight: &'a dyn Fn(&Key) -> bool,
+}
+
+impl<S: StateMachine> Snapshot<'_, S> {
+    /// The object's id.
+    pub fn id(&self) -> InodeId {
+        self.id
+    }
+
+    /// The `seq` of the newest log entry that is known to be committed.
+    pub fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    /// The latest state. The caller must know that the part which it uses is committed.
+    pub fn latest(&self) -> &S {
+        &self.cache.state
+    }
+
+    /// A committed state that a read may be ordered at, if there is one.
+    pub fn state(&self) -> Option<Cow<'_, S>> {
+        match self.before_in_flight {
+            None => Some(Cow::Borrowed(self.latest())),
+            Some(before) => Some(Cow::Owned(S::load(self.id, before?))),
+        }
+    }
+
+    /// An item's value or its absence, if the cache knows it and no log entry in flight changes it.
+    pub fn item(&self, key: &Key) -> Option<Option<&Bytes>> {
+        self.cache.item(key).filter(|_| !(self.is_in_flight)(key))
+    }
+}
+
+/// The old bytes that share a stripe with each end of a write.
+pub fn ragged_ends(bytes: Range<u64>) -> [Range<u64>; 2] {
+    let stripe = STRIPE as u64;
+    [bytes.start - bytes.start % stripe..bytes.start, bytes.end..bytes.end.next_multiple_of(stripe)]
+}
+
+/// Lets a state machine's tests run operations on an object that has no servers.
+#[doc(hidden)]
+pub fn with_detached_object<S: StateMachine, T>(
+    state: &S,
+    wall: WallTime,
+    work: impl FnOnce(&mut Object<S>) -> T,
+) -> T {
+    let sessions = Sessions::new(crate::Config::new(Default::default(), 1, Default::default()));
+    let cache = &mut Cache::new(InodeId::ROOT, Version::ZERO, state.to_metadata());
+    work(&mut Object::new(InodeId::ROOT, (Instant(0), wall), &sessions, 0, cache))
+}

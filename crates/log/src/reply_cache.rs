@@ -1,0 +1,175 @@
+//! The reply cache, which makes a write happen at most once however often it is sent.
+//!
+//! Each client has one item in an object's reply cache. It lists the answers that the client may still be waiting
+//! for, and is written by the same log entry as each write, so the two commit or fail together.
+//!
+//! Items are pruned by their place in the log, and no clock is involved. A write names a log entry that was committed
+//! before its first try ([`Call::seen`]), so its answer can only have been cached by a later entry. While the
+//! low-water mark has not passed the named entry, a write with no cached answer has therefore never run.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::{ClientId, LogError, wire};
+
+use crate::call::Call;
+use crate::{Answer, Object, StateMachine, Stop};
+
+/// A client that confirms nothing loses its oldest answers. No mount has so many writes to one object under way.
+const ANSWERS_MAX: usize = 16_384;
+
+/// What is known of the client behind a call.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    /// The client has had the answers to all its writes to this object whose counters are below this.
+    pub(crate) confirmed: u64,
+    /// None of the client's unanswered writes has been tried yet, so its cached answers need not be fetched.
+    pub(crate) clean: bool,
+}
+
+/// What came of trying a call.
+pub(crate) enum Tried<S: StateMachine> {
+    /// This is its answer, once the batch and all before it are committed.
+    Done(Answer<S>),
+    /// The call has run before, and this is the answer that it had then.
+    Repeated(Answer<S>),
+    /// The call must be tried again later.
+    Waiting,
+    /// The call has no cached answer, but is old enough to have had one pruned.
+    BelowLowWaterMark,
+}
+
+/// One client's item.
+#[derive(Default, Serialize, Deserialize)]
+struct Replies {
+    /// The `seq` of the log entry that last wrote the item.
+    written: u64,
+    confirmed: u64,
+    /// The encoded answers, by the counters of their operations.
+    answers: Vec<(u64, Bytes)>,
+}
+
+fn key_of(client: ClientId) -> Key {
+    Key::new(Key::REPLY_CACHE, &client.0.to_be_bytes())
+}
+
+/// Runs a call, unless it has run before or may have.
+pub(crate) fn run_once<S: StateMachine>(
+    object: &mut Object<S>,
+    call: &mut Call<S>,
+    caller: Caller,
+) -> Tried<S> {
+    if call.is_write() && call.seen.is_none() {
+        return Tried::BelowLowWaterMark;
+    }
+    let replies = match call.properties.caches_reply.then(|| consult(object, call, caller)).transpose() {
+        Ok(replies) => replies,
+        Err(tried) => return tried,
+    };
+    let step = S::apply(&mut call.op, object);
+    call.blocked_by = if let Err(Stop::Blocked(id)) = step { Some(id) } else { None };
+    let answer = match step {
+        Ok(output) => Ok(output),
+        Err(Stop::Failed(error)) => Err(error),
+        Err(Stop::Missing | Stop::Blocked(_)) => return Tried::Waiting,
+    };
+    // A failure changed nothing. It is worth a log entry only if a stray copy of the write might yet succeed.
+    if let Some(replies) = replies.filter(|_| answer.is_ok() || call.in_doubt) {
+        remember(object, replies, call, caller, &answer);
+    }
+    Tried::Done(answer)
+}
+
+/// The item that the write's answer is to join, or else what to do in place of running the write.
+fn consult<S: StateMachine>(
+    object: &mut Object<S>,
+    call: &Call<S>,
+    caller: Caller,
+) -> Result<Replies, Tried<S>> {
+    let (key, inode) = (key_of(call.id.client), object.id());
+    let unknown = || LogError::Unknown { inode, down: Vec::new() }.into();
+    // A creation in doubt may have happened, and the object been deleted and forgotten since.
+    let may_create = call.properties.creates && !call.in_doubt;
+    if object.is_deleted() || object.is_blank() && !may_create {
+        // The reply cache has gone with the object, and a new item would start the object's log again.
+        let is_void = !call.in_doubt || call.properties.is_void_if_deleted;
+        return Err(Tried::Done(Err(if is_void { LogError::Gone(inode).into() } else { unknown() })));
+    }
+    if !caller.clean && object.item_among(&key, || Key::family(Key::REPLY_CACHE)).is_err() {
+        return Err(Tried::Waiting);
+    }
+    let replies = match object.cached_item(&key).map(|value| object.decode(&key, value)) {
+        None => Replies::default(),
+        Some(Ok(replies)) => replies,
+        Some(Err(error)) => return Err(Tried::Done(Err(if call.in_doubt { unknown() } else { error }))),
+    };
+    if !caller.clean {
+        if let Some((_, answer)) = replies.answers.iter().find(|(counter, _)| *counter == call.id.counter) {
+            return Err(Tried::Repeated(S::decode_answer(answer).unwrap_or_else(|_| Err(unknown()))));
+        }
+        if call.id.counter < replies.confirmed {
+            // This is a stray copy of a write that was answered long ago. Nobody is listening.
+            return Err(Tried::Repeated(Err(unknown())));
+        }
+    }
+    if call.seen < Some(object.low_water_mark()) { Err(Tried::BelowLowWaterMark) } else { Ok(replies) }
+}
+
+fn remember<S: StateMachine>(
+    object: &mut Object<S>,
+    mut replies: Replies,
+    call: &Call<S>,
+    caller: Caller,
+    answer: &Answer<S>,
+) {
+    replies.written = object.seq().saturating_add(1);
+    replies.confirmed = replies.confirmed.max(caller.confirmed);
+    replies.answers.retain(|(counter, _)| *counter >= replies.confirmed);
+    replies.answers.push((call.id.counter, S::encode_answer(answer)));
+    if replies.answers.len() > ANSWERS_MAX {
+        replies.confirmed = replies.answers.remove(0).0.saturating_add(1);
+    }
+    object.store_item(key_of(call.id.client), Some(wire::encode(&replies).into()));
+}
+
+/// The items of the reply cache that may be pruned. Finding them and dropping them are two steps, so that the state
+/// machine can first drop whatever else it keeps for the same clients.
+pub struct ExpiredReplies {
+    expired: Vec<(u64, Key)>,
+    kept: BTreeSet<Key>,
+}
+
+impl ExpiredReplies {
+    /// Finds the items last written before the log entry with the `seq` `before`, but spares the newest `keep`.
+    pub fn find<S: StateMachine>(
+        object: &mut Object<S>,
+        before: u64,
+        keep: usize,
+    ) -> Result<Self, Stop<S::Error>> {
+        let mut kept = Vec::new();
+        for (key, value) in object.items(Key::family(Key::REPLY_CACHE), usize::MAX)? {
+            kept.push((object.decode::<Replies>(&key, &value)?.written, key));
+        }
+        kept.sort_by_key(|(written, _)| Reverse(*written));
+        // The low-water mark must stay at a committed entry, or no client could name one that is high enough.
+        let is_old = |(written, _): &mut (u64, Key)| *written < before && *written <= object.committed();
+        let expired = kept.extract_if(keep.min(kept.len()).., is_old).collect();
+        Ok(Self { expired, kept: kept.into_iter().map(|(_, key)| key).collect() })
+    }
+
+    /// Whether a client will still have an item after the pruning.
+    pub fn spares(&self, client: ClientId) -> bool {
+        self.kept.contains(&key_of(client))
+    }
+
+    /// Drops the items, and raises the low-water mark past them.
+    pub fn prune<S: StateMachine>(self, object: &mut Object<S>) {
+        for (written, key) in self.expired {
+            object.raise_low_water_mark(written);
+            object.store_item(key, None);
+        }
+    }
+}

@@ -1,0 +1,584 @@
+//! The client's sessions with servers: connections, leases, and which servers can be counted on.
+//!
+//! Grants belong to a session. They can be trusted only while that same session is open and its lease runs, and the
+//! lease counts from when the client sent a ping, so it ends here before it ends at the server.
+
+mod latency;
+mod liveness;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::{Hello, InodeRequest, Lease, Mode, Participation, Reply, Request, Space};
+use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::validate::Invalid;
+use sixfold_protocol::{
+    InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
+};
+
+pub use self::latency::Timeout;
+use self::latency::{Latency, SetLatency};
+use self::liveness::{CLOSE_AFTER, Liveness, RECHECK_AFTER, SILENT_AFTER, WITNESS_AFTER};
+use crate::Config;
+
+/// Losing a server may hold other clients up for a second at most, so a client inside a server has a short lease.
+const HOSTED_LEASE: Timeout = Timeout::new(450, 3);
+/// A client that hears no server at all for this long is cut off, or has nothing to wait for.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
+/// A server that has said nothing for this long is pinged early if a call is held up.
+const PROBE_AFTER: Timeout = Timeout::new(100, 1);
+/// A disk that has spent this long on one sync is treated as hung, not as busy.
+const HANGS_AFTER: Duration = Duration::from_secs(5);
+const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// The pause after two rejections in a row, so that a farm with a revoked credential does not keep the servers busy.
+const REAPPLY_AFTER: Duration = Duration::from_secs(5);
+/// Calls wait this long for a set that is short of servers, which rides out a restart. After that,
+/// calls are refused at once.
+const OUTAGE_GRACE: Duration = Duration::from_secs(5);
+
+/// The servers needed for each [`Mode`].
+pub(crate) const QUORUMS: [usize; 2] = [READ_QUORUM, WRITE_QUORUM];
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    /// Nothing has needed this server yet.
+    #[default]
+    Unused,
+    Closed {
+        retry_at: Instant,
+    },
+    Opening,
+    Open,
+}
+
+/// What is known of one server. Only [`Sessions`] changes it.
+#[derive(Default)]
+pub(crate) struct Session {
+    state: State,
+    /// Counts connections. Whatever was granted under an earlier number is void.
+    serial: u64,
+    lease_until: Instant,
+    /// The server's steady clock in the pong that was least delayed, and ours when that pong arrived.
+    clocks: Option<(Instant, Instant)>,
+    /// The server's ticket clock when it last told us, and our steady clock when that arrived.
+    ticket_clock: Option<(Ticket, Instant)>,
+    latency: Latency,
+    liveness: Liveness,
+    participation: Participation,
+    disk_hangs: bool,
+    /// Why the server last turned this client away.
+    rejected: Option<String>,
+    space: Option<Space>,
+}
+
+impl Session {
+    /// The number of the session, if one is open.
+    pub(crate) fn serial(&self) -> Option<u64> {
+        (self.state == State::Open).then_some(self.serial)
+    }
+
+    /// Whether the server can be asked a question, even if it takes no part in quorums.
+    pub(crate) fn is_reachable(&self) -> bool {
+        self.state == State::Open && !self.liveness.is_suspect()
+    }
+
+    /// Whether the server can be counted on for a quorum.
+    pub(crate) fn is_answering(&self) -> bool {
+        self.is_reachable() && self.participation == Participation::Voting
+    }
+
+    pub(crate) fn is_opening(&self) -> bool {
+        self.state == State::Opening && !self.liveness.is_suspect()
+    }
+
+    pub(crate) fn has_spoken_since(&self, time: Instant) -> bool {
+        self.liveness.heard_at() > time
+    }
+
+    pub(crate) fn is_leased(&self, now: Instant) -> bool {
+        self.state == State::Open && now < self.lease_until
+    }
+
+    /// A time that the server's clock has surely reached, even if it runs 3% slower than ours.
+    pub(crate) fn their_time(&self, now: Instant) -> Option<Instant> {
+        self.clocks.map(|(theirs, ours)| theirs + (now - ours) / 32 * 31)
+    }
+
+    pub(crate) fn latency(&self) -> &Latency {
+        &self.latency
+    }
+
+    pub(crate) fn rejection(&self) -> Option<String> {
+        self.rejected.clone()
+    }
+
+    fn has_room(&self) -> bool {
+        self.space.is_none_or(|space| space.free_bytes > 0)
+    }
+}
+
+/// All sessions, and the outbox through which every message of this client leaves.
+pub(crate) struct Sessions {
+    config: Config,
+    sessions: Vec<Session>,
+    /// By set, and for reading then writing: since when too few servers have been answering.
+    short_since: Vec<[Option<Instant>; 2]>,
+    /// From the first message since this client was last cut off, to the latest.
+    in_touch: Range<Instant>,
+    /// A server or a lease has come or gone since the last [`run`](Self::run).
+    changed: bool,
+    /// When `run` next has something to do.
+    wake_at: Instant,
+    actions: Vec<Action>,
+}
+
+impl std::ops::Index<ServerId> for Sessions {
+    type Output = Session;
+
+    fn index(&self, server: ServerId) -> &Session {
+        &self.sessions[usize::from(server.0)]
+    }
+}
+
+impl Sessions {
+    pub(crate) fn new(config: Config) -> Self {
+        Self {
+            sessions: (0..config.sets * SET_SIZE).map(|_| Session::default()).collect(),
+            short_since: vec![[None; 2]; config.sets],
+            config,
+            in_touch: Range::default(),
+            changed: false,
+            wake_at: Instant(u64::MAX),
+            actions: Vec::new(),
+        }
+    }
+
+    pub(crate) fn servers(&self) -> impl Iterator<Item = ServerId> + use<> {
+        (0..self.sessions.len() as u16).map(ServerId)
+    }
+
+    pub(crate) fn grow(&mut self, sets: usize) {
+        if sets > self.short_since.len() {
+            self.sessions.resize_with(sets * SET_SIZE, Session::default);
+            self.short_since.resize(sets, [None; 2]);
+        }
+    }
+
+    /// Connects to a set at its first use, so that a client pays only for the sets that it touches.
+    ///
+    /// An inode's id can name a new set before this client hears of the set, whose servers seem down until then.
+    pub(crate) fn need(&mut self, set: SetId, now: Instant) {
+        self.grow(usize::from(set.0) + 1);
+        if self[set.server(0)].state == State::Unused {
+            set.servers().for_each(|server| self.connect(server, now));
+            self.note_change(set, now);
+        }
+    }
+
+    /// Sends a request if the session is open. A session that has ended has voided the request anyway.
+    pub(crate) fn send(&mut self, server: ServerId, request: Request) {
+        if self[server].state == State::Open {
+            self.actions.push(Action::Send(server, request));
+        }
+    }
+
+    pub(crate) fn send_about(&mut self, inode: InodeId, slot: usize, request: InodeRequest) {
+        self.send(inode.set().server(slot), Request::Inode(inode, request));
+    }
+
+    pub(crate) fn send_to_all(&mut self, inode: InodeId, request: InodeRequest) {
+        (0..SET_SIZE).for_each(|slot| self.send_about(inode, slot, request.clone()));
+    }
+
+    /// Answers a remote caller.
+    pub(crate) fn reply(&mut self, link: LinkId, reply: Reply) {
+        self.actions.push(Action::Reply(link, reply));
+    }
+
+    /// Empties the outbox into `actions`, and returns when [`run`](Self::run) is next due.
+    pub(crate) fn flush(&mut self, actions: &mut Vec<Action>) -> Instant {
+        actions.append(&mut self.actions);
+        self.wake_at
+    }
+
+    /// Whether enough of a set's servers answer for a lock in this mode to be of use.
+    pub(crate) fn has_quorum(&self, set: SetId, mode: Mode) -> bool {
+        self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
+    }
+
+    /// The error to give if the set has been short of servers for too long.
+    pub(crate) fn outage(&self, set: SetId, mode: Mode, now: Instant) -> Option<LogError> {
+        let since = self.short_since[usize::from(set.0)][mode as usize]?;
+        let down = self.down(set);
+        let mut rejections =
+            set.servers().filter_map(|server| Some((server, self[server].rejected.clone()?)));
+        if let (Some((server, reason)), Some(_)) = (rejections.next(), rejections.nth(1)) {
+            return Some(LogError::Rejected { server, reason });
+        }
+        // A server that answers pings but has not yet said welcome has just started, and soon will.
+        let starting =
+            set.servers().filter(|&server| self[server].is_opening() && self[server].lease_until > now);
+        let hopeless = SET_SIZE - down.len() + starting.count() < QUORUMS[mode as usize];
+        (hopeless && now - since >= OUTAGE_GRACE).then(|| {
+            let is_readable = SET_SIZE - down.len() == READ_QUORUM;
+            let has_lost_data = |&server: &ServerId| {
+                self[server].is_reachable() && self[server].participation == Participation::LostData
+            };
+            match Vec::from_iter(set.servers().filter(has_lost_data)) {
+                servers if !servers.is_empty() => LogError::LostData { set, servers, is_readable },
+                _ if is_readable => LogError::ReadOnly { set, down },
+                _ => LogError::Unreachable { set, down },
+            }
+        })
+    }
+
+    pub(crate) fn down(&self, set: SetId) -> Vec<ServerId> {
+        set.servers().filter(|&server| !self[server].is_answering()).collect()
+    }
+
+    /// How many of a set's servers answer, and have a disk that is not hung.
+    pub(crate) fn working(&self, set: SetId) -> usize {
+        self.answering(set).filter(|session| !session.disk_hangs).count()
+    }
+
+    /// How long a timeout lasts for work that may need a set's disks, by the worst latency `since` the work began.
+    pub(crate) fn allow(&self, timeout: Timeout, set: SetId, since: Instant) -> Duration {
+        self.latency(set).for_work(timeout, since)
+    }
+
+    /// Whether such a timeout has run out.
+    pub(crate) fn is_overdue(&self, timeout: Timeout, set: SetId, since: Instant, now: Instant) -> bool {
+        // The first test only spares most callers the cost of the second.
+        now - since >= timeout.least() && now - since >= self.allow(timeout, set, since)
+    }
+
+    /// The longest that new work for a set should be delayed.
+    pub(crate) fn backpressure(&self, set: SetId) -> Duration {
+        self.latency(set).backpressure()
+    }
+
+    /// The lease to ask for. Clients outside the servers are many, and take the longest so that they ping seldom.
+    pub(crate) fn lease(&self, now: Instant) -> Duration {
+        let hosted =
+            |host: ServerId| self.latency(host.set()).for_lease(HOSTED_LEASE, &self[host].latency, now);
+        self.config.host.map_or(LEASE_MAX, hosted).min(LEASE_MAX)
+    }
+
+    /// Whether full disks would keep new data from reaching five servers.
+    pub(crate) fn is_full(&self, set: SetId) -> bool {
+        let fit = set.servers().filter(|&server| self[server].is_answering() && self[server].has_room());
+        fit.count() < WRITE_QUORUM && set.servers().any(|server| !self[server].has_room())
+    }
+
+    /// The error for new data, if the set has no room for any.
+    pub(crate) fn lack_of_room(&self, set: SetId) -> Option<LogError> {
+        let expects_room = |server: &ServerId| {
+            let session = &self[*server];
+            session.is_answering()
+                && (session.has_room() || session.space.is_some_and(|space| space.reclaiming))
+        };
+        self.is_full(set).then(|| match set.servers().filter(expects_room).count() {
+            WRITE_QUORUM.. => LogError::Reclaiming(set),
+            _ => LogError::Full(set),
+        })
+    }
+
+    /// Finds out soon whether a call that is held up is waiting for a server that has stopped.
+    ///
+    /// Each answer doubles the wait for the next ping. A server that answers is only busy, and the pings
+    /// of a thousand waiting clients would keep it so.
+    pub(crate) fn probe(&mut self, server: ServerId, waiting_since: Instant, now: Instant) {
+        let liveness = self[server].liveness;
+        let pause = self.allow_ping(PROBE_AFTER, server, now).max(liveness.heard_at() - waiting_since);
+        match liveness.unanswered_since() {
+            None if now - liveness.heard_at() >= pause => self.ping(server, now),
+            Some(since) if now - since >= WITNESS_AFTER => {
+                // Another server's answer shows that the silence is not this client's own deafness.
+                let is_free = |&other: &ServerId| {
+                    self[other].is_answering() && self[other].liveness.unanswered_since().is_none()
+                };
+                if self.last_heard_at() < since + WITNESS_AFTER
+                    && let Some(witness) = server.set().servers().find(is_free)
+                {
+                    self.ping(witness, now);
+                }
+                // The latency may have fallen since `run` worked out how long to wait.
+                self.wake_at = now;
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn ping(&mut self, server: ServerId, now: Instant) {
+        if matches!(self[server].state, State::Opening | State::Open) {
+            let lease = Lease { from: now, lasts: self.lease(now) };
+            self.actions.push(Action::Send(server, Request::Ping(lease)));
+            self.get(server).liveness.note_ping(now);
+            self.wake_at = self.wake_at.min(now + self.allow_ping(SILENT_AFTER, server, now));
+        }
+    }
+
+    /// Since when this client has been hearing from some server or other.
+    pub(crate) fn in_touch_since(&self, now: Instant) -> Instant {
+        if now - self.in_touch.end >= CUT_OFF_AFTER { now } else { self.in_touch.start }
+    }
+
+    /// Any message at all shows that a server is alive.
+    pub(crate) fn handle_heard(&mut self, server: ServerId, now: Instant) {
+        self.in_touch = self.in_touch_since(now)..now;
+        if self.get(server).liveness.note_heard(now) {
+            self.note_change(server.set(), now);
+        }
+    }
+
+    pub(crate) fn handle_welcome(&mut self, server: ServerId, now: Instant) {
+        let session = self.get(server);
+        (session.state, session.rejected) = (State::Open, None);
+        self.note_change(server.set(), now);
+    }
+
+    pub(crate) fn handle_pong(
+        &mut self,
+        server: ServerId,
+        lease: Lease,
+        clock: Instant,
+        disk_time: Duration,
+        now: Instant,
+    ) {
+        self.changed |= !self[server].is_leased(now);
+        let session = self.get(server);
+        session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
+        if session.their_time(now) < Some(clock) {
+            session.clocks = Some((clock, now));
+        }
+        if session.latency.note(now - lease.from, disk_time, now) {
+            self.ping(server, now);
+        }
+    }
+
+    pub(crate) fn note_sync_age(&mut self, server: ServerId, age: Duration) {
+        self.get(server).disk_hangs = age >= HANGS_AFTER;
+    }
+
+    pub(crate) fn note_ticket_clock(&mut self, server: ServerId, ticket: Ticket, now: Instant) {
+        self.get(server).ticket_clock = Some((ticket, now));
+    }
+
+    /// What a set's ticket clock shows, by the server whose reading took the least time to reach us.
+    pub(crate) fn ticket(&self, set: SetId, now: Instant) -> Ticket {
+        let answering = set.servers().filter(|&server| self[server].is_answering());
+        let readings = answering.filter_map(|server| self[server].ticket_clock);
+        readings.map(|(ticket, at)| ticket + (now - at)).max().unwrap_or_default()
+    }
+
+    pub(crate) fn handle_participation(
+        &mut self,
+        server: ServerId,
+        participation: Participation,
+        now: Instant,
+    ) {
+        self.get(server).participation = participation;
+        self.note_change(server.set(), now);
+    }
+
+    pub(crate) fn handle_space(&mut self, server: ServerId, space: Space) {
+        self.get(server).space = Some(space);
+    }
+
+    pub(crate) fn handle_rejected(&mut self, server: ServerId, reason: String, now: Instant) {
+        self.actions.push(Action::Disconnect(server));
+        self.handle_lost(server, now);
+        match self.get(server).rejected.replace(reason.clone()) {
+            None => tracing::error!(%server, reason, "a server turned this client away"),
+            Some(_) => self.get(server).state = State::Closed { retry_at: now + REAPPLY_AFTER },
+        }
+    }
+
+    /// Ends the session, because later replies would make no sense without the one that is dropped.
+    pub(crate) fn handle_invalid(&mut self, server: ServerId, invalid: &Invalid, now: Instant) {
+        tracing::error!(%server, %invalid, "a server sent an invalid reply");
+        self.actions.push(Action::Disconnect(server));
+        self.handle_lost(server, now);
+    }
+
+    pub(crate) fn handle_evicted(&mut self, server: ServerId, now: Instant) {
+        self.handle_rejected(server, "an administrator has evicted it; mount the volume again".into(), now);
+        self.get(server).state = State::Closed { retry_at: Instant(u64::MAX) };
+    }
+
+    pub(crate) fn handle_lost(&mut self, server: ServerId, now: Instant) {
+        if self[server].state == State::Open {
+            tracing::warn!(%server, "lost the session with a server");
+        }
+        let session = self.get(server);
+        // The time for which an open connection was being checked counts towards the pause.
+        let checked_since = session.liveness.note_closed().filter(|_| session.state == State::Open);
+        session.state = State::Closed { retry_at: checked_since.unwrap_or(now) + RECONNECT_AFTER };
+        // What was queued for the old connection must not go out on a new one.
+        self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == server));
+        // The set may now need a server that is silent.
+        self.wake_at = now;
+        self.note_change(server.set(), now);
+    }
+
+    /// Reconnects and acts on silence, as far as either is due.
+    pub(crate) fn run(&mut self, now: Instant) {
+        if now < self.wake_at {
+            return;
+        }
+        self.wake_at = Instant(u64::MAX);
+        let last_heard_at = self.last_heard_at();
+        for server in self.servers() {
+            self.check_connection_if_needed(server, now);
+            let due = match (self[server].state, self[server].liveness.unanswered_since()) {
+                (State::Closed { retry_at }, _) => retry_at,
+                (_, Some(since)) => self.next_stage_at(server, since, last_heard_at, now),
+                (_, None) => continue,
+            };
+            if now < due {
+                self.wake_at = self.wake_at.min(due);
+            } else if let State::Closed { .. } = self[server].state {
+                self.connect(server, now);
+            } else if self.get(server).liveness.suspect() {
+                self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
+                self.note_change(server.set(), now);
+            } else {
+                self.actions.push(Action::Disconnect(server));
+                self.handle_lost(server, now);
+            }
+        }
+    }
+
+    /// Whether a server or a lease has come or gone since this was last asked, so that waiting calls should look again.
+    pub(crate) fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Has the transport check the connection to a silent server, if its set cannot write without it. Only the
+    /// transport can tell a dead connection from a busy server, to whose load a new session would add.
+    fn check_connection_if_needed(&mut self, server: ServerId, now: Instant) {
+        let silent_at = |server: ServerId| {
+            let since = self[server].liveness.unanswered_since()?;
+            Some(since + self.allow_ping(SILENT_AFTER, server, since))
+        };
+        let is_heard =
+            |&other: &ServerId| self[other].is_answering() && silent_at(other).is_none_or(|at| now < at);
+        match silent_at(server) {
+            Some(at) if now < at => self.wake_at = self.wake_at.min(at),
+            Some(_) if server.set().servers().filter(is_heard).count() < WRITE_QUORUM => {
+                let may_end = self.get(server).liveness.note_check(now);
+                self.actions.push(Action::Doubt { server, may_end });
+                self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
+            }
+            _ => {}
+        }
+    }
+
+    /// When a server that has left a ping unanswered `since` becomes suspect, or else loses its connection.
+    fn next_stage_at(
+        &self,
+        server: ServerId,
+        since: Instant,
+        last_heard_at: Instant,
+        now: Instant,
+    ) -> Instant {
+        let close_after = self.latency(server.set()).for_queue(CLOSE_AFTER, &self[server].latency);
+        if self[server].liveness.is_suspect() {
+            return since + close_after;
+        }
+        let expiry = |timeout| since + self.allow_ping(timeout, server, since).min(close_after);
+        let rest_answer = server.set().servers().all(|other| other == server || self[other].is_answering());
+        Liveness::suspect_at(expiry, rest_answer && last_heard_at - since >= WITNESS_AFTER, now)
+    }
+
+    fn allow_ping(&self, timeout: Timeout, server: ServerId, since: Instant) -> Duration {
+        self.latency(server.set()).for_ping(timeout, &self[server].latency, since)
+    }
+
+    fn latency(&self, set: SetId) -> SetLatency<'_> {
+        SetLatency::of(self.answering(set).map(Session::latency))
+    }
+
+    /// The set may be one that this client has not used yet.
+    fn answering(&self, set: SetId) -> impl Iterator<Item = &Session> {
+        let sessions = set.servers().filter_map(|server| self.sessions.get(usize::from(server.0)));
+        sessions.filter(|session| session.is_answering())
+    }
+
+    fn last_heard_at(&self) -> Instant {
+        self.sessions.iter().map(|session| session.liveness.heard_at()).max().unwrap_or_default()
+    }
+
+    fn connect(&mut self, server: ServerId, now: Instant) {
+        let Session { serial, rejected, space, .. } = std::mem::take(self.get(server));
+        let serial = serial + 1;
+        *self.get(server) = Session { state: State::Opening, serial, rejected, space, ..Session::default() };
+        let Config { volume, id: client, host, .. } = self.config;
+        let hello = Hello { volume, server, client, serial, host, name: self.config.name.clone() };
+        self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
+        self.ping(server, now);
+    }
+
+    fn note_change(&mut self, set: SetId, now: Instant) {
+        self.changed = true;
+        let answering = SET_SIZE - self.down(set).len();
+        for (since, quorum) in self.short_since[usize::from(set.0)].iter_mut().zip(QUORUMS) {
+            *since = (answering < quorum).then(|| since.unwrap_or(now));
+        }
+    }
+
+    fn get(&mut self, server: ServerId) -> &mut Session {
+        &mut self.sessions[usize::from(server.0)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::{ClientId, VolumeId};
+
+    use super::*;
+
+    const START: Instant = Instant(0);
+    const WAITED_FOR: ServerId = ServerId(0);
+
+    fn open_sessions() -> Sessions {
+        let mut sessions = Sessions::new(Config::new(VolumeId(1), 1, ClientId(1)));
+        sessions.need(WAITED_FOR.set(), START);
+        for server in sessions.servers() {
+            sessions.handle_heard(server, START);
+            sessions.handle_welcome(server, START);
+        }
+        sessions.actions.clear();
+        sessions
+    }
+
+    /// Probes for a call that has waited `millis`, and returns the servers that were pinged and answered.
+    fn probe(sessions: &mut Sessions, millis: u64, dead: Option<ServerId>) -> Vec<ServerId> {
+        let now = START + Duration::from_millis(millis);
+        sessions.probe(WAITED_FOR, START, now);
+        let alive = |action| match action {
+            Action::Send(server, _) if Some(server) != dead => Some(server),
+            _ => None,
+        };
+        let answered: Vec<_> = sessions.actions.drain(..).filter_map(alive).collect();
+        answered.iter().for_each(|&server| sessions.handle_heard(server, now));
+        sessions.wake_at = now;
+        sessions.run(now);
+        answered
+    }
+
+    #[test]
+    fn a_server_that_answers_is_probed_less_and_less_often() {
+        let mut sessions = open_sessions();
+        let times: Vec<_> = (0..2000).filter(|&at| !probe(&mut sessions, at, None).is_empty()).collect();
+        assert_eq!(times, [100, 200, 400, 800, 1600]);
+    }
+
+    #[test]
+    fn a_silent_server_is_soon_suspected_on_the_word_of_one_other() {
+        let mut sessions = open_sessions();
+        let witnesses = (0..=350).flat_map(|at| probe(&mut sessions, at, Some(WAITED_FOR))).count();
+        assert_eq!((witnesses, sessions.down(WAITED_FOR.set())), (1, vec![WAITED_FOR]));
+    }
+}

@@ -1,0 +1,158 @@
+//! What the log asks of the code that gives an object its meaning.
+//!
+//! The log orders operations, runs each at most once, and answers only when all that the operation saw or changed
+//! is committed. The state machine says what an operation does. It runs on the leader alone: replicas receive its
+//! effects, so it need not be deterministic.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::validate::{Invalid, Payloads};
+use sixfold_protocol::{InodeId, LogError, OpId};
+
+use crate::{Object, Snapshot};
+
+/// One object's decoded state, and the operations on it. The default is the state of an object not yet created.
+pub trait StateMachine: Payloads + Clone + Default + Send + 'static {
+    /// An operation, with all that another machine needs to run it.
+    type Op: Send + Sync;
+    /// What an operation gives when it succeeds.
+    type Output: Send;
+    /// Why an operation failed. An operation that fails must have changed nothing.
+    type Error: From<LogError> + Send;
+
+    /// Decodes the state from metadata that has passed [`Payloads::check_state`].
+    fn load(id: InodeId, metadata: &Metadata) -> Self;
+
+    /// Encodes the state for a log entry. The log fills in the low-water mark.
+    fn to_metadata(&self) -> Metadata;
+
+    /// Keys that this state shows to have no items, so that the leader need not fetch them.
+    fn empty_keys(&self) -> Option<Range<Key>>;
+
+    /// Whether the object only waits to be deleted, so that its cache is not worth keeping without the lock.
+    fn is_orphan(&self) -> bool;
+
+    /// How the log is to treat an operation on the object `id`.
+    fn properties(id: InodeId, op: &Self::Op) -> Properties;
+
+    /// Runs an operation. It must gather all that it needs before its first change, because a [`Stop`] undoes nothing.
+    ///
+    /// An operation that has to wait may leave notes for its next try in `op`.
+    fn apply(op: &mut Self::Op, object: &mut Object<Self>) -> Result<Self::Output, Stop<Self::Error>>;
+
+    /// Answers a read from the cache alone, if it need not wait for any log entry. Otherwise the read joins the queue.
+    fn read_at_once(op: &Self::Op, snapshot: &Snapshot<Self>) -> Option<Self::Output>;
+
+    /// Drops the notes that depend on what `op` has seen, because the log entries that it saw may never commit.
+    fn forget_uncommitted(op: &mut Self::Op);
+
+    /// The operation that prunes the reply cache, by passing these arguments to [`ExpiredReplies::find`](crate::ExpiredReplies::find).
+    fn prune(before: u64, keep: usize) -> Self::Op;
+
+    /// Encodes an operation for an executor, where [`Payloads::check_op`] must accept it.
+    fn encode_op(op: &Self::Op) -> Bytes;
+
+    /// Encodes an answer for a remote caller, or for the reply cache.
+    fn encode_answer(answer: &Answer<Self>) -> Bytes;
+
+    /// Decodes and checks an answer, which an executor or an earlier leader may have made up.
+    fn decode_answer(bytes: &[u8]) -> Result<Answer<Self>, Invalid>;
+}
+
+/// What the caller of an operation is told.
+pub type Answer<S> = Result<<S as StateMachine>::Output, <S as StateMachine>::Error>;
+
+/// Why an operation has not happened.
+#[derive(Debug)]
+pub enum Stop<E> {
+    /// The operation has failed.
+    Failed(E),
+    /// The operation needs data that is being fetched, and is tried again when that arrives.
+    Missing,
+    /// The operation waits for the work with this id, which any client may finish, so the leader does not keep the
+    /// lock for it.
+    Blocked(OpId),
+}
+
+impl<E> From<E> for Stop<E> {
+    fn from(error: E) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// All that the log knows of an operation. Start from one of the constants, and name what differs.
+#[derive(Clone, Debug)]
+pub struct Properties {
+    /// What logs call the operation.
+    pub name: &'static str,
+    /// The operation may change the object, so it needs the exclusive lock and five servers.
+    pub is_write: bool,
+    /// A second run could do harm or give another answer, so the answer goes into the reply cache.
+    pub caches_reply: bool,
+    /// The operation may be the first in its object's log.
+    pub creates: bool,
+    /// The operation has had no lasting effect if its object turns out to be deleted, even if it did run.
+    pub is_void_if_deleted: bool,
+    /// The write only records what is decided already, so it can wait for the next log entry, and others may see it
+    /// before it commits.
+    pub may_defer: bool,
+    /// The operation goes to the front of the queue, so that those it unblocks run in the same batch.
+    pub jumps_queue: bool,
+    /// Other clients may be waiting for the operation, so an overload must not delay it.
+    pub skips_backpressure: bool,
+    /// The operation may be forwarded to an executor when its object is hot.
+    pub may_forward: bool,
+    /// The operation counts as a sign that its object is still contended.
+    pub keeps_hot: bool,
+    /// The operation runs only after a recovery, even if the servers seem to agree.
+    pub needs_recovery: bool,
+    /// The operation is a step of a larger one, so `--locking per-op` adds no log entries around it.
+    pub is_step: bool,
+    /// The part of the object's data that the operation needs, which can come with the lock.
+    pub data: Data,
+    /// Roughly how many bytes the operation moves, which limits the size of a batch.
+    pub bytes: usize,
+    /// Roughly the most bytes in its answer, which an executor sets aside for it.
+    pub reply_bytes: usize,
+}
+
+impl Properties {
+    /// An operation that changes nothing.
+    pub const READ: Self = Self {
+        name: "",
+        is_write: false,
+        caches_reply: false,
+        creates: false,
+        is_void_if_deleted: false,
+        may_defer: false,
+        jumps_queue: false,
+        skips_backpressure: false,
+        may_forward: true,
+        keeps_hot: false,
+        needs_recovery: false,
+        is_step: false,
+        data: Data::None,
+        bytes: 0,
+        reply_bytes: 0,
+    };
+    /// A write that may safely run twice.
+    pub const IDEMPOTENT_WRITE: Self = Self { is_write: true, keeps_hot: true, ..Self::READ };
+    /// A write that must run at most once.
+    pub const WRITE: Self = Self { caches_reply: true, ..Self::IDEMPOTENT_WRITE };
+}
+
+/// How an operation uses an object's data.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Data {
+    /// It needs none, or cannot tell beforehand.
+    None,
+    /// It reads these bytes, so the leader may read ahead of it.
+    Read(Range<u64>),
+    /// It overwrites these bytes.
+    Write(Range<u64>),
+    /// It writes at the end.
+    Append,
+}

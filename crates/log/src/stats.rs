@@ -1,0 +1,75 @@
+//! Counts of what a client has done.
+
+use sixfold_protocol::histogram::Histogram;
+
+/// Declares a `Stats` of counters that can be added up, with one more field that has a `merge` method.
+#[macro_export]
+macro_rules! counts {
+    ($(#[$meta:meta])* $more:ident: $type:ty; $($(#[$doc:meta])* $name:ident,)*) => {
+        /// Counts since the client started.
+        #[derive(Clone, Debug, Default, serde::Serialize)]
+        pub struct Stats {
+            $(#[$meta])* pub $more: $type,
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        impl Stats {
+            /// Adds another client's counts to these.
+            pub fn merge(&mut self, other: &Self) {
+                self.$more.merge(&other.$more);
+                $(self.$name += other.$name;)*
+            }
+        }
+
+        impl std::ops::Add for Stats {
+            type Output = Self;
+
+            fn add(mut self, other: Self) -> Self {
+                self.merge(&other);
+                self
+            }
+        }
+    };
+}
+
+counts! {
+    /// How many operations each committed entry answered.
+    #[serde(skip)]
+    batches: Histogram;
+    /// Operations on single inodes.
+    calls,
+    /// Those of them that waited in this client first, because their servers were overloaded.
+    throttled,
+    /// Requests for a lock.
+    terms,
+    /// Locks given up because somebody else waited.
+    handoffs,
+    /// Operations handed to an executor.
+    forwarded,
+    /// Those of them that had to be tried again elsewhere.
+    forwards_failed,
+    /// Those that had to be sent again, because the executor was too busy to start them in time.
+    forwards_late,
+    /// Operations taken on for other clients.
+    executed,
+    /// Log entries sent.
+    entries,
+    /// Log entries that did not reach five servers, so that their operations were tried again.
+    entries_failed,
+    /// Reads from the servers.
+    fetches,
+    /// Recovery entries sent.
+    recoveries,
+    /// Recoveries with only four servers.
+    recoveries_on_four,
+    /// Recoveries that adopted an earlier one's recovery entry.
+    recovery_entries_adopted,
+    /// Recoveries that kept a prepared entry.
+    tails_kept,
+    /// Recoveries that dropped a prepared entry.
+    tails_dropped,
+    /// Recoveries that had to wait for more servers.
+    recoveries_undecided,
+    /// Write operations that a cached reply stopped from happening twice.
+    repeats_stopped,
+}

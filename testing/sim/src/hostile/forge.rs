@@ -126,7 +126,7 @@ impl<'de> de::Deserializer<'de> for &mut Forge<'_> {
 
     numbers!(deserialize_u8 visit_u8 deserialize_u16 visit_u16 deserialize_u32 visit_u32 deserialize_u64 visit_u64);
     numbers!(deserialize_i32 visit_i32 deserialize_i64 visit_i64);
-    serde::forward_to_deserialize_any!(i8 i16 u128 f32 f64 char str bytes unit_struct identifier ignored_any);
+    serde::forward_to_deserialize_any!(i8 i16 u128 f32 f64 char str bytes identifier ignored_any);
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         unimplemented!("teach the forge to make {}", &visitor as &dyn de::Expected)
@@ -156,6 +156,14 @@ impl<'de> de::Deserializer<'de> for &mut Forge<'_> {
         let mut bytes = self.bytes();
         bytes.truncate(if self.elements_left < ELEMENTS_MAX - 100 { 300 } else { usize::MAX });
         visitor.visit_byte_buf(bytes)
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        visitor.visit_unit()
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

@@ -8,9 +8,10 @@
 //! know, and gives a missing field its default if the form says `#[cbor(default)]` or the field is an `Option`. Any
 //! other missing field, and an unknown variant, is an error. A number must never be given to a second field.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode, Encoder};
@@ -55,6 +56,7 @@ pub trait Form: Encode<()> + for<'a> Decode<'a, ()> {
 }
 
 /// Declares forms, each with its conversions to and from its live type. The caller must depend on `minicbor`.
+/// Optional fields that are never encoded are listed after `; without`.
 ///
 /// ```
 /// mod live {
@@ -93,6 +95,7 @@ macro_rules! forms {
     };
     ($(#[$meta:meta])* $vis:vis struct $name:ident for $live:ty {
         $($(#[$field_meta:meta])* $number:literal $field:ident: $form:ty),* $(,)?
+        $(; without $($transient:ident),+)?
     } $($rest:tt)*) => {
         $(#[$meta])*
         #[derive(minicbor::Encode, minicbor::Decode)]
@@ -101,13 +104,14 @@ macro_rules! forms {
         impl $crate::Form for $name {
             type Live = $live;
 
+            #[allow(unused_variables, reason = "a struct may have no fields")]
             fn of(live: &$live) -> Self {
                 Self { $($field: $crate::Form::of(&live.$field)),* }
             }
 
             fn into_live(self) -> ::std::result::Result<$live, $crate::Malformed> {
                 type Live = $live;
-                Ok(Live { $($field: $crate::Form::into_live(self.$field)?),* })
+                Ok(Live { $($field: $crate::Form::into_live(self.$field)?,)* $($($transient: None),+)? })
             }
         }
         $crate::forms!($($rest)*);
@@ -170,7 +174,12 @@ macro_rules! form {
     ($($plain:ty),*) => {$(form!([] $plain => $plain, |live| *live, |form| Ok(form));)*};
 }
 
-form!(bool, u8, u16, u32, u64);
+form!((), bool, u8, u16, u32, u64, usize, Duration);
+form!([] String => String, |live| live.clone(), |form| Ok(form));
+form!([F: Form] Box<F> => Box<F::Live>, |live| Box::new(F::of(live)), |form| (*form).into_live().map(Box::new));
+form!([T: Form, E: Form] Result<T, E> => Result<T::Live, E::Live>, |live| live.as_ref().map(T::of).map_err(E::of),
+    |form| form.map_or_else(|error| error.into_live().map(Err), |value| value.into_live().map(Ok)));
+form!([] BTreeSet<u64> => BTreeSet<u64>, |live| live.clone(), |form| Ok(form));
 form!([F: Form] Option<F> => Option<F::Live>, |live| live.as_ref().map(F::of), |form| form.map(F::into_live).transpose());
 form!([F: Form] Vec<F> => Vec<F::Live>, |live| live.iter().map(F::of).collect(),
     |form| form.into_iter().map(F::into_live).collect());

@@ -43,7 +43,7 @@ mismatch would have been an alert that names neither version.
 
 ## What a message costs
 
-`crates/net/examples/echo.rs`, pinned to one core: CPU for a round trip, counting both ends, so two encryptions
+`crates/cluster/examples/echo.rs`, pinned to one core: CPU for a round trip, counting both ends, so two encryptions
 and two decryptions. The median of three runs, with their range.
 
 | | 2 KiB, one at a time | 2 KiB, 32 at a time | 1 MiB each way |

@@ -43,7 +43,7 @@ which gave 263.
 
 ## A million names in one directory †
 
-`crates/net/examples/large_directory.rs` filled one directory with 256 creates in flight, in 5 minutes 22 seconds.
+`crates/cluster/examples/large_directory.rs` filled one directory with 256 creates in flight, in 5 minutes 22 seconds.
 Medians of 500 calls through the library, the lookups by a client with nothing cached:
 
 | Entries | Create | Lookup |

@@ -11,7 +11,7 @@ So each hand-over between threads can cost as much as several round trips' worth
 design counts hand-overs first.
 
 All figures here come from a 32-core virtual machine that other work was using, at load averages from 9
-to 120. Trust the CPU times and the comparisons more than the wall times. `crates/net/examples/echo.rs`
+to 120. Trust the CPU times and the comparisons more than the wall times. `crates/cluster/examples/echo.rs`
 repeats the socket figures.
 
 ## The design
@@ -31,7 +31,7 @@ Log syncs have their own pool of threads. With one shared pool, enough slow read
 limit, and a sync would wait behind them.
 
 That is the first design. A server's connections to its clients have since moved out from under the mutex, into
-[lanes](../crates/net/src/io_thread.rs).
+[lanes](../crates/transport/src/io_thread.rs).
 
 ## What it costs
 

@@ -1,4 +1,4 @@
-//! A client on real sockets: the way in for a program that uses a volume.
+//! A client that runs on the transport. The mount and the administrator's commands use a volume through this.
 
 use std::fmt::Write;
 use std::io;
@@ -12,17 +12,17 @@ use sixfold_transport::{SystemClock, random};
 
 use crate::{Access, Runtime};
 
-/// How long a client that is leaving waits to get its goodbyes out.
+/// How long a client that is leaving waits for the kernel to take its goodbye messages.
 const GOODBYE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How a client behaves.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// How it takes locks.
+    /// How the client takes locks.
     pub locking: Locking,
-    /// The size of its cache, if not the usual one.
+    /// The size of the client's cache, if not the default.
     pub cache_bytes: Option<usize>,
-    /// What operators call it, after its host name and process id.
+    /// The name that operators see for the client, after its host name and process id.
     pub name: String,
 }
 
@@ -36,7 +36,7 @@ pub enum OpenError {
     Root { cause: sixfold_fs::Error, faults: String },
 }
 
-/// A running client. Clones share it.
+/// A running client. Clones share the client.
 #[derive(Clone)]
 pub struct Connection {
     client: Client,
@@ -47,7 +47,8 @@ impl Connection {
     /// Starts a client, and checks that it can read the volume.
     pub fn open(access: &Access, options: Options) -> Result<Self, OpenError> {
         let connection = Self::start(access, options)?;
-        // This calls every server now. Left to the first use, a whole farm would shake hands at once.
+        // Asking for the free space connects to every server now. Otherwise all the mounts of a farm would do their
+        // TLS handshakes in the same moment, when a job starts.
         let client = connection.client.clone();
         connection.spawn(async move { _ = client.space().await });
         let client = connection.client.clone();
@@ -78,10 +79,10 @@ impl Connection {
         &self.client
     }
 
-    /// Starts a task. Unless the client is busy, it is first polled, and its first messages are sent, on
-    /// this thread.
+    /// Starts a task. Unless the client is busy, this thread polls the task and sends its first messages.
     ///
-    /// A task must not block, nor use the connection: it starts others with [`Client::spawn`].
+    /// A task runs under the runtime's mutex, so it must neither block nor use the `Connection`. To start another
+    /// task, it calls [`Client::spawn`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.with_or_leave(|client| client.spawn(task));
     }
@@ -93,7 +94,7 @@ impl Connection {
         result.recv().expect("a task runs to its end")
     }
 
-    /// Why the connection to a server failed, if it has not answered since.
+    /// Why the connection to a server failed, if that server has not answered since.
     pub fn fault(&self, server: ServerId) -> Option<String> {
         self.runtime.fault(server)
     }
@@ -112,7 +113,7 @@ impl Connection {
     }
 }
 
-/// The usual settings for a new client in this process.
+/// The default settings for a new client in this process, with a fresh id.
 pub fn client_config(access: &Access, name: &str) -> Config {
     let mut config = Config::new(
         access.volume().id(),

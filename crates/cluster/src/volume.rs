@@ -127,7 +127,8 @@ impl Volume {
         Self { insecure, ..self.next() }
     }
 
-    /// Whether this is a later description of the same volume. One that closes a set never is, since files may be there.
+    /// Whether this is a later description of the same volume. One that closes a set never is, since files may
+    /// be there.
     pub fn supersedes(&self, other: &Self) -> bool {
         self.id == other.id && self.version > other.version && self.open_sets() >= other.open_sets()
     }

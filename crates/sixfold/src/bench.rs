@@ -13,7 +13,7 @@ use sixfold_transport::random;
 use crate::dev::{Cluster, Shape};
 use crate::process::{on_termination, say};
 
-/// Clear of the usual ports, on which a real server may be listening at every address.
+/// The ports avoid the default ones, on which a real server may be listening at every address.
 const BASE_PORT: u16 = 17400;
 
 #[derive(clap::Args)]
@@ -50,7 +50,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     outcome
 }
 
-/// Returns at Ctrl-C too, so that the cluster is removed.
+/// Also returns at Ctrl-C, so that the caller removes the cluster.
 fn run_on(cluster: &Cluster, args: Args) -> Result<Report> {
     let (end, ended) = mpsc::channel();
     let interrupted = end.clone();
@@ -58,7 +58,7 @@ fn run_on(cluster: &Cluster, args: Args) -> Result<Report> {
 
     let count = u16::try_from(args.load.mounts_needed()).context("too many clients for one machine")?;
     eprintln!("Starting a cluster in {}. Mounts: {count}.", cluster.dir().display());
-    // With a loopback address to itself, it cannot collide with another cluster.
+    // With a loopback address of its own, the cluster cannot collide with another one.
     let [second, third, ..] = random().to_le_bytes();
     let mounts = cluster.up(&Shape {
         metrics_port: None,

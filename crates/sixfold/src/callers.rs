@@ -8,7 +8,7 @@ use sixfold_protocol::activity::{Activity, Caller, Usage};
 use crate::survey::Heard;
 use crate::words::printable;
 
-pub(crate) struct Callers(pub(crate) BTreeMap<ClientId, Caller>);
+pub(crate) struct Callers(BTreeMap<ClientId, Caller>);
 
 impl Callers {
     pub(crate) fn new(activities: &[Heard<Activity>]) -> Self {
@@ -25,11 +25,19 @@ impl Callers {
         Self(callers)
     }
 
+    pub(crate) fn get(&self, client: ClientId) -> Option<&Caller> {
+        self.0.get(&client)
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Caller> {
+        self.0.values()
+    }
+
     pub(crate) fn name(&self, client: ClientId) -> String {
         self.0.get(&client).map_or("a client that has gone".into(), |caller| caller.name.clone())
     }
 
-    /// The busy mounts, and their reports.
+    /// The mounts that have lately been busy, each with its own report of what it did.
     pub(crate) fn usages(&self) -> impl Iterator<Item = (&Caller, &Usage)> {
         self.0.values().filter_map(|caller| Some((caller, &**caller.usage.as_ref()?)))
     }

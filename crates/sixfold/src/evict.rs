@@ -1,4 +1,4 @@
-//! `sixfold evict`: ends a client's sessions for good. To everybody else it is as if it had crashed.
+//! `sixfold evict`: ends a client's sessions for good. Everybody else sees that as a crash of the client.
 
 use std::fmt;
 use std::thread;
@@ -16,7 +16,7 @@ use crate::process::{self, Progress};
 use crate::survey::{Heard, POLL_EVERY, Survey};
 use crate::words::name_servers;
 
-/// Far longer than the leases that have to run out.
+/// How long to wait for the client's sessions to end. This is far longer than the leases that have to run out.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -37,8 +37,8 @@ struct Report {
 pub(crate) fn run(args: &Args) -> Result<()> {
     let access = args.inquiry.access.as_admin()?;
     let (survey, servers) = (Survey::start(&access)?, access.volume().servers().collect::<Vec<_>>());
-    let Caller { client, name, .. } = choose(Callers::new(&survey.activity()), &args.client)?;
-    // A client that only some servers have turned out is hurt, and may still hold all that it held.
+    let Caller { client, name, .. } = choose(&Callers::new(&survey.activity()), &args.client)?;
+    // Check before changing anything. A client that only some servers evict gets errors, yet may keep all its locks.
     let healths = survey.health_within(2 * LEASE_MAX);
     check_enough_answer(&servers, &healths).context("nothing has been changed")?;
     let told = survey
@@ -46,7 +46,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let untold = check_enough_answer(&servers, &told)?;
 
     let (started, mut progress) = (Instant::now(), Progress::start());
-    while Callers::new(&survey.activity()).0.contains_key(&client) {
+    while Callers::new(&survey.activity()).get(client).is_some() {
         ensure!(started.elapsed() < PATIENCE, "a server still has a session with {client}; try again");
         progress.tell(|| format!("waiting for the leases of {client} to run out"));
         thread::sleep(POLL_EVERY);
@@ -54,7 +54,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     process::report(&Report { client: client.to_string(), name, silent_servers: untold }, args.inquiry.json)
 }
 
-/// Returns the servers that have not answered, provided that the client could not do with those alone.
+/// Returns the servers that have not answered, or fails if they alone would give the client a read quorum.
 fn check_enough_answer<T>(servers: &[ServerId], answers: &[Heard<T>]) -> Result<Vec<ServerId>> {
     let silent = servers.iter().zip(answers).filter(|(_, answer)| answer.is_err()).map(|(id, _)| *id);
     let silent: Vec<ServerId> = silent.collect();
@@ -66,17 +66,17 @@ fn check_enough_answer<T>(servers: &[ServerId], answers: &[Heard<T>]) -> Result<
     Ok(silent)
 }
 
-fn choose(callers: Callers, wanted: &str) -> Result<Caller> {
+fn choose(callers: &Callers, wanted: &str) -> Result<Caller> {
     let is_wanted =
-        |one: &Caller| one.client.to_string() == wanted || one.name.split(' ').next() == Some(wanted);
-    match &callers.0.into_values().filter(is_wanted).collect::<Vec<_>>()[..] {
+        |one: &&Caller| one.client.to_string() == wanted || one.name.split(' ').next() == Some(wanted);
+    match &callers.all().filter(is_wanted).collect::<Vec<_>>()[..] {
         [] => bail!(
             "no server that answers knows a client {wanted:?}; `sixfold top` and `sixfold locks` name them"
         ),
         [Caller { host: Some(server), .. }] => {
             bail!("that is a part of server {server}; restart the server instead")
         }
-        [one] => Ok(one.clone()),
+        [one] => Ok(Caller::clone(one)),
         many => bail!("{} clients are called {wanted}; give an id", many.len()),
     }
 }

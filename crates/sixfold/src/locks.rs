@@ -32,11 +32,11 @@ struct Report {
     path: String,
     inode: InodeId,
     silent_servers: Vec<ServerId>,
-    /// Holders first, then waiters, the longest first.
+    /// The holders come first and then the waiters, each in order of how long they have held or waited.
     claims: Vec<Of<Claimed>>,
     file_locks: Vec<Of<Locked>>,
     file_lock_waits: Vec<Of<Waited>>,
-    /// The mounts that were busy with it in the last second. They need no claim if they forward.
+    /// The mounts that used the file in the last second. A mount that forwards its operations holds no lock.
     users: Vec<Of<Used>>,
 }
 
@@ -57,7 +57,7 @@ struct Claimed {
     servers: usize,
     /// The holder is one of a server's own clients, usually its executor.
     executor: bool,
-    /// It has not asked for a lease for longer than one lasts.
+    /// The client has not renewed its lease for longer than a lease lasts.
     silent: bool,
 }
 
@@ -128,14 +128,14 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     process::report(&report, args.inquiry.json)
 }
 
-/// Six lock tables need not agree at any one moment, so each line says on how many it stands.
+/// The six servers' lock tables need not agree at any one moment, so each line says how many servers report the claim.
 fn merge(callers: &Callers, mut claims: Vec<Claim>) -> Vec<Of<Claimed>> {
     claims.sort_by_key(|claim| (claim.held, claim.client, claim.time));
     let alike = claims.chunk_by(|a, b| (a.held, a.client) == (b.held, b.client));
     let mut merged: Vec<_> = alike.map(|claims| (&claims[claims.len() - 1], claims.len())).collect();
     merged.sort_by_key(|(claim, _)| std::cmp::Reverse((claim.held, claim.time)));
     let claimed = |(claim, servers): (&Claim, usize)| {
-        let caller = callers.0.get(&claim.client);
+        let caller = callers.get(claim.client);
         let claimed = Claimed {
             held: claim.held,
             exclusive: claim.mode == Mode::Exclusive,

@@ -31,7 +31,7 @@ use sixfold_protocol::query::Health;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
-/// Connections at once. Anybody may connect, and must not be able to use up the node's descriptors.
+/// The most connections at once. Anybody may connect, and must not be able to use up the node's descriptors.
 const CONNECTIONS_MAX: usize = 64;
 /// How long a connection may last, and how much of a request is buffered.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -68,7 +68,7 @@ fn bind(at: &str) -> Result<(Runtime, tokio::net::TcpListener)> {
 }
 
 impl Endpoint {
-    /// One thread serves all callers side by side, so a slow one delays no other, and none starves the node.
+    /// One thread serves all callers side by side, so a slow caller delays no other, and a flood takes only one core.
     pub(crate) fn serve(self, page: impl Fn() -> Option<Page> + Send + Sync + 'static) {
         let Some((runtime, listener)) = self.0 else { return };
         thread::spawn(move || runtime.block_on(accept_for_ever(listener, Arc::new(page))));
@@ -86,7 +86,8 @@ async fn accept_for_ever(
             continue;
         };
         connections.retain(|connection| !connection.is_finished());
-        // The oldest makes way. If the newest were refused, enough idle sockets would keep Prometheus out.
+        // The oldest connection is closed to make room. If the newest were refused, enough idle sockets would
+        // keep Prometheus out.
         if connections.len() >= CONNECTIONS_MAX {
             connections.pop_front().inspect(|oldest| oldest.abort());
         }

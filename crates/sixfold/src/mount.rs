@@ -17,7 +17,7 @@ use crate::allocator;
 use crate::metrics::{self, Page};
 use crate::process::{NICENESS, ask_for_priority, on_termination, say};
 
-/// A mount with no open files ends this soon after it is unmounted, and then leaves no process behind.
+/// How long to wait for the FUSE session to end after an unmount. It ends that soon unless files are still open.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -57,7 +57,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    // For anybody else fusermount3 would drop these options, and mount all the same.
+    // For anybody but root, fusermount3 would silently drop these options and mount without them.
     ensure!(
         !(args.allow_suid || args.allow_dev) || rustix::process::geteuid().is_root(),
         "only root can mount with --allow-suid or --allow-dev"
@@ -92,11 +92,13 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     tracing::info!(%at, volume = %access.volume().id(), client = %connection.client().id(), locking = %args.locking, "mounted");
     say(format_args!("Mounted at {at}."));
 
-    // A signal does not wait for open files to be closed. They lose nothing: no write is ever held back.
+    // After a signal, the mount does not wait for open files to be closed. No data is lost, because a write is
+    // committed before it returns.
     let outcome = ended
         .recv()?
         .unwrap_or_else(|| unmounter.unmount().inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
-    // A task that is dropped fails its call at once, though its change may be on its way to an executor.
+    // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
+    // failed while it was still on its way to an executor, and take effect afterwards.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
 }

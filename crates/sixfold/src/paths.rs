@@ -1,4 +1,4 @@
-//! Between names and inodes, for commands that have no mount.
+//! Resolves paths and lists directories, for commands that have no mount.
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -20,7 +20,8 @@ pub(crate) async fn list_all(client: &Client, dir: InodeId) -> Result<Vec<Listed
     }
 }
 
-/// A path from the top of the volume, given one like that or one under a mount on this machine.
+/// Turns a path under a mount on this machine into one from the top of the volume. Any other path is taken to
+/// be so already.
 pub(crate) fn in_volume(path: &Path) -> PathBuf {
     let absolute = std::path::absolute(path).unwrap_or_else(|_| path.into());
     let mounts = fs::read_to_string("/proc/self/mounts").unwrap_or_default();
@@ -31,7 +32,7 @@ pub(crate) fn in_volume(path: &Path) -> PathBuf {
     Path::new("/").join(under_mount.unwrap_or(path))
 }
 
-/// The inode at a path. Its own lock is left alone, and symlinks are not followed.
+/// Finds the inode at a path, without following symlinks and without taking that inode's lock from its holder.
 pub(crate) async fn resolve(client: Client, path: PathBuf) -> Result<InodeId> {
     let mut inode = InodeId::ROOT;
     for component in path.components() {

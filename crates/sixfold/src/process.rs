@@ -12,21 +12,22 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// Begins the last words of a process that fails.
+/// Begins the last message of a process that fails. `sixfold dev` looks for it in a node's log.
 pub(crate) const ERROR_PREFIX: &str = "sixfold: error: ";
 
-/// The priority of a server or a mount, for which programs wait.
+/// The priority of servers and mounts. Programs wait for them, so they should run ahead of those programs.
 pub(crate) const NICENESS: i32 = -15;
 
-/// Threads that start afterwards inherit it. Without the right to, they merely take their turn with the rest.
+/// Sets the priority of this thread and of the threads that it starts later. Without the right to, it does nothing.
 pub(crate) fn ask_for_priority(niceness: i32) {
     _ = rustix::process::setpriority_process(None, niceness);
 }
 
-/// The volume outlives a dead node with ease, but one that has lost a thread would only hang its callers.
+/// Makes a panic on any thread end the process. A volume survives a dead node, whereas a node that had lost one thread
+/// would keep its connections open and leave its callers waiting.
 ///
 /// The main thread unwinds as usual. That ends the process too, unless the panic is caught, as it is when
-/// a store opens a table too damaged to parse.
+/// a store opens an index that is too damaged to parse.
 pub(crate) fn abort_on_panic() {
     let (report, main) = (panic::take_hook(), thread::current().id());
     panic::set_hook(Box::new(move |panic| {
@@ -69,7 +70,7 @@ pub(crate) fn report(result: &(impl Serialize + std::fmt::Display), json: bool) 
     Ok(())
 }
 
-/// Tells how a long command is getting on, once a second, on standard error.
+/// Reports the progress of a long command, once a second, on standard error.
 pub(crate) struct Progress {
     started: Instant,
     told: Instant,

@@ -55,7 +55,7 @@ const UNFORMATTED: &str = "Is its disk mounted? If the disk replaces one that is
                            --format. If the whole set is new, use --format=new";
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    // Each reply wakes a client that would otherwise take the processor.
+    // On a shared machine, each reply wakes a client that would otherwise take the processor from the server.
     ask_for_priority(NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
     let access = Access::new(
@@ -93,7 +93,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     Err(error.context(format!("server {server} cannot run on {}", args.data.display())))
 }
 
-/// All that has been acknowledged is synced already. Only the news that it is committed may not be.
+/// Ends the process. Every acknowledged log entry is synced already, but the mark that it is committed may not be.
+/// Syncing those marks first spares the next start some recoveries, and nothing is lost if there is no time for it.
 fn stop(running: &Receiver<Probe>) {
     if let Ok(probe) = running.try_recv() {
         let (done, drained) = mpsc::channel();

@@ -44,7 +44,7 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
     Ok(())
 }
 
-/// How a set is, from best to worst. A volume is as its worst open set, for the others hold no files.
+/// The condition of a set, from best to worst. A volume has the condition of its worst open set: no other holds files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 enum Condition {
@@ -58,7 +58,7 @@ enum Condition {
 }
 
 impl Condition {
-    /// Its name, and what it means for the data.
+    /// The condition's name, and what it means for the data.
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::Healthy => ("healthy", "Your data is safe: every server that holds it is up and in sync."),
@@ -95,7 +95,7 @@ struct Report {
 struct Set {
     id: SetId,
     condition: Condition,
-    /// The room for files, which the fullest server decides.
+    /// The space left for files. Every stripe needs all six servers, so the fullest server sets the limit.
     free_bytes: Option<u64>,
     servers: Vec<Server>,
 }
@@ -152,7 +152,7 @@ impl Set {
         fitting.map(|server| server.id).collect()
     }
 
-    /// What to do about faults beyond the budget, if there are any.
+    /// What to do about a loss of data on more servers than the set can repair by itself.
     fn advice_on_losses(&self) -> Vec<String> {
         let (mut advice, id) = (Vec::new(), self.id);
         let lost = self.servers_that(|health| health.loss.is_some());

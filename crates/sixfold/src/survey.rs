@@ -1,4 +1,4 @@
-//! Puts questions to servers, for the commands that look at a volume.
+//! Queries servers on behalf of the commands that inspect a volume.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
@@ -23,7 +23,7 @@ pub(crate) type Heard<T> = Result<T, Absence>;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum Absence {
-    /// It may be starting, busy, paused or cut off.
+    /// The server may be starting, busy, paused or cut off.
     #[error("does not answer")]
     Silent,
     #[error("{0}")]
@@ -49,7 +49,7 @@ impl Survey {
         })
     }
 
-    /// Like [`health`](Self::health), but gives silent servers time.
+    /// Like [`health`](Self::health), but keeps asking for up to `patience` while any server is silent.
     pub(crate) fn health_within(&self, patience: Duration) -> Vec<Heard<Health>> {
         until_none_is_silent(patience, || self.health())
     }
@@ -66,7 +66,7 @@ impl Survey {
         self.servers.iter().step_by(SET_SIZE).map(|server| server.set())
     }
 
-    /// Uses the volume as any client would.
+    /// Runs a task that uses the volume as any client would, and waits for its result.
     pub(crate) fn run<T, F>(&self, task: impl FnOnce(Client) -> F) -> T
     where
         T: Send + 'static,
@@ -75,7 +75,8 @@ impl Survey {
         self.connection.block_on(task(self.connection.client().clone()))
     }
 
-    /// Gives silent servers time. One that has just started needs a lease.
+    /// Like [`ask`](Self::ask), but keeps asking silent servers. A server that has just started is silent for
+    /// one lease.
     pub(crate) fn ask_patiently<T>(
         &self,
         servers: &[ServerId],
@@ -85,7 +86,7 @@ impl Survey {
         until_none_is_silent(2 * LEASE_MAX, || self.ask(servers, query, pick))
     }
 
-    /// Asks all at once, so that any number of silent servers costs one wait.
+    /// Asks all `servers` at once, so that any number of silent servers costs one timeout.
     pub(crate) fn ask<T>(
         &self,
         servers: &[ServerId],
@@ -125,7 +126,7 @@ impl<'a> AntiEntropyPasses<'a> {
         Self { survey, goals: BTreeMap::new(), unasked, unfinished: survey.servers.clone() }
     }
 
-    /// Finds out how far they have got, and gives the health of every server.
+    /// Finds out how far the passes have got, and returns the health of every server.
     pub(crate) fn poll(&mut self) -> Vec<Heard<Health>> {
         let asked = Vec::from_iter(self.unasked.iter().copied());
         let numbers = self.survey.ask(&asked, &Query::AntiEntropy, |answer| match answer {

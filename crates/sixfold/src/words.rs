@@ -15,7 +15,7 @@ pub(crate) fn name_servers(servers: impl IntoIterator<Item = ServerId>) -> Strin
     format!("server{} {}", if numbers.len() == 1 { "" } else { "s" }, numbers.join(", "))
 }
 
-/// Clients choose their own names and their files', and must not steer an administrator's terminal with them.
+/// Removes control characters. A client chooses its name and its files' names, and must not steer a terminal with them.
 pub(crate) fn printable(text: &str) -> String {
     text.replace(char::is_control, "?")
 }

@@ -1,8 +1,9 @@
 //! Accepts a server's connections, and holds each until its handshake is over.
 //!
-//! The acceptor has a thread of its own, so that neither a flood of strangers nor a whole farm that connects at once
-//! takes time from the server. What unauthenticated callers can use up is bounded: sockets, memory, time and lines of
-//! log. When there are too many, the host with the most handshakes loses its oldest, so one host cannot keep others out.
+//! The acceptor has a thread of its own, so that neither a flood of strangers nor a whole farm that connects at
+//! once takes time from the server. What unauthenticated callers can use up is bounded: sockets, memory, time
+//! and lines of log. When there are too many, the host with the most handshakes loses its oldest, so one host
+//! cannot keep others out.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
@@ -17,8 +18,9 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::SockRef;
 
 use crate::fault::FaultLog;
-use crate::handshake::{HANDSHAKE_MAX, Handshake};
-use crate::system::{TICK, raise_file_limit};
+use crate::handshake::Handshake;
+use crate::system::raise_file_limit;
+use crate::timing::{HANDSHAKE_MAX, TICK};
 use crate::{Channel, Endpoint, Fault};
 
 /// The tokens of callers count up from one.

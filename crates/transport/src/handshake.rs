@@ -6,12 +6,12 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
-use std::time::Duration;
 
 use rustls::Connection;
 
 use crate::endpoint::first_name;
 use crate::system::retransmit_sooner;
+use crate::timing::HANDSHAKE_MAX;
 use crate::{Channel, Endpoint, Fault, random};
 
 const MAGIC: &[u8; 8] = b"sixfold\n";
@@ -20,8 +20,6 @@ const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
 const RECORD_HEADER_BYTES: usize = 5;
 /// All that a peer may send before it has proved who it is. An honest peer needs under a quarter of this.
 const RECEIVED_BYTES_MAX: usize = 4 << 10;
-/// How long either end waits for the other.
-pub(crate) const HANDSHAKE_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Handshake {
     socket: TcpStream,

@@ -1,7 +1,8 @@
 //! Decides which [`IoThread`] serves which client.
 //!
-//! A large message takes a thread as long as dozens of small ones, so some I/O threads serve only streams. A client's
-//! link moves to one of those while it carries large messages, and then back to its **home**, the thread that admitted it.
+//! A large message takes a thread as long as dozens of small ones, so some I/O threads serve only streams. A
+//! client's link moves to one of those while it carries large messages, and then back to its **home**, the
+//! thread that admitted it.
 
 use std::io;
 use std::thread;

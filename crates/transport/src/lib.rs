@@ -30,6 +30,7 @@ mod quota;
 mod read_ahead;
 mod runtime;
 mod system;
+mod timing;
 
 pub use acceptor::listen;
 pub use channel::Channel;

@@ -24,10 +24,8 @@ use crate::pipe::Pipe;
 use crate::policy::ServerId;
 use crate::quota::Share;
 use crate::read_ahead::ReadAhead;
+use crate::timing::SILENT_TICKS_MAX;
 use crate::{Channel, Fault, Incoming, Outgoing, Policy};
-
-/// A caller that sends no valid request for this many ticks is dropped. The machine never hears of such a caller.
-const SILENT_TICKS_MAX: u8 = 10;
 
 /// Starts to call a server without blocking, and later passes the outcome to [`Links::attach`] under the given id.
 pub(crate) type Dial<'a, P> = &'a dyn Fn(LinkId, ServerId<P>, &Arc<P>) -> Result<(), Fault>;

@@ -27,7 +27,7 @@ pub use self::server_io::ServerIo;
 use crate::io_threads::IoThreads;
 use crate::policy::ServerId;
 use crate::read_ahead::ReadAhead;
-use crate::system::TICK;
+use crate::timing::{RECHECK_EVERY, TICK};
 use crate::{Fault, Policy, SystemClock};
 
 const QUEUED_TASKS: Token = Token(usize::MAX - 1);
@@ -35,8 +35,6 @@ const QUEUED_TASKS: Token = Token(usize::MAX - 1);
 const QUEUED_TASKS_MAX: usize = 256;
 /// The most sockets that a thread serves before other threads get a chance at the machine.
 const BATCH_EVENTS_MAX: usize = 64;
-/// How often [`Runtime::stop`] and [`Runtime::flush`] look whether they can return.
-const RECHECK_EVERY: Duration = Duration::from_millis(1);
 
 /// A running machine. Clones share the machine, which stops when the last clone is dropped.
 pub struct Runtime<M, P: Policy>(Arc<Shared<M, P>>);

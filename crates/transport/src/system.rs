@@ -3,7 +3,6 @@
 use std::io;
 use std::net::TcpStream;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -14,8 +13,8 @@ use rustix::time::{
 };
 use sixfold_machine::{Clock, Instant, WallTime};
 
-/// How often a node shrinks its buffers and drops the callers that have been silent for too long.
-pub(crate) const TICK: Duration = Duration::from_secs(1);
+use crate::timing::RETRANSMIT_MIN;
+
 const SECOND: u64 = 1_000_000_000;
 
 /// The real clocks. The monotonic one runs during suspend, or a laptop would wake up still trusting its old leases.
@@ -37,12 +36,10 @@ fn nanoseconds(clock: ClockId) -> i128 {
     i128::from(time.tv_sec) * i128::from(SECOND) + i128::from(time.tv_nsec)
 }
 
-/// Lowers TCP's least retransmission timeout from 200 ms to 50. With one server of a set down, every write has to
-/// wait for any packet that is lost. Below 50 ms, a delayed acknowledgement would pass for a loss. Kernels before 6.15
-/// refuse the option, and keep their own timeout.
+/// Sets [`RETRANSMIT_MIN`]. Kernels before 6.15 refuse the option, and keep their own timeout.
 pub(crate) fn retransmit_sooner(socket: &TcpStream) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let micros: libc::c_int = 50_000;
+    let micros = RETRANSMIT_MIN.as_micros() as libc::c_int;
     let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
     // SAFETY: the socket is open, and the call only reads `length` bytes at `value`, which outlives it.
     unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };

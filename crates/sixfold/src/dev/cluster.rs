@@ -35,7 +35,7 @@ use crate::survey::Survey;
 const FIRST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7400);
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
-/// What is left out stays as it was in an existing cluster.
+/// The settings of a cluster. In an existing cluster, a setting that is left out stays as it was.
 #[derive(clap::Args)]
 pub(crate) struct Shape {
     /// Sets of six servers [default: 2].
@@ -103,10 +103,10 @@ impl Cluster {
         Ok(Volume::load(&self.volume_file())?)
     }
 
-    /// Starts whatever is not running, and gives the mount points once writes work.
+    /// Starts whatever is not running, and returns the mount points once writes work.
     pub(crate) fn up(&self, shape: &Shape) -> Result<Vec<PathBuf>> {
-        let running = self.servers().into_iter().chain(self.clients()).filter(Node::is_running);
-        let running: Vec<PathBuf> = running.map(|node| node.folder).collect();
+        let running =
+            Vec::from_iter(self.servers().into_iter().chain(self.clients()).filter(Node::is_running));
         self.settle(shape, !running.is_empty())?;
         let access = Access::load(&self.volume_file(), Role::Admin)?;
         let count = shape.mounts.map_or(self.count("client").max(2), usize::from);
@@ -119,14 +119,14 @@ impl Cluster {
         };
         let started = start();
         if started.is_err()
-            && let Err(error) = self.stop(|node| !running.contains(&node.folder))
+            && let Err(error) = self.stop(|node| !running.contains(node))
         {
             eprintln!("sixfold: warning: while stopping what had been started: {error:#}");
         }
-        started.map(|()| clients.into_iter().map(|client| client.subject).collect())
+        started.map(|()| clients.iter().map(|client| client.subject().into()).collect())
     }
 
-    /// Starts the servers that are not running, and says how many they were.
+    /// Starts the servers that are not running, and returns how many were started.
     pub(crate) fn start_servers(&self) -> Result<usize> {
         let servers: Vec<_> = self.volume()?.servers().map(|server| self.server(server.0.into())).collect();
         let format = if self.new_file().exists() { "--format=new" } else { "--format=replacement" };
@@ -143,22 +143,22 @@ impl Cluster {
         Ok(started)
     }
 
-    /// Starts a client unless it is running, and gives its mount point.
+    /// Starts a client unless it is running, and returns its mount point.
     pub(crate) fn remount(&self, index: usize) -> Result<PathBuf> {
         self.mount(index, &[self.client(index)])?;
-        Ok(self.client(index).subject)
+        Ok(self.client(index).subject().into())
     }
 
     pub(crate) fn down(&self) -> Result<()> {
         self.stop(|_| true)
     }
 
-    /// Clients go first, while there are servers to say goodbye to.
+    /// Clients are stopped first, so that they can still release their locks at the servers.
     fn stop(&self, chosen: impl Fn(&Node) -> bool) -> Result<()> {
         let [clients, servers] =
             [self.clients(), self.servers()].map(|nodes| Vec::from_iter(nodes.into_iter().filter(&chosen)));
         let unmounted = node::stop_all(&clients)
-            .and_then(|()| clients.iter().try_for_each(|client| clear_dead_mount(&client.subject)));
+            .and_then(|()| clients.iter().try_for_each(|client| clear_dead_mount(client.subject())));
         unmounted.and(node::stop_all(&servers))
     }
 
@@ -167,9 +167,9 @@ impl Cluster {
         let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
         for client in clients.iter().filter(|client| !client.is_running()) {
-            clear_dead_mount(&client.subject)?;
-            fs::create_dir_all(&client.subject)
-                .with_context(|| format!("cannot make the mount point {}", client.subject.display()))?;
+            clear_dead_mount(client.subject())?;
+            fs::create_dir_all(client.subject())
+                .with_context(|| format!("cannot make the mount point {}", client.subject().display()))?;
         }
         node::start_all(clients, |index, command| {
             command.args(["mount", "--locking", &locking, "--volume"]).arg(self.volume_file());
@@ -209,7 +209,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// The flag for the metrics of the node that comes this far after server 0, if they are wanted.
+    /// The `--metrics` flag for a node, if metrics are wanted. `place` counts the servers and then the mounts.
     fn metrics_flag(&self, place: usize) -> Option<String> {
         let first: SocketAddr = fs::read_to_string(self.dir.join("metrics")).ok()?.parse().ok()?;
         Some(format!("--metrics={}", SocketAddr::new(first.ip(), (first.port()..=u16::MAX).nth(place)?)))
@@ -237,13 +237,13 @@ impl Cluster {
 
     fn server(&self, index: usize) -> Node {
         let folder = self.dir.join(format!("server/{index}"));
-        Node { name: format!("server {index}"), subject: folder.join("data"), folder }
+        Node::new(format!("server {index}"), folder.clone(), folder.join("data"))
     }
 
     fn client(&self, index: usize) -> Node {
         let (folder, subject) =
             (self.dir.join(format!("client/{index}")), self.dir.join(format!("mnt/{index}")));
-        Node { name: format!("client {index}"), folder, subject }
+        Node::new(format!("client {index}"), folder, subject)
     }
 }
 
@@ -277,7 +277,7 @@ fn first_address(volume: Option<&Volume>) -> SocketAddr {
     volume.and_then(|volume| volume.address(ServerId(0))?.parse().ok()).unwrap_or(FIRST_ADDRESS)
 }
 
-/// A server that has just started is silent for a lease. Once it answers, it takes writes, if its peers let it.
+/// A server that has just started answers nobody until the leases that it may have granted before have run out.
 fn await_answers(access: &Access) -> Result<()> {
     for (server, health) in
         access.volume().servers().zip(Survey::start(access)?.health_within(START_PATIENCE))
@@ -287,7 +287,7 @@ fn await_answers(access: &Access) -> Result<()> {
     Ok(())
 }
 
-/// A new volume belongs to root, so an ordinary user who had started one could not write to it.
+/// A new volume belongs to root, so an ordinary user who had started a cluster could not otherwise write to it.
 fn claim_top_directory(access: &Access) -> Result<()> {
     if geteuid().is_root() {
         return Ok(());

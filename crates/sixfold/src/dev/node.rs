@@ -1,6 +1,6 @@
 //! One background process of a dev cluster, known only by the files in its folder.
 //!
-//! A pid file can outlive its process, and a stranger can inherit the number. So a process is signalled
+//! A pid file can outlive its process, and an unrelated process can inherit the number. So a process is signalled
 //! only through a pidfd, and only if its command line shows that it is this node.
 
 use std::fs::{self, File};
@@ -24,18 +24,19 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(5);
 /// Nodes are started and stopped this many at a time, which bounds the descriptors held for them.
 const NODES_AT_ONCE: usize = 64;
 
+#[derive(PartialEq)]
 pub(super) struct Node {
     /// Such as "server 3".
-    pub(super) name: String,
-    /// Holds its `pid` and `log`.
-    pub(super) folder: PathBuf,
-    /// Its data folder or mount point, which ends its command line.
-    pub(super) subject: PathBuf,
+    name: String,
+    /// The folder with the node's `pid` and `log` files.
+    folder: PathBuf,
+    /// The node's data folder or mount point, which is the last word of its command line.
+    subject: PathBuf,
 }
 
-/// Starts those nodes that are not running, waits until they are ready, and says how many they were.
+/// Starts the nodes that are not running, waits until they are ready, and returns how many were started.
 ///
-/// `arguments` adds what precedes the subject of the node with a given index.
+/// `arguments` is given a node's index, and adds all of that node's command line but the last word.
 pub(super) fn start_all(nodes: &[Node], arguments: impl Fn(usize, &mut Command)) -> Result<usize> {
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let missing: Vec<_> = nodes.iter().enumerate().filter(|(_, node)| node.find().is_none()).collect();
@@ -59,7 +60,7 @@ pub(super) fn stop_all(nodes: &[Node]) -> Result<()> {
         let mut running: Vec<_> = batch.iter().filter_map(|node| Some((node, node.find()?))).collect();
         for signal in [Signal::TERM, Signal::KILL] {
             for (_, process) in &running {
-                // A paused process has to wake to hear it. One that has just ended needs neither.
+                // A paused process acts on SIGTERM only after SIGCONT. An error means that the process has just ended.
                 let _ = pidfd_send_signal(process, signal).and(pidfd_send_signal(process, Signal::CONT));
             }
             let deadline = Instant::now() + EXIT_PATIENCE;
@@ -73,11 +74,19 @@ pub(super) fn stop_all(nodes: &[Node]) -> Result<()> {
 }
 
 impl Node {
+    pub(super) fn new(name: String, folder: PathBuf, subject: PathBuf) -> Self {
+        Self { name, folder, subject }
+    }
+
+    pub(super) fn subject(&self) -> &Path {
+        &self.subject
+    }
+
     pub(super) fn is_running(&self) -> bool {
         self.find().is_some()
     }
 
-    /// A handle on the node's process. One that is dying is waited for, since it still holds its port.
+    /// A pidfd for the node's process. If the process is dying, this waits for its end, since it still holds its port.
     fn find(&self) -> Option<OwnedFd> {
         let pid =
             fs::read_to_string(self.folder.join("pid")).ok()?.trim().parse().ok().filter(|&pid| pid > 1)?;
@@ -96,7 +105,7 @@ impl Node {
     fn spawn(&self, mut command: Command) -> Result<Child> {
         fs::create_dir_all(&self.folder)?;
         let log = File::options().create(true).append(true).open(self.folder.join("log"))?;
-        // In a group of its own it does not hear the terminal's Ctrl-C.
+        // In a process group of its own, the node is not ended by Ctrl-C at the terminal.
         command.arg(&self.subject).current_dir("/").process_group(0);
         // The child writes its own pid. If this process did, being killed just before would leave a node that holds
         // its port and that no command can find. Until the child has run the program it shares the cluster's lock.
@@ -129,7 +138,7 @@ fn is_being_killed(status: &str) -> bool {
     prepared.is_some_and(|signals| signals >> (Signal::KILL.as_raw() - 1) & 1 == 1)
 }
 
-/// Says whether every thread of the process has ended by the deadline.
+/// Returns whether every thread of the process has ended by the deadline.
 fn await_exit(process: &OwnedFd, deadline: Instant) -> bool {
     let left = || deadline.saturating_duration_since(Instant::now()).try_into().ok();
     retry_on_intr(|| poll(&mut [PollFd::new(process, PollFlags::IN)], left().as_ref())) == Ok(1)

@@ -15,20 +15,20 @@ use crate::paths::list_all;
 use crate::process::Progress;
 use crate::survey::Survey;
 
-/// Few enough that a server's answer holds up its clients only briefly.
+/// A server's clients wait while it lists these buckets, so one query asks for only a few.
 const BUCKETS_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Census {
-    pub(super) inodes: BTreeMap<InodeId, Stored>,
+    inodes: BTreeMap<InodeId, Stored>,
     /// The inodes that are not as they were in the census before.
-    pub(super) changed: BTreeSet<InodeId>,
+    changed: BTreeSet<InodeId>,
 }
 
 pub(super) struct Stored {
-    /// By slot.
+    /// Each server's state of this inode, in the order of the set's servers.
     pub(super) replica_states: [ReplicaState; SET_SIZE],
-    /// From the newest whole copy.
+    /// The state in the newest replica that is not being rebuilt.
     pub(super) state: InodeState,
     pub(super) is_settled: bool,
     pub(super) open: bool,
@@ -56,7 +56,20 @@ impl Stored {
 }
 
 impl Census {
-    /// Reads again whatever has changed.
+    pub(super) fn inodes(&self) -> &BTreeMap<InodeId, Stored> {
+        &self.inodes
+    }
+
+    pub(super) fn has_changed(&self, inode: InodeId) -> bool {
+        self.changed.contains(&inode)
+    }
+
+    /// Whether the last refresh found every inode as it was before.
+    pub(super) fn is_still(&self) -> bool {
+        self.changed.is_empty()
+    }
+
+    /// Lists every server's inodes, and reads again those that have changed or await garbage collection.
     pub(super) fn refresh(&mut self, survey: &Survey, progress: &mut Progress) -> Result<()> {
         let mut before = std::mem::take(self).inodes;
         let is_first = before.is_empty();
@@ -128,7 +141,7 @@ impl Census {
     }
 }
 
-/// Every inode that any server of the set has, and where each server stands on it.
+/// Every inode that any server of the set has, with each server's replica state.
 fn inventory(
     survey: &Survey,
     set: SetId,

@@ -1,7 +1,7 @@
 //! `sixfold fsck`: compares the tree with what the servers store. It repairs nothing.
 //!
-//! A `census` is not a snapshot, and the servers need a few seconds to tidy after a dead client. So it
-//! is taken again and again, until the problems have gone or cannot be expected to.
+//! A `census` is not a snapshot, and the servers need a few seconds to clean up after a dead client. So the
+//! census is taken again and again, until the problems have gone or cannot be expected to.
 
 mod census;
 mod problems;
@@ -45,8 +45,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     census.refresh(&survey, &mut progress)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
-    if problems.is_empty() && !census.changed.is_empty() {
-        // What the servers tidied meanwhile may have been hiding something.
+    if problems.is_empty() && !census.is_still() {
+        // Garbage that the servers have collected meanwhile may have hidden another problem, so look once more.
         thread::sleep(CENSUS_EVERY);
         census.refresh(&survey, &mut progress)?;
         problems = lasting_problems(&mut census, &survey, &mut progress, deadline)?;
@@ -57,7 +57,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-/// The problems that stay. While the volume changes, only one that every census shows can be believed.
+/// Returns the problems that persist. While the volume changes, a problem counts only if every census shows it.
 fn lasting_problems(
     census: &mut Census,
     survey: &Survey,
@@ -71,11 +71,11 @@ fn lasting_problems(
         census.refresh(survey, progress)?;
         let before: BTreeSet<_> = suspects.iter().map(Problem::identity).collect();
         suspects = problems::find(census);
-        let is_still = census.changed.is_empty();
+        let is_still = census.is_still();
         suspects.retain(|problem| {
             is_still || before.contains(&problem.identity()) && !problem.is_blurred(census)
         });
-        let is_final = is_still && suspects.iter().all(|problem| !problem.kind.may_pass());
+        let is_final = is_still && suspects.iter().all(|problem| !problem.may_pass());
         if is_final || Instant::now() >= deadline {
             break;
         }

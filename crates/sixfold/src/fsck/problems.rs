@@ -1,4 +1,4 @@
-//! What is wrong with a census.
+//! Finds the inconsistencies in a census.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -13,7 +13,7 @@ use crate::words::name_servers;
 
 #[derive(Clone, Serialize)]
 pub(super) struct Problem {
-    pub(super) kind: Kind,
+    kind: Kind,
     inode: InodeId,
     /// One of its names, if any leads to it from the root.
     path: Option<String>,
@@ -37,29 +37,28 @@ pub(super) enum Kind {
     UnequalCopies,
 }
 
-impl Kind {
-    /// Whether the servers put this right by themselves.
-    pub(super) fn may_pass(self) -> bool {
-        self >= Self::Unreadable
-    }
-}
-
 impl Problem {
-    /// What is the same if the problem is. A busy directory has another intent at every look, which is no
-    /// problem, whereas a count that is wrong stays wrong as it moves.
+    /// Whether the servers repair this kind of problem by themselves.
+    pub(super) fn may_pass(&self) -> bool {
+        self.kind >= Kind::Unreadable
+    }
+
+    /// A key by which the next census recognises this same problem. A busy directory has a different intent in
+    /// every census, which is normal, so an intent's key includes its details. A wrong count stays wrong as its
+    /// value changes.
     pub(super) fn identity(&self) -> (InodeId, Kind, Option<String>) {
-        let is_particular = self.kind.may_pass() || self.kind == Kind::DanglingName;
+        let is_particular = self.may_pass() || self.kind == Kind::DanglingName;
         (self.inode, self.kind, is_particular.then(|| self.detail.clone()))
     }
 
-    /// A directory's metadata, its entries and its name are read at different moments, so they agree only if it
-    /// keeps still.
+    /// Whether the problem may be an artefact of the census. A directory's metadata, entries and name are read at
+    /// different moments, so they need agree only if the directory has not changed.
     pub(super) fn is_blurred(&self, census: &Census) -> bool {
         let compares = matches!(
             self.kind,
             Kind::WrongLinkCount | Kind::WrongEntryCount | Kind::WrongParent | Kind::Orphan
         );
-        compares && self.inode.is_directory() && census.changed.contains(&self.inode)
+        compares && self.inode.is_directory() && census.has_changed(self.inode)
     }
 }
 
@@ -73,7 +72,7 @@ impl fmt::Display for Problem {
 pub(super) fn find(census: &Census) -> Vec<Problem> {
     let tree = Tree::new(census);
     let mut problems = Vec::new();
-    for (&inode, stored) in &census.inodes {
+    for (&inode, stored) in census.inodes() {
         let mut found = leftovers(inode, stored);
         if let Some(attrs) = stored.attrs().filter(|_| inode != InodeId::VOLUME) {
             found.extend(tree.check_place(inode, attrs));
@@ -85,7 +84,7 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
     problems
 }
 
-/// What the servers should have tidied or healed.
+/// Finds what the servers should have collected or repaired.
 fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
     for intent in &stored.state.intents {
@@ -127,12 +126,12 @@ struct Tree<'a> {
 impl<'a> Tree<'a> {
     fn new(census: &'a Census) -> Self {
         let mut tree = Self { census, named_in: BTreeMap::new(), reached_by: BTreeMap::new() };
-        for (&dir, stored) in &census.inodes {
+        for (&dir, stored) in census.inodes() {
             stored.entries().iter().for_each(|to| tree.named_in.entry(to.entry.inode).or_default().push(dir));
         }
         let mut unwalked = vec![InodeId::ROOT];
         while let Some(dir) = unwalked.pop() {
-            for listed in census.inodes.get(&dir).map_or(&[][..], Stored::entries) {
+            for listed in census.inodes().get(&dir).map_or(&[][..], Stored::entries) {
                 let inode = listed.entry.inode;
                 if !tree.is_reached(inode) {
                     tree.reached_by.insert(inode, (dir, &listed.name));
@@ -161,7 +160,7 @@ impl<'a> Tree<'a> {
         Some(format!("/{}", names.join("/")))
     }
 
-    /// Of a lost subtree only the top is reported.
+    /// Checks that an inode is named where it should be. Of a lost subtree, only the top is reported.
     fn check_place(&self, inode: InodeId, attrs: &Attrs) -> Option<(Kind, String)> {
         let named_in = self.named_in(inode);
         if inode.is_directory() && self.is_own_ancestor(inode) {
@@ -203,7 +202,7 @@ impl<'a> Tree<'a> {
         }
         for listed in entries {
             let (name, to) = (String::from_utf8_lossy(&listed.name), listed.entry);
-            let target = self.census.inodes.get(&to.inode).and_then(Stored::attrs);
+            let target = self.census.inodes().get(&to.inode).and_then(Stored::attrs);
             if target.is_none_or(|target| target.kind != to.kind) {
                 let detail =
                     format!("has the name {name:?} for {:?} {}, which does not exist", to.kind, to.inode);

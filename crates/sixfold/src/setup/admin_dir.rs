@@ -20,7 +20,8 @@ use sixfold_protocol::{READ_QUORUM, ServerId, SetId};
 use crate::process::say;
 
 const AUTHORITY: &str = "authority";
-/// The description of a volume that is being made. While it is among the credentials, nobody can have used those.
+/// The volume file while the volume is being made. As long as it exists, nobody can have used the credentials
+/// beside it.
 const UNFINISHED: &str = "unfinished-volume.toml";
 
 /// The description that each server holds, or why it did not say.
@@ -28,7 +29,7 @@ pub(crate) type Held = Vec<Result<Volume, String>>;
 
 pub(crate) struct AdminDir {
     file: PathBuf,
-    pub(crate) volume: Volume,
+    volume: Volume,
     authority: Authority,
     /// Keeps two commands from making different descriptions with one version.
     _lock: File,
@@ -67,6 +68,11 @@ impl AdminDir {
         let (_lock, volume) = (lock(file)?, Volume::load(file)?);
         let authority = Authority::load(volume.id(), &credential_path(file, AUTHORITY))?;
         Ok(Self { file: file.into(), volume, authority, _lock })
+    }
+
+    /// The newest description that this folder has.
+    pub(crate) fn volume(&self) -> &Volume {
+        &self.volume
     }
 
     /// Writes a new credential, which may take the name of one that is revoked. Returns false, and keeps the old one,
@@ -120,7 +126,8 @@ impl AdminDir {
         Ok(names)
     }
 
-    /// A credential for the occasion, so that any kept one can be revoked.
+    /// Issues an admin credential for this command alone, so that the command can revoke any credential that is
+    /// on disk.
     pub(crate) fn access(&self) -> Result<Access> {
         Ok(Access::new(self.volume.clone(), self.authority.issue_in_memory(Role::Admin))?)
     }
@@ -139,15 +146,15 @@ impl AdminDir {
         Ok(held)
     }
 
-    /// Makes `volume` the newest description, as far as this folder goes.
+    /// Writes `volume` to the volume file. No server is told yet.
     pub(crate) fn adopt(&mut self, volume: Volume) -> Result<()> {
         volume.save(&self.file)?;
         self.volume = volume;
         Ok(())
     }
 
-    /// Succeeds once four servers of each of `sets` have the description. Nobody can then gather a quorum
-    /// without meeting one of them.
+    /// Succeeds once four servers of each of `sets` have the description. Every quorum then includes one of those
+    /// servers, which refuses a revoked client and tells any other client of the change.
     pub(crate) fn publish(&mut self, sets: &[SetId]) -> Result<()> {
         let (held, version) = (self.synchronize()?, self.volume.version());
         let is_informed = |server: &ServerId| held[usize::from(server.0)].as_ref() == Ok(&self.volume);
@@ -178,7 +185,7 @@ fn lock(file: &Path) -> Result<File> {
     let folder = folder(file);
     let locked = File::open(&folder).and_then(|opened| opened.lock().map(|()| opened));
     let locked = locked.with_context(|| format!("cannot lock {}", folder.display()))?;
-    // A command that was killed may have left a working credential that nothing lists, and so nobody can revoke.
+    // A command that was killed may have left a draft of a credential, which works but could never be revoked.
     files_ending_in("draft", &folder)?.into_iter().try_for_each(fs::remove_file)?;
     Ok(locked)
 }

@@ -18,7 +18,7 @@ pub(crate) enum Command {
         #[arg(long, default_value_t = Role::Client)]
         role: Role,
     },
-    /// Make a credential good for nothing, and end the connections of those who use it.
+    /// Make a credential invalid, and end the connections of those who use it.
     Revoke {
         /// What it is called.
         name: String,
@@ -45,7 +45,8 @@ pub(crate) fn run(args: Args<Command>) -> Result<()> {
         Command::List => {
             for name in admin_dir.names()? {
                 let principal = admin_dir.principal(&name)?;
-                let note = if admin_dir.volume.has_revoked(principal.credential) { " (revoked)" } else { "" };
+                let note =
+                    if admin_dir.volume().has_revoked(principal.credential) { " (revoked)" } else { "" };
                 say(format_args!("{}  {:10} {name}{note}", principal.credential, principal.role.to_string()));
             }
         }
@@ -55,7 +56,7 @@ pub(crate) fn run(args: Args<Command>) -> Result<()> {
 
 fn issue(admin_dir: &AdminDir, name: &str, role: Role) -> Result<bool> {
     if let Role::Server(server) = role {
-        ensure!(admin_dir.volume.address(server).is_some(), "the volume has no server {server}");
+        ensure!(admin_dir.volume().address(server).is_some(), "the volume has no server {server}");
         // Two processes that both passed for one server could each grant the same lock.
         if let Some((other, _)) = admin_dir.good_credentials(role)?.iter().find(|(other, _)| other != name) {
             bail!(
@@ -70,13 +71,13 @@ fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> 
     let (principal, held) = (admin_dir.principal(name)?, admin_dir.synchronize()?);
     // A server's credential is of use only in its own set.
     let server = if let Role::Server(server) = principal.role { Some(server) } else { None };
-    let server = server.filter(|&server| admin_dir.volume.address(server).is_some());
+    let server = server.filter(|&server| admin_dir.volume().address(server).is_some());
     let mut sets = admin_dir.open_sets();
     sets.retain(|&set| server.is_none_or(|server| server.set() == set));
-    if !admin_dir.volume.has_revoked(principal.credential) {
+    if !admin_dir.volume().has_revoked(principal.credential) {
         let loss = server.map(|server| risk::of_losing(admin_dir, server)).transpose()?.flatten();
         consent.ask(risk::of_going_unheard(&held, &sets, server).into_iter().chain(loss))?;
-        admin_dir.adopt(admin_dir.volume.with_revoked(principal.credential))?;
+        admin_dir.adopt(admin_dir.volume().with_revoked(principal.credential))?;
     }
     admin_dir.publish(&sets)?;
     if let Some(server) = server {

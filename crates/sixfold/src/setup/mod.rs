@@ -1,6 +1,7 @@
 //! `sixfold volume` and `sixfold credential`: making a volume, and changing it while it runs.
 //!
-//! Every command checks first, and asks if it finds a `risk`. If it then fails or is killed, running it again finishes it.
+//! Every command checks first, and asks if it finds a `risk`. If it then fails or is killed, running it again
+//! finishes it.
 
 mod admin_dir;
 pub(crate) mod credential;

@@ -25,7 +25,8 @@ pub(crate) struct Consent {
 }
 
 impl Consent {
-    /// Succeeds if there is no risk, or the operator accepts each. A script is never kept waiting for an answer.
+    /// Succeeds if there is no risk, or if the operator accepts the risks. A script is never kept waiting for
+    /// an answer.
     pub(super) fn ask(self, risks: impl IntoIterator<Item = String>) -> Result<()> {
         let risks: Vec<String> = risks.into_iter().collect();
         if risks.is_empty() {
@@ -47,8 +48,8 @@ impl Consent {
     }
 }
 
-/// The sets among `sets` in which too few servers would hear of a change for it to take effect. `leaving` is shut out
-/// by the change, and so does not count.
+/// Describes each of `sets` in which too few servers would hear of a change for it to take effect. `leaving` is
+/// shut out by the change, and so does not count.
 pub(super) fn of_going_unheard(held: &Held, sets: &[SetId], leaving: Option<ServerId>) -> Vec<String> {
     let risk = |set: &SetId| {
         let others = || set.servers().filter(|&server| Some(server) != leaving);
@@ -64,7 +65,7 @@ pub(super) fn of_going_unheard(held: &Held, sets: &[SetId], leaving: Option<Serv
     sets.iter().filter_map(risk).collect()
 }
 
-/// What a set could no longer do if one of its servers were shut out for good.
+/// Describes what a set could no longer do if one of its servers were shut out for good.
 pub(super) fn of_losing(admin_dir: &AdminDir, leaving: ServerId) -> Result<Option<String>> {
     let (set, survey, started) = (leaving.set(), Survey::start(&admin_dir.access()?)?, Instant::now());
     if !admin_dir.open_sets().contains(&set) {

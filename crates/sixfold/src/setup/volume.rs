@@ -67,7 +67,7 @@ pub(crate) fn run(Args { volume: file, command }: Args<Command>) -> Result<()> {
 }
 
 fn create(file: &Path, addresses: &[String]) -> Result<()> {
-    let volume = AdminDir::create(file, Volume::new(VolumeId(random()), addresses)?)?.volume;
+    let volume = AdminDir::create(file, Volume::new(VolumeId(random()), addresses)?)?.volume().clone();
     say(format_args!("Made volume {}.", volume.id()));
     introduce(file, &volume, volume.servers());
     let client = credential_path(file, Role::Client);
@@ -76,7 +76,7 @@ fn create(file: &Path, addresses: &[String]) -> Result<()> {
 }
 
 fn show(mut admin_dir: AdminDir) -> Result<()> {
-    let (held, volume) = (admin_dir.synchronize()?, &admin_dir.volume);
+    let (held, volume) = (admin_dir.synchronize()?, admin_dir.volume());
     say(format_args!("Volume {}, version {}.", volume.id(), volume.version()));
     for ((server, address), held) in volume.servers().zip(volume.addresses()).zip(held) {
         let state = held.map_or_else(|cause| cause, |theirs| format!("has version {}", theirs.version()));
@@ -91,11 +91,12 @@ fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> 
     let held = admin_dir.synchronize()?;
     let old = held.get(index).with_context(|| format!("the volume has no server {server}"))?;
     ensure!(old.is_err(), "server {server} is still running; stop it first");
-    let mut addresses = admin_dir.volume.addresses().to_vec();
+    let mut addresses = admin_dir.volume().addresses().to_vec();
     addresses[index] = address;
     let revoked = admin_dir.good_credentials(role)?.into_iter().map(|(_, principal)| principal.credential);
-    let next = revoked.fold(admin_dir.volume.with_addresses(&addresses)?, |next, old| next.with_revoked(old));
-    // The old server can be shut out only by its credential, which is known from this file alone.
+    let next =
+        revoked.fold(admin_dir.volume().with_addresses(&addresses)?, |next, old| next.with_revoked(old));
+    // The old server is shut out by revoking its credential, so fail now if that credential's file cannot be read.
     admin_dir.principal(&role.to_string())?;
     admin_dir.can_keep(&role.to_string(), role)?;
 
@@ -107,7 +108,7 @@ fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> 
     admin_dir.adopt(next)?;
     admin_dir.publish(must_hear).context("the new server has no credential yet; run this command again")?;
     admin_dir.issue(&role.to_string(), role)?;
-    introduce(file, &admin_dir.volume, [server]);
+    introduce(file, admin_dir.volume(), [server]);
     say("It fills itself from the others; `sixfold heal` shows how far it is.");
     Ok(())
 }
@@ -116,11 +117,12 @@ fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
     let mut admin_dir = AdminDir::open(file)?;
     let (held, sets) = (admin_dir.synchronize()?, admin_dir.open_sets());
     // An earlier try may have added the set, and stopped before it had made the credentials.
-    let mut waiting = admin_dir.volume.addresses().chunks(SET_SIZE).enumerate().skip(sets.len());
+    let mut waiting = admin_dir.volume().addresses().chunks(SET_SIZE).enumerate().skip(sets.len());
     let begun = waiting.find(|(_, theirs)| *theirs == addresses).map(|(set, _)| set);
-    let added = SetId(begun.unwrap_or(admin_dir.volume.sets()) as u16);
+    let added = SetId(begun.unwrap_or(admin_dir.volume().sets()) as u16);
     if begun.is_none() {
-        let grown = admin_dir.volume.with_addresses(&[admin_dir.volume.addresses(), addresses].concat())?;
+        let grown =
+            admin_dir.volume().with_addresses(&[admin_dir.volume().addresses(), addresses].concat())?;
         for role in added.servers().map(Role::Server) {
             admin_dir.can_keep(&role.to_string(), role)?;
         }
@@ -130,7 +132,7 @@ fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
     for role in added.servers().map(Role::Server) {
         admin_dir.issue(&role.to_string(), role)?;
     }
-    introduce(file, &admin_dir.volume, added.servers());
+    introduce(file, admin_dir.volume(), added.servers());
     say("Then run `sixfold volume open`.");
     admin_dir.publish(&sets)
 }
@@ -138,15 +140,15 @@ fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
 fn open(mut admin_dir: AdminDir, consent: Consent) -> Result<()> {
     let started = Instant::now();
     let held = loop {
-        let (held, volume) = (admin_dir.synchronize()?, &admin_dir.volume);
+        let (held, volume) = (admin_dir.synchronize()?, admin_dir.volume());
         let mut waiting = volume.servers().zip(&held).skip(volume.open_sets() * SET_SIZE);
         let Some((server, Err(cause))) = waiting.find(|(_, held)| held.is_err()) else { break held };
         ensure!(started.elapsed() < START_PATIENCE, "server {server} is not ready: {cause}");
         thread::sleep(POLL_EVERY);
     };
-    if admin_dir.volume.open_sets() < admin_dir.volume.sets() {
+    if admin_dir.volume().open_sets() < admin_dir.volume().sets() {
         consent.ask(risk::of_going_unheard(&held, &admin_dir.open_sets(), None))?;
-        admin_dir.adopt(admin_dir.volume.with_sets_open())?;
+        admin_dir.adopt(admin_dir.volume().with_sets_open())?;
     }
     admin_dir.publish(&admin_dir.open_sets())?;
     say("Every set is open.");

@@ -33,7 +33,7 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
 fn watch(terminal: &mut DefaultTerminal, sampler: &mut Sampler) -> Result<()> {
     loop {
         let (sample, next) = (sampler.take(), Instant::now() + Usage::EVERY);
-        // Any other event may be a change of size, so it draws again.
+        // Any event but a key that quits may be a change of the terminal's size, so the screen is drawn again.
         loop {
             terminal.draw(|frame| screen::draw(frame, &sample))?;
             if !event::poll(next.saturating_duration_since(Instant::now()))? {

@@ -1,4 +1,4 @@
-//! One second of a volume's life. Rates are for each second, and times are in seconds.
+//! What a volume did in one second. Rates are per second, and times are in seconds.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -15,7 +15,7 @@ use crate::words::printable;
 #[derive(Serialize)]
 pub(super) struct Sample {
     pub(super) total: Load,
-    /// Those on which programs spend most time come first.
+    /// The files on which programs spend most time come first.
     pub(super) files: Vec<File>,
     /// The busy mounts, the busiest first.
     pub(super) clients: Vec<Client>,
@@ -40,7 +40,7 @@ pub(super) struct File {
     pub(super) path: String,
     pub(super) clients: usize,
     pub(super) requests: f64,
-    /// How many requests wait on it at a time, on average.
+    /// How many requests wait on the file at a time, on average.
     pub(super) in_flight: f64,
 }
 
@@ -113,7 +113,7 @@ fn files(usages: &[&Usage]) -> Vec<File> {
     for usage in usages {
         for used in &usage.files {
             let file = files.entry(used.inode).or_insert(File { inode: used.inode, ..File::default() });
-            // A mount that has forgotten a path gives one that does not begin at the root.
+            // A mount that has forgotten the file's parents reports a relative path, so prefer another mount's.
             if !file.path.starts_with('/') {
                 file.path = printable(&used.path);
             }
@@ -149,7 +149,7 @@ impl Load {
 
 impl Work {
     fn new(now: &Activity, before: &Activity, span: f64) -> Self {
-        // A restart sets the counts back.
+        // A server's counts go back to zero when it restarts.
         let rate = |count: fn(&Activity) -> u64| count(now).saturating_sub(count(before)) as f64 / span;
         let flushes = rate(|at| at.flushes.count());
         Self {

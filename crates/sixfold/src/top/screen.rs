@@ -24,7 +24,7 @@ pub(super) fn draw(frame: &mut Frame, sample: &Sample) {
     let header = ["name", "req/s", "read/s", "write/s", "p50", "p99", "errors/s"];
     frame.render_widget(table("Busiest clients", header, sample.clients.iter().map(client)), areas[2]);
 
-    // Those that need looking at come first, in case they do not all fit.
+    // Servers that are down or behind come first, in case there is no room for all.
     let mut servers: Vec<_> = sample.servers.iter().collect();
     servers.sort_by_key(|server| server.work.as_ref().map(|work| work.behind == 0));
     let header =

@@ -13,7 +13,8 @@ use crate::io_threads::IoThreads;
 use crate::links::{Admitted, Dial, Links};
 use crate::quota::Quotas;
 use crate::read_ahead::ReadAhead;
-use crate::system::{Alarm, TICK};
+use crate::system::Alarm;
+use crate::timing::TICK;
 use crate::{Caller, Channel, Policy, SystemClock};
 
 const ALARM: Token = Token(usize::MAX);

@@ -1,0 +1,22 @@
+//! The transport's own durations. They bound what a connection can cost, and no promise of the protocol rests on them.
+
+use std::time::Duration;
+
+/// How often a node shrinks its buffers, and drops the callers that have been silent for too long.
+pub(crate) const TICK: Duration = Duration::from_secs(1);
+
+/// How long either end of a new connection waits for the other.
+pub(crate) const HANDSHAKE_MAX: Duration = Duration::from_secs(5);
+
+/// A caller that sends no valid request for this many ticks is dropped. The machine never hears of such a caller.
+pub(crate) const SILENT_TICKS_MAX: u8 = 10;
+
+/// TCP's least retransmission timeout, where Linux would wait 200 ms. With one server of a set down, every write has to
+/// wait for any packet that is lost. With a shorter timeout, a delayed acknowledgement would pass for a loss.
+pub(crate) const RETRANSMIT_MIN: Duration = Duration::from_millis(50);
+
+/// How often a thread that waits for a runtime to stop or to flush looks again.
+pub(crate) const RECHECK_EVERY: Duration = Duration::from_millis(1);
+
+// A caller that only offers a membership sends no request. It must give up waiting before it is dropped as silent.
+const _: () = assert!(HANDSHAKE_MAX.as_millis() < (SILENT_TICKS_MAX as u128 - 1) * TICK.as_millis());

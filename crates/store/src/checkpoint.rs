@@ -1,12 +1,13 @@
 //! A checkpoint moves one memtable to disk: first its fragments, then all its rows in one atomic commit.
 //!
-//! It overwrites nothing, so until the commit the old index and the WAL still give the same state.
+//! It overwrites nothing, so after a crash before the commit, the old index and the WAL still give the same state.
 //! The commit also says where replay starts from now on, which is all that trimming the WAL takes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
@@ -15,20 +16,21 @@ use sixfold_protocol::{InodeId, wire};
 use crate::disk::{BLOCK, Batch, FileName};
 use crate::error::Result;
 use crate::extent_store::Pack;
-use crate::memtable::{Below, Dead, Delta, Memtable};
+use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
-use crate::row;
-use crate::span::{Place, Spans, merged};
+use crate::row::{self, Kind};
+use crate::span::{Dead, Place, Spans, not_empty};
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
 use crate::wal_batch::Start;
 
-/// What a restart needs to know of the last checkpoint.
+/// What a restart needs to know of the last checkpoint. It is a row of that checkpoint's commit.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Mark {
     /// Where replay starts.
     pub start: Start,
-    /// WAL records up to this serial are in the index, although some reached the WAL after `start`.
+    /// Records up to this serial are in the index, although some waited for their bulk fragments and so reached the
+    /// WAL after `start`. Replay skips them.
     pub serial: u64,
     /// The index accounts for every address below this one, as live or as dead.
     pub extent_store_end: u64,
@@ -44,51 +46,74 @@ pub(crate) struct Mark {
 }
 
 pub(crate) struct Checkpoint {
-    pub memtable: Arc<Memtable>,
-    /// One for each of the memtable's deltas.
-    pub changed: Vec<Changed>,
-    pub tombstones: QueueChange,
-    /// Where the memtable's fragments go.
-    pub room: Range<u64>,
-    pub mark: Mark,
-    /// The length to which the finished WAL file is cut, if a burst has made it longer.
-    pub wal_kept_bytes: u64,
-    /// Set by `run`: the blocks that this checkpoint freed, the bytes of fragments that it wrote, and the mark's
-    /// new count.
-    pub freed: Vec<Range<u64>>,
+    memtable: Arc<Memtable>,
+    /// One for each of the memtable's deltas, in the same order.
+    changed: Vec<Changed>,
+    tombstones: QueueChange,
+    /// The addresses that are reserved for the memtable's fragments.
+    room: Range<u64>,
+    /// As of when the checkpoint began. Running it adds what it frees.
+    mark: Mark,
+    wal_kept_bytes: u64,
+    outcome: Option<Outcome>,
+}
+
+/// What a checkpoint has done.
+pub(crate) struct Outcome {
+    pub inodes: u64,
     pub written_bytes: u64,
+    /// The blocks that it left wholly dead.
+    pub freed: Vec<Range<u64>>,
     pub stranded_bytes: u64,
 }
 
 impl Checkpoint {
-    /// All bulk fragments below `mark.extent_store_end` must be synced. After an error it can be run again.
+    pub(crate) fn new(
+        memtable: Arc<Memtable>,
+        changed: Vec<Changed>,
+        tombstones: QueueChange,
+        room: Range<u64>,
+        mark: Mark,
+        wal_kept_bytes: u64,
+    ) -> Self {
+        assert_eq!(memtable.deltas().len(), changed.len());
+        Self { memtable, changed, tombstones, room, mark, wal_kept_bytes, outcome: None }
+    }
+
+    /// All bulk fragments below this address must be synced before the checkpoint runs, since its rows name them.
+    pub(crate) fn extent_store_end(&self) -> u64 {
+        self.mark.extent_store_end
+    }
+
+    /// After an error it can be run again.
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
-        let mut writes = Writes {
-            storage,
-            batch: Batch::new(),
-            pack: Pack::at(self.room.start),
-            dead: self.memtable.dead.clone(),
-        };
-        for ((&inode, delta), changed) in self.memtable.deltas.iter().zip(&self.changed) {
+        let (pack, dead) = (Pack::at(self.room.start), self.memtable.dead().clone());
+        let mut writes = Writes { storage, batch: Batch::new(), pack, dead };
+        for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
             writes.add_items(inode, delta)?;
             writes.add_spans(inode, delta)?;
         }
         writes.change_queue(&self.tombstones);
-        writes.dead.push(writes.pack.addresses.end..self.room.end);
-        self.stranded_bytes = self.mark.stranded_bytes;
-        self.freed = writes.count_dead(&mut self.stranded_bytes)?;
-        self.written_bytes = writes.pack.bytes();
-        let freed = [&self.mark.freed[..], &self.freed].concat();
-        let mark = Mark { freed, stranded_bytes: self.stranded_bytes, ..self.mark.clone() };
+        assert!(writes.pack.end() <= self.room.end, "the addresses beyond the room belong to later writes");
+        writes.dead.extend(not_empty(Some(writes.pack.end()..self.room.end)));
+        let mut mark = self.mark.clone();
+        let freed = writes.count_dead(&mut mark.stranded_bytes)?;
+        mark.freed.extend(freed.iter().cloned());
         writes.set(row::mark(), Some(&mark));
 
         writes.pack.write(storage)?;
         storage.commit(writes.batch)?;
-        if let Err(error) = storage.disk.shorten(FileName::Wal(!mark.start.file), self.wal_kept_bytes) {
+        if let Err(error) = storage.disk().shorten(FileName::Wal(!mark.start.file), self.wal_kept_bytes) {
             tracing::warn!(%error, "cannot shorten the WAL");
         }
+        let (inodes, written_bytes) = (self.changed.len() as u64, writes.pack.bytes());
+        self.outcome = Some(Outcome { inodes, written_bytes, freed, stranded_bytes: mark.stranded_bytes });
         Ok(())
+    }
+
+    pub(crate) fn into_outcome(self) -> Outcome {
+        self.outcome.expect("only a checkpoint that has run is finished")
     }
 }
 
@@ -110,71 +135,74 @@ impl Writes<'_> {
         added.iter().for_each(|(number, inodes)| self.set(row::queued_tombstones(*number), Some(inodes)));
     }
 
-    fn add_inode(&mut self, inode: InodeId, Changed { state, filed, bucket_digest }: &Changed) {
-        let filing = state.filing();
+    fn add_inode(&mut self, inode: InodeId, Changed { state, old_rows, bucket_digest }: &Changed) {
+        let rows = state.rows();
         for (key, had, has) in [
-            (row::inode(inode), filed.inode, filing.inode),
-            (row::tombstone(inode), filed.tombstone, filing.tombstone),
+            (row::inode(inode), old_rows.inode, rows.inode),
+            (row::of(Kind::Tombstone, inode), old_rows.tombstone, rows.tombstone),
         ] {
             if had || has {
                 self.set(key, has.then(|| (inode, state.without_bulk_fragments())));
             }
         }
-        for (key, had, has) in [
-            (row::unsettled(inode), filed.unsettled, filing.unsettled),
-            (row::bulk(inode), filed.bulk, filing.bulk),
-            (row::quarantined(inode), filed.quarantined, filing.quarantined),
+        for (kind, had, has) in [
+            (Kind::Unsettled, old_rows.unsettled, rows.unsettled),
+            (Kind::Bulk, old_rows.bulk, rows.bulk),
+            (Kind::Quarantined, old_rows.quarantined, rows.quarantined),
         ] {
             if had != has {
-                self.set(key, has.then_some(inode));
+                self.set(row::of(kind, inode), has.then_some(inode));
             }
         }
         self.set(row::digest(bucket_of(inode)), Some((bucket_of(inode), bucket_digest)));
     }
 
     fn add_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        if delta.below == Below::Cleared {
+        if delta.older() == Older::Cleared {
             for old in self.storage.scan(row::items(inode, &Key::all())) {
                 self.batch.insert(old?.0.to_vec(), None);
             }
         }
-        self.batch.extend(delta.items.iter().map(|(key, value)| (row::item(inode, key), value.clone())));
+        self.batch.extend(delta.items().iter().map(|(key, value)| (row::item(inode, key), value.clone())));
         Ok(())
     }
 
+    /// Replaces each row that the delta overlaps by what is left of it, and adds the delta's own spans.
     fn add_spans(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        let covered = match delta.below {
-            Below::Shown => merged(delta.spans.iter().map(|span| span.stripes.clone()).collect()),
-            Below::Cleared => Vec::from_iter(Some(0..u64::MAX)),
-            Below::Nothing => Vec::new(),
+        let covered: RangeSet<u64> = match delta.older() {
+            Older::Shown => delta.spans().iter().map(|span| span.stripes).collect(),
+            Older::Cleared => RangeSet::from_iter(Some(0..u64::MAX)),
+            Older::Absent => RangeSet::new(),
         };
         let mut spans = Spans::default();
         for old in covered.into_iter().flat_map(|stripes| self.storage.spans(inode, stripes)) {
             let old = old?;
             self.batch.insert(row::span(inode, old.stripes.end), None);
-            if delta.below == Below::Cleared {
+            if delta.older() == Older::Cleared {
                 self.dead.extend(old.addresses());
             } else {
-                spans.extend([old]);
+                // A row that overlaps two covered ranges comes twice, and then hides only itself.
+                spans.cover(old, drop);
             }
         }
-        for span in delta.spans.iter() {
-            spans.cover(self.pack.add(inode, span.clone()), &mut self.dead);
+        for span in delta.spans().iter() {
+            spans.cover(self.pack.add(inode, span), |hidden| self.dead.insert(hidden));
         }
         for span in spans.iter().filter(|span| span.place != Place::Hole) {
-            self.set(row::span(inode, span.stripes.end), Some(span));
+            assert!(span.is_storable(), "inode {inode} has the span {span:?}");
+            self.set(row::span(inode, span.stripes.end), Some(&span));
         }
         Ok(())
     }
 
-    /// Returns the blocks that are now wholly dead. Those that are partly dead keep a count in the index.
+    /// Returns the blocks that are now wholly dead. Each that is partly dead keeps a count in the index.
     fn count_dead(&mut self, stranded_bytes: &mut u64) -> Result<Vec<Range<u64>>> {
-        let (mut freed, mut partly) = (Vec::new(), BTreeMap::<u64, u64>::new());
-        for Range { start, end } in merged(std::mem::take(&mut self.dead)) {
+        let (mut freed, mut partly) = (RangeSet::new(), BTreeMap::<u64, u64>::new());
+        for Range { start, end } in std::mem::take(&mut self.dead) {
             let whole_start = start.next_multiple_of(BLOCK).min(end);
             let whole_end = (end / BLOCK * BLOCK).max(whole_start);
-            freed.push(whole_start..whole_end);
-            for edge in [start..whole_start, whole_end..end].into_iter().filter(|edge| !edge.is_empty()) {
+            freed.extend(not_empty(Some(whole_start..whole_end)));
+            for edge in not_empty([start..whole_start, whole_end..end]) {
                 *partly.entry(edge.start / BLOCK).or_default() += edge.end - edge.start;
             }
         }
@@ -183,10 +211,10 @@ impl Writes<'_> {
             let bytes = bytes + self.storage.get::<u64>(&row::dead(block))?.unwrap_or(0);
             self.set(row::dead(block), (bytes != BLOCK).then_some(bytes));
             if bytes == BLOCK {
-                freed.push(block * BLOCK..(block + 1) * BLOCK);
+                freed.insert(block * BLOCK..(block + 1) * BLOCK);
                 *stranded_bytes = stranded_bytes.saturating_sub(BLOCK);
             }
         }
-        Ok(merged(freed))
+        Ok(freed.into_iter().collect())
     }
 }

@@ -1,4 +1,4 @@
-//! What a store needs from a disk: a few flat files, and one ordered table.
+//! What a store needs from a disk: a few flat files, and one ordered index.
 
 mod folder;
 mod lsm;
@@ -29,7 +29,7 @@ pub enum FileName {
     Damaged,
     /// One of the WAL's two files.
     Wal(bool),
-    /// A copy of one, from when the WAL was last found damaged.
+    /// A copy of a WAL file, from when the WAL was last found damaged.
     DamagedWal(bool),
     /// A part of the extent store.
     Segment(u64),
@@ -41,9 +41,9 @@ impl fmt::Display for FileName {
             Self::Identity => write!(f, "identity"),
             Self::Superblock => write!(f, "superblock"),
             Self::Damaged => write!(f, "damaged"),
-            Self::Wal(file) => write!(f, "log-{}", u8::from(file)),
-            Self::DamagedWal(file) => write!(f, "damaged-log-{}", u8::from(file)),
-            Self::Segment(number) => write!(f, "cells-{number:08}"),
+            Self::Wal(file) => write!(f, "wal-{}", u8::from(file)),
+            Self::DamagedWal(file) => write!(f, "damaged-wal-{}", u8::from(file)),
+            Self::Segment(number) => write!(f, "extents-{number:08}"),
         }
     }
 }

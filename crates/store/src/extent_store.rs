@@ -1,4 +1,4 @@
-//! The extent store has the fragments. It is one endless range of addresses, cut into files called segments.
+//! The extent store holds the fragments. It is one endless range of addresses, cut into files called segments.
 //!
 //! An address is written once and never used again: dead blocks are punched out, and the host file
 //! system finds room for new ones. So there is no free list to keep in memory or to rebuild, and no
@@ -13,14 +13,13 @@ use sixfold_protocol::{FRAGMENT, InodeId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::{BLOCK, Blocks, Cache, FileName};
-use crate::memtable::Dead;
-use crate::span::{CHECKSUM, Place, STRIDE, Span};
+use crate::span::{CHECKSUM, Dead, Place, STRIDE, Span, not_empty};
 use crate::storage::Storage;
 
 pub(crate) const SEGMENT: u64 = 256 << 20;
-/// With two at once, one is being copied and checksummed while the other is with the disk.
+/// With two writes at once, one is being copied and checksummed while the other is with the disk.
 const WRITES_MAX: usize = 2;
-/// Fewer fragments than this wait while a write is under way, so that they share the next one and its syncs.
+/// Fewer bytes than this wait while a write is under way, so that they share the next one and its syncs.
 const SECOND_WRITE_BYTES_MIN: u64 = 1 << 20;
 
 /// Hands out addresses, and knows which bulk fragments are not on disk yet.
@@ -30,12 +29,12 @@ pub(crate) struct ExtentStore {
     writing: usize,
     /// By address, the bulk spans that are not synced, with their fragments.
     unwritten: BTreeMap<u64, Bytes>,
-    pub unwritten_bytes: u64,
+    unwritten_bytes: u64,
 }
 
 /// Fragments that are written together, to blocks of their own.
 pub(crate) struct Pack {
-    pub addresses: Range<u64>,
+    addresses: Range<u64>,
     spans: Vec<(InodeId, Span, Bytes)>,
 }
 
@@ -54,14 +53,14 @@ impl ExtentStore {
         self.gathering.add(inode, span)
     }
 
-    /// Sets whole blocks apart for somebody else to write. Nothing later comes before their end.
+    /// Sets whole blocks apart for a checkpoint to write. Every span that is placed later comes after them.
     pub(crate) fn reserve(&mut self, bytes: u64, dead: &mut Dead) -> Range<u64> {
         let used = self.gathering.addresses.end;
         let start = used.next_multiple_of(BLOCK);
         let end = start + bytes.next_multiple_of(BLOCK);
         let pack = std::mem::replace(&mut self.gathering, Pack::at(end));
         if !pack.spans.is_empty() {
-            dead.push(used..start);
+            dead.extend(not_empty(Some(used..start)));
             self.queued.push_back(pack);
         }
         start..end
@@ -94,6 +93,10 @@ impl ExtentStore {
         !self.unwritten.contains_key(&address)
     }
 
+    pub(crate) fn unwritten_bytes(&self) -> u64 {
+        self.unwritten_bytes
+    }
+
     pub(crate) fn is_written_below(&self, address: u64) -> bool {
         self.unwritten.range(..address).next().is_none()
     }
@@ -116,6 +119,7 @@ impl ExtentStore {
 
 impl Pack {
     pub(crate) fn at(address: u64) -> Self {
+        assert!(address.is_multiple_of(BLOCK), "two packs in one block would overwrite each other");
         Self { addresses: address..address, spans: Vec::new() }
     }
 
@@ -129,6 +133,11 @@ impl Pack {
         span
     }
 
+    pub(crate) fn end(&self) -> u64 {
+        self.addresses.end
+    }
+
+    /// The bytes that writing the pack takes, in whole blocks.
     pub(crate) fn bytes(&self) -> u64 {
         self.addresses.end.next_multiple_of(BLOCK) - self.addresses.start
     }
@@ -145,13 +154,13 @@ impl Pack {
             {
                 let (sum, body) = slot.split_at_mut(CHECKSUM);
                 body.copy_from_slice(&fragment[..body.len()]);
-                sum.copy_from_slice(&checksum(storage.seed, *inode, stripe, span.version, body));
+                sum.copy_from_slice(&checksum(storage.seed(), *inode, stripe, span.version, body));
             }
         }
         let mut rest = &blocks[..];
         for (file, offsets) in segments(self.addresses.start..self.addresses.start + self.bytes()) {
             let (part, later) = rest.split_at((offsets.end - offsets.start) as usize);
-            storage.disk.write(file, offsets.start, part)?;
+            storage.disk().write(file, offsets.start, part)?;
             rest = later;
         }
         Ok(())
@@ -164,7 +173,7 @@ pub(crate) fn read(storage: &Storage, addresses: Range<u64>, cache: Cache) -> Bl
     let mut rest = &mut blocks[..];
     for (file, offsets) in segments(addresses) {
         let (part, later) = rest.split_at_mut((offsets.end - offsets.start) as usize);
-        if let Err(error) = storage.disk.read(file, offsets.start, part, cache) {
+        if let Err(error) = storage.disk().read(file, offsets.start, part, cache) {
             tracing::error!(%error, %file, "cannot read fragments");
         }
         rest = later;

@@ -1,12 +1,13 @@
 //! One server's disk. `docs/STORAGE.md` has the layout and the reasons.
 //!
-//! An [`WalRecord`] goes two ways at once: into the **WAL**, which makes it durable, and into a **memtable**
-//! in memory, which makes it visible. A **checkpoint** later moves a whole memtable to the **extent store**, which
-//! has the fragments, and the **index**, which has everything else. Its part of the WAL is then reused.
+//! A [`WalRecord`] goes two ways at once: into the write-ahead log (**WAL**), which makes it durable, and into a
+//! **memtable**, which makes it visible. A **checkpoint** later moves a whole memtable to the **extent store**, which
+//! holds the fragments, and to the **index**, which holds everything else. That part of the WAL is then reused.
 //!
-//! The [`Store`] has no threads or clocks, and hands out each write as a [`Job`]. The same code thus
-//! runs on a [`FolderDisk`] in production and on a [`MemoryDisk`] in the simulator.
+//! The [`Store`] has no threads or clocks, and hands out each write as a [`Job`]. So the same code runs on a
+//! [`FolderDisk`] in production and on a [`MemoryDisk`] in the simulator.
 
+mod capacity;
 mod checkpoint;
 mod disk;
 mod error;
@@ -21,6 +22,7 @@ mod record;
 mod recover;
 mod replicas;
 mod row;
+mod schedule;
 mod scrub;
 mod span;
 mod state;

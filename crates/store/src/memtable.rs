@@ -1,70 +1,178 @@
 //! Changes to items and fragments that the index does not have yet.
 //!
-//! A change never looks at what it replaces on disk; the checkpoint does, in the background. So a write
-//! reads nothing, and deleting a huge file costs its caller no more than deleting a small one.
+//! A change never looks at what it replaces on disk; the checkpoint does that, in the background. So a write reads
+//! nothing, and deleting a huge file costs its caller no more than deleting a small one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::Life;
+use sixfold_protocol::{FRAGMENT, InodeId};
 
 use crate::Patch;
 use crate::record::{entry_spans, fragment_range_spans, lost_spans};
-use crate::span::{Span, Spans};
+use crate::span::{Dead, STRIDE, Span, Spans};
 
-/// Bytes of the extent store that nothing refers to any more.
-pub(crate) type Dead = Vec<Range<u64>>;
+/// The memtable that takes changes, and the one before it while a checkpoint is writing that.
+#[derive(Default)]
+pub(crate) struct Memtables {
+    active: Memtable,
+    frozen: Option<Arc<Memtable>>,
+}
 
 /// All changes between two checkpoints.
 #[derive(Default)]
 pub(crate) struct Memtable {
-    /// Every inode that has a WAL record, whatever that did.
-    pub deltas: BTreeMap<InodeId, Delta>,
-    pub dead: Dead,
-    /// The checkpoint will write no more than this to the extent store.
-    pub extent_store_bytes: u64,
-    /// Some change hides fragments, if the index has any there. Only the checkpoint finds out whether it has.
-    pub may_free: bool,
+    /// Every inode that has had a WAL record has a delta, even if the record changed no item or fragment.
+    deltas: BTreeMap<InodeId, Delta>,
+    dead: Dead,
+    fragments_in_memory: u64,
+    /// The fragments that went straight to the extent store.
+    bulk_fragments: u64,
     /// About this many stripes have been deleted or cut off.
-    pub deleted_stripes: u64,
+    deleted_stripes: u64,
+    /// Some change hides fragments, if the index has any there. Only the checkpoint finds out whether it has.
+    may_free: bool,
 }
 
 /// The changes to one inode. A fragment that is written again replaces the last, so a hot file stays small.
 #[derive(Default)]
 pub(crate) struct Delta {
-    pub below: Below,
-    pub items: BTreeMap<Key, Option<Bytes>>,
-    pub spans: Spans,
+    older: Older,
+    items: BTreeMap<Key, Option<Bytes>>,
+    spans: Spans,
 }
 
 /// What becomes of all that older memtables and the index have for an inode.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Below {
+pub(crate) enum Older {
     /// It shows wherever the delta has nothing.
     #[default]
     Shown,
     /// It is deleted.
     Cleared,
-    /// There is none, because the inode is new. Nobody need search the index for it.
-    Nothing,
+    /// They have nothing, because the inode is new. That spares reads and the checkpoint a search of the index.
+    Absent,
+}
+
+impl Memtables {
+    /// Lets `change` alter an inode's delta in the active memtable. It returns how many stripes it has deleted.
+    pub(crate) fn edit(
+        &mut self,
+        inode: InodeId,
+        bulk_fragments: u64,
+        change: impl FnOnce(&mut Delta, &mut Dead) -> u64,
+    ) {
+        let active = &mut self.active;
+        let delta = active.deltas.entry(inode).or_default();
+        active.fragments_in_memory -= delta.spans.fragments_in_memory();
+        active.deleted_stripes = active.deleted_stripes.saturating_add(change(delta, &mut active.dead));
+        active.fragments_in_memory += delta.spans.fragments_in_memory();
+        active.bulk_fragments += bulk_fragments;
+        active.may_free |=
+            delta.older == Older::Cleared || !delta.spans.is_empty() || !active.dead.is_empty();
+    }
+
+    /// The bytes of the extent store that the next checkpoint is to free.
+    pub(crate) fn dead(&mut self) -> &mut Dead {
+        &mut self.active.dead
+    }
+
+    /// Hands the active memtable to a checkpoint. Reads go on seeing it until [`take_frozen`](Self::take_frozen).
+    pub(crate) fn freeze(&mut self) -> Arc<Memtable> {
+        assert!(self.frozen.is_none(), "checkpoints never overlap");
+        self.frozen.insert(Arc::new(std::mem::take(&mut self.active))).clone()
+    }
+
+    pub(crate) fn take_frozen(&mut self) -> Option<Arc<Memtable>> {
+        self.frozen.take()
+    }
+
+    pub(crate) fn has_frozen(&self) -> bool {
+        self.frozen.is_some()
+    }
+
+    pub(crate) fn active(&self) -> &Memtable {
+        &self.active
+    }
+
+    /// An inode's deltas, oldest first.
+    pub(crate) fn deltas_of(&self, inode: InodeId) -> impl Iterator<Item = &Delta> {
+        self.both().filter_map(move |memtable| memtable.deltas.get(&inode))
+    }
+
+    /// The most that checkpoints will write to the extent store for the changes so far.
+    pub(crate) fn unwritten_bytes(&self) -> u64 {
+        self.both().map(|memtable| memtable.fragments_in_memory * STRIDE as u64).sum()
+    }
+
+    pub(crate) fn may_free(&self) -> bool {
+        self.both().any(Memtable::may_free)
+    }
+
+    fn both(&self) -> impl Iterator<Item = &Memtable> {
+        self.frozen.as_deref().into_iter().chain([&self.active])
+    }
+}
+
+impl Memtable {
+    pub(crate) fn deltas(&self) -> impl ExactSizeIterator<Item = (InodeId, &Delta)> {
+        self.deltas.iter().map(|(&inode, delta)| (inode, delta))
+    }
+
+    pub(crate) fn dead(&self) -> &Dead {
+        &self.dead
+    }
+
+    pub(crate) fn bulk_bytes(&self) -> u64 {
+        self.bulk_fragments * FRAGMENT as u64
+    }
+
+    pub(crate) fn deleted_stripes(&self) -> u64 {
+        self.deleted_stripes
+    }
+
+    pub(crate) fn may_free(&self) -> bool {
+        self.may_free
+    }
 }
 
 impl Delta {
-    pub(crate) fn clear(&mut self, dead: &mut Dead) {
-        dead.extend(self.spans.iter().filter_map(Span::addresses));
-        let below = if self.below == Below::Nothing { Below::Nothing } else { Below::Cleared };
-        *self = Self { below, ..Self::default() };
+    pub(crate) fn older(&self) -> Older {
+        self.older
+    }
+
+    pub(crate) fn items(&self) -> &BTreeMap<Key, Option<Bytes>> {
+        &self.items
+    }
+
+    pub(crate) fn spans(&self) -> &Spans {
+        &self.spans
     }
 
     pub(crate) fn hides_any(&self, stripes: Range<u64>) -> bool {
-        self.below != Below::Shown || self.spans.within(stripes).next().is_some()
+        self.older != Older::Shown || self.spans.within(stripes).next().is_some()
     }
 
-    /// Applies a log entry, whose fragments are in `bulk` if they are in the extent store already.
+    /// Notes that the store had no trace of the inode. If the delta erased it, the index still has rows to delete.
+    pub(crate) fn mark_new(&mut self) {
+        if self.older == Older::Shown {
+            self.older = Older::Absent;
+        }
+    }
+
+    /// Deletes all of the inode's items and fragments.
+    pub(crate) fn clear(&mut self, dead: &mut Dead) {
+        dead.extend(self.spans.iter().filter_map(|span| span.addresses()));
+        let older = if self.older == Older::Absent { Older::Absent } else { Older::Cleared };
+        *self = Self { older, ..Self::default() };
+    }
+
+    /// Applies a log entry. `bulk` has those of its fragments that are in the extent store already.
     pub(crate) fn apply(&mut self, entry: &LogEntry, bulk: Vec<Span>, dead: &mut Dead) {
         let change = &entry.change;
         self.write(&change.items, &change.holes, entry_spans(entry).chain(bulk), dead);
@@ -74,9 +182,8 @@ impl Delta {
     }
 
     pub(crate) fn patch(&mut self, patch: &Patch, bulk: Vec<Span>, dead: &mut Dead) {
-        let spans =
-            lost_spans(&patch.fragment_range).chain(fragment_range_spans(&patch.fragment_range)).chain(bulk);
-        self.write(&patch.items, &patch.holes, spans, dead);
+        let spans = lost_spans(&patch.fragment_range).chain(fragment_range_spans(&patch.fragment_range));
+        self.write(&patch.items, &patch.holes, spans.chain(bulk), dead);
     }
 
     fn write(
@@ -87,6 +194,8 @@ impl Delta {
         dead: &mut Dead,
     ) {
         self.items.extend(items.iter().map(|(key, value)| (key.clone(), value.clone())));
-        holes.iter().cloned().map(Span::hole).chain(spans).for_each(|span| self.spans.cover(span, dead));
+        for span in holes.iter().cloned().map(Span::hole).chain(spans) {
+            self.spans.cover(span, |hidden| dead.insert(hidden));
+        }
     }
 }

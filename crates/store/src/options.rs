@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::disk::BLOCK;
+
 /// How a store spends memory, disk and time.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -11,9 +13,9 @@ pub struct Options {
     pub wal_growth_bytes: u64,
     /// A checkpoint also begins when this many inodes have changed.
     pub changed_inodes: usize,
-    /// And when nothing has been logged for this long.
+    /// A checkpoint also begins when nothing has been logged for this long.
     pub idle: Duration,
-    /// And when the oldest change is this old, for only a checkpoint frees space.
+    /// A checkpoint also begins when the oldest change is this old, since only a checkpoint frees space.
     pub age: Duration,
     /// A run of this many fragments is bulk: it goes straight to the extent store, not through the WAL.
     pub bulk_fragments: u64,
@@ -48,6 +50,11 @@ impl Default for Options {
 }
 
 impl Options {
+    /// The length to which a checkpoint cuts the WAL file that it has emptied, if a burst has made that longer.
+    pub(crate) fn wal_kept_bytes(&self) -> u64 {
+        (self.wal_bytes + 2 * self.wal_growth_bytes).next_multiple_of(BLOCK)
+    }
+
     /// Limits so small that a short test meets them all.
     pub fn tiny() -> Self {
         Self {

@@ -1,9 +1,10 @@
-//! Reading fragments, on any thread. Each one is checked, and a bad one is left out and reported.
+//! Reading fragments, on any thread. A fragment that fails its checksum is left out, and reported for repair.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use rangemap::RangeSet;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{FRAGMENT, InodeId};
@@ -11,19 +12,24 @@ use sixfold_protocol::{FRAGMENT, InodeId};
 use crate::disk::{BLOCK, Cache};
 use crate::extent_store;
 use crate::reclaim::ReadGuard;
-use crate::span::{CHECKSUM, Place, STRIDE, Span, gaps, merged};
+use crate::span::{CHECKSUM, Place, STRIDE, Span};
 use crate::storage::Storage;
 
 /// Some fragments of one version of an inode, whatever is logged or freed before they are loaded.
 pub struct Read {
-    pub(crate) storage: Arc<Storage>,
-    pub(crate) inode: InodeId,
+    storage: Arc<Storage>,
+    inode: InodeId,
     /// In order, and without holes.
-    pub(crate) spans: Vec<Span>,
-    pub(crate) _guard: ReadGuard,
+    spans: Vec<Span>,
+    _guard: ReadGuard,
 }
 
 impl Read {
+    pub(crate) fn new(storage: Arc<Storage>, inode: InodeId, spans: Vec<Span>, guard: ReadGuard) -> Self {
+        assert!(spans.is_sorted_by(|a, b| a.stripes.end <= b.stripes.start));
+        Self { storage, inode, spans, _guard: guard }
+    }
+
     /// Whether [`load`](Self::load) will block.
     pub fn needs_disk(&self) -> bool {
         self.spans.iter().any(|span| span.addresses().is_some())
@@ -57,7 +63,7 @@ pub(crate) fn extents(spans: &[Span]) -> Vec<Extent> {
 pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span], cache: Cache) -> Fragments {
     let blocks = |bytes: Range<u64>| bytes.start / BLOCK * BLOCK..bytes.end.next_multiple_of(BLOCK);
     // Spans that were written by small appends are neighbours on disk, and take one read together.
-    let wanted = merged(spans.iter().filter_map(Span::addresses).map(blocks).collect());
+    let wanted: RangeSet<u64> = spans.iter().filter_map(Span::addresses).map(blocks).collect();
     let fetched: Vec<_> =
         wanted.into_iter().map(|range| (range.start, extent_store::read(storage, range, cache))).collect();
     let stored_fragments: u64 = spans.iter().filter(|span| span.addresses().is_some()).map(Span::count).sum();
@@ -71,20 +77,16 @@ pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span], cache: Cac
             let stored = &blocks[(start - base) as usize..(end - base) as usize];
             for (slot, stripe) in stored.chunks(STRIDE).zip(span.stripes.clone()) {
                 let (sum, body) = slot.split_at(CHECKSUM);
-                if sum == extent_store::checksum(storage.seed, inode, stripe, span.version, body) {
+                if sum == extent_store::checksum(storage.seed(), inode, stripe, span.version, body) {
                     runs.push(stripe, body);
                 }
             }
         }
     }
     runs.flush();
-    for stripes in merged(spans.iter().map(|span| span.stripes.clone()).collect()) {
-        let good = runs
-            .fragments
-            .within(stripes.clone())
-            .map(|(first, run)| first..first + (run.len() / FRAGMENT) as u64);
-        gaps(stripes, good).into_iter().for_each(|bad| storage.report_bad_fragments(inode, bad));
-    }
+    let mut bad: RangeSet<u64> = spans.iter().map(|span| span.stripes.clone()).collect();
+    runs.fragments.spans().for_each(|good| bad.remove(good));
+    bad.into_iter().for_each(|stripes| storage.report_bad_fragments(inode, stripes));
     runs.fragments
 }
 

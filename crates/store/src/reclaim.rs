@@ -1,18 +1,21 @@
 //! Giving dead blocks back to the host file system.
 //!
-//! A block is punched out only after a checkpoint has made its death durable, and every read that began
-//! before that checkpoint finished is over.
+//! A block is punched out only after a checkpoint has made its death durable, or a restart could find a row that
+//! names it. The punch also waits for every read that began before that checkpoint finished, since such a read may
+//! have looked up the block's address and not yet read it.
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rangemap::RangeSet;
+
 use crate::disk::{Disk, FileName};
 use crate::extent_store::{SEGMENT, segments};
-use crate::span::merged;
+use crate::span::not_empty;
 
-/// While one lives, all blocks that were in use when it was made stay.
+/// While a guard lives, no block that was in use when it was made is punched out.
 pub(crate) type ReadGuard = Arc<()>;
 
 #[derive(Default)]
@@ -20,9 +23,9 @@ pub(crate) struct Reclaimer {
     guard: ReadGuard,
     /// What each checkpoint freed, with the guard of the reads that began before it finished.
     waiting: VecDeque<(ReadGuard, Vec<Range<u64>>)>,
-    /// How many of those are being punched.
+    /// How many entries of `waiting` are being punched.
     punching: usize,
-    /// Nothing below this address will ever be written.
+    /// Nothing more will be written below this address, so an empty segment there can be deleted.
     extent_store_end: u64,
 }
 
@@ -68,7 +71,8 @@ impl Reclaimer {
     }
 
     fn blocks(&self, checkpoints: usize) -> Vec<Range<u64>> {
-        merged(self.waiting.iter().take(checkpoints).flat_map(|(_, freed)| freed.clone()).collect())
+        let freed = self.waiting.iter().take(checkpoints).flat_map(|(_, freed)| freed.iter().cloned());
+        RangeSet::from_iter(not_empty(freed)).into_iter().collect()
     }
 }
 

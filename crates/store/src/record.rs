@@ -17,13 +17,13 @@ use crate::span::{Place, Span};
 
 /// One change to one replica. The server has checked that it is allowed.
 ///
-/// A WAL record that brings a version also raises the promise to that version's epoch. One that moves the
-/// committed version drops the log entries that it passes by, but never a recovery entry from a later epoch.
+/// A record that brings a version also raises the promise to that version's epoch. A record that moves the committed
+/// version drops the log entries that no longer follow on from it, but never a recovery entry with a later version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WalRecord {
-    /// Makes a log entry prepared. A recovery entry supersedes all that was.
+    /// Makes a log entry prepared. A recovery entry supersedes the entries that were prepared before it.
     Accept(Arc<LogEntry>),
-    /// Applies the log entries that lead to this one, prepared or superseded. Nobody waits for it to be synced.
+    /// Applies the log entries, prepared or superseded, that lead to this version. Nobody waits for its sync.
     Committed(Version),
     /// Applies this committed entry. A partial copy stays partial.
     Learn(Arc<LogEntry>),
@@ -31,12 +31,11 @@ pub enum WalRecord {
     Promise(u64),
     /// Repair begins: drops all log entries but recovery entries, and marks the copy partial.
     Partial,
-    /// Overwrites items and fragments, to repair a partial copy or repair a whole one. Versions stay.
+    /// Overwrites items and fragments, to fill a partial copy or to repair a whole one. No version changes.
     Patch(Patch),
     /// Repair ends: the copy is this committed version.
     Whole(Version, Metadata),
-    /// Keeps the copy aside: it shows as partial and anti-entropy passes pass it over, but all that it holds
-    /// stays.
+    /// Keeps the copy aside: it shows as partial and anti-entropy skips it, but all that it holds stays.
     Quarantine,
     /// Ends the quarantine.
     Restore,
@@ -58,11 +57,11 @@ pub struct Patch {
 /// This server's copy of an inode, but for its items and fragments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
-    /// Where it stands.
+    /// Its versions and its promise.
     pub replica_state: ReplicaState,
     /// The metadata at `replica_state.committed`.
     pub metadata: Metadata,
-    /// The log entries after that, in order.
+    /// The log entries after the committed version, in order.
     pub prepared: Vec<Arc<LogEntry>>,
     /// Log entries that the prepared recovery entry has superseded, in order. They count for nothing in a
     /// recovery. But one may be committed without this server knowing it, and then its fragments are still needed.
@@ -109,17 +108,17 @@ pub(crate) fn last_recovery_entry(entries: &[Arc<LogEntry>]) -> usize {
     entries.iter().rposition(|entry| entry.is_recovery_entry()).unwrap_or(0)
 }
 
-/// A WAL record as the WAL has it: in place of its bulk fragments, where they went.
+/// A record as the WAL has it. Its bulk fragments are left out, and `bulk` says where they went.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Logged {
-    /// Counts the WAL records since the store was opened.
+pub(crate) struct LoggedRecord {
+    /// Counts the records since the store was opened.
     pub serial: u64,
     pub inode: InodeId,
     pub record: WalRecord,
     pub bulk: Vec<Span>,
 }
 
-impl Logged {
+impl LoggedRecord {
     /// A good checksum shows only that these bytes were written. This checks that replaying them is safe.
     pub(crate) fn is_sound(&self, extent_store_end_max: u64) -> bool {
         let is_placed = |span: &Span| {
@@ -138,7 +137,11 @@ impl Logged {
 }
 
 impl WalRecord {
-    /// The fragments that the WAL record writes.
+    pub(crate) fn entry(&self) -> Option<&LogEntry> {
+        if let Self::Accept(entry) | Self::Learn(entry) = self { Some(entry) } else { None }
+    }
+
+    /// The fragments that the record writes.
     pub(crate) fn spans(&self) -> Vec<Span> {
         match self {
             Self::Accept(entry) | Self::Learn(entry) => entry_spans(entry).collect(),
@@ -147,7 +150,7 @@ impl WalRecord {
         }
     }
 
-    /// The keys of the items that the WAL record sets or removes.
+    /// The keys of the items that the record sets or removes.
     pub(crate) fn keys(&self) -> impl Iterator<Item = &Key> {
         let items = match self {
             Self::Accept(entry) | Self::Learn(entry) => Some(&entry.change.items),
@@ -157,14 +160,14 @@ impl WalRecord {
         items.into_iter().flat_map(BTreeMap::keys)
     }
 
-    /// Whether all that it does is to add a prepared entry, so that dropping the log entry undoes it. The
-    /// first log entry of an inode or of an epoch does more.
+    /// Whether the record only adds a prepared entry, so that a restart can undo it by dropping that entry. The first
+    /// entry of an inode or of an epoch does more: it makes the inode exist, or raises the promise.
     pub(crate) fn can_be_forgotten(&self) -> bool {
         let Self::Accept(entry) = self else { return false };
         entry.prev != Version::ZERO && entry.prev.epoch == entry.version.epoch && !entry.is_recovery_entry()
     }
 
-    /// The WAL record without the fragments of `bulk`.
+    /// The record without the fragments of `bulk`.
     pub(crate) fn without(&self, bulk: &[Span]) -> Self {
         match self {
             Self::Accept(entry) => Self::Accept(entry_without(entry, bulk)),

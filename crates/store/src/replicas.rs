@@ -1,6 +1,7 @@
 //! The inodes in memory, and what is known about all inodes without reading the index.
 //!
-//! An inode that is not in memory is exactly as the index has it, and has no log entries with bulk fragments.
+//! An inode that is not in memory is exactly as the index has it, and has no log entries with bulk fragments. So a
+//! miss can be served from the index at any time, also while a checkpoint is committing.
 
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -15,27 +16,29 @@ use sixfold_protocol::query::{BUCKETS, bucket_of};
 use crate::checkpoint::Mark;
 use crate::error::Result;
 use crate::row;
-use crate::state::{Filing, State};
+use crate::state::{Rows, State};
 use crate::storage::Storage;
-use crate::tombstones::TombstoneQueue;
+use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
 
-/// For each inode that comes into the cache, this many are looked at.
-const THIN_STEP: usize = 8;
+/// For each inode that comes into the cache, this many are considered for eviction.
+const EVICTION_STEP: usize = 8;
 
+/// Keeps the digests, the counts and the queue of tombstones in step with every change to an inode.
 pub(crate) struct Replicas {
     storage: Arc<Storage>,
     cache: BTreeMap<(u16, InodeId), Cached>,
     capacity: usize,
-    /// The last inode that thinning looked at.
+    /// The hand of the clock: the last inode that was considered for eviction.
     hand: (u16, InodeId),
     /// Checkpoints that have begun, and that have finished.
     begun: u64,
     finished: u64,
-    pub digests: Vec<u64>,
+    /// For each bucket, the XOR of its inodes' digests.
+    digests: Vec<u64>,
     /// The inodes that were unsettled before a change or after it, each with whether it is now.
-    pub news: BTreeMap<InodeId, bool>,
-    pub tombstones: TombstoneQueue,
-    pub counts: Counts,
+    unsettled_changes: BTreeMap<InodeId, bool>,
+    tombstones: TombstoneQueue,
+    counts: Counts,
 }
 
 /// How many inodes a store holds.
@@ -55,14 +58,14 @@ pub struct Counts {
 
 impl Counts {
     fn of(inode: InodeId, state: &State) -> Self {
-        let is_quarantined = state.replica.quarantined.is_some();
-        let is_file = state.replica.metadata.life == Life::Alive
+        let is_quarantined = state.replica().quarantined.is_some();
+        let is_file = state.replica().metadata.life == Life::Alive
             && !is_quarantined
             && ![InodeId::ROOT, InodeId::VOLUME].contains(&inode);
         Self {
-            inodes: state.exists.into(),
+            inodes: state.exists().into(),
             files: is_file.into(),
-            tombstones: state.replica.is_tombstone().into(),
+            tombstones: state.replica().is_tombstone().into(),
             unsettled_bytes: if state.is_unsettled() { state.weight() as u64 } else { 0 },
             quarantined: is_quarantined.into(),
         }
@@ -84,15 +87,15 @@ struct Cached {
     /// The index has the state once this many checkpoints have finished.
     due: u64,
     /// The rows that the index has, once the last checkpoint that began has finished.
-    filed: Filing,
+    rows: Rows,
+    /// Whether anybody has asked for the inode since the hand last passed.
     used: bool,
 }
 
 /// An inode as a checkpoint is to write it.
 pub(crate) struct Changed {
     pub state: Arc<State>,
-    /// The rows that the inode had before.
-    pub filed: Filing,
+    pub old_rows: Rows,
     pub bucket_digest: u64,
 }
 
@@ -113,7 +116,7 @@ impl Replicas {
             begun: 0,
             finished: 0,
             digests,
-            news: BTreeMap::new(),
+            unsettled_changes: BTreeMap::new(),
             tombstones: TombstoneQueue::new(mark.queued_tombstones.clone()),
             counts: mark.counts,
         })
@@ -136,18 +139,39 @@ impl Replicas {
         self.digests[usize::from(bucket_of(inode))] ^= old_digest ^ digest;
         self.counts.replace(old_counts, counts);
         if was_unsettled || is_unsettled {
-            self.news.insert(inode, is_unsettled);
+            self.unsettled_changes.insert(inode, is_unsettled);
         }
         if counts.tombstones > old_counts.tombstones {
-            self.tombstones.fresh.insert(inode);
+            self.tombstones.push(inode);
         }
         Ok(())
     }
 
+    pub(crate) fn poll_unsettled(&mut self) -> Option<(InodeId, bool)> {
+        self.unsettled_changes.pop_first()
+    }
+
+    pub(crate) fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    pub(crate) fn digests(&self) -> &[u64] {
+        &self.digests
+    }
+
+    pub(crate) fn tombstones(&self) -> &TombstoneQueue {
+        &self.tombstones
+    }
+
+    pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
+        self.tombstones.requeue(batch);
+    }
+
+    /// Lists a bucket, and checks the list against the bucket's digest, which would show a row that has gone missing.
     pub(crate) fn inventory(&self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
         let Some(&expected) = self.digests.get(usize::from(bucket)) else { return Ok(Vec::new()) };
         let summary = |inode, state: &State| {
-            state.is_listed().then(|| (state.replica.replica_state, state.digest(inode)))
+            state.is_listed().then(|| (state.replica().replica_state, state.digest(inode)))
         };
         let mut found = BTreeMap::new();
         for row in self.storage.values::<(InodeId, State)>(row::bucket(bucket)) {
@@ -165,49 +189,56 @@ impl Replicas {
         Ok(found.into_iter().filter_map(|(inode, summary)| Some((inode, summary?.0))).collect())
     }
 
-    /// A checkpoint begins. `inodes` are those updated since the last began.
-    pub(crate) fn begin_checkpoint(&mut self, inodes: impl Iterator<Item = InodeId>) -> Vec<Changed> {
+    /// A checkpoint begins. `inodes` are those that have been updated since the last one began.
+    pub(crate) fn begin_checkpoint(
+        &mut self,
+        inodes: impl Iterator<Item = InodeId>,
+    ) -> (Vec<Changed>, QueueChange) {
         self.begun += 1;
         let changed = inodes.map(|inode| {
             let bucket = bucket_of(inode);
             let cached = self.cache.get_mut(&(bucket, inode)).expect("a changed inode stays in memory");
-            let filed = std::mem::replace(&mut cached.filed, cached.state.filing());
-            Changed { state: cached.state.clone(), filed, bucket_digest: self.digests[usize::from(bucket)] }
+            let old_rows = std::mem::replace(&mut cached.rows, cached.state.rows());
+            Changed {
+                state: cached.state.clone(),
+                old_rows,
+                bucket_digest: self.digests[usize::from(bucket)],
+            }
         });
-        changed.collect()
+        (changed.collect(), self.tombstones.begin_checkpoint())
     }
 
     pub(crate) fn finish_checkpoint(&mut self) {
         self.finished += 1;
+        assert_eq!(self.finished, self.begun, "checkpoints never overlap");
         self.tombstones.finish_checkpoint();
     }
 
     fn load(&mut self, inode: InodeId) -> Result<&mut Cached> {
         let key = (bucket_of(inode), inode);
         if !self.cache.contains_key(&key) {
-            self.thin();
+            self.evict();
         }
         let cached = match self.cache.entry(key) {
-            btree_map::Entry::Occupied(record) => record.into_mut(),
-            btree_map::Entry::Vacant(record) => {
+            btree_map::Entry::Occupied(entry) => entry.into_mut(),
+            btree_map::Entry::Vacant(entry) => {
                 let row = read_state(&self.storage, inode, self.counts.tombstones > 0)?;
                 let state = row.unwrap_or_else(|| State::absent(inode));
-                record.insert(Cached { filed: state.filing(), state: Arc::new(state), due: 0, used: false })
+                entry.insert(Cached { rows: state.rows(), state: Arc::new(state), due: 0, used: false })
             }
         };
         cached.used = true;
         Ok(cached)
     }
 
-    /// Looks at the next few inodes, and forgets those that the index has and that nobody has used
-    /// since the hand last passed, unless they exist and there is room. Doing all at once would stop the
-    /// server for milliseconds.
-    fn thin(&mut self) {
+    /// Moves the clock's hand past a few inodes, since passing all at once would stop the server for milliseconds.
+    /// An inode that is unused and that the index has is evicted, unless it exists and the cache has room.
+    fn evict(&mut self) {
         let has_room = self.cache.len() < self.capacity;
         let (mut idle, from) = (Vec::new(), std::mem::take(&mut self.hand));
-        for (&key, cached) in self.cache.range_mut((Excluded(from), Unbounded)).take(THIN_STEP) {
+        for (&key, cached) in self.cache.range_mut((Excluded(from), Unbounded)).take(EVICTION_STEP) {
             let needed = cached.due > self.finished || cached.state.has_bulk();
-            let worth_room = has_room && cached.state.exists;
+            let worth_room = has_room && cached.state.exists();
             if !(std::mem::take(&mut cached.used) || needed || worth_room) {
                 idle.push(key);
             }
@@ -221,7 +252,7 @@ impl Replicas {
 fn read_state(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Option<State>> {
     let mut row = storage.get::<(InodeId, State)>(&row::inode(inode))?;
     if row.is_none() && has_tombstones {
-        row = storage.get(&row::tombstone(inode))?;
+        row = storage.get(&row::of(row::Kind::Tombstone, inode))?;
     }
     Ok(row.map(|(_, state)| state))
 }

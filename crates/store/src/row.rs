@@ -53,20 +53,9 @@ pub(crate) fn digest(bucket: u16) -> Vec<u8> {
     key(Kind::Digest, &bucket.to_be_bytes(), &[])
 }
 
-pub(crate) fn unsettled(inode: InodeId) -> Vec<u8> {
-    key(Kind::Unsettled, &inode.0.to_be_bytes(), &[])
-}
-
-pub(crate) fn bulk(inode: InodeId) -> Vec<u8> {
-    key(Kind::Bulk, &inode.0.to_be_bytes(), &[])
-}
-
-pub(crate) fn quarantined(inode: InodeId) -> Vec<u8> {
-    key(Kind::Quarantined, &inode.0.to_be_bytes(), &[])
-}
-
-pub(crate) fn tombstone(inode: InodeId) -> Vec<u8> {
-    key(Kind::Tombstone, &inode.0.to_be_bytes(), &[])
+/// The key of a row that is keyed by its inode alone.
+pub(crate) fn of(kind: Kind, inode: InodeId) -> Vec<u8> {
+    key(kind, &inode.0.to_be_bytes(), &[])
 }
 
 pub(crate) fn queued_tombstones(number: u64) -> Vec<u8> {

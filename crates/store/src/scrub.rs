@@ -1,12 +1,14 @@
 //! The scrub reads every row and every fragment at a gentle pace, to find damage that no client runs into.
 //!
-//! It also finds **stragglers**: small spans that keep a block whose other fragments have died. The store
-//! writes those again, close together, so that their blocks can be freed. A pass of the scrub can take weeks, so
-//! a store that runs short of room makes a pass of its own that reads only what it moves: it **repacks**.
+//! It also finds small spans that keep a block from being freed, because the block's other fragments have died. The
+//! store writes those spans again, close together. A pass of the scrub can take weeks, so a store that runs short of
+//! room makes a pass that reads only what it moves: it **repacks**.
 //!
 //! Repacking also empties whole regions of the extent store that have many holes. A hole's two ends each keep part
-//! of a block, so moving only the spans beside it makes the hole larger and frees nothing. The gain comes when two
-//! holes meet.
+//! of a block, so moving only the spans beside a hole makes it larger and frees nothing until two holes meet.
+//!
+//! A step reads the index while writes go on. If a checkpoint finishes meanwhile, a span that the step read may have
+//! been overwritten with no memtable left to show it, so nothing from that step is moved.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,8 +27,8 @@ use crate::{Options, read, row};
 
 /// A step reads this much time's share of bytes.
 const STEP: Duration = Duration::from_millis(100);
-/// Fewer stragglers than this stay, for moving them would only make as many new ones.
-const STRAGGLERS_MIN: usize = 8;
+/// The scrub moves no fewer spans than this, since a few would only leave another block partly dead.
+const MOVED_SPANS_MIN: usize = 8;
 /// A store repacks only for the sake of one part in this many of its disk.
 const REPACK_SHARE: u64 = 128;
 const REPACK_STEP_BYTES: u64 = 2 << 20;
@@ -40,7 +42,7 @@ const REGION_STRANDED_MAX: u64 = 2 * BLOCK;
 #[derive(Default)]
 pub(crate) struct Scrubber {
     /// The key of the next row; empty between passes.
-    pub cursor: Vec<u8>,
+    cursor: Vec<u8>,
     next: Instant,
     running: bool,
     /// Whether a checkpoint has finished since the step began, which may have outdated what it read.
@@ -51,29 +53,34 @@ pub(crate) struct Scrubber {
 pub(crate) struct Repacker {
     /// The key of the next row, during a pass.
     cursor: Option<Vec<u8>>,
-    pub running: bool,
+    running: bool,
     overtaken: bool,
     /// The dead bytes in blocks that also have live fragments.
-    pub stranded_bytes: u64,
-    /// The least that those have been since the last pass ended. So much is beside fragments that are not worth
-    /// moving.
+    stranded_bytes: u64,
+    /// The least that `stranded_bytes` has been since the last pass ended. That much is not worth repacking for.
     unmovable_bytes: u64,
-    /// What the latest pass has moved, and whether clients have written since it began. Their holes may lie behind it.
+    /// What the latest pass has moved.
     moved_bytes: u64,
-    pub is_outdated: bool,
+    /// Whether clients have written since the latest pass began, and so may have left holes behind its cursor.
+    is_outdated: bool,
 }
 
+/// One job of the scrub or of repacking.
 pub(crate) struct Step {
-    pub repacks: bool,
+    repacks: bool,
     cursor: Vec<u8>,
     budget_bytes: u64,
-    stragglers: Vec<(InodeId, FragmentRange)>,
+    to_move: Vec<(InodeId, FragmentRange)>,
     _guard: ReadGuard,
 }
 
 impl Scrubber {
     pub(crate) fn new(cursor: Vec<u8>) -> Self {
         Self { cursor, ..Self::default() }
+    }
+
+    pub(crate) fn cursor(&self) -> &[u8] {
+        &self.cursor
     }
 
     pub(crate) fn poll_step(&mut self, now: Instant, guard: ReadGuard, options: &Options) -> Option<Step> {
@@ -86,7 +93,7 @@ impl Scrubber {
             repacks: false,
             cursor: self.cursor.clone(),
             budget_bytes,
-            stragglers: Vec::new(),
+            to_move: Vec::new(),
             _guard: guard,
         })
     }
@@ -95,15 +102,14 @@ impl Scrubber {
         self.overtaken = true;
     }
 
-    /// Returns stragglers that are worth moving, and are still as the index has them.
+    /// Returns the spans to move.
     pub(crate) fn handle_step(&mut self, step: Step, options: &Options) -> Vec<(InodeId, FragmentRange)> {
         (self.running, self.cursor) = (false, step.cursor);
         if self.cursor.is_empty() {
             self.next = self.next + options.scrub_rest;
         }
-        let count: usize =
-            step.stragglers.iter().map(|(_, fragment_range)| fragment_range.extents.len()).sum();
-        if self.overtaken || count < STRAGGLERS_MIN { Vec::new() } else { step.stragglers }
+        let count: usize = step.to_move.iter().map(|(_, fragment_range)| fragment_range.extents.len()).sum();
+        if self.overtaken || count < MOVED_SPANS_MIN { Vec::new() } else { step.to_move }
     }
 }
 
@@ -120,13 +126,25 @@ impl Repacker {
             || self.is_outdated && self.moved_bytes > worthwhile
     }
 
+    pub(crate) fn is_running(&self) -> bool {
+        self.running
+    }
+
+    pub(crate) fn stranded_bytes(&self) -> u64 {
+        self.stranded_bytes
+    }
+
+    pub(crate) fn handle_client_write(&mut self) {
+        self.is_outdated = true;
+    }
+
     pub(crate) fn begin_step(&mut self, guard: ReadGuard) -> Step {
         (self.running, self.overtaken) = (true, false);
         if self.cursor.is_none() {
             (self.moved_bytes, self.is_outdated) = (0, false);
         }
         let cursor = self.cursor.get_or_insert(row::all(row::Kind::Span).start).clone();
-        Step { repacks: true, cursor, budget_bytes: REPACK_STEP_BYTES, stragglers: Vec::new(), _guard: guard }
+        Step { repacks: true, cursor, budget_bytes: REPACK_STEP_BYTES, to_move: Vec::new(), _guard: guard }
     }
 
     pub(crate) fn handle_checkpoint(&mut self, stranded_bytes: u64) {
@@ -134,19 +152,19 @@ impl Repacker {
         self.unmovable_bytes = self.unmovable_bytes.min(stranded_bytes);
     }
 
-    /// Returns stragglers that are still as the index has them. A step that a checkpoint overtook is made again.
+    /// Returns the spans to move. A step that a checkpoint overtook is made again.
     pub(crate) fn handle_step(&mut self, step: Step) -> Vec<(InodeId, FragmentRange)> {
         self.running = false;
         if self.overtaken {
             return Vec::new();
         }
         self.moved_bytes +=
-            step.stragglers.iter().map(|(_, it)| (it.fragments.count() * FRAGMENT) as u64).sum::<u64>();
+            step.to_move.iter().map(|(_, it)| (it.fragments.count() * FRAGMENT) as u64).sum::<u64>();
         self.cursor = Some(step.cursor).filter(|cursor| !cursor.is_empty());
         if self.cursor.is_none() {
             self.unmovable_bytes = self.stranded_bytes;
         }
-        step.stragglers
+        step.to_move
     }
 }
 
@@ -164,7 +182,10 @@ impl Step {
             bytes += (key.len() + value.len()) as u64;
             if let Some(inode) = row::span_owner(&key) {
                 let span: Span = storage.decode(&value)?;
-                if self.repacks && !is_straggler(storage, &span)? && !regions.is_riddled(storage, &span)? {
+                if self.repacks
+                    && !pins_dead_block(storage, &span)?
+                    && !regions.is_fragmented(storage, &span)?
+                {
                     bytes += REPACK_ROW_BYTES;
                     continue;
                 }
@@ -173,7 +194,7 @@ impl Step {
                 spans.push((inode, span));
             }
         }
-        self.stragglers.clear();
+        self.to_move.clear();
         for spans in spans.chunk_by(|a, b| a.0 == b.0) {
             self.check(storage, spans[0].0, spans.iter().map(|(_, span)| span.clone()).collect())?;
         }
@@ -186,14 +207,15 @@ impl Step {
         let mut fragment_range = FragmentRange::default();
         for span in spans {
             let fragments: Fragments = good.within(span.stripes.clone()).collect();
-            if fragments.count() as u64 == span.count() && (self.repacks || is_straggler(storage, &span)?) {
+            if fragments.count() as u64 == span.count() && (self.repacks || pins_dead_block(storage, &span)?)
+            {
                 fragments.iter().for_each(|(first, run)| {
                     fragment_range.fragments.insert(first, Bytes::copy_from_slice(run))
                 });
                 fragment_range.extents.push(Extent { stripes: span.stripes, version: span.version });
             }
         }
-        self.stragglers.extend((!fragment_range.extents.is_empty()).then_some((inode, fragment_range)));
+        self.to_move.extend((!fragment_range.extents.is_empty()).then_some((inode, fragment_range)));
         Ok(())
     }
 }
@@ -204,7 +226,7 @@ struct Regions(BTreeMap<u64, u64>);
 
 impl Regions {
     /// Whether a span is no larger than a region, and has an end in one that should be emptied.
-    fn is_riddled(&mut self, storage: &Storage, span: &Span) -> Result<bool> {
+    fn is_fragmented(&mut self, storage: &Storage, span: &Span) -> Result<bool> {
         let Some(stored) =
             span.addresses().filter(|stored| stored.end - stored.start <= REGION_BLOCKS * BLOCK)
         else {
@@ -227,7 +249,7 @@ impl Regions {
 }
 
 /// Whether a span is small, and lies in a block of which much is dead.
-fn is_straggler(storage: &Storage, span: &Span) -> Result<bool> {
+fn pins_dead_block(storage: &Storage, span: &Span) -> Result<bool> {
     let Some(stored) = span.addresses().filter(|stored| stored.end - stored.start <= 2 * BLOCK) else {
         return Ok(false);
     };

@@ -1,16 +1,19 @@
-//! Spans say where a file's fragments are. The same type serves in memory, in the WAL and in the index.
+//! Spans say where a file's fragments are: in memory, in the extent store, or nowhere.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 use sixfold_protocol::FRAGMENT;
 
 /// In the extent store, a checksum of this size comes before each fragment.
 pub(crate) const CHECKSUM: usize = 4;
-/// From one fragment of a span in the extent store to the next.
+/// The distance from one fragment of a span to the next, in the extent store.
 pub(crate) const STRIDE: usize = CHECKSUM + FRAGMENT;
+
+/// Bytes of the extent store that nothing refers to any more.
+pub(crate) type Dead = RangeSet<u64>;
 
 /// Neighbouring stripes of one version, whose fragments lie together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +25,7 @@ pub(crate) struct Span {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Place {
-    /// Nowhere: this hides what older memtables have.
+    /// The stripes have no data. This hides what older memtables and the index have for them.
     Hole,
     /// The stripes have data, but this server lacks its fragments.
     Lost,
@@ -40,19 +43,22 @@ impl Span {
     }
 
     pub(crate) fn in_memory(first: u64, version: u64, fragments: Bytes) -> Self {
-        Self {
-            stripes: first..first + (fragments.len() / FRAGMENT) as u64,
-            version,
-            place: Place::Memory(fragments),
-        }
+        let stripes = first..first + (fragments.len() / FRAGMENT) as u64;
+        Self { stripes, version, place: Place::Memory(fragments) }
     }
 
     pub(crate) fn count(&self) -> u64 {
         self.stripes.end - self.stripes.start
     }
 
-    fn fragments_in_memory(&self) -> u64 {
-        if matches!(self.place, Place::Memory(_)) { self.count() } else { 0 }
+    /// Whether a checkpoint may write this span as a row. It is checked again when the row is read.
+    pub(crate) fn is_storable(&self) -> bool {
+        !self.stripes.is_empty()
+            && match self.place {
+                Place::Hole | Place::Memory(_) => false,
+                Place::Lost => true,
+                Place::ExtentStore { tail, .. } => usize::from(tail) <= FRAGMENT,
+            }
     }
 
     /// The bytes of the extent store that the span takes, if any.
@@ -61,12 +67,12 @@ impl Span {
         Some(address..address + self.count() * STRIDE as u64 - (FRAGMENT as u64 - u64::from(tail)))
     }
 
-    /// The part within `stripes`, if any.
-    pub(crate) fn clip(&self, stripes: Range<u64>) -> Option<Self> {
-        let stripes = stripes.start.max(self.stripes.start)..stripes.end.min(self.stripes.end);
-        if stripes.is_empty() {
-            return None;
-        }
+    fn fragments_in_memory(&self) -> u64 {
+        if matches!(self.place, Place::Memory(_)) { self.count() } else { 0 }
+    }
+
+    /// The part of the span that has `stripes`, all of which must be in the span.
+    fn part(&self, stripes: Range<u64>) -> Self {
         let (from, to) = (stripes.start - self.stripes.start, stripes.end - self.stripes.start);
         let place = match &self.place {
             Place::Memory(fragments) => {
@@ -78,76 +84,60 @@ impl Span {
             },
             nowhere => nowhere.clone(),
         };
-        Some(Self { stripes, version: self.version, place })
+        Self { stripes, version: self.version, place }
     }
 }
 
-/// Spans that do not overlap.
+/// Spans laid over each other, of which the newest shows at each stripe.
 #[derive(Debug, Default)]
 pub(crate) struct Spans {
-    by_end: BTreeMap<u64, Span>,
-    pub fragments_in_memory: u64,
+    /// Each value is a span as it was inserted, and its key is the part that still shows.
+    shown: RangeMap<u64, Span>,
+    fragments_in_memory: u64,
 }
 
 impl Spans {
-    /// Lays `span` over the others, and adds to `dead` the bytes of the extent store that it hides.
-    pub(crate) fn cover(&mut self, span: Span, dead: &mut Vec<Range<u64>>) {
-        let Range { start, end } = span.stripes;
-        if start >= end {
+    /// Lays `span` over the others, and tells `hidden` of each range of the extent store that it hides.
+    pub(crate) fn cover(&mut self, span: Span, mut hidden: impl FnMut(Range<u64>)) {
+        if span.stripes.is_empty() {
             return;
         }
-        while let Some((&key, old)) = self.by_end.range(start + 1..).next()
-            && old.stripes.start < end
-            && let Some(old) = self.by_end.remove(&key)
-        {
-            self.fragments_in_memory -= old.fragments_in_memory();
-            dead.extend(old.clip(start..end).and_then(|hidden| hidden.addresses()));
-            self.extend(old.clip(0..start).into_iter().chain(old.clip(end..u64::MAX)));
+        let mut fragments_in_memory = self.fragments_in_memory + span.fragments_in_memory();
+        for old in self.within(span.stripes.clone()) {
+            fragments_in_memory -= old.fragments_in_memory();
+            old.addresses().map(&mut hidden);
         }
-        self.extend([span]);
+        self.fragments_in_memory = fragments_in_memory;
+        self.shown.insert(span.stripes.clone(), span);
     }
 
-    /// The parts of spans within `stripes`, in order.
+    /// What shows within `stripes`, in order.
     pub(crate) fn within(&self, stripes: Range<u64>) -> impl Iterator<Item = Span> {
-        let later = self.by_end.range(stripes.start.saturating_add(1)..);
-        later.map_while(move |(_, span)| span.clip(stripes.clone()))
+        self.shown.overlapping(stripes.clone()).filter_map(move |(shown, span)| {
+            let part = shown.start.max(stripes.start)..shown.end.min(stripes.end);
+            (!part.is_empty()).then(|| span.part(part))
+        })
     }
 
-    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &Span> {
-        self.by_end.values()
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Span> {
+        self.within(0..u64::MAX)
+    }
+
+    /// The parts of `stripes` at which no span shows.
+    pub(crate) fn gaps(&self, stripes: &Range<u64>) -> Vec<Range<u64>> {
+        self.shown.gaps(stripes).collect()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.shown.is_empty()
+    }
+
+    pub(crate) fn fragments_in_memory(&self) -> u64 {
+        self.fragments_in_memory
     }
 }
 
-/// Adds spans that overlap none of the others, unless they are the very same span in the extent store.
-impl Extend<Span> for Spans {
-    fn extend<I: IntoIterator<Item = Span>>(&mut self, spans: I) {
-        for span in spans {
-            self.fragments_in_memory += span.fragments_in_memory();
-            self.by_end.insert(span.stripes.end, span);
-        }
-    }
-}
-
-/// The same numbers in order, in as few ranges as can be.
-pub(crate) fn merged(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, last| {
-        let joins = next.start <= last.end;
-        if joins {
-            last.end = last.end.max(next.end);
-        }
-        joins
-    });
-    ranges
-}
-
-/// The parts of `whole` that `taken` leaves. `taken` must be in order and within `whole`.
-pub(crate) fn gaps(whole: Range<u64>, taken: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
-    let mut from = whole.start;
-    let edges = taken.chain(std::iter::once(whole.end..whole.end));
-    edges
-        .map(|next| std::mem::replace(&mut from, next.end)..next.start)
-        .filter(|gap| !gap.is_empty())
-        .collect()
+/// Leaves out empty ranges, on which a `RangeSet` panics.
+pub(crate) fn not_empty(ranges: impl IntoIterator<Item = Range<u64>>) -> impl Iterator<Item = Range<u64>> {
+    ranges.into_iter().filter(|range| !range.is_empty())
 }

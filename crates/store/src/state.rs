@@ -1,31 +1,34 @@
 //! What each WAL record does to an inode. A running store and the replay of its WAL both come through here.
 
 use std::mem::take;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sixfold_protocol::entry::{LogEntry, ReplicaState};
 use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{FRAGMENT, InodeId, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::memtable::{Below, Dead, Delta, Memtable};
+use crate::memtable::{Delta, Memtables};
 use crate::record::{entry_without, last_recovery_entry};
-use crate::span::{STRIDE, Span};
+use crate::span::{Dead, Span};
 use crate::{Replica, WalRecord};
 
-/// An inode's row in the index. It has the prepared entries, so they outlive the WAL.
+/// All that the store has of an inode but its items and committed fragments. It is one row of the index, and
+/// includes the prepared entries, so that those outlive the WAL.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
-    pub replica: Replica,
+    replica: Replica,
     /// For each superseded entry and then each prepared one, where its bulk fragments are.
-    pub bulk: Vec<Vec<Span>>,
+    bulk: Vec<Vec<Span>>,
     /// False if the inode has had no WAL record, or was erased by its last.
-    pub exists: bool,
+    exists: bool,
 }
 
-/// For each [kind of row](crate::row::Kind) that an inode can have, whether it has one.
+/// Which [kinds of row](crate::row::Kind) an inode has in the index.
 #[derive(Clone, Copy)]
-pub(crate) struct Filing {
+pub(crate) struct Rows {
     pub inode: bool,
     pub tombstone: bool,
     pub unsettled: bool,
@@ -35,14 +38,9 @@ pub(crate) struct Filing {
 
 impl State {
     pub(crate) fn absent(inode: InodeId) -> Self {
-        let (replica_state, metadata) = (ReplicaState::default(), Metadata::initial(inode));
-        let replica = Replica {
-            replica_state,
-            metadata,
-            prepared: Vec::new(),
-            superseded: Vec::new(),
-            quarantined: None,
-        };
+        let (replica_state, prepared, superseded, quarantined) = Default::default();
+        let replica =
+            Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined };
         Self { replica, bulk: Vec::new(), exists: false }
     }
 
@@ -52,13 +50,27 @@ impl State {
         inode: InodeId,
         record: WalRecord,
         bulk: Vec<Span>,
-        memtable: &mut Memtable,
+        memtables: &mut Memtables,
     ) {
-        let (delta, dead) = (memtable.deltas.entry(inode).or_default(), &mut memtable.dead);
-        let (fragments_before, stripes_before) = (delta.spans.fragments_in_memory, self.stripes());
-        if !std::mem::replace(&mut self.exists, true) && delta.below == Below::Shown {
-            delta.below = Below::Nothing;
-        }
+        memtables.edit(inode, bulk.iter().map(Span::count).sum(), |delta, dead| {
+            let stripes_before = self.stripes();
+            if !std::mem::replace(&mut self.exists, true) {
+                delta.mark_new();
+            }
+            self.apply_to(inode, record, bulk, delta, dead);
+            self.derive_replica_state();
+            stripes_before.saturating_sub(self.stripes())
+        });
+    }
+
+    fn apply_to(
+        &mut self,
+        inode: InodeId,
+        record: WalRecord,
+        bulk: Vec<Span>,
+        delta: &mut Delta,
+        dead: &mut Dead,
+    ) {
         match record {
             WalRecord::Accept(entry) => {
                 self.replica.prepared.push(entry);
@@ -99,17 +111,93 @@ impl State {
                 *self = Self::absent(inode);
             }
         }
-        memtable.extent_store_bytes -= fragments_before * STRIDE as u64;
-        memtable.extent_store_bytes += delta.spans.fragments_in_memory * STRIDE as u64;
-        memtable.deleted_stripes =
-            memtable.deleted_stripes.saturating_add(stripes_before.saturating_sub(self.stripes()));
-        memtable.may_free |=
-            delta.below == Below::Cleared || delta.spans.iter().len() > 0 || !dead.is_empty();
-        self.restate();
     }
 
-    /// Drops the log entries, superseded or prepared, that fail a test. It is given them in order.
-    pub(crate) fn retain(&mut self, dead: &mut Dead, mut keep: impl FnMut(&LogEntry) -> bool) {
+    /// Puts the bulk fragments back into the log entries after a restart. If `load` finds one bad, its entry and all
+    /// after it are forgotten, as if the disk were older: a recovery relies on all of any entry that it is shown.
+    /// Returns whether every fragment was good.
+    pub(crate) fn load_bulk(&mut self, dead: &mut Dead, load: impl Fn(&[Span]) -> Fragments) -> bool {
+        let first_bad = self.replica.entries_mut().zip(&self.bulk).position(|(entry, bulk)| {
+            let (fragments, runs) = (load(bulk), &mut Arc::make_mut(entry).change.runs);
+            for (first, run) in bulk.iter().flat_map(|span| fragments.within(span.stripes.clone())) {
+                runs.insert(first, run);
+            }
+            fragments.count() as u64 != bulk.iter().map(Span::count).sum::<u64>()
+        });
+        let Some(mut good) = first_bad.map(|count| 0..count) else { return true };
+        self.retain(dead, |_| good.next().is_some());
+        false
+    }
+
+    /// The state as the index has it.
+    pub(crate) fn without_bulk_fragments(&self) -> Self {
+        let mut state = self.clone();
+        for (entry, bulk) in state.replica.entries_mut().zip(&self.bulk) {
+            *entry = entry_without(entry, bulk);
+        }
+        state
+    }
+
+    pub(crate) fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.exists
+    }
+
+    pub(crate) fn has_bulk(&self) -> bool {
+        self.bulk.iter().any(|spans| !spans.is_empty())
+    }
+
+    /// Whether anti-entropy compares this inode.
+    pub(crate) fn is_listed(&self) -> bool {
+        let Replica { replica_state, metadata, quarantined, .. } = &self.replica;
+        (replica_state.last != Version::ZERO || replica_state.partial)
+            && metadata.life != Life::Gone
+            && quarantined.is_none()
+    }
+
+    /// What the inode adds to its bucket's digest. The index keeps the digests, so this is part of the disk format.
+    pub(crate) fn digest(&self, inode: InodeId) -> u64 {
+        let ReplicaState { last, partial, .. } = self.replica.replica_state;
+        let words = [inode.0, last.epoch, last.seq, last.term.0, partial.into()];
+        if self.is_listed() { xxh3_64(words.map(u64::to_le_bytes).as_flattened()) } else { 0 }
+    }
+
+    /// Roughly the memory that the state takes with its bulk fragments. It comes out the same for a state that was
+    /// read from the index, which lacks those.
+    pub(crate) fn weight(&self) -> usize {
+        let Replica { metadata, prepared, superseded, .. } = &self.replica;
+        let entries = superseded.iter().chain(prepared).zip(&self.bulk).map(|(entry, bulk)| {
+            let is_left_out = |span: &&Span| entry.change.runs.get(span.stripes.start).is_none();
+            entry.weight()
+                + bulk.iter().filter(is_left_out).map(|span| span.count() as usize * FRAGMENT).sum::<usize>()
+        });
+        metadata.weight() + entries.sum::<usize>()
+    }
+
+    /// Whether a server may have to finish something here unasked. Tombstones have a queue of their own.
+    pub(crate) fn is_unsettled(&self) -> bool {
+        let Replica { replica_state, metadata, prepared, .. } = &self.replica;
+        let undecided = !prepared.is_empty() || replica_state.promised > replica_state.last.epoch;
+        let is_set_apart = self.replica.is_tombstone() || self.replica.quarantined.is_some();
+        self.exists && !is_set_apart && (undecided || replica_state.partial || !metadata.is_settled)
+    }
+
+    pub(crate) fn rows(&self) -> Rows {
+        let tombstone = self.replica.is_tombstone();
+        Rows {
+            inode: self.exists && !tombstone,
+            tombstone,
+            unsettled: self.is_unsettled(),
+            bulk: self.has_bulk(),
+            quarantined: self.replica.quarantined.is_some(),
+        }
+    }
+
+    /// Drops the log entries that fail a test, which is given the superseded and then the prepared ones, in order.
+    fn retain(&mut self, dead: &mut Dead, mut keep: impl FnMut(&LogEntry) -> bool) {
         let Replica { prepared, superseded, .. } = &mut self.replica;
         for (entry, bulk) in take(superseded).into_iter().chain(take(prepared)).zip(take(&mut self.bulk)) {
             if keep(&entry) {
@@ -119,11 +207,11 @@ impl State {
                 dead.extend(bulk.iter().filter_map(Span::addresses));
             }
         }
-        self.restate();
+        self.derive_replica_state();
     }
 
-    /// Drops the log entries that the committed version has passed by. A later recovery entry may be decided, so
-    /// it stays.
+    /// Drops the log entries that no longer follow on from the committed version. A recovery entry with a later
+    /// version stays, since its recovery may have been decided with this server's vote.
     fn drop_passed(&mut self, dead: &mut Dead) {
         let committed = self.replica.replica_state.committed;
         let mut tip = committed;
@@ -136,72 +224,13 @@ impl State {
 
     fn commit_through(&mut self, version: Version, delta: &mut Delta, dead: &mut Dead) {
         for entry in self.replica.entries_through(version).unwrap_or_default().to_vec() {
+            // The spans move to the delta, so that dropping the entry does not count them as dead.
             let mut held = self.replica.entries_mut().zip(&mut self.bulk);
             let bulk = held.find_map(|(held, bulk)| (held.version == entry.version).then(|| take(bulk)));
             drop(held);
             self.commit(&entry, bulk.unwrap_or_default(), delta, dead);
         }
         self.drop_passed(dead);
-    }
-
-    pub(crate) fn has_bulk(&self) -> bool {
-        self.bulk.iter().any(|spans| !spans.is_empty())
-    }
-
-    /// Roughly the memory that it takes with its bulk fragments. It comes out the same when read from the index,
-    /// which lacks those.
-    pub(crate) fn weight(&self) -> usize {
-        let Replica { metadata, prepared, superseded, .. } = &self.replica;
-        let entries = superseded.iter().chain(prepared).zip(&self.bulk).map(|(entry, bulk)| {
-            let is_left_out = |span: &&Span| entry.change.runs.get(span.stripes.start).is_none();
-            entry.weight()
-                + bulk.iter().filter(is_left_out).map(|span| span.count() as usize * FRAGMENT).sum::<usize>()
-        });
-        metadata.weight() + entries.sum::<usize>()
-    }
-
-    /// The state as the index has it.
-    pub(crate) fn without_bulk_fragments(&self) -> Self {
-        let mut state = self.clone();
-        for (entry, bulk) in state.replica.entries_mut().zip(&self.bulk) {
-            *entry = entry_without(entry, bulk);
-        }
-        state
-    }
-
-    /// Whether anti-entropy passes compare this inode.
-    pub(crate) fn is_listed(&self) -> bool {
-        let Replica { replica_state, metadata, quarantined, .. } = &self.replica;
-        (replica_state.last != Version::ZERO || replica_state.partial)
-            && metadata.life != Life::Gone
-            && quarantined.is_none()
-    }
-
-    /// What the inode adds to its bucket's digest.
-    pub(crate) fn digest(&self, inode: InodeId) -> u64 {
-        let ReplicaState { last, partial, .. } = self.replica.replica_state;
-        let words = [inode.0, last.epoch, last.seq, last.term.0, partial.into()];
-        if self.is_listed() { xxh3_64(words.map(u64::to_le_bytes).as_flattened()) } else { 0 }
-    }
-
-    /// Whether a server may have to finish something here unasked. Tombstones have a queue of their own.
-    pub(crate) fn is_unsettled(&self) -> bool {
-        let Replica { replica_state, metadata, prepared, .. } = &self.replica;
-        let undecided = !prepared.is_empty() || replica_state.promised > replica_state.last.epoch;
-        let is_set_apart = self.replica.is_tombstone() || self.replica.quarantined.is_some();
-        self.exists && !is_set_apart && (undecided || replica_state.partial || !metadata.is_settled)
-    }
-
-    /// Which rows of the index the state takes.
-    pub(crate) fn filing(&self) -> Filing {
-        let tombstone = self.replica.is_tombstone();
-        Filing {
-            inode: self.exists && !tombstone,
-            tombstone,
-            unsettled: self.is_unsettled(),
-            bulk: self.has_bulk(),
-            quarantined: self.replica.quarantined.is_some(),
-        }
     }
 
     fn commit(&mut self, entry: &LogEntry, bulk: Vec<Span>, delta: &mut Delta, dead: &mut Dead) {
@@ -218,8 +247,8 @@ impl State {
         self.replica.replica_state.promised = self.replica.replica_state.promised.max(epoch);
     }
 
-    /// Brings up to date what follows from the rest: which log entries are superseded, and the replica state.
-    fn restate(&mut self) {
+    /// Brings up to date what follows from the log entries: which are superseded, the last version, and the promise.
+    fn derive_replica_state(&mut self) {
         let Replica { replica_state, prepared, superseded, .. } = &mut self.replica;
         superseded.extend(prepared.drain(..last_recovery_entry(prepared)));
         replica_state.last = prepared.last().map_or(replica_state.committed, |entry| entry.version);

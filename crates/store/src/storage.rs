@@ -1,6 +1,6 @@
-//! What a store shares with its jobs and reads: the disk, the index, and news of damage.
+//! What a store shares with its jobs and reads: the disk, the index, and reports of bad fragments.
 //!
-//! Every use of the index comes through here, so that damage to it is always remembered on disk.
+//! Every use of the index comes through here, so that damage to it is always noted on disk for the next start.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use crate::error::{Result, StoreError};
 use crate::row;
 use crate::span::Span;
 
-/// Damage that finds no room among the reports is found again by the next read or scrub.
+/// Bad fragments that find no room among the reports are found again by the next read or scrub.
 const REPORTS_MAX: usize = 4096;
 
 /// The index in a folder panics on a longer key. The limit is kept here, so that an index in memory has it too.
@@ -29,21 +29,29 @@ pub(crate) fn check_key(bytes: usize) -> Result<()> {
 pub(crate) struct Storage {
     // Before `disk`, so that it is closed before the folder is unlocked.
     index: Box<dyn Index>,
-    pub disk: Arc<dyn Disk>,
-    /// Stands for the volume and server in every checksum, so that no other store's bytes pass.
-    pub seed: u64,
-    pub bad_fragments: Mutex<BadFragments>,
+    disk: Arc<dyn Disk>,
+    seed: u64,
+    bad_fragments: Mutex<BadFragments>,
 }
 
 #[derive(Default)]
-pub(crate) struct BadFragments {
-    pub reports: VecDeque<(InodeId, Range<u64>)>,
-    pub count: u64,
+struct BadFragments {
+    reports: VecDeque<(InodeId, Range<u64>)>,
+    count: u64,
 }
 
 impl Storage {
     pub(crate) fn open(disk: Arc<dyn Disk>, seed: u64) -> Result<Self> {
         Ok(Self { index: disk.open_index()?, disk, seed, bad_fragments: Mutex::default() })
+    }
+
+    pub(crate) fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
+    /// Stands for the volume and the server in every checksum, so that no other store's bytes pass.
+    pub(crate) fn seed(&self) -> u64 {
+        self.seed
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
@@ -62,6 +70,11 @@ impl Storage {
         keys: Range<Vec<u8>>,
     ) -> impl Iterator<Item = Result<T>> {
         self.scan(keys).map(|row| self.decode(&row?.1))
+    }
+
+    /// The inodes from `from` on that have a row of a kind whose value is the inode itself.
+    pub(crate) fn inodes(&self, kind: row::Kind, from: InodeId) -> impl Iterator<Item = Result<InodeId>> {
+        self.values(row::of(kind, from)..row::all(kind).end)
     }
 
     /// The whole of each span in the index that has any of `stripes`.
@@ -98,6 +111,14 @@ impl Storage {
         if bad.reports.len() < REPORTS_MAX && !bad.reports.contains(&report) {
             bad.reports.push_back(report);
         }
+    }
+
+    pub(crate) fn poll_bad_fragments(&self) -> Option<(InodeId, Range<u64>)> {
+        self.bad_fragments.lock().reports.pop_front()
+    }
+
+    pub(crate) fn bad_fragment_count(&self) -> u64 {
+        self.bad_fragments.lock().count
     }
 
     fn checked<T>(&self, result: Result<T>) -> Result<T> {

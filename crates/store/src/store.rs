@@ -1,68 +1,67 @@
-//! The store as its server sees it. [`schedule`] decides which jobs it hands out.
+//! The store as its server sees it. It owns the parts, and orders the calls to them.
 
-mod schedule;
-
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sixfold_protocol::entry::{Extent, ReplicaState};
+use serde::Serialize;
+use sixfold_protocol::entry::{Extent, FragmentRange, ReplicaState};
 use sixfold_protocol::generation::Superblock;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::message::Space;
-use sixfold_protocol::{FRAGMENT, InodeId, Version};
+use sixfold_protocol::{FRAGMENT, InodeId, Instant, Version};
 
-use self::schedule::Schedule;
+use crate::capacity::Capacity;
+use crate::checkpoint::{Checkpoint, Mark};
+use crate::disk::Disk;
 use crate::error::Result;
 use crate::extent_store::ExtentStore;
-use crate::job::Work;
-use crate::memtable::Memtable;
+use crate::job::{Done, Job, Work};
+use crate::memtable::Memtables;
 use crate::reclaim::Reclaimer;
-use crate::record::Logged;
-use crate::recover::Recovered;
+use crate::record::LoggedRecord;
+use crate::recover::{Recovered, recover};
 use crate::replicas::Replicas;
+use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
 use crate::storage::{Storage, check_key};
-use crate::superblock::Numbered;
+use crate::superblock::SuperblockFile;
 use crate::view::View;
 use crate::wal::Wal;
-use crate::{Counts, Options, Position, Read, Replica, TombstoneBatch, WalRecord, read, row};
+use crate::{
+    Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord, read, row,
+};
 
-/// A page of extents takes at most this many spans from each memtable.
+/// A page of extents takes at most this many spans from each memtable, and from the index.
 const PAGE_SPANS: usize = 2048;
 /// The WAL may outgrow its size this many times over while a checkpoint is slow.
-const LAG_MAX: u64 = 16;
+const WAL_OVERRUN_MAX: u64 = 16;
 
-/// One server's replicas, durable and checked.
+/// One server's replicas, durable and checksummed.
 ///
-/// After a batch of [`wal`](Self::wal), after [`tick`](Self::tick) and after
-/// [`handle_done`](Self::handle_done), drain [`poll_job`](Self::poll_job),
-/// [`poll_synced`](Self::poll_synced) and [`poll_damaged`](Self::poll_damaged). Every error is final.
-/// Methods may read the index, but none writes or syncs.
+/// After a batch of calls to [`log`](Self::log), after [`tick`](Self::tick) and after
+/// [`handle_done`](Self::handle_done), drain [`poll_job`](Self::poll_job), [`poll_synced`](Self::poll_synced) and
+/// [`poll_damaged`](Self::poll_damaged). Every error is final. Once the store is open, its methods may read the
+/// index, but none writes or syncs.
 pub struct Store {
     storage: Arc<Storage>,
     options: Options,
-    /// The last that was synced.
-    superblock: Numbered,
+    superblock: SuperblockFile,
     replicas: Replicas,
-    /// The changes since the last checkpoint began.
-    active: Memtable,
-    /// Those that a checkpoint is writing.
-    frozen: Option<Arc<Memtable>>,
+    memtables: Memtables,
     wal: Wal,
     extent_store: ExtentStore,
     reclaimer: Reclaimer,
     scrubber: Scrubber,
     repacker: Repacker,
-    schedule: Schedule,
-    ready: VecDeque<Work>,
-    /// The disk's room when last measured, less what has been written since.
-    space: Space,
+    timer: CheckpointTimer,
+    jobs: JobQueue,
+    capacity: Capacity,
+    has_discarded_aside: bool,
     stats: Stats,
 }
 
 /// What a store holds, and what it has done since it was opened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Stats {
     /// The inodes that it holds.
     #[serde(skip)]
@@ -84,72 +83,69 @@ pub struct Stats {
 }
 
 impl Store {
-    pub(crate) fn resume(recovered: Recovered, options: Options) -> Result<Self> {
-        let Recovered {
-            storage,
-            superblock,
-            replicas,
-            memtable,
-            mark,
-            wal_start,
-            wal_lengths,
-            extent_store_end,
-        } = recovered;
+    /// Opens the store on `disk`, and refuses an empty disk.
+    pub fn open(disk: impl Disk, identity: Identity, options: Options) -> Result<Self> {
+        recover(Arc::new(disk), identity, &options, None, |recovered| Self::resume(recovered, options))
+    }
+
+    /// Opens the store on `disk`, or makes one if the disk is empty.
+    pub fn open_or_format(
+        disk: impl Disk,
+        identity: Identity,
+        options: Options,
+        format: Format,
+    ) -> Result<Self> {
+        recover(Arc::new(disk), identity, &options, Some(format), |recovered| {
+            Self::resume(recovered, options)
+        })
+    }
+
+    /// Checkpoints what was replayed, so that the WAL can start afresh.
+    fn resume(recovered: Recovered, options: Options) -> Result<Self> {
+        let Recovered { storage, superblock, replicas, memtables, wal, extent_store, mark } = recovered;
         let mut store = Self {
-            space: storage.disk.space()?,
+            capacity: Capacity::new(storage.disk().space()?, options.reserve_bytes),
             storage,
             options,
             superblock,
             replicas,
-            active: memtable,
-            frozen: None,
-            wal: Wal::new(wal_start, wal_lengths),
-            extent_store: ExtentStore::new(extent_store_end),
+            memtables,
+            wal,
+            extent_store,
             reclaimer: Reclaimer::default(),
             scrubber: Scrubber::new(mark.scrub_cursor),
             repacker: Repacker::new(mark.stranded_bytes),
-            schedule: Schedule::default(),
-            ready: VecDeque::new(),
+            timer: CheckpointTimer::default(),
+            jobs: JobQueue::default(),
+            has_discarded_aside: false,
             stats: Stats::default(),
         };
         store.reclaimer.handle_checkpoint(mark.freed, mark.extent_store_end);
-        store.checkpoint_now()?;
-        // A superblock shows that the index has had a checkpoint. Both its blocks get their room now, so that a
-        // full disk cannot keep the store from noting that it has lost data.
+        let mut checkpoint = store.freeze();
+        checkpoint.run(&store.storage)?;
+        store.finish_checkpoint(checkpoint);
+        // A superblock shows that the index has had a checkpoint, so it is written second. Both of its blocks get
+        // their room now, so that a full disk cannot later keep the store from noting that it has lost data.
         for _ in 0..2 {
-            store.superblock = store.superblock.next(store.superblock.superblock.clone());
-            store.superblock.write(&store.storage)?;
+            store.superblock.write_now(store.superblock.synced().clone(), &store.storage)?;
         }
         store.stats = Stats::default();
         Ok(store)
     }
 
-    /// The settings with which it was opened.
-    pub fn options(&self) -> &Options {
-        &self.options
-    }
-
-    /// The last superblock that was synced.
-    pub fn superblock(&self) -> &Superblock {
-        &self.superblock.superblock
-    }
-
-    /// This server's copy of an inode, with all that has been logged, synced or not.
-    pub fn replica(&mut self, inode: InodeId) -> Result<&Replica> {
-        Ok(&self.replicas.get(inode)?.replica)
-    }
-
-    /// Applies a WAL record at once, and queues it to be synced.
+    /// Applies a record at once, and queues it to be synced.
     pub fn log(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
         // Once in the WAL, a key that the index cannot hold would fail every checkpoint, also after a restart.
         record.keys().try_for_each(|key| check_key(row::INODE_PREFIX + key.0.len()))?;
         let bulk = record.spans().into_iter().filter(|span| span.count() >= self.options.bulk_fragments);
         let bulk: Vec<_> = bulk.map(|span| self.extent_store.place(inode, span)).collect();
-        self.schedule.bulk_bytes += bulk.iter().map(|span| span.count() * FRAGMENT as u64).sum::<u64>();
-        self.repacker.is_outdated |= matches!(&record, WalRecord::Accept(entry) | WalRecord::Learn(entry) if !entry.change.runs.is_empty());
-        let logged = Logged { serial: self.wal.serial + 1, inode, record: record.without(&bulk), bulk };
+        if record.entry().is_some_and(|entry| !entry.change.runs.is_empty()) {
+            self.repacker.handle_client_write();
+        }
+        let logged =
+            LoggedRecord { serial: self.wal.serial() + 1, inode, record: record.without(&bulk), bulk };
         self.replicas
-            .update(inode, |state| state.apply(inode, record, logged.bulk.clone(), &mut self.active))?;
+            .update(inode, |state| state.apply(inode, record, logged.bulk.clone(), &mut self.memtables))?;
         self.wal.append(&logged, &self.extent_store);
         self.stats.records += 1;
         Ok(())
@@ -175,6 +171,17 @@ impl Store {
         self.wal.poll_synced()
     }
 
+    /// Makes [`WalRecord::Committed`] sync without waiting for other records, as a server that is stopping needs.
+    /// Returns whether all have been synced.
+    pub fn drain(&mut self) -> bool {
+        self.wal.drain()
+    }
+
+    /// This server's copy of an inode, with all that has been logged, synced or not.
+    pub fn replica(&mut self, inode: InodeId) -> Result<&Replica> {
+        Ok(self.replicas.get(inode)?.replica())
+    }
+
     /// The first items in `keys`, at a version that the replica [holds](Replica::holds); else `None`.
     pub fn items(&mut self, inode: InodeId, at: Version, keys: Range<Key>) -> Result<Option<Page>> {
         self.view(inode, at)?.map(|view| view.items(keys)).transpose()
@@ -192,17 +199,22 @@ impl Store {
         let Some(view) = self.view(inode, at)? else { return Ok(None) };
         let (spans, _) = view.spans(stripes, usize::MAX)?;
         let spans = spans.into_iter().map(|span| self.extent_store.readable(span)).collect();
-        Ok(Some(Read { storage: self.storage.clone(), inode, spans, _guard: self.reclaimer.guard() }))
+        Ok(Some(Read::new(self.storage.clone(), inode, spans, self.reclaimer.guard())))
+    }
+
+    fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<View<'_>>> {
+        let prepared = self.replicas.get(inode)?.replica().entries_through(at);
+        Ok(prepared.map(|entries| View::new(&self.storage, inode, &self.memtables, entries)))
     }
 
     /// Fragments that a read or the scrub found bad. They may have been overwritten since.
     pub fn poll_damaged(&mut self) -> Option<(InodeId, Range<u64>)> {
-        self.storage.bad_fragments.lock().reports.pop_front()
+        self.storage.poll_bad_fragments()
     }
 
     /// For each bucket, a digest of its [`inventory`](Self::inventory): last versions and partial marks.
     pub fn digests(&self) -> &[u64] {
-        &self.replicas.digests
+        self.replicas.digests()
     }
 
     /// The inodes of a bucket that have a log entry or are partial, and are not deleted.
@@ -210,90 +222,255 @@ impl Store {
         self.replicas.inventory(bucket)
     }
 
-    /// An inode that has changed since it was last returned, and was **unsettled** before the change or after it:
-    /// it had prepared entries, an unused promise or GC tasks, or was partial. Also says whether it is unsettled
-    /// now.
+    /// Whether an inode is **unsettled**: it has prepared entries, an unused promise or work for garbage collection,
+    /// or is partial. A tombstone is not.
+    pub fn is_unsettled(&mut self, inode: InodeId) -> Result<bool> {
+        Ok(self.replicas.get(inode)?.is_unsettled())
+    }
+
+    /// An inode that has changed since it was last returned, and was unsettled before the change or after it. Also
+    /// says whether the inode is unsettled now.
     pub fn poll_unsettled(&mut self) -> Option<(InodeId, bool)> {
-        self.replicas.news.pop_first()
+        self.replicas.poll_unsettled()
     }
 
     /// Roughly the memory that the metadata and log entries of all unsettled inodes take.
     pub fn unsettled_bytes(&self) -> u64 {
-        self.replicas.counts.unsettled_bytes
-    }
-
-    /// Whether an inode is unsettled. A tombstone is not.
-    pub fn is_unsettled(&mut self, inode: InodeId) -> Result<bool> {
-        Ok(self.replicas.get(inode)?.is_unsettled())
+        self.replicas.counts().unsettled_bytes
     }
 
     /// In order, the first inodes from `from` on that were unsettled at the last checkpoint. With
     /// [`poll_unsettled`](Self::poll_unsettled), one pass through these after opening finds every unsettled inode.
     pub fn unsettled_in_index(&self, from: InodeId, limit: usize) -> Result<Vec<InodeId>> {
-        self.storage.values(row::unsettled(from)..row::all(row::Kind::Unsettled).end).take(limit).collect()
+        self.storage.inodes(row::Kind::Unsettled, from).take(limit).collect()
     }
 
     /// In order, the first inodes from `from` on that were in quarantine at the last checkpoint.
     pub fn quarantined_in_index(&self, from: InodeId, limit: usize) -> Result<Vec<InodeId>> {
-        self.storage
-            .values(row::quarantined(from)..row::all(row::Kind::Quarantined).end)
-            .take(limit)
-            .collect()
+        self.storage.inodes(row::Kind::Quarantined, from).take(limit).collect()
     }
 
     /// About `count` of the tombstones that have waited longest. A tombstone joins the queue at a checkpoint.
     pub fn oldest_tombstones(&self, count: usize) -> Result<TombstoneBatch> {
-        self.replicas.tombstones.oldest(&self.storage, count)
+        self.replicas.tombstones().oldest(&self.storage, count)
     }
 
     /// Takes a batch off the front of the queue, and puts the inodes that are still in the batch at the back.
     pub fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
-        self.replicas.tombstones.requeue(batch);
+        self.replicas.requeue_tombstones(batch);
+    }
+
+    /// The last superblock that was synced.
+    pub fn superblock(&self) -> &Superblock {
+        self.superblock.synced()
+    }
+
+    /// Begins to write a superblock, unless the disk has it already or another is being written.
+    pub fn write_superblock(&mut self, superblock: &Superblock) {
+        if let Some(next) = self.superblock.begin_write(superblock) {
+            self.jobs.push(Work::Superblock(Box::new(next)));
+        }
+    }
+
+    /// Deletes the damaged files that were set aside, for the sake of their room.
+    pub fn discard_aside(&mut self) {
+        if !std::mem::replace(&mut self.has_discarded_aside, true) {
+            self.jobs.push(Work::Discard);
+        }
     }
 
     /// The room for new data, which leaves out the reserve.
     pub fn space(&self) -> Space {
-        let free_bytes = self.free_bytes();
-        Space { free_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming(), ..self.space }
+        let (total_bytes, free_bytes) = (self.capacity.total_bytes(), self.unclaimed().free_bytes());
+        Space { total_bytes, free_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming() }
     }
 
     /// Whether anything at all may be logged: not if the reserve is nearly gone, or checkpoints lag far behind.
     pub fn has_room(&self) -> bool {
-        self.unclaimed_bytes() > self.floor_bytes() && self.wal.bytes() < LAG_MAX * self.options.wal_bytes
+        self.unclaimed().is_above_floor() && self.wal.bytes() < WAL_OVERRUN_MAX * self.options.wal_bytes
+    }
+
+    /// The settings with which the store was opened.
+    pub fn options(&self) -> &Options {
+        &self.options
     }
 
     /// Counts, for operators and tests.
     pub fn stats(&self) -> Stats {
         Stats {
-            held: self.replicas.counts,
-            damaged_fragments: self.storage.bad_fragments.lock().count,
+            held: self.replicas.counts(),
+            damaged_fragments: self.storage.bad_fragment_count(),
             ..self.stats
         }
     }
 
-    fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<View<'_>>> {
-        let memtables = [self.frozen.as_deref(), Some(&self.active)];
-        let prepared = self.replicas.get(inode)?.replica.entries_through(at);
-        Ok(prepared.map(|entries| View::new(&self.storage, inode, memtables, entries)))
+    /// Lets time pass. Call it about every 100 ms.
+    pub fn tick(&mut self, now: Instant) {
+        self.capacity.measure(self.storage.disk());
+        let has_changes =
+            self.memtables.active().deltas().len() > 0 || self.replicas.tombstones().has_fresh();
+        // Whoever deletes a large file expects its space soon, also on a server that is never idle.
+        let frees_much =
+            self.memtables.active().deleted_stripes() >= self.options.wal_bytes / FRAGMENT as u64;
+        let age_max = has_changes.then_some(if frees_much { self.options.idle } else { self.options.age });
+        if self.timer.is_due(now, self.wal.serial(), age_max, &self.options) {
+            self.begin_checkpoint();
+        }
+        self.jobs.tick(now, self.capacity.is_above_floor());
+        if let Some(step) = self.scrubber.poll_step(now, self.reclaimer.guard(), &self.options) {
+            self.jobs.push(Work::Scrub(step));
+        }
     }
 
-    fn free_bytes(&self) -> u64 {
-        self.unclaimed_bytes().saturating_sub(self.reserve_bytes())
+    /// The next job. All that has been logged by now shares one sync, so call this after a batch of records.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        if self.is_checkpoint_needed() {
+            self.begin_checkpoint();
+        }
+        if let Some(pack) = self.extent_store.poll_pack(self.memtables.dead()) {
+            self.wal.release(&self.extent_store);
+            self.jobs.push(Work::Pack(pack));
+        }
+        let work = (self.wal.poll_batch(&self.options).map(Work::WalBatch))
+            .or_else(|| self.jobs.pop(&self.extent_store))
+            .or_else(|| self.reclaimer.poll_punch().map(Work::Punch))
+            .or_else(|| self.poll_repack())?;
+        Some(Job::new(self.storage.clone(), work))
     }
 
-    fn reserve_bytes(&self) -> u64 {
-        self.options.reserve_bytes.min(self.space.total_bytes / 8)
+    /// Takes note of a finished job. A write that found the disk full is kept, and tried again later.
+    pub fn handle_done(&mut self, done: Done) -> Result<()> {
+        let (work, result) = done.into_parts();
+        match result {
+            Ok(()) => self.finish(work)?,
+            Err(error) if error.is_full() => {
+                tracing::warn!(%error, "the disk is full; a write waits for room");
+                self.capacity = self.capacity.less(u64::MAX);
+                self.jobs.stall(work);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
-    /// The last of the reserve is for the checkpoints that free space.
-    fn floor_bytes(&self) -> u64 {
-        self.reserve_bytes() / 4
+    fn finish(&mut self, work: Work) -> Result<()> {
+        match work {
+            Work::WalBatch(batch) => {
+                self.wal.handle_synced();
+                self.stats.syncs += 1;
+                self.stats.wal_bytes += batch.length;
+            }
+            Work::Pack(pack) => {
+                self.extent_store.handle_written(&pack);
+                self.wal.release(&self.extent_store);
+                self.count_extent_store_bytes(pack.bytes());
+            }
+            Work::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint),
+            Work::Compact(_) => self.jobs.handle_compacted(),
+            Work::Punch(_) => {
+                self.reclaimer.handle_punched();
+                self.capacity.measure(self.storage.disk());
+            }
+            Work::Scrub(step) => {
+                let spans = self.scrubber.handle_step(step, &self.options);
+                self.rewrite(spans)?;
+            }
+            Work::Repack(step) => {
+                let spans = self.repacker.handle_step(step);
+                self.rewrite(spans)?;
+            }
+            Work::Superblock(written) => self.superblock.handle_written(*written),
+            Work::Discard => {}
+        }
+        Ok(())
     }
 
-    /// What will be free once all that has been logged is in its place.
-    fn unclaimed_bytes(&self) -> u64 {
-        let memtables = self.active.extent_store_bytes
-            + self.frozen.as_ref().map_or(0, |memtable| memtable.extent_store_bytes);
-        self.space.free_bytes.saturating_sub(memtables + self.extent_store.unwritten_bytes)
+    /// Whether a limit on the WAL, on memory or on disk space calls for a checkpoint now.
+    fn is_checkpoint_needed(&self) -> bool {
+        let free_bytes = self.unclaimed().free_bytes();
+        self.wal.bytes() >= self.options.wal_bytes
+            || self.memtables.active().deltas().len() >= self.options.changed_inodes
+            // Bulk fragments take next to no room in the WAL, but may replace as many that only a checkpoint frees.
+            || self.memtables.active().bulk_bytes() > free_bytes / 4
+            || free_bytes == 0 && self.memtables.active().may_free() && !self.repacker.is_running()
+    }
+
+    /// Does nothing while the last checkpoint is still running. The WAL then grows meanwhile.
+    fn begin_checkpoint(&mut self) {
+        if !self.memtables.has_frozen() {
+            let checkpoint = self.freeze();
+            self.jobs.push(Work::Checkpoint(Box::new(checkpoint)));
+        }
+    }
+
+    /// Takes what a checkpoint needs from every part, at one instant.
+    fn freeze(&mut self) -> Checkpoint {
+        let room = self.extent_store.reserve(self.memtables.unwritten_bytes(), self.memtables.dead());
+        let memtable = self.memtables.freeze();
+        let (changed, tombstones) = self.replicas.begin_checkpoint(memtable.deltas().map(|(inode, _)| inode));
+        let mark = Mark {
+            start: self.wal.switch_files(self.options.wal_kept_bytes()),
+            serial: self.wal.serial(),
+            extent_store_end: room.end,
+            freed: self.reclaimer.backlog(),
+            stranded_bytes: self.repacker.stranded_bytes(),
+            counts: self.replicas.counts(),
+            queued_tombstones: tombstones.rows.clone(),
+            scrub_cursor: self.scrubber.cursor().to_vec(),
+        };
+        self.timer.handle_checkpoint_begun();
+        Checkpoint::new(memtable, changed, tombstones, room, mark, self.options.wal_kept_bytes())
+    }
+
+    fn finish_checkpoint(&mut self, checkpoint: Checkpoint) {
+        let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.into_outcome());
+        self.jobs.push(Work::Compact(self.memtables.take_frozen()));
+        self.replicas.finish_checkpoint();
+        self.scrubber.handle_checkpoint();
+        self.repacker.handle_checkpoint(outcome.stranded_bytes);
+        self.reclaimer.handle_checkpoint(outcome.freed, extent_store_end);
+        self.stats.checkpoints += 1;
+        self.stats.index_writes += outcome.inodes;
+        self.count_extent_store_bytes(outcome.written_bytes);
+    }
+
+    /// A checkpoint that finishes during a step of repacking wastes the step, so the two take turns.
+    fn poll_repack(&mut self) -> Option<Work> {
+        let is_due = self.wants_repacking() && !self.repacker.is_running() && !self.memtables.has_frozen();
+        is_due.then(|| Work::Repack(self.repacker.begin_step(self.reclaimer.guard())))
+    }
+
+    fn wants_repacking(&self) -> bool {
+        self.unclaimed().calls_for_repacking() && self.repacker.has_work(self.capacity.total_bytes())
+    }
+
+    /// Whether work that is under way or due may yet free space. Only punching goes on while a write is stalled.
+    fn is_reclaiming(&self) -> bool {
+        let may_free = self.memtables.may_free() || self.repacker.is_running() || self.wants_repacking();
+        self.reclaimer.has_backlog() || may_free && !self.jobs.is_stalled()
+    }
+
+    /// Logs fragments that were read from the extent store, so that the next checkpoint moves them. Stripes that a
+    /// memtable has changed since are left out, or the old bytes would overwrite the new.
+    fn rewrite(&mut self, spans: Vec<(InodeId, FragmentRange)>) -> Result<()> {
+        for (inode, mut fragment_range) in spans {
+            for delta in self.memtables.deltas_of(inode) {
+                fragment_range.extents.retain(|extent| !delta.hides_any(extent.stripes.clone()));
+            }
+            if !fragment_range.extents.is_empty() && self.has_room() {
+                self.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn count_extent_store_bytes(&mut self, bytes: u64) {
+        self.stats.extent_store_bytes += bytes;
+        self.capacity = self.capacity.less(bytes);
+    }
+
+    /// The capacity that will be left once all that has been logged is in the extent store.
+    fn unclaimed(&self) -> Capacity {
+        self.capacity.less(self.memtables.unwritten_bytes() + self.extent_store.unwritten_bytes())
     }
 }

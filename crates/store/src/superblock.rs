@@ -11,39 +11,67 @@ use crate::storage::Storage;
 /// A block begins with a checksum of the rest.
 const CHECKSUM: usize = size_of::<u64>();
 
-/// A superblock, and how many were written before it.
-#[derive(Clone)]
-pub(crate) struct Numbered {
-    pub number: u64,
-    pub superblock: Superblock,
+/// The superblock as it is on disk. One write is under way at a time, so a torn write can harm only one block.
+pub(crate) struct SuperblockFile {
+    synced: NumberedSuperblock,
+    is_writing: bool,
 }
 
-impl Numbered {
-    /// The newer of the blocks that can be read.
-    pub(crate) fn read(storage: &Storage) -> Result<Option<Self>> {
-        let blocks = Blocks::read(&*storage.disk, FileName::Superblock, 2 * BLOCK)?;
+/// A superblock, and how many were written before it.
+pub(crate) struct NumberedSuperblock {
+    number: u64,
+    superblock: Superblock,
+}
+
+impl SuperblockFile {
+    /// Reads the newer of the blocks that pass their checksums. If neither does, starts from `fallback`.
+    pub(crate) fn read(storage: &Storage, fallback: Superblock) -> Result<Self> {
+        let blocks = Blocks::read(storage.disk(), FileName::Superblock, 2 * BLOCK)?;
         let parse = |block: &[u8]| {
             let (checksum, rest) = block.split_first_chunk::<CHECKSUM>()?;
-            (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, storage.seed)).then_some(())?;
+            (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, storage.seed())).then_some(())?;
             let (length, rest) = rest.split_first_chunk()?;
             let (number, superblock) = wire::decode(rest.get(..u16::from_le_bytes(*length).into())?).ok()?;
-            Some(Self { number, superblock })
+            Some(NumberedSuperblock { number, superblock })
         };
-        Ok(blocks.chunks_exact(BLOCK as usize).filter_map(parse).max_by_key(|found| found.number))
+        let newest = blocks.chunks_exact(BLOCK as usize).filter_map(parse).max_by_key(|found| found.number);
+        let synced = newest.unwrap_or(NumberedSuperblock { number: 0, superblock: fallback });
+        Ok(Self { synced, is_writing: false })
     }
 
+    pub(crate) fn synced(&self) -> &Superblock {
+        &self.synced.superblock
+    }
+
+    /// Returns what to write, unless the disk has `superblock` already or another is being written.
+    pub(crate) fn begin_write(&mut self, superblock: &Superblock) -> Option<NumberedSuperblock> {
+        if self.is_writing || superblock == self.synced() {
+            return None;
+        }
+        self.is_writing = true;
+        Some(NumberedSuperblock { number: self.synced.number + 1, superblock: superblock.clone() })
+    }
+
+    pub(crate) fn handle_written(&mut self, written: NumberedSuperblock) {
+        (self.synced, self.is_writing) = (written, false);
+    }
+
+    /// Writes on the caller's thread, while the store is being opened.
+    pub(crate) fn write_now(&mut self, superblock: Superblock, storage: &Storage) -> Result<()> {
+        self.synced = NumberedSuperblock { number: self.synced.number + 1, superblock };
+        self.synced.write(storage)
+    }
+}
+
+impl NumberedSuperblock {
     pub(crate) fn write(&self, storage: &Storage) -> Result<()> {
         let bytes = wire::encode(&(self.number, &self.superblock));
         let body = [&(bytes.len() as u16).to_le_bytes()[..], &bytes].concat();
         let mut block = Blocks::zeros(BLOCK);
         let (checksum, rest) = block.split_at_mut(CHECKSUM);
         rest[..body.len()].copy_from_slice(&body);
-        checksum.copy_from_slice(&xxh3_64_with_seed(rest, storage.seed).to_le_bytes());
-        Ok(storage.disk.write(FileName::Superblock, self.number % 2 * BLOCK, &block)?)
-    }
-
-    pub(crate) fn next(&self, superblock: Superblock) -> Self {
-        Self { number: self.number + 1, superblock }
+        checksum.copy_from_slice(&xxh3_64_with_seed(rest, storage.seed()).to_le_bytes());
+        Ok(storage.disk().write(FileName::Superblock, self.number % 2 * BLOCK, &block)?)
     }
 }
 

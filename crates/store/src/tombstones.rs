@@ -32,7 +32,7 @@ pub(crate) struct TombstoneQueue {
     /// The rows that the index will have once the last checkpoint that began has finished.
     written: Range<u64>,
     /// What the next checkpoint appends.
-    pub fresh: BTreeSet<InodeId>,
+    fresh: BTreeSet<InodeId>,
 }
 
 /// What one checkpoint does to the queue.
@@ -46,6 +46,15 @@ pub(crate) struct QueueChange {
 impl TombstoneQueue {
     pub(crate) fn new(rows: Range<u64>) -> Self {
         Self { waiting: rows.clone(), written: rows, fresh: BTreeSet::new() }
+    }
+
+    pub(crate) fn push(&mut self, inode: InodeId) {
+        self.fresh.insert(inode);
+    }
+
+    /// Whether the next checkpoint has tombstones to append.
+    pub(crate) fn has_fresh(&self) -> bool {
+        !self.fresh.is_empty()
     }
 
     pub(crate) fn oldest(&self, storage: &Storage, about: usize) -> Result<TombstoneBatch> {

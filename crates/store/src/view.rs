@@ -1,7 +1,7 @@
 //! One version of an inode's items and fragments: the index, with the memtables and prepared entries over it.
 //!
-//! A checkpoint may put its memtable into the index at any moment. That changes nothing here, because a
-//! memtable laid over itself is the same.
+//! A checkpoint may commit the frozen memtable to the index in the middle of a read. The read still sees the same,
+//! because it lays that memtable over the index in either case, and a memtable laid over itself is unchanged.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,9 +13,9 @@ use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::item::{Key, Page};
 
 use crate::error::Result;
-use crate::memtable::{Below, Delta, Memtable};
+use crate::memtable::{Delta, Memtables, Older};
 use crate::row;
-use crate::span::{Place, Span, Spans, gaps};
+use crate::span::{Dead, Place, Span, Spans};
 use crate::storage::Storage;
 
 const PAGE_ITEMS: usize = 512;
@@ -24,8 +24,7 @@ const PAGE_BYTES: usize = 256 << 10;
 pub(crate) struct View<'a> {
     storage: &'a Storage,
     inode: InodeId,
-    /// Oldest first.
-    memtables: [Option<&'a Delta>; 2],
+    memtables: &'a Memtables,
     prepared: Delta,
 }
 
@@ -33,12 +32,12 @@ impl<'a> View<'a> {
     pub(crate) fn new(
         storage: &'a Storage,
         inode: InodeId,
-        memtables: [Option<&'a Memtable>; 2],
+        memtables: &'a Memtables,
         entries: &[Arc<LogEntry>],
     ) -> Self {
         let mut prepared = Delta::default();
-        entries.iter().for_each(|entry| prepared.apply(entry, Vec::new(), &mut Vec::new()));
-        Self { storage, inode, memtables: memtables.map(|memtable| memtable?.deltas.get(&inode)), prepared }
+        entries.iter().for_each(|entry| prepared.apply(entry, Vec::new(), &mut Dead::new()));
+        Self { storage, inode, memtables, prepared }
     }
 
     /// The first items in `keys`. The page is empty only if there are none.
@@ -54,26 +53,24 @@ impl<'a> View<'a> {
     }
 
     /// The spans in `stripes` that are not holes, and the stripe up to which that is all of them. It
-    /// stops early rather than take more than `limit` spans from one memtable.
+    /// stops early rather than take more than `limit` spans from one memtable or from the index.
     pub(crate) fn spans(&self, mut stripes: Range<u64>, limit: usize) -> Result<(Vec<Span>, u64)> {
         let (deltas, shows_index) = self.deltas();
         let mut spans = Spans::default();
         for delta in deltas {
-            let mut newer = delta.spans.within(stripes.clone());
-            newer.by_ref().take(limit).for_each(|span| spans.cover(span, &mut Vec::new()));
+            let mut newer = delta.spans().within(stripes.clone());
+            newer.by_ref().take(limit).for_each(|span| spans.cover(span, drop));
             stripes.end = newer.next().map_or(stripes.end, |span| span.stripes.start);
         }
-        let open = gaps(stripes.clone(), spans.within(stripes.clone()).map(|span| span.stripes));
+        let open = spans.gaps(&stripes);
         if shows_index && let (Some(first), Some(last)) = (open.first(), open.last()) {
-            let mut stored = Spans::default();
             let mut rows = self.storage.spans(self.inode, first.start..last.end);
-            for span in rows.by_ref().take(limit) {
-                stored.extend([span?]);
-            }
-            if stored.iter().len() == limit {
+            let stored = rows.by_ref().take(limit).collect::<Result<Vec<_>>>()?;
+            if stored.len() == limit {
                 stripes.end = rows.next().transpose()?.map_or(stripes.end, |span| span.stripes.start);
             }
-            spans.extend(open.into_iter().flat_map(|gap| stored.within(gap)));
+            let newer = std::mem::take(&mut spans);
+            stored.into_iter().chain(newer.iter()).for_each(|span| spans.cover(span, drop));
         }
         Ok((spans.within(stripes.clone()).filter(|span| span.place != Place::Hole).collect(), stripes.end))
     }
@@ -88,7 +85,8 @@ impl<'a> View<'a> {
             take_page(rows, &mut items, &mut keys.end)?;
         }
         for delta in deltas {
-            let newer = delta.items.range(keys.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
+            let newer =
+                delta.items().range(keys.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
             take_page(newer, &mut items, &mut keys.end)?;
         }
         items.split_off(&keys.end);
@@ -102,8 +100,8 @@ impl<'a> View<'a> {
 
     /// The deltas that show, oldest first, and whether the index shows under them.
     fn deltas(&self) -> (Vec<&Delta>, bool) {
-        let mut deltas: Vec<&Delta> = self.memtables.into_iter().flatten().chain([&self.prepared]).collect();
-        let lowest = deltas.iter().rposition(|delta| delta.below != Below::Shown);
+        let mut deltas: Vec<&Delta> = self.memtables.deltas_of(self.inode).chain([&self.prepared]).collect();
+        let lowest = deltas.iter().rposition(|delta| delta.older() != Older::Shown);
         deltas.drain(..lowest.unwrap_or(0));
         (deltas, lowest.is_none())
     }

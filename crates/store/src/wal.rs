@@ -1,11 +1,11 @@
-//! Group commit: WAL records gather while one WAL batch is being synced, and all go in the next.
+//! Group commit: records gather while one batch is being synced, and all go in the next.
 //!
-//! A WAL record with bulk fragments is held back until those are synced, and so are later WAL records of the same
-//! inode. Other inodes' WAL records pass them.
+//! A record with bulk fragments is held until those are synced, or a crash could leave a record that names fragments
+//! which were never written. Later records of the same inode wait behind it, and other inodes' records pass.
 //!
-//! The usual bulk WAL record, an ordinary prepared entry, waits only until its fragments set off, and is synced
-//! alongside them. So log entries that share a write to the extent store share a WAL batch too. Such a WAL record
-//! counts only once both are done, and if its fragments never arrive a restart forgets it.
+//! The usual bulk record, an ordinary prepared entry, is held only until the write of its fragments has begun, and is
+//! synced alongside them. It counts as synced once both are done. If a crash loses the fragments, the restart finds
+//! them bad and forgets the entry, which nobody was told of.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,7 +13,7 @@ use sixfold_protocol::InodeId;
 
 use crate::disk::BLOCK;
 use crate::extent_store::ExtentStore;
-use crate::record::Logged;
+use crate::record::LoggedRecord;
 use crate::wal_batch::{self, Start, WalBatch};
 use crate::{Options, WalRecord};
 
@@ -21,22 +21,23 @@ use crate::{Options, WalRecord};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
 
+/// Decides what goes in each batch, and tracks which records are synced. Each inode's records stay in order.
 pub(crate) struct Wal {
-    /// Where the next WAL batch goes, and its number.
+    /// Where the next batch goes, and its number.
     file: bool,
     offset: u64,
     number: u64,
     /// How much of each file has ever been written.
     lengths: [u64; 2],
-    /// The serial of the last WAL record.
-    pub serial: u64,
-    /// WAL records that nobody waits for get a WAL batch too.
+    /// The serial of the last record.
+    serial: u64,
+    /// Whether records that nobody waits for get a batch of their own.
     draining: bool,
     gathering: Group,
-    /// Who waits for the WAL batch that is being written, if one is.
+    /// Who waits for the batch that is being written, if one is.
     writing: Option<Vec<Waiter>>,
     held: BTreeMap<InodeId, VecDeque<Held>>,
-    /// How many syncs each has yet to see.
+    /// How many syncs each waiter still needs: of its batch, and of its bulk fragments if it has any.
     unsynced: BTreeMap<Waiter, u8>,
     newly_synced: BTreeSet<InodeId>,
 }
@@ -50,11 +51,11 @@ struct Group {
 }
 
 enum Held {
-    /// A WAL record that waits for what is before it.
-    WalRecord(Group),
+    /// A record that waits for what is before it in its inode's queue.
+    Record(Group),
     /// The address of bulk fragments, which nothing passes until their write has begun.
     Start(u64),
-    /// The address of a WAL record's bulk fragments, which nothing passes until they are synced.
+    /// The address of a record's bulk fragments, which nothing passes until they are synced.
     Fragments(u64, Option<Waiter>),
 }
 
@@ -75,7 +76,8 @@ impl Wal {
         }
     }
 
-    pub(crate) fn append(&mut self, logged: &Logged, extent_store: &ExtentStore) {
+    pub(crate) fn append(&mut self, logged: &LoggedRecord, extent_store: &ExtentStore) {
+        assert_eq!(logged.serial, self.serial + 1);
         self.serial = logged.serial;
         let waiter = (!matches!(logged.record, WalRecord::Committed(_)))
             .then_some((logged.inode, Position(logged.serial)));
@@ -91,7 +93,7 @@ impl Wal {
         let mut group = Group::default();
         add_to(&mut group);
         let (record, fragments) =
-            (Some(Held::WalRecord(group)), address.map(|address| Held::Fragments(address, waiter)));
+            (Some(Held::Record(group)), address.map(|address| Held::Fragments(address, waiter)));
         let order = match logged.record.can_be_forgotten() {
             true => [address.map(Held::Start), record, fragments],
             false => [fragments, record, None],
@@ -100,7 +102,7 @@ impl Wal {
         self.release_inode(logged.inode, extent_store);
     }
 
-    /// Lets go of the WAL records that no longer wait for the extent store.
+    /// Lets go of the records that no longer wait for the extent store.
     pub(crate) fn release(&mut self, extent_store: &ExtentStore) {
         for inode in Vec::from_iter(self.held.keys().copied()) {
             self.release_inode(inode, extent_store);
@@ -110,13 +112,13 @@ impl Wal {
     fn release_inode(&mut self, inode: InodeId, extent_store: &ExtentStore) {
         let mut queue = self.held.remove(&inode).unwrap_or_default();
         let is_free = |held: &mut Held| match *held {
-            Held::WalRecord(_) => true,
+            Held::Record(_) => true,
             Held::Start(address) => extent_store.is_begun(address),
             Held::Fragments(address, _) => extent_store.is_written(address),
         };
         while let Some(held) = queue.pop_front_if(is_free) {
             match held {
-                Held::WalRecord(group) => {
+                Held::Record(group) => {
                     self.gathering.records.extend(group.records);
                     self.gathering.waiters.extend(group.waiters);
                 }
@@ -136,12 +138,16 @@ impl Wal {
         }
     }
 
+    pub(crate) fn serial(&self) -> u64 {
+        self.serial
+    }
+
     pub(crate) fn drain(&mut self) -> bool {
         self.draining = true;
         self.writing.is_none() && self.gathering.records.is_empty()
     }
 
-    pub(crate) fn poll_wal_batch(&mut self, options: &Options) -> Option<WalBatch> {
+    pub(crate) fn poll_batch(&mut self, options: &Options) -> Option<WalBatch> {
         let is_due =
             !self.gathering.waiters.is_empty() || self.draining && !self.gathering.records.is_empty();
         if self.writing.is_some() || !is_due {
@@ -165,8 +171,8 @@ impl Wal {
         self.writing.take().into_iter().flatten().for_each(|waiter| self.count_sync(waiter));
     }
 
-    /// Goes on in the other file, all of which the index must have. The one that is left will be cut
-    /// down to `kept_bytes`.
+    /// Goes on at the start of the other file, whose records must all be in the index by now. The file that is left
+    /// will be cut down to `kept_bytes`.
     pub(crate) fn switch_files(&mut self, kept_bytes: u64) -> Start {
         let length = &mut self.lengths[usize::from(self.file)];
         *length = kept_bytes.min(*length);

@@ -1,8 +1,8 @@
-//! The WAL on disk: numbered WAL batches, each one group commit, in two files that are used in turn.
+//! The WAL on disk: numbered batches, each one group commit, in two files that are used in turn.
 //!
-//! A WAL batch starts on a block of its own, so a torn write cannot harm the one before. Numbers are never
-//! used twice, and only the very next number is replayed, so bytes left from an earlier lap never are.
-//! One WAL batch is written at a time: a bad WAL batch at the end was torn, and one before a good one is damage.
+//! A batch starts on a block of its own, so a torn write cannot harm the batch before. Numbers are never used twice,
+//! and replay accepts only the very next number, so it never takes bytes that an earlier use of the file left behind.
+//! One batch is written at a time. So a bad batch at the end was torn, and a bad batch before a good one is damage.
 
 use std::io;
 
@@ -13,7 +13,7 @@ use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::storage::Storage;
 
-/// The store's seed, a checksum of all after it, the WAL batch's number, and the length of its WAL records.
+/// Four words: the store's seed, a checksum of all that follows it, the batch's number, and its records' length.
 const HEADER: usize = 32;
 const CHECKED_FROM: usize = 16;
 
@@ -28,7 +28,7 @@ pub(crate) struct WalBatch {
     pub file: bool,
     pub offset: u64,
     pub number: u64,
-    /// Each has its length before it.
+    /// Each record has its length before it.
     pub records: Vec<u8>,
     /// The bytes to write, which include zeros beyond the WAL batch when the file must grow.
     pub length: u64,
@@ -39,10 +39,10 @@ pub(crate) fn size(records: &[u8]) -> u64 {
     ((HEADER + records.len()) as u64).next_multiple_of(BLOCK)
 }
 
-/// Adds a WAL record to a WAL batch's.
+/// Appends a record to the records of a batch.
 pub(crate) fn push(record: &impl Serialize, records: &mut Vec<u8>) {
     let start = records.len();
-    // Growing from nothing would take a small write's WAL record through nine sizes.
+    // Growing from nothing would take a small write's record through nine sizes.
     records.reserve(BLOCK as usize);
     records.extend([0; 4]);
     sixfold_protocol::wire::encode_into(record, records);
@@ -54,17 +54,17 @@ impl WalBatch {
     pub(crate) fn write(&self, storage: &Storage) -> io::Result<()> {
         let mut blocks = Blocks::zeros(self.length);
         let (header, rest) = blocks.split_at_mut(HEADER);
-        let words = [storage.seed, 0, self.number, self.records.len() as u64];
+        let words = [storage.seed(), 0, self.number, self.records.len() as u64];
         header.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
         rest[..self.records.len()].copy_from_slice(&self.records);
         let checksum = xxh3_64_with_seed(&blocks[CHECKED_FROM..HEADER + self.records.len()], self.offset);
         blocks[8..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
-        storage.disk.write(FileName::Wal(self.file), self.offset, &blocks)
+        storage.disk().write(FileName::Wal(self.file), self.offset, &blocks)
     }
 }
 
 /// The two files as they were found.
-pub(crate) struct Found {
+pub(crate) struct WalFiles {
     files: [Blocks; 2],
     seed: u64,
 }
@@ -74,17 +74,17 @@ pub(crate) struct Replay<'a> {
     pub records: Vec<&'a [u8]>,
     /// Whether there are good WAL batches beyond a bad one.
     pub cut_short: bool,
-    /// Where the WAL goes on. This follows no WAL batch on disk, so nothing can be replayed across a restart.
+    /// Where the WAL goes on. Its number follows no batch on disk, so no replay can run on from the old batches into the new.
     pub next: Start,
 }
 
-impl Found {
+impl WalFiles {
     pub(crate) fn read(storage: &Storage) -> Result<Self> {
         let read = |file| {
             let name = FileName::Wal(file);
-            Blocks::read(&*storage.disk, name, storage.disk.length(name)?)
+            Blocks::read(storage.disk(), name, storage.disk().length(name)?)
         };
-        Ok(Self { files: [read(false)?, read(true)?], seed: storage.seed })
+        Ok(Self { files: [read(false)?, read(true)?], seed: storage.seed() })
     }
 
     pub(crate) fn lengths(&self) -> [u64; 2] {
@@ -92,26 +92,24 @@ impl Found {
     }
 
     pub(crate) fn replay(&self, start: Start) -> Result<Replay<'_>> {
-        if self.wal_batch_at(start.file, 0).is_some_and(|(number, _)| number > start.number) {
+        if self.batch_at(start.file, 0).is_some_and(|(number, _)| number > start.number) {
             return Err(StoreError::Damaged("the index is older than the WAL".into()));
         }
         let (mut records, mut next) = (Vec::new(), start.number);
         for file in [start.file, !start.file] {
             let mut offset = 0;
-            while let Some((number, mut wal_batch)) = self.wal_batch_at(file, offset)
+            while let Some((number, mut batch)) = self.batch_at(file, offset)
                 && number == next
             {
-                (offset, next) = (offset + size(wal_batch), next + 1);
-                while let Some((length, rest)) = wal_batch.split_first_chunk()
+                (offset, next) = (offset + size(batch), next + 1);
+                while let Some((length, rest)) = batch.split_first_chunk()
                     && let Some((record, rest)) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)
                 {
                     records.push(record);
-                    wal_batch = rest;
+                    batch = rest;
                 }
-                if !wal_batch.is_empty() {
-                    return Err(StoreError::Damaged(
-                        "a WAL batch of the WAL ends in the middle of a WAL record".into(),
-                    ));
+                if !batch.is_empty() {
+                    return Err(StoreError::Damaged("a WAL batch ends in the middle of a record".into()));
                 }
             }
         }
@@ -131,17 +129,15 @@ impl Found {
     /// The number of every good WAL batch, wherever it is.
     fn numbers(&self) -> impl Iterator<Item = u64> {
         [false, true].into_iter().zip(self.lengths()).flat_map(move |(file, length)| {
-            (0..length)
-                .step_by(BLOCK as usize)
-                .filter_map(move |offset| Some(self.wal_batch_at(file, offset)?.0))
+            (0..length).step_by(BLOCK as usize).filter_map(move |offset| Some(self.batch_at(file, offset)?.0))
         })
     }
 
-    fn wal_batch_at(&self, file: bool, offset: u64) -> Option<(u64, &[u8])> {
+    fn batch_at(&self, file: bool, offset: u64) -> Option<(u64, &[u8])> {
         let bytes = self.files[usize::from(file)].get(offset as usize..)?;
         let [seed, checksum, number, length] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
-        let wal_batch = bytes.get(..HEADER.checked_add(length as usize)?)?;
-        let good = seed == self.seed && checksum == xxh3_64_with_seed(&wal_batch[CHECKED_FROM..], offset);
-        good.then(|| (number, &wal_batch[HEADER..]))
+        let batch = bytes.get(..HEADER.checked_add(length as usize)?)?;
+        let good = seed == self.seed && checksum == xxh3_64_with_seed(&batch[CHECKED_FROM..], offset);
+        good.then(|| (number, &batch[HEADER..]))
     }
 }

@@ -50,7 +50,7 @@ fn a_server_that_finds_its_index_damaged_starts_afresh_and_heals() {
 
     let pid = cluster.pid(Node::Server(0));
     cluster.pause(Node::Server(0));
-    scribble(&cluster.data(0).join("sixfold-store/table"));
+    scribble(&cluster.data(0).join("sixfold-store/index"));
     cluster.signal(Node::Server(0), Signal::CONT);
     // So small a table may be wholly cached. But each pause brings a checkpoint, and after a few of those
     // the index merges its files, which it reads from the disk. The first files are not written again, so that

@@ -77,13 +77,14 @@ impl FolderDisk {
         self.live().join(file.to_string())
     }
 
-    /// Only the WAL is worth keeping open. If somebody has deleted it, a write must not seem to succeed.
+    /// Only the WAL is worth keeping open. If somebody has deleted the file it is opened again by name, since a write
+    /// to a deleted file would seem to succeed.
     fn open_to_write(&self, file: FileName) -> io::Result<File> {
         let kept = self.open_wal.lock().take_if(|(name, _)| *name == file);
         if let Some((_, opened)) = kept.filter(|(_, opened)| has_name(opened)) {
             return Ok(opened);
         }
-        // What has just been written is soon read, and those reads would hold up syncs at the disk.
+        // Fragments that have just been written are soon read, and reading them from the disk would hold up syncs.
         let cache = if let FileName::Segment(_) = file { Cache::Use } else { Cache::Bypass };
         self.open_file(file, File::options().write(true).create(true), cache)
     }
@@ -195,7 +196,7 @@ impl Disk for FolderDisk {
     }
 
     fn open_index(&self) -> Result<Box<dyn Index>> {
-        let index = LsmIndex::open(&self.live().join("table"))?;
+        let index = LsmIndex::open(&self.live().join("index"))?;
         File::open(self.live())?.sync_all()?;
         Ok(Box::new(index))
     }
@@ -229,7 +230,8 @@ impl Disk for FolderDisk {
     }
 }
 
-/// It asks for no time, since Linux would then give the next write a finer one, and have that to sync too.
+/// Whether the file still has a name. This must not ask for the file's times: Linux would then give the next write a
+/// finer timestamp, and have that to sync too.
 fn has_name(file: &File) -> bool {
     rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH, StatxFlags::NLINK)
         .is_ok_and(|stats| stats.stx_nlink > 0)

@@ -1,125 +1,71 @@
-//! The index in a folder: an LSM tree from `lsm-tree`, which has no threads or log of its own.
+//! The index in a folder: an LSM tree that only ever takes whole batches, each as one new file.
 //!
-//! The library checks each block that it reads. It trusts its list of files, though, and one count in
-//! each file, so those are checked here first.
+//! The library checks its manifest and every block that it reads. Its reads take no lock that a commit holds while
+//! syncing, which matters because the server waits for them. It compacts only when asked, so that can be a job.
 
-use std::fs;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lsm_tree::compaction::Leveled;
-use lsm_tree::config::PinningPolicy;
-use lsm_tree::table::filter::standard_bloom;
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter, Tree};
+use lsm_tree::compaction::{CompactionAction, Leveled};
+use lsm_tree::config::{ManifestRecoveryMode, PinningPolicy};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Batch, Index, Scan};
 use crate::error::{Result, StoreError};
 
-/// The library leaves the blocks of deleted files in its cache, which so fills up whatever its size. The
-/// kernel's cache is behind it, and a miss costs little.
+/// The kernel's page cache is behind this one, so a miss costs little.
 const CACHE_BYTES: u64 = 4 << 20;
 /// Small files keep each compaction short.
 const FILE_BYTES: u64 = 16 << 20;
-/// Each commit adds a run that reads must look at, until a compaction merges it. At this many, commits
-/// wait. The manifest could not count more than 255.
+/// Each commit adds a run that reads must search, until a compaction merges it. At this many runs, commits wait.
 const RUNS_MAX: usize = 32;
-/// No file of the tree has anything like this many sections.
-const SECTIONS_MAX: u32 = 1000;
 
 pub(super) struct LsmIndex {
     tree: AnyTree,
-    commits: SequenceNumberCounter,
-    reader: Mutex<Arc<Reader>>,
-    /// Held while the reader is replaced, so that an older one never replaces a newer.
-    publishing: Mutex<()>,
+    sequence: SequenceNumberCounter,
     compacting: Mutex<()>,
-}
-
-/// One version of the tree. The tree's own reads wait for a lock that it holds through several syncs at
-/// each commit and compaction, and that would stop the whole server. These wait for nothing.
-///
-/// They are closures because the library does not export the types that they hold.
-struct Reader {
-    get: Box<Get>,
-    scan: Box<dyn Fn(Range<Vec<u8>>) -> Scan<'static> + Send + Sync>,
-}
-
-type Get = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Bytes>> + Send + Sync;
-
-impl Reader {
-    fn of(tree: &AnyTree) -> Arc<Self> {
-        let (files, whole) = (tree.current_version(), tree.get_version_history_lock().latest_version());
-        let get = move |key: &[u8]| {
-            let hash = standard_bloom::Builder::get_hash(key);
-            let newest_first = files.iter_levels().flat_map(|level| level.iter());
-            let mut candidates = newest_first.filter_map(|run| run.get_for_key(key));
-            let row = candidates.find_map(|file| file.get(key, SeqNo::MAX, hash).transpose()).transpose()?;
-            Ok(row.filter(|row| !row.is_tombstone()).map(|row| row.value.into()))
-        };
-        let scan = move |keys| -> Scan<'static> {
-            let rows = Tree::create_internal_range(whole.clone(), &keys, SeqNo::MAX, None);
-            Box::new(
-                rows.map(|row| row.map(|row| (row.key.user_key.into(), row.value.into())).map_err(reading)),
-            )
-        };
-        Arc::new(Self { get: Box::new(get), scan: Box::new(scan) })
-    }
 }
 
 impl LsmIndex {
     pub(super) fn open(folder: &Path) -> Result<Self> {
-        check_manifest(folder)?;
-        check_section_counts(folder)?;
-        let commits = SequenceNumberCounter::default();
-        // With indexes and filters in parts that share the cache, memory does not grow with the index.
-        let config = Config::new(folder, commits.clone(), SequenceNumberCounter::default())
+        let sequence = SequenceNumberCounter::default();
+        let tree = Config::new(folder, sequence.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            // With block indexes and filters in parts that share the cache, memory does not grow with the index.
             .index_block_partitioning_policy(PinningPolicy::all(true))
-            .filter_block_partitioning_policy(PinningPolicy::all(true));
-        let opened = catch_unwind(AssertUnwindSafe(|| config.open()));
-        let tree =
-            opened.map_err(|_| StoreError::Damaged("the index cannot be parsed".into()))?.map_err(reading)?;
-        commits.set(tree.get_highest_seqno().map_or(1, |last| last + 1));
-        let (publishing, compacting) = Default::default();
-        Ok(Self { reader: Mutex::new(Reader::of(&tree)), publishing, compacting, tree, commits })
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            // A power cut may tear the manifest's last edit. Its commit never returned, so the WAL still has it all.
+            .manifest_recovery_mode(ManifestRecoveryMode::TolerateCorruptedTailRecords)
+            // The store's folder is locked already, and a commit is too rare to need files made ahead by a thread.
+            .with_directory_lock(false)
+            .table_file_pool(0)
+            .open()
+            .map_err(reading)?;
+        sequence.fetch_max(tree.get_highest_seqno().map_or(1, |last| last + 1));
+        Ok(Self { tree, sequence, compacting: Mutex::new(()) })
     }
 
-    fn reader(&self) -> Arc<Reader> {
-        self.reader.lock().clone()
-    }
-
-    /// Returns whether there was anything to do.
+    /// Returns whether there was anything to do. Nobody reads old versions of a row, so all may be dropped.
     fn compact_once(&self) -> Result<bool> {
-        let (_compacting, before) = (self.compacting.lock(), self.commits.get());
-        let strategy = Leveled::default().with_table_target_size(FILE_BYTES);
-        self.tree.compact(Arc::new(strategy), before).map_err(writing)?;
-        // Left to itself, the tree keeps the files that it has just merged until it next merges some.
-        let folder = &self.tree.tree_config().path;
-        self.tree.get_version_history_lock().maintenance(folder, SeqNo::MAX).map_err(writing)?;
-        self.publish();
-        Ok(self.commits.get() != before)
-    }
-
-    fn publish(&self) {
-        let (_publishing, mut reader) = (self.publishing.lock(), Reader::of(&self.tree));
-        // Dropping the old reader may delete files, so that happens after the lock is released.
-        std::mem::swap(&mut *self.reader.lock(), &mut reader);
+        let _compacting = self.compacting.lock();
+        let strategy = Arc::new(Leveled::default().with_table_target_size(FILE_BYTES));
+        Ok(self.tree.compact(strategy, self.sequence.get()).map_err(writing)?.action
+            != CompactionAction::Nothing)
     }
 }
 
 impl Index for LsmIndex {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        (self.reader().get)(key).map_err(reading)
+        Ok(self.tree.get(key, SeqNo::MAX).map_err(reading)?.map(Bytes::from))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
-        (self.reader().scan)(keys)
+        let rows = self.tree.range(keys, SeqNo::MAX, None).map(Guard::into_inner);
+        Box::new(rows.map(|row| row.map(|(key, value)| (key.into(), value.into())).map_err(reading)))
     }
 
     fn commit(&self, batch: Batch) -> Result<()> {
@@ -132,9 +78,7 @@ impl Index for LsmIndex {
             }
             .map_err(writing)?;
         }
-        ingestion.finish().map_err(writing)?;
-        self.publish();
-        Ok(())
+        ingestion.finish().map_err(writing)
     }
 
     fn compact(&self) -> Result<()> {
@@ -143,58 +87,40 @@ impl Index for LsmIndex {
     }
 }
 
-/// `current` has the number of the manifest, which lists the tree's files, and then its checksum.
-fn check_manifest(folder: &Path) -> Result<()> {
-    let current = folder.join("current");
-    if !current.try_exists()? {
-        // Without it the library makes a new tree, and would trip over the files of an old one.
-        let has_files = fs::read_dir(folder.join("tables")).is_ok_and(|mut files| files.next().is_some());
-        return if has_files { Err(StoreError::Damaged("the index has no manifest".into())) } else { Ok(()) };
-    }
-    let current = fs::read(current).map_err(StoreError::reading)?;
-    if let Some((number, rest)) = current.split_first_chunk() {
-        let manifest = fs::read(folder.join(format!("v{}", u64::from_le_bytes(*number))));
-        if rest.starts_with(&xxh3_128(&manifest.map_err(StoreError::reading)?).to_le_bytes()) {
-            return Ok(());
-        }
-    }
-    Err(StoreError::Damaged("the index's manifest fails its checksum".into()))
-}
-
-/// A file's last 16 bytes locate its list of sections, which starts with a tag and a count. The library
-/// allocates by that count before it checks the list, and a failed allocation would end the process.
-fn check_section_counts(folder: &Path) -> Result<()> {
-    let count = |path: &Path| {
-        let (file, mut offset, mut start) = (fs::File::open(path).ok()?, [0; 8], [[0; 4]; 2]);
-        file.read_exact_at(&mut offset, file.metadata().ok()?.len().checked_sub(16)?).ok()?;
-        file.read_exact_at(start.as_flattened_mut(), u64::from_le_bytes(offset)).ok()?;
-        (start[0] == *b"TOC!").then_some(u32::from_le_bytes(start[1]))
-    };
-    // A file with no such list is either refused by the library, or was left half written by a crash.
-    let mut files = fs::read_dir(folder.join("tables")).into_iter().flatten().flatten();
-    match files.find(|file| count(&file.path()) > Some(SECTIONS_MAX)) {
-        Some(file) => Err(StoreError::Damaged(format!("{} is malformed", file.path().display()))),
-        None => Ok(()),
-    }
-}
-
+/// A read that failed for want of permission, memory or descriptors is no reason to give up on the files. The
+/// library keeps only the kind of an error, and files `EIO` under `Other`.
 fn reading(error: lsm_tree::Error) -> StoreError {
-    match error {
-        lsm_tree::Error::Io(error) => StoreError::reading(error),
-        other => StoreError::Damaged(format!("the index cannot be read: {other}")),
+    match writing(error) {
+        StoreError::Io(error)
+            if error.kind() == ErrorKind::Other && error.to_string().contains("(os error 5)") =>
+        {
+            StoreError::Damaged(error.to_string())
+        }
+        other => other,
     }
 }
 
-/// A write that fails leaves the old index as good as it was.
+/// A write that fails leaves the old index as good as it was. A compaction also reads, and so may find damage.
 fn writing(error: lsm_tree::Error) -> StoreError {
+    use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     match error {
-        lsm_tree::Error::Io(error) if error.raw_os_error().is_some() => StoreError::Io(error),
-        other => reading(other),
+        lsm_tree::Error::Io(error) => match io::Error::from(error) {
+            error if matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) => {
+                StoreError::Damaged(format!("the index cannot be read: {error}"))
+            }
+            error => StoreError::Io(error),
+        },
+        // A crash would leave either the old index or the new, whole, and the next commit writes a fresh manifest.
+        lsm_tree::Error::InstallOutcomeUnknown(cause) => writing(*cause),
+        other => StoreError::Damaged(format!("the index cannot be read: {other}")),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
     fn rows(index: &LsmIndex, keys: impl Iterator<Item = u8>) -> Result<Vec<Option<Bytes>>> {
@@ -221,7 +147,9 @@ mod tests {
                 let row = |key: u8| (vec![key], Some(Bytes::from(vec![key; 2000])));
                 index.commit((commit..160).step_by(8).map(row).collect()).unwrap();
             }
-            let path = folder.path().join("tables/3");
+            let files =
+                fs::read_dir(folder.path().join("tables")).unwrap().map(|entry| entry.unwrap().path());
+            let path = std::collections::BTreeSet::from_iter(files).into_iter().nth(3).unwrap();
             let mut bytes = fs::read(&path).unwrap();
             let at = bytes.len() * tenths / 10;
             bytes[at] ^= 1;
@@ -241,7 +169,7 @@ mod tests {
         }
         let expected = rows(&index, 0..10).unwrap();
         drop(index);
-        let in_folder = |folder: &Path| fs::read_dir(folder).unwrap().map(|record| record.unwrap().path());
+        let in_folder = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         drop(LsmIndex::open(folder.path()).unwrap());
         for path in in_folder(folder.path()).chain(in_folder(&folder.path().join("tables"))) {
             let Ok(good) = fs::read(&path) else { continue };

@@ -31,7 +31,8 @@ fn contents(folder: &TempDir) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 fn extent_store_bytes(folder: &TempDir) -> u64 {
-    let segments = files(folder.path()).into_iter().filter(|path| path.to_string_lossy().contains("cells-"));
+    let segments =
+        files(folder.path()).into_iter().filter(|path| path.to_string_lossy().contains("extents-"));
     segments.map(|path| path.metadata().unwrap().blocks() * 512).sum()
 }
 
@@ -100,6 +101,20 @@ fn a_store_with_bits_flipped_all_over_starts_and_keeps_the_damaged_files() {
 }
 
 #[test]
+fn an_index_that_lacks_any_one_of_its_files_never_passes_for_intact() {
+    for number in 0.. {
+        let folder = filled();
+        let index_files =
+            contents(&folder).into_keys().filter(|path| path.to_string_lossy().contains("/index/"));
+        let Some(path) = index_files.into_iter().nth(number) else { return assert!(number >= 3) };
+        fs::remove_file(&path).unwrap();
+        let mut store = open(&folder);
+        let has_all = inodes().all(|inode| committed(&mut store, inode) == version(1));
+        assert!(has_all || store.superblock().loss.is_some(), "{path:?}");
+    }
+}
+
+#[test]
 fn damage_found_while_running_is_remembered_for_the_next_start() {
     let folder = filled();
     let mut store = open(&folder);
@@ -129,7 +144,7 @@ fn a_file_that_spans_segments_reads_back_and_its_space_returns_to_the_host() {
     sync(&mut store, FILE, delete(28));
     rest(&mut store, &mut now);
     assert!(extent_store_bytes(&folder) <= 4096);
-    assert!(!folder.path().join("sixfold-store/cells-00000000").exists());
+    assert!(!folder.path().join("sixfold-store/extents-00000000").exists());
 }
 
 #[test]

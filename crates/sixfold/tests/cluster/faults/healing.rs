@@ -71,7 +71,7 @@ fn cluster_with_flipped_bits() -> Cluster {
     cluster.dev("up").succeeded();
     cluster.tool("heal --wait 120").succeeded();
     cluster.kill([Node::Server(PATIENT)]);
-    flip_bits(&cluster.data(PATIENT).join("sixfold-store/cells-00000000"));
+    flip_bits(&cluster.data(PATIENT).join("sixfold-store/extents-00000000"));
     cluster
 }
 

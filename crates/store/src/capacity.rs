@@ -1,0 +1,56 @@
+//! How much room the disk has, and which part of it is held in reserve.
+
+use sixfold_protocol::message::Space;
+
+use crate::disk::Disk;
+
+/// The disk's room when it was last measured, less what the store has written since.
+///
+/// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. The last quarter
+/// of the reserve, the floor, is kept from those too: a checkpoint must write before it can free anything.
+#[derive(Clone, Copy)]
+pub(crate) struct Capacity {
+    space: Space,
+    reserve_bytes_max: u64,
+}
+
+impl Capacity {
+    pub(crate) fn new(space: Space, reserve_bytes_max: u64) -> Self {
+        Self { space, reserve_bytes_max }
+    }
+
+    pub(crate) fn measure(&mut self, disk: &dyn Disk) {
+        match disk.space() {
+            Ok(space) => self.space = space,
+            Err(error) => tracing::warn!(%error, "cannot measure the disk's free space"),
+        }
+    }
+
+    /// The capacity that is left once `bytes` more have been written.
+    pub(crate) fn less(mut self, bytes: u64) -> Self {
+        self.space.free_bytes = self.space.free_bytes.saturating_sub(bytes);
+        self
+    }
+
+    pub(crate) fn total_bytes(self) -> u64 {
+        self.space.total_bytes
+    }
+
+    /// The room for new data, which leaves out the reserve.
+    pub(crate) fn free_bytes(self) -> u64 {
+        self.space.free_bytes.saturating_sub(self.reserve_bytes())
+    }
+
+    pub(crate) fn is_above_floor(self) -> bool {
+        self.space.free_bytes > self.reserve_bytes() / 4
+    }
+
+    /// Repacking begins well before the room runs out, and may use half of the reserve for the fragments it moves.
+    pub(crate) fn calls_for_repacking(self) -> bool {
+        self.free_bytes() < self.space.total_bytes / 16 && self.space.free_bytes > self.reserve_bytes() / 2
+    }
+
+    fn reserve_bytes(self) -> u64 {
+        self.reserve_bytes_max.min(self.space.total_bytes / 8)
+    }
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::INSPECT_MAX;
-use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_protocol::{FORGETFUL_MAX, InodeId, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
 use super::gc::REINSPECT_AFTER;
@@ -77,7 +77,12 @@ impl Healer {
     }
 }
 
+/// A peer that is rebuilding proves nothing by its lack of the inode, but it has no copy that needs the tombstone, and
+/// its rebuild may never end. If its old folder is put back, the other peers' lack shows that copy to be stale. That
+/// argument holds for only one such peer.
 fn no_peer_needs_it(views: &[View]) -> bool {
     let knows = |(_, view): &&View| view.metadata.life == Life::Gone || has_no_trace(&view.replica_state);
-    views.iter().filter(knows).count() == SET_SIZE - 1
+    let is_empty = |(_, view): &View| view.replica_state.last == Version::ZERO;
+    let others: Vec<_> = views.iter().filter(|view| !knows(view)).collect();
+    views.len() == SET_SIZE - 1 && others.len() <= FORGETFUL_MAX && others.into_iter().all(is_empty)
 }

@@ -19,12 +19,12 @@ pub use self::file::{Capacity, Open};
 pub use self::names::NewInode;
 pub use self::rename::Rename;
 use crate::file_locks::FileLocks;
-use crate::head_starts::HeadStarts;
 use crate::identity::Identity;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request};
-use crate::permits::Permits;
+use crate::permission_leases::PermissionLeases;
 use crate::transaction::{self, Coordinator};
+use crate::unlink_ahead::UnlinkAhead;
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
 /// The pauses between the tries of a call that waits for the servers to free space, and how long it waits in all.
@@ -48,8 +48,8 @@ pub struct Client {
 struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
-    permits: Permits,
-    head_starts: HeadStarts,
+    permission_leases: PermissionLeases,
+    unlink_ahead: UnlinkAhead,
     coordinator: Coordinator,
     stats: Mutex<Stats>,
 }
@@ -70,9 +70,9 @@ impl Client {
         Stats { log: self.leader.stats(), ..self.shared.stats.lock().clone() }
     }
 
-    /// Makes the client give head starts once this many unlinks have gone as it foresaw. Tests lower it.
+    /// Makes the client give speculative intents once this many unlinks have gone as it foresaw. Tests lower it.
     pub fn guess_after(&self, unlinks: usize) {
-        self.head_starts().guess_after(unlinks);
+        self.unlink_ahead().guess_after(unlinks);
     }
 
     /// Runs one operation on one inode. Servers and tools use this, and programs want the file system's calls.
@@ -138,12 +138,12 @@ impl Client {
         &self.shared.file_locks
     }
 
-    pub(crate) fn permits(&self) -> &Permits {
-        &self.shared.permits
+    pub(crate) fn permission_leases(&self) -> &PermissionLeases {
+        &self.shared.permission_leases
     }
 
-    pub(crate) fn head_starts(&self) -> &HeadStarts {
-        &self.shared.head_starts
+    pub(crate) fn unlink_ahead(&self) -> &UnlinkAhead {
+        &self.shared.unlink_ahead
     }
 
     pub(crate) fn coordinator(&self) -> &Coordinator {

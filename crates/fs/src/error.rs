@@ -68,8 +68,8 @@ pub enum Conflict {
     BelowAbortWatermark(u64),
     /// Transactions that the present permissions have let through are still under way.
     Busy,
-    /// This many permits have been given, and some may still stand.
-    Permits(u64),
+    /// This many permission leases have been given, and some may still stand.
+    PermissionLeases(u64),
     /// This intent is in the way, and is not worth waiting for any longer.
     Blocked(Box<Intent>),
     /// This file lock is in the way.
@@ -88,7 +88,8 @@ impl Error {
         matches!(self, Self::Log(LogError::Unknown { .. }))
     }
 
-    /// For an error in a step that the caller cannot see: whatever became of the step, the caller's change was not made.
+    /// For an error in a step that the caller cannot see: whatever became of the step, the caller's change was not
+    /// made.
     pub(crate) fn nothing_changed(self) -> Self {
         match self {
             Self::Log(LogError::Unknown { inode, down }) => Self::Log(LogError::Interrupted { inode, down }),

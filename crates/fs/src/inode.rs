@@ -26,11 +26,11 @@ pub struct InodeState {
     /// Edits that wait on a commit at another inode, in the order in which they were laid.
     pub intents: Vec<Intent>,
     /// Transactions that committed here, and may still have intents elsewhere.
-    pub commits: Vec<Commit>,
+    pub tx_records: Vec<TxRecord>,
     /// The locks that programs hold through `flock` and `fcntl`.
     pub file_locks: Vec<FileLock>,
-    /// How many permits have ever been given to trust the mode, owner and group.
-    pub permits: u64,
+    /// How many permission leases have ever been given to trust the mode, owner and group.
+    pub leases_given: u64,
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
@@ -67,7 +67,7 @@ impl InodeState {
             Life::Gone => (metadata::Life::Gone, 0, 0, 0),
         };
         let is_settled =
-            links > 0 && self.intents.is_empty() && self.commits.is_empty() && self.file_locks.is_empty();
+            links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && self.file_locks.is_empty();
         let is_dying = links == 1 && self.edits().any(|edit| *edit == Edit::Unlink);
         let locks = BTreeSet::from_iter(self.file_locks.iter().map(FileLock::id)).into_iter().collect();
         Metadata { life, length, stripes, low_water_mark: 0, is_settled, is_dying, locks, state }
@@ -198,15 +198,15 @@ pub enum Edit {
     /// Changes nothing, but keeps new edits of names out of this directory, so that a `chmod` gets its turn.
     PauseNames,
     /// Changes nothing, but holds a place in the queue for this name.
-    Bid(Name),
-    /// Changes nothing, but counts as outdated while there is a bid for this name.
-    HeedBids(Name),
+    Reservation(Name),
+    /// Changes nothing, but counts as outdated while there is a reservation for this name.
+    HeedReservations(Name),
     /// Makes the intent count as this directory's half of the commit.
     Vote {
-        /// Which of its client's pegs remembers that, once the intent has been carried out.
-        peg: u32,
+        /// Which of its client's vote slots remembers that, once the intent has been carried out.
+        slot: u32,
         /// What hangs there.
-        commit: Commit,
+        record: TxRecord,
     },
 }
 
@@ -232,10 +232,15 @@ impl Edit {
 
     /// Whether the edit leaves alone all that programs can see, and relies on none of it to stay as it is.
     fn changes_nothing(&self) -> bool {
-        use Edit::{Bid, HeedBids, OwnerRequired, PauseNames, RequireInheritedGroup, Vote};
+        use Edit::{HeedReservations, OwnerRequired, PauseNames, RequireInheritedGroup, Reservation, Vote};
         matches!(
             self,
-            Bid(_) | HeedBids(_) | Vote { .. } | OwnerRequired | PauseNames | RequireInheritedGroup(_)
+            Reservation(_)
+                | HeedReservations(_)
+                | Vote { .. }
+                | OwnerRequired
+                | PauseNames
+                | RequireInheritedGroup(_)
         )
     }
 }
@@ -278,7 +283,7 @@ impl Intent {
 
 /// The proof that a transaction committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Commit {
+pub struct TxRecord {
     /// The transaction.
     pub tx: OpId,
     /// The inodes on which it laid intents.

@@ -39,7 +39,7 @@ pub enum Family {
     /// A symlink's target.
     Target,
     /// For each client, the last few commits that this directory voted for.
-    Peg,
+    VoteSlot,
 }
 
 impl Family {
@@ -73,7 +73,7 @@ pub fn position_and_name(key: &Key) -> Option<(u64, Name)> {
     Some((u64::from_be_bytes(*position), key.0.slice(9..)))
 }
 
-/// The key of one of a client's pegs.
-pub fn peg_key(client: ClientId, number: u32) -> Key {
-    Family::Peg.key(&[&client.0.to_be_bytes()[..], &number.to_be_bytes()].concat())
+/// The key of one of a client's vote slots.
+pub fn vote_slot_key(client: ClientId, number: u32) -> Key {
+    Family::VoteSlot.key(&[&client.0.to_be_bytes()[..], &number.to_be_bytes()].concat())
 }

@@ -11,16 +11,16 @@
 mod client;
 mod error;
 mod file_locks;
-mod head_starts;
 pub mod identity;
 pub mod inode;
 pub mod item;
 mod numbers;
 pub mod ops;
 mod permission;
-mod permits;
+mod permission_leases;
 mod stats;
 pub mod transaction;
+mod unlink_ahead;
 mod validate;
 
 pub use client::{Capacity, Client, NewInode, Open, Rename};

@@ -6,7 +6,7 @@ use futures::lock::Mutex;
 use sixfold_protocol::{InodeId, LogError, SetId};
 
 use crate::inode::Kind;
-use crate::ops::Reserve;
+use crate::ops::ReserveNumbers;
 use crate::{Client, Error, Result};
 
 /// Inode numbers that a client reserves at a time.
@@ -23,7 +23,8 @@ impl InodeNumbers {
     pub(crate) async fn new_inode(&self, client: &Client, kind: Kind) -> Result<InodeId> {
         let mut numbers = self.0.lock().await;
         if numbers.is_empty() {
-            let block = client.apply(InodeId::VOLUME, Reserve).await.map_err(Error::nothing_changed)?;
+            let block =
+                client.apply(InodeId::VOLUME, ReserveNumbers).await.map_err(Error::nothing_changed)?;
             if block >= BLOCKS {
                 return Err(LogError::Full(InodeId::VOLUME.set()).into());
             }

@@ -6,18 +6,18 @@ sixfold_log::counts! {
     log: sixfold_log::Stats;
     /// Calls that waited for the servers to free the space of overwritten or deleted data.
     waits_for_room,
-    /// Reads of a hot directory's permissions that a permit spared a round trip.
-    glances,
+    /// Reads of a hot directory's permissions that a permission lease spared a round trip.
+    leased_stats,
     /// Renames that lost a race for a name, and waited their turn for it.
-    bids,
+    reservations,
     /// Renames that were put to the vote of their two directories.
     votes,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,
     /// Unlinks whose intent had been laid beforehand.
-    head_starts_used,
+    speculative_intents_used,
     /// Intents that were laid for an unlink that did not come.
-    head_starts_withdrawn,
+    speculative_intents_withdrawn,
     /// Reads that went by what the primaries said, because an intent could not be resolved.
     reads_past_intents,
 }

@@ -24,8 +24,8 @@ use sixfold_protocol::{InodeId, OpId};
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::resolve_abandoned;
 pub(crate) use self::claim::Claim;
-use self::vote::{Pegs, Voters};
-use crate::inode::{Commit, Edit, Intent, Primary};
+use self::vote::{VoteSlots, Voters};
+use crate::inode::{Edit, Intent, Primary, TxRecord};
 use crate::ops::{CommitEdits, Forget, Intend, Resolve};
 use crate::{Client, Conflict, Error, Result};
 
@@ -37,7 +37,7 @@ const ABORT_WATERMARKS_MAX: usize = 1024;
 pub(crate) struct Coordinator {
     /// The abort watermarks that attempts have met. By the next attempt, the leader may have forgotten the inode.
     abort_watermarks: Mutex<FxHashMap<InodeId, u64>>,
-    pegs: Pegs,
+    vote_slots: VoteSlots,
 }
 
 impl Coordinator {
@@ -82,7 +82,7 @@ impl Attempt {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     /// Nobody else knows of a new inode yet, and it must not be the primary.
-    Newborn,
+    New,
     File,
     Directory,
 }
@@ -101,17 +101,17 @@ pub(crate) struct Transaction {
     /// Directories that get a new parent, and that parent.
     moves: BTreeMap<InodeId, InodeId>,
     /// The first attempt, if its intents have been laid already.
-    head_start: Option<Attempt>,
+    speculative: Option<Attempt>,
 }
 
 impl Transaction {
-    pub(crate) fn with_head_start(head_start: Option<Attempt>) -> Self {
-        Self { head_start, ..Self::default() }
+    pub(crate) fn with_speculative(speculative: Option<Attempt>) -> Self {
+        Self { speculative, ..Self::default() }
     }
 
     pub(crate) fn edit(&mut self, inode: InodeId, edit: Edit) {
         let rank = match edit {
-            Edit::Birth { .. } => Rank::Newborn,
+            Edit::Birth { .. } => Rank::New,
             _ if inode.is_directory() => Rank::Directory,
             _ => Rank::File,
         };
@@ -145,13 +145,13 @@ impl Transaction {
             tries += 1;
             let voters = (tries == 1).then(|| Voters::find(client, self)).flatten();
             let begin = || Attempt::begin(client, &voters.map_or(vec![self.primary()], Voters::directories));
-            let attempt = self.head_start.clone().filter(|_| tries == 1).unwrap_or_else(begin);
+            let attempt = self.speculative.clone().filter(|_| tries == 1).unwrap_or_else(begin);
             let (tx, mut others) = (attempt.tx, Vec::new());
             let ended = self.attempt(client, &attempt, voters, &mut others).await;
             // If the commit itself is in doubt, the intents stay for those who can reach the primary.
             if !ended.as_ref().is_err_and(Error::is_unknown) {
                 let committed = matches!(ended, Ok(Ended::Committed));
-                self.conclude_later(client, voters, Commit { tx, others }, committed);
+                self.conclude_later(client, voters, TxRecord { tx, others }, committed);
             }
             match ended {
                 Ok(Ended::Committed) => return Ok(true),
@@ -161,7 +161,7 @@ impl Transaction {
                 Err(error) => return Err(error),
             }
             // An inode is born once. By now this one may have been collected without a trace.
-            if let Some((Rank::Newborn, inode)) = self.edits.keys().next() {
+            if let Some((Rank::New, inode)) = self.edits.keys().next() {
                 return Err(Error::Gone(*inode));
             }
         }
@@ -184,8 +184,8 @@ impl Transaction {
                 continue;
             }
             others.push(inode);
-            if self.head_start.as_ref().is_some_and(|start| start.tx == tx) {
-                client.count(|stats| stats.head_starts_used += 1);
+            if self.speculative.as_ref().is_some_and(|start| start.tx == tx) {
+                client.count(|stats| stats.speculative_intents_used += 1);
                 continue;
             }
             let laid = client.apply_under_file_locks(inode, attempt.intend(client, edits.to_vec())).await;
@@ -207,22 +207,22 @@ impl Transaction {
             return voters.vote(client, self, attempt, others).await.map(|()| Ended::Committed);
         }
         let Primary { inode: primary, seen } = attempt.primaries[0];
-        let commit = Commit { tx, others: others.clone() };
-        let result = client.apply(primary, CommitEdits { commit, edits: last_edits, seen }).await;
+        let record = TxRecord { tx, others: others.clone() };
+        let result = client.apply(primary, CommitEdits { record, edits: last_edits, seen }).await;
         client.coordinator().note_answer(primary, &result);
         result.map(|()| Ended::Committed)
     }
 
-    fn conclude_later(&self, client: &Client, voters: Option<Voters>, commit: Commit, committed: bool) {
+    fn conclude_later(&self, client: &Client, voters: Option<Voters>, record: TxRecord, committed: bool) {
         let (task, primary) = (client.clone(), self.primary());
         match voters {
             Some(voters) => client.spawn(async move {
-                if resolve(&task, &commit, committed).await.is_ok() || !committed {
-                    voters.free_pegs(&task);
+                if resolve(&task, &record, committed).await.is_ok() || !committed {
+                    voters.free_slots(&task);
                 }
             }),
-            None if commit.others.is_empty() => {}
-            None => client.spawn(async move { _ = conclude(&task, primary, commit, committed).await }),
+            None if record.others.is_empty() => {}
+            None => client.spawn(async move { _ = conclude(&task, primary, record, committed).await }),
         }
     }
 
@@ -234,8 +234,8 @@ impl Transaction {
             }
         }
         self.edit(dir, Edit::OwnerRequired);
-        // The intent of a head start lacks the new edit.
-        self.head_start = None;
+        // The intent of a speculative intent lacks the new edit.
+        self.speculative = None;
     }
 
     /// Each inode with its edits, in the order of their visits.
@@ -253,15 +253,15 @@ impl Transaction {
 }
 
 /// Resolves a transaction's intents, after which its commit on `primary`, if any, is no longer needed.
-pub async fn conclude(client: &Client, primary: InodeId, commit: Commit, committed: bool) -> Result<()> {
-    resolve(client, &commit, committed).await?;
+pub async fn conclude(client: &Client, primary: InodeId, record: TxRecord, committed: bool) -> Result<()> {
+    resolve(client, &record, committed).await?;
     if committed {
-        client.apply(primary, Forget(vec![commit.tx])).await?;
+        client.apply(primary, Forget(vec![record.tx])).await?;
     }
     Ok(())
 }
 
-async fn resolve(client: &Client, commit: &Commit, committed: bool) -> Result<()> {
-    let resolve = |&inode| client.apply(inode, Resolve { tx: commit.tx, committed });
-    join_all(commit.others.iter().map(resolve)).await.into_iter().collect()
+async fn resolve(client: &Client, record: &TxRecord, committed: bool) -> Result<()> {
+    let resolve = |&inode| client.apply(inode, Resolve { tx: record.tx, committed });
+    join_all(record.others.iter().map(resolve)).await.into_iter().collect()
 }

@@ -15,7 +15,7 @@ use crate::identity::{
     GROUPS_MAX, ID_RANGES_MAX, Identity, KnownPrivileges, Namespace, Permissions, Privileges,
 };
 use crate::inode::{
-    Attrs, Commit, Edit, FILE_LOCKS_MAX, FileLock, FileLockOwner, InodeState, Intent, Life, Primary,
+    Attrs, Edit, FILE_LOCKS_MAX, FileLock, FileLockOwner, InodeState, Intent, Life, Primary, TxRecord,
 };
 use crate::item::{DirEntry, NAME_BYTES_MAX, TARGET_BYTES_MAX};
 use crate::ops::{Output, Request};
@@ -34,9 +34,9 @@ impl Payloads for InodeState {
             life,
             abort_watermark,
             intents,
-            commits,
+            tx_records,
             file_locks,
-            permits: _,
+            leases_given: _,
             permissions_changed_after: _,
         } = &state;
         match life {
@@ -44,7 +44,7 @@ impl Payloads for InodeState {
             Life::Unborn | Life::Gone => {}
         }
         intents.iter().try_for_each(intent)?;
-        commits.iter().try_for_each(commit)?;
+        tx_records.iter().try_for_each(tx_record)?;
         count("the number of file locks", file_locks.len(), FILE_LOCKS_MAX)?;
         file_locks.iter().try_for_each(file_lock)?;
         // Replicas go by the plain fields, and leaders by the state, so the two must say the same.
@@ -69,9 +69,10 @@ pub(crate) fn answer(answer: &Result<Output>) -> Checked {
         Ok(Output::Attrs(shown)) => attrs(shown),
         Ok(Output::FileLock(lock)) => lock.iter().try_for_each(file_lock),
         Err(Error::Conflict(conflict)) => match conflict {
-            Conflict::Outdated | Conflict::BelowAbortWatermark(_) | Conflict::Busy | Conflict::Permits(_) => {
-                Ok(())
-            }
+            Conflict::Outdated
+            | Conflict::BelowAbortWatermark(_)
+            | Conflict::Busy
+            | Conflict::PermissionLeases(_) => Ok(()),
             Conflict::Blocked(laid) => intent(laid),
             Conflict::FileLock(lock) => file_lock(lock),
         },
@@ -152,7 +153,7 @@ pub(crate) fn intent(Intent { tx, primaries, edits: laid, time: _ }: &Intent) ->
     edits(*tx, laid)
 }
 
-pub(crate) fn commit(Commit { tx: _, others }: &Commit) -> Checked {
+pub(crate) fn tx_record(TxRecord { tx: _, others }: &TxRecord) -> Checked {
     count("the number of inodes in a transaction", others.len(), PARTS_MAX)
 }
 
@@ -169,11 +170,11 @@ pub(crate) fn edits(tx: OpId, edits: &[Edit]) -> Checked {
         }
         Edit::Link | Edit::Unlink | Edit::Parent(_) | Edit::PauseNames => Ok(()),
         Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_) => Ok(()),
-        Edit::Bid(wanted) | Edit::HeedBids(wanted) => name(wanted),
-        Edit::Vote { peg: _, commit: voted } => {
-            // The commit's client says whose peg it overwrites.
+        Edit::Reservation(wanted) | Edit::HeedReservations(wanted) => name(wanted),
+        Edit::Vote { slot: _, record: voted } => {
+            // The commit's client says whose vote slot it overwrites.
             ensure(voted.tx == tx, "a vote is for another transaction")?;
-            commit(voted)
+            tx_record(voted)
         }
     })
 }

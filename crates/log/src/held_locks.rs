@@ -5,14 +5,14 @@
 //! until that first happens.
 
 use sixfold_protocol::ServerId;
-use sixfold_protocol::message::{HeldFileLocks, Request};
+use sixfold_protocol::message::{HeldAdvisoryLocks, Request};
 
 use crate::session::Sessions;
 
 /// The serials of the advisory locks that this client holds or is taking.
 #[derive(Default)]
 pub struct HeldLocks {
-    list: HeldFileLocks,
+    list: HeldAdvisoryLocks,
     /// A lock has been given up at some time, so every new session needs the list.
     is_needed: bool,
     /// A lock has been given up since the open sessions were last told.
@@ -22,7 +22,7 @@ pub struct HeldLocks {
 impl HeldLocks {
     /// Whether another lock may be taken. Half of the list is kept for the serials of unlocks in flight.
     pub fn has_room(&self) -> bool {
-        self.list.serials.len() < HeldFileLocks::MAX / 2
+        self.list.serials.len() < HeldAdvisoryLocks::MAX / 2
     }
 
     /// A serial for a lock or an unlock. It is on the list before any server can see it in metadata.
@@ -52,7 +52,7 @@ impl HeldLocks {
 
     pub(crate) fn tell(&self, sessions: &mut Sessions, server: ServerId) {
         if self.is_needed {
-            sessions.send(server, Request::HeldFileLocks(self.list.clone()));
+            sessions.send(server, Request::HeldAdvisoryLocks(self.list.clone()));
         }
     }
 }

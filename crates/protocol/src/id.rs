@@ -59,7 +59,7 @@ number!(
     GroupId(u16), "{}"
 );
 number!(
-    /// Names an inode for ever. From the top, its bits are: one that is clear in every inode's id (side locks and
+    /// Names an inode for ever. From the top, its bits are: one that is clear in every inode's id (permission locks and
     /// the mount's aliases set it), 48 of a number that is never reused, 14 of its group, and one for a directory.
     InodeId(u64), "{}"
 );
@@ -152,13 +152,13 @@ impl InodeId {
     }
 
     /// A directory's second lock, for what seldom changes: its name and permissions. No inode has this id.
-    pub fn side_lock(self) -> Self {
+    pub fn permission_lock(self) -> Self {
         Self(self.0 | 1 << 63)
     }
 
-    /// Whether this is a [`side_lock`](Self::side_lock).
-    pub fn is_side_lock(self) -> bool {
-        self == self.side_lock()
+    /// Whether this is a [`permission_lock`](Self::permission_lock).
+    pub fn is_permission_lock(self) -> bool {
+        self == self.permission_lock()
     }
 
     /// An even spread of ids, the same on every machine.
@@ -238,8 +238,8 @@ mod tests {
     fn the_bits_of_an_inode_id_never_change() {
         let inode = InodeId::new(0xffff_ffff_ffc5, SetId(3), true);
         assert_eq!((inode.0, inode.group()), (0x7fff_ffff_ffe2_8a07, GroupId(5 * 256 + 3)));
-        assert!(inode.is_directory() && !inode.is_side_lock());
-        assert_eq!((inode.set(), inode.side_lock().set()), (SetId(3), SetId(3)));
+        assert!(inode.is_directory() && !inode.is_permission_lock());
+        assert_eq!((inode.set(), inode.permission_lock().set()), (SetId(3), SetId(3)));
         assert_eq!([InodeId::ROOT.group(), InodeId::VOLUME.group()], [GroupId(0); 2]);
     }
 

@@ -38,21 +38,21 @@ pub enum Request {
     /// A question that needs no lock, with a number for its answer.
     Query(u64, Query),
     /// Replaces the list of file locks that this client still holds.
-    HeldFileLocks(HeldFileLocks),
+    HeldAdvisoryLocks(HeldAdvisoryLocks),
 }
 
 /// The file locks that a client holds or is taking, by their serials.
 ///
 /// A serial that has left the list never returns to it, so even an old list is right about what it lacks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct HeldFileLocks {
+pub struct HeldAdvisoryLocks {
     /// The client's latest serial. The list says nothing about later ones.
     pub issued: u64,
     /// At most [`Self::MAX`] serials.
     pub serials: BTreeSet<u64>,
 }
 
-impl HeldFileLocks {
+impl HeldAdvisoryLocks {
     /// The longest list that a server keeps for a session.
     pub const MAX: usize = 1 << 17;
 

@@ -124,7 +124,7 @@ impl Core {
                     self.sessions.open_ref(link, add, remove);
                 }
             }
-            Request::HeldFileLocks(held) => self.sessions.hold_file_locks(link, held),
+            Request::HeldAdvisoryLocks(held) => self.sessions.hold_file_locks(link, held),
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use sixfold_protocol::activity::Usage;
 use sixfold_protocol::machine::{Action, LinkId};
-use sixfold_protocol::message::{HeldFileLocks, Hello, Lease, Reply};
+use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease, Reply};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::time::{LEASE_MAX, OPEN_REF_LEASE};
 use sixfold_protocol::{ClientId, InodeId, Instant};
@@ -52,7 +52,7 @@ pub(crate) struct Session {
     awaited: BTreeSet<InodeId>,
     /// For those among them on which it holds file locks, the locks' serials.
     awaited_locks: BTreeMap<InodeId, BTreeSet<u64>>,
-    file_locks: HeldFileLocks,
+    file_locks: HeldAdvisoryLocks,
     /// Its last report, and when that came.
     pub(crate) usage: Option<(Instant, Box<Usage>)>,
 }
@@ -151,7 +151,7 @@ impl Sessions {
             .any(|session| session.hello.client == client && now - session.pinged_at < OPEN_REF_LEASE)
     }
 
-    pub(crate) fn hold_file_locks(&mut self, link: LinkId, held: HeldFileLocks) {
+    pub(crate) fn hold_file_locks(&mut self, link: LinkId, held: HeldAdvisoryLocks) {
         let Some(session) = self.by_link.get_mut(&link) else { return };
         // The client may have given up a lock on a file that it keeps open.
         let given_up = session
@@ -199,7 +199,7 @@ impl Core {
                 referenced,
                 awaited,
                 awaited_locks,
-                file_locks: HeldFileLocks::default(),
+                file_locks: HeldAdvisoryLocks::default(),
                 usage,
             },
         );

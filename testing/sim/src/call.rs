@@ -63,8 +63,8 @@ impl Place {
 
     /// Whether this write operation of `inode` commits an edit of this name, or an intent on its directory.
     fn is_committed_by(self, inode: InodeId, write_op: &Op) -> bool {
-        let Op::CommitEdits(CommitEdits { commit, edits, .. }) = write_op else { return false };
-        commit.others.contains(&self.dir.inode) || inode == self.dir.inode && self.change_by(edits).is_some()
+        let Op::CommitEdits(CommitEdits { record, edits, .. }) = write_op else { return false };
+        record.others.contains(&self.dir.inode) || inode == self.dir.inode && self.change_by(edits).is_some()
     }
 }
 
@@ -92,7 +92,7 @@ pub(crate) enum Call {
     Append(Handle, Ink),
     Truncate(Handle, u64),
     Punch(Handle, Range<u64>),
-    /// Gives only the group, which may come from a permit.
+    /// Gives only the group, which may come from a permission lease.
     Glance(Handle),
     SetGroup(Handle, u32),
     Xattr(Handle),
@@ -254,7 +254,7 @@ impl Call {
                 return client.read(inode, bytes.start, length).await.map(Output::Bytes);
             }
             Self::FileLock(_, call) => return call.make(client, inode).await,
-            Self::Glance(_) => return Ok(Output::Group(client.glance(inode).await?.gid)),
+            Self::Glance(_) => return Ok(Output::Group(client.leased_stat(inode).await?.gid)),
             Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
             Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
             Self::List(_) => {
@@ -362,7 +362,7 @@ impl fmt::Display for Observed {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_fs::inode::{Commit, Intent};
+    use sixfold_fs::inode::{Intent, TxRecord};
     use sixfold_protocol::{ClientId, OpId, WallTime};
 
     use super::*;
@@ -386,13 +386,13 @@ mod tests {
         };
         let edits = vec![Edit::Name { name: "a".into(), from: None, to: None }];
         let commit = Op::from(CommitEdits {
-            commit: Commit { tx, others: Vec::new() },
+            record: TxRecord { tx, others: Vec::new() },
             edits: edits.clone(),
             seen: 0,
         });
         let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
         assert!(unlink(b'a').is_decided_by(root, &commit));
-        let vote = Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } };
+        let vote = Edit::Vote { slot: 0, record: TxRecord { tx, others: Vec::new() } };
         let vote = intend(vec![edits[0].clone(), vote]);
         assert!(!unlink(b'a').is_decided_by(root, &vote));
         assert!(!unlink(b'b').is_decided_by(root, &commit));

@@ -30,7 +30,7 @@ pub(crate) struct Plan {
     pub(crate) shared_files: usize,
     /// What the tasks do. One that is listed twice is done twice as often.
     pub(crate) moves: Vec<Move>,
-    /// Tasks also clear directories, and every listing or unlink gives head starts.
+    /// Tasks also clear directories, and every listing or unlink gives speculative intents.
     pub(crate) clears: bool,
     /// Calls and faults come in bursts, so that the faults fall among the calls.
     pub(crate) bursts: u32,
@@ -71,7 +71,7 @@ impl Plan {
     pub(crate) fn draw(rng: &mut Rng) -> Self {
         // These have dice of their own, so that most seeds keep the plans that they had before.
         let mut dice = rng.clone().fork();
-        let (nests, glances) = (dice.one_in(32), dice.one_in(8));
+        let (nests, leased_stats) = (dice.one_in(32), dice.one_in(8));
         let (last_words, sole_writer) = (dice.fork().one_in(32), !dice.one_in(4));
         let mut plan = Self::draw_plain(rng);
         if plan.scenario == Scenario::LostServer && dice.one_in(4) {
@@ -88,8 +88,8 @@ impl Plan {
             plan.shared_files = plan.shared_files.max(2);
             plan.moves.extend(vec![Move::Nest; plan.moves.len()]);
         }
-        if glances {
-            // Permits are given only for hot directories, and only to clients that keep looking.
+        if leased_stats {
+            // Permission leases are given only for hot directories, and only to clients that keep looking.
             plan.lockings.fill(Locking::Forward);
             let others = plan.moves.len();
             plan.moves.extend(

@@ -376,7 +376,7 @@ fn clearing_a_directory_uses_head_starts_and_a_spared_file_keeps_its_link() {
             world.call(1, async move |client, _| client.stat(line.entry.inode).await.unwrap().links).0;
         assert_eq!(links, u32::from(index >= 30));
     }
-    assert_eq!(world.clients[0].stats().head_starts_withdrawn, 10);
+    assert_eq!(world.clients[0].stats().speculative_intents_withdrawn, 10);
 }
 
 #[test]
@@ -497,7 +497,7 @@ fn a_prune_clears_only_old_pegs_and_keeps_their_votes() {
             client.sleep(LEASE_MAX).await;
             match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
                 Ok(Answer::Inspected(inspected)) => {
-                    sixfold_fs::InodeState::decode(from, &inspected[0].metadata).unwrap().commits.len()
+                    sixfold_fs::InodeState::decode(from, &inspected[0].metadata).unwrap().tx_records.len()
                 }
                 answer => panic!("{answer:?}"),
             }
@@ -506,10 +506,10 @@ fn a_prune_clears_only_old_pegs_and_keeps_their_votes() {
     assert_eq!(
         world.call(1, prune_and_count_commits(1)).0,
         0,
-        "a peg stays while its client has a cached reply"
+        "a slot stays while its client has a cached reply"
     );
     assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and then moves to the metadata");
-    assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and has left its peg");
+    assert_eq!(world.call(1, prune_and_count_commits(0)).0, 1, "and has left its slot");
     let (found, _) = world.call(1, async move |client, _| client.lookup(to, NAME).await);
     assert_eq!(found.map(|(inode, _)| inode), Ok(world.file));
 }
@@ -622,7 +622,7 @@ fn a_write_whose_cached_reply_does_not_decode_is_not_run_again() {
 fn a_vote_that_does_not_decode_is_not_taken_for_a_refusal() {
     let mut world = Lockstep::new(Locking::Eager);
     let [from, to] = abandon_a_move(&mut world);
-    world.spoiled = Some(Family::Peg as u8);
+    world.spoiled = Some(Family::VoteSlot as u8);
     assert_eq!(world.call(1, async move |client, _| client.entry(from, &NAME).await).0, Ok(None));
     let config = Config { locking: Locking::Eager, ..Config::new(VOLUME, 1, ClientId(4)) };
     world.clients[1] = Client::new(config, world.time.clone());

@@ -12,7 +12,7 @@ use crate::item::Name;
 use crate::ops::{Allocate, GetXattr, ListXattrs, Read, ReadLink, SetAttrs, SetXattr, Stat, Write};
 use crate::permission::{Check, Rights};
 use crate::transaction::Claim;
-use crate::{Client, Conflict, Error, Result, permits};
+use crate::{Client, Conflict, Error, Result, permission_leases};
 
 /// While this lives, its inode outlives its last name.
 pub struct Open {
@@ -46,7 +46,7 @@ impl Client {
 
     /// An inode's attributes.
     pub async fn stat(&self, inode: InodeId) -> Result<Attrs> {
-        match self.head_starts().stat(self, inode).await {
+        match self.unlink_ahead().stat(self, inode).await {
             Some(result) => result,
             None => self.apply(inode, Stat).await,
         }
@@ -54,16 +54,19 @@ impl Client {
 
     /// Like [`stat`](Self::stat), but of a directory only the mode, owner and group are sure to be current.
     /// The rest may be old, and the directory may have been deleted since.
-    pub async fn glance(&self, inode: InodeId) -> Result<Attrs> {
-        if let Some(attrs) = self.is_hot_directory(inode).then(|| self.permits().get(self, inode)).flatten() {
-            self.count(|stats| stats.glances += 1);
+    pub async fn leased_stat(&self, inode: InodeId) -> Result<Attrs> {
+        if let Some(attrs) =
+            self.is_hot_directory(inode).then(|| self.permission_leases().get(self, inode)).flatten()
+        {
+            self.count(|stats| stats.leased_stats += 1);
             return Ok(attrs);
         }
         let attrs = self.stat(inode).await?;
-        // Only now has an executor vouched that others are changing the directory. Counting a permit is a write, which
-        // would take the lock of a quiet directory from all its readers, and which a read-only client cannot make.
+        // Only now has an executor vouched that others are changing the directory. Counting a permission lease is a
+        // write, which would take the lock of a quiet directory from all its readers, and which a read-only client
+        // cannot make.
         if self.is_hot_directory(inode) && !self.is_read_only() {
-            self.permits().note_miss(self, inode);
+            self.permission_leases().note_miss(self, inode);
         }
         Ok(attrs)
     }
@@ -108,9 +111,9 @@ impl Client {
         let until_done = async {
             loop {
                 match self.apply_under_file_locks(inode, set).await {
-                    Err(Error::Conflict(Conflict::Permits(given))) => {
-                        set.permits_ended = given;
-                        permits::revoke(self, inode).await.map_err(Error::nothing_changed)?;
+                    Err(Error::Conflict(Conflict::PermissionLeases(given))) => {
+                        set.leases_ended = given;
+                        permission_leases::revoke(self, inode).await.map_err(Error::nothing_changed)?;
                     }
                     Err(Error::Conflict(Conflict::Busy)) => _ = pause.lay(Edit::PauseNames).await?,
                     result => return result,

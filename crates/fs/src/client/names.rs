@@ -34,9 +34,9 @@ impl Client {
         self.find(dir, name, |inode| self.stat(inode)).await
     }
 
-    /// What a name leads to, with only a [`glance`](Self::glance) at its attributes.
-    pub async fn lookup_at_a_glance(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
-        self.find(dir, name, |inode| self.glance(inode)).await
+    /// What a name leads to, with only a [`leased_stat`](Self::leased_stat) at its attributes.
+    pub async fn leased_lookup(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
+        self.find(dir, name, |inode| self.leased_stat(inode)).await
     }
 
     async fn find<F>(
@@ -68,7 +68,7 @@ impl Client {
     pub async fn list(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
         let listed = self.apply(dir, List(after)).await.map_err(Error::not_found_if_gone)?;
         if after == 0 {
-            self.head_starts().note_listing(self, dir);
+            self.unlink_ahead().note_listing(self, dir);
         }
         Ok(listed)
     }
@@ -79,7 +79,7 @@ impl Client {
         if new.target.len() > TARGET_BYTES_MAX {
             return Err(Error::NameTooLong);
         }
-        let (mut attrs, mut group) = self.newborn_attrs(dir, &new).await?;
+        let (mut attrs, mut group) = self.new_attrs(dir, &new).await?;
         let NewInode { kind, ref target, .. } = new;
         loop {
             let mut transaction = Transaction::default();
@@ -93,15 +93,15 @@ impl Client {
                 Ok(false) => return Err(Error::Exists),
                 // This client was so slow that garbage collection took the new inode for abandoned.
                 Err(Error::Gone(gone)) if gone == inode => {}
-                Err(Error::GroupChanged) => (attrs, group) = self.newborn_attrs(dir, &new).await?,
+                Err(Error::GroupChanged) => (attrs, group) = self.new_attrs(dir, &new).await?,
                 Err(error) => return Err(error.not_found_if_gone()),
             }
         }
     }
 
     /// The attributes of a new inode, and the group that its directory handed down for them, if any.
-    async fn newborn_attrs(&self, dir: InodeId, new: &NewInode) -> Result<(Attrs, Option<u32>)> {
-        let parent = Permissions::of(dir, &self.glance(dir).await.map_err(Error::not_found_if_gone)?);
+    async fn new_attrs(&self, dir: InodeId, new: &NewInode) -> Result<(Attrs, Option<u32>)> {
+        let parent = Permissions::of(dir, &self.leased_stat(dir).await.map_err(Error::not_found_if_gone)?);
         let NewInode { kind, mode, uid, gid, device, ref target } = *new;
         let born = Attrs::new(kind, mode & 0o7777, self.wall());
         let attrs = Attrs { uid, gid, device, parent: dir, size: target.len() as u64, ..born };
@@ -146,8 +146,8 @@ impl Client {
             let entry = self.existing(dir, &name).await?;
             check_kind(entry, directory)?;
             check_victim(Some(entry), victim)?;
-            let head_start = self.head_starts().take(self, dir, &name, entry.inode).await;
-            let mut transaction = Transaction::with_head_start(head_start);
+            let speculative = self.unlink_ahead().take(self, dir, &name, entry.inode).await;
+            let mut transaction = Transaction::with_speculative(speculative);
             transaction.edit(entry.inode, Edit::Unlink);
             transaction.edit(dir, Edit::Name { name: name.clone(), from: Some(entry), to: None });
             match transaction.run(self).await {

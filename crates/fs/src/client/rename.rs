@@ -57,9 +57,9 @@ impl Client {
         check_name(&from_name).and(check_name(&to_name))?;
         let from = Side { dir: from_dir, name: from_name, entry: None };
         let to = Side { dir: to_dir, name: to_name, entry: None };
-        let mut bid = Claim::new(self, to_dir);
-        let result = self.rename_until_decided((from, to), how, victim, &mut bid).await;
-        bid.withdraw();
+        let mut reservation = Claim::new(self, to_dir);
+        let result = self.rename_until_decided((from, to), how, victim, &mut reservation).await;
+        reservation.withdraw();
         result
     }
 
@@ -68,12 +68,12 @@ impl Client {
         names: Sides,
         how: Rename,
         victim: Option<InodeId>,
-        bid: &mut Claim<'_>,
+        reservation: &mut Claim<'_>,
     ) -> Result<()> {
         let mut sides = self.look_up(&names).await?;
         loop {
             check_victim(sides.1.entry, victim.filter(|_| sides.0.entry.is_some()))?;
-            let refusal = match self.try_rename(&sides, how, bid.is_laid()).await {
+            let refusal = match self.try_rename(&sides, how, reservation.is_laid()).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => None,
                 Err(error) if error.may_be_outdated() && sides.0.entry.is_some() => Some(error),
@@ -86,8 +86,8 @@ impl Client {
                 return Err(error.not_found_if_gone());
             }
             let would_replace = sides.0.entry.and(sides.1.entry).is_some() && how == Rename::Replace;
-            if beaten && would_replace && !bid.is_laid() {
-                bid.bid(names.1.name.clone()).await.map_err(Error::not_found_if_gone)?;
+            if beaten && would_replace && !reservation.is_laid() {
+                reservation.reserve(names.1.name.clone()).await.map_err(Error::not_found_if_gone)?;
                 sides = self.look_up(&names).await?;
             }
         }
@@ -100,7 +100,7 @@ impl Client {
     }
 
     /// Returns false if the names are no longer as seen, or others are waiting for the new one.
-    async fn try_rename(&self, (from, to): &Sides, how: Rename, has_bid: bool) -> Result<bool> {
+    async fn try_rename(&self, (from, to): &Sides, how: Rename, has_reservation: bool) -> Result<bool> {
         let moved = from.entry.ok_or(Error::NotFound)?;
         let mut transaction = Transaction::default();
         let mut moves = vec![(moved, from.dir, to.dir)];
@@ -114,8 +114,8 @@ impl Client {
                     return if self.confirm([from, to]).await? { Err(error) } else { Ok(false) };
                 }
                 transaction.edit(victim.inode, Edit::Unlink);
-                if !has_bid {
-                    transaction.edit(to.dir, Edit::HeedBids(to.name.clone()));
+                if !has_reservation {
+                    transaction.edit(to.dir, Edit::HeedReservations(to.name.clone()));
                 }
             }
             (_, None) => {}

@@ -142,8 +142,8 @@ pub struct SetAttrs {
     pub drop_set_id: bool,
     /// The size is set through a file that was opened for writing, which settled the right to do so.
     pub is_through_open_file: bool,
-    /// This many of the inode's permits are known to have ended. The client fills it in.
-    pub permits_ended: u64,
+    /// This many of the inode's permission leases are known to have ended. The client fills it in.
+    pub leases_ended: u64,
 }
 
 /// A new time for a file.
@@ -170,13 +170,13 @@ impl Operation for SetAttrs {
             mtime: _,
             drop_set_id: _,
             is_through_open_file: _,
-            permits_ended: _,
+            leases_ended: _,
         } = self;
         Ok(())
     }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
-        // The check comes first, so that a stranger can neither end permits nor pause a directory.
+        // The check comes first, so that a stranger can neither end permission leases nor pause a directory.
         let mode = inode.permission()?.set_attrs(self)?;
         let changes_permissions = self.mode.is_some() || self.uid.is_some() || self.gid.is_some();
         if changes_permissions {
@@ -213,8 +213,8 @@ impl SetAttrs {
     /// that forbids it. So the `chmod` waits for it, but only once no others can begin, or it might wait for ever.
     fn wait_for_users_of_permissions(&self, inode: &View) -> Step<()> {
         let state = inode.state();
-        if state.permits != self.permits_ended {
-            return refuse(Conflict::Permits(state.permits));
+        if state.leases_given != self.leases_ended {
+            return refuse(Conflict::PermissionLeases(state.leases_given));
         }
         let is_paused = state.edits().any(|edit| *edit == Edit::PauseNames);
         match inode.wait_for_intents(|edit| matches!(edit, Edit::Name { .. })) {
@@ -275,13 +275,13 @@ impl Operation for ReadLink {
     }
 }
 
-/// Counts one more permit, and gives the attributes whose mode, owner and group it covers.
+/// Counts one more permission lease, and gives the attributes whose mode, owner and group it covers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Permit;
+pub struct CountLease;
 
-impl Operation for Permit {
+impl Operation for CountLease {
     type Output = Attrs;
-    /// Permits are asked for because a directory is hot, so they must not keep it hot.
+    /// Permission leases are asked for because a directory is hot, so they must not keep it hot.
     const PROPERTIES: Properties = Properties { keeps_hot: false, ..Properties::IDEMPOTENT_WRITE };
 
     fn validate(&self, _: Sender) -> Checked {
@@ -290,7 +290,7 @@ impl Operation for Permit {
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         let attrs = inode.attrs()?;
-        inode.state_mut().permits = inode.state().permits.wrapping_add(1);
+        inode.state_mut().leases_given = inode.state().leases_given.wrapping_add(1);
         Ok(attrs.shown())
     }
 }

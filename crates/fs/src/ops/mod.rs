@@ -97,12 +97,12 @@ macro_rules! operations {
 
 // An operation's place in this list is its number on the wire, so a new one goes at the end.
 operations! {
-    Stat, StatBefore, Read, Write, SetAttrs, Allocate, ReadLink, Permit,
+    Stat, StatBefore, Read, Write, SetAttrs, Allocate, ReadLink, CountLease,
     GetXattr, ListXattrs, SetXattr,
     TestFileLock, TakeFileLock, FreeFileLock, RevokeFileLocks,
     Lookup, List, Parent,
     Intend, CommitEdits, Resolve, Forget, Decide, HasCommitted, AwaitTurn,
-    Reserve, Hold, CollectOrphan, Prune,
+    ReserveNumbers, Hold, CollectOrphan, Prune,
 }
 
 macro_rules! outputs {

@@ -133,8 +133,8 @@ impl StateMachine for InodeState {
 
     fn properties(id: InodeId, request: &Request) -> Properties {
         let properties = request.op.properties();
-        // A side lock is of use only to the client that holds it.
-        Properties { may_forward: properties.may_forward && !id.is_side_lock(), ..properties }
+        // A permission lock is of use only to the client that holds it.
+        Properties { may_forward: properties.may_forward && !id.is_permission_lock(), ..properties }
     }
 
     fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {

@@ -3,8 +3,8 @@
 //! An edit is checked when its intent is laid, and from then on the intent holds off everything that could make the
 //! check untrue. So carrying the edit out needs no data and cannot fail.
 //!
-//! A primary keeps a [`Commit`] in its state until it is told to forget it. A directory that voted keeps the commit
-//! in an item, a **peg**, until the same client uses that peg again.
+//! A primary keeps a [`TxRecord`] in its state until it is told to forget it. A directory that voted keeps the commit
+//! in an item, a **vote slot**, until the same client uses that vote slot again.
 
 use std::ops::Range;
 
@@ -18,8 +18,8 @@ use sixfold_protocol::{ClientId, FILE_BYTES_MAX, LogError, OpId, wire};
 use super::directory::search;
 use super::view::{refuse, wait_for};
 use super::{Operation, Step, View};
-use crate::inode::{Attrs, Commit, Edit, Intent, Kind, Life, Primary, subdirectories};
-use crate::item::{Family, entry_key, peg_key};
+use crate::inode::{Attrs, Edit, Intent, Kind, Life, Primary, TxRecord, subdirectories};
+use crate::item::{Family, entry_key, vote_slot_key};
 use crate::permission::{Rights, inherited_group};
 use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error};
@@ -27,8 +27,8 @@ use crate::{Conflict, Error};
 const LINKS_MAX: u32 = 65_000;
 /// A state that encodes to this many bytes takes no new intent or commit. The room above is for file locks.
 const STATE_BYTES_FULL: usize = METADATA_BYTES_MAX * 2 / 3;
-/// Every log entry carries the state, so pegs are cleared only while the state has fewer commits than this.
-const COMMITS_MAX: usize = 256;
+/// Every log entry carries the state, so vote slots are cleared only while the state has fewer commits than this.
+const TX_RECORDS_MAX: usize = 256;
 
 /// The steps that end a transaction. Others may be waiting for them, and any writer may send them, because the
 /// transaction's own client may have died.
@@ -75,7 +75,7 @@ impl Operation for Intend {
 /// Checks and makes a transaction's edits of its primary. This alone decides the transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitEdits {
-    pub commit: Commit,
+    pub record: TxRecord,
     pub edits: Vec<Edit>,
     /// The [`Primary::seen`] in the transaction's intents.
     pub seen: u64,
@@ -86,9 +86,9 @@ impl Operation for CommitEdits {
     const PROPERTIES: Properties = Properties { skips_backpressure: true, ..Properties::WRITE };
 
     fn validate(&self, sender: Sender) -> Checked {
-        let Self { commit, edits, seen: _ } = self;
-        sender.is("a transaction", commit.tx.client)?;
-        validate::commit(commit).and_then(|()| validate::edits(commit.tx, edits))
+        let Self { record, edits, seen: _ } = self;
+        sender.is("a transaction", record.tx.client)?;
+        validate::tx_record(record).and_then(|()| validate::edits(record.tx, edits))
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
@@ -96,8 +96,8 @@ impl Operation for CommitEdits {
         check(inode, &self.edits)?;
         touch_directory(inode, &self.edits);
         self.edits.iter().for_each(|edit| make(inode, edit));
-        if !self.commit.others.is_empty() {
-            inode.state_mut().commits.push(self.commit.clone());
+        if !self.record.others.is_empty() {
+            inode.state_mut().tx_records.push(self.record.clone());
         }
         Ok(())
     }
@@ -145,8 +145,8 @@ impl Operation for Forget {
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
-        if inode.state().commits.iter().any(|commit| self.0.contains(&commit.tx)) {
-            inode.state_mut().commits.retain(|commit| !self.0.contains(&commit.tx));
+        if inode.state().tx_records.iter().any(|record| self.0.contains(&record.tx)) {
+            inode.state_mut().tx_records.retain(|record| !self.0.contains(&record.tx));
         }
         Ok(())
     }
@@ -197,15 +197,16 @@ impl Operation for HasCommitted {
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
         let (Self(tx), state) = (*self, inode.state());
-        Ok(state.commits.iter().any(|commit| commit.tx == tx)
+        Ok(state.tx_records.iter().any(|record| record.tx == tx)
             || state.intents.iter().any(|intent| intent.tx == tx && intent.is_vote())
-            || pegs(inode, peg_key(tx.client, 0)..peg_key(tx.client, u32::MAX).next())?
+            || vote_slots(inode, vote_slot_key(tx.client, 0)..vote_slot_key(tx.client, u32::MAX).next())?
                 .iter()
-                .any(|(_, commit)| commit.tx == tx))
+                .any(|(_, record)| record.tx == tx))
     }
 }
 
-/// Waits until no earlier bid for the same name is ahead of this one. A bid that has been cleared away waits no more.
+/// Waits until no earlier reservation for the same name is ahead of this one. A reservation that has been cleared away
+/// waits no more.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AwaitTurn(pub OpId);
 
@@ -247,8 +248,11 @@ fn check(inode: &mut View, edits: &[Edit]) -> Step<()> {
         }
         let attrs = inode.attrs()?;
         let is_directory = attrs.kind == Kind::Directory;
-        let has_bid = |inode: &View, name| {
-            inode.state().edits().any(|edit| matches!(edit, Edit::Bid(bid) if bid == name))
+        let has_reservation = |inode: &View, name| {
+            inode
+                .state()
+                .edits()
+                .any(|edit| matches!(edit, Edit::Reservation(reservation) if reservation == name))
         };
         match edit {
             Edit::PauseNames => {}
@@ -256,7 +260,9 @@ fn check(inode: &mut View, edits: &[Edit]) -> Step<()> {
             Edit::Name { name, from, .. } if search(inode, name)? != *from => {
                 return refuse(Conflict::Outdated);
             }
-            Edit::HeedBids(name) if has_bid(inode, name) => return refuse(Conflict::Outdated),
+            Edit::HeedReservations(name) if has_reservation(inode, name) => {
+                return refuse(Conflict::Outdated);
+            }
             Edit::Link if is_directory => return Err(Error::NotPermitted.into()),
             Edit::Link if attrs.links >= LINKS_MAX => return Err(Error::TooManyLinks.into()),
             Edit::Unlink if is_directory && attrs.size > 0 => return Err(Error::NotEmpty.into()),
@@ -324,34 +330,37 @@ fn make(inode: &mut View, edit: &Edit) {
             inode.store_attrs(Attrs { links, ..attrs });
         }
         (Edit::Parent(parent), Some(attrs)) => _ = inode.store_attrs(Attrs { parent: *parent, ..attrs }),
-        (Edit::Vote { peg, commit }, _) => {
-            inode.store_item(peg_key(commit.tx.client, *peg), Some(wire::encode(commit).into()))
+        (Edit::Vote { slot, record }, _) => {
+            inode.store_item(vote_slot_key(record.tx.client, *slot), Some(wire::encode(record).into()))
         }
         (Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_), _) => {}
-        (Edit::Bid(_) | Edit::HeedBids(_) | Edit::PauseNames, _) | (_, None) => {}
+        (Edit::Reservation(_) | Edit::HeedReservations(_) | Edit::PauseNames, _) | (_, None) => {}
     }
 }
 
-/// Moves the commits of the `chosen` clients from their pegs to the state, where garbage collection concludes them.
-pub(super) fn clear_pegs(inode: &mut View, chosen: impl Fn(ClientId) -> bool) -> Step<()> {
-    let old = pegs(inode, Family::Peg.keys())?.into_iter().filter(|(_, commit)| chosen(commit.tx.client));
-    for (key, commit) in old.take(COMMITS_MAX.saturating_sub(inode.state().commits.len())) {
+/// Moves the commits of the `chosen` clients from their vote slots to the state, where garbage collection concludes
+/// them.
+pub(super) fn clear_vote_slots(inode: &mut View, chosen: impl Fn(ClientId) -> bool) -> Step<()> {
+    let old = vote_slots(inode, Family::VoteSlot.keys())?
+        .into_iter()
+        .filter(|(_, record)| chosen(record.tx.client));
+    for (key, record) in old.take(TX_RECORDS_MAX.saturating_sub(inode.state().tx_records.len())) {
         inode.store_item(key, None);
-        inode.state_mut().commits.push(commit);
+        inode.state_mut().tx_records.push(record);
     }
     Ok(())
 }
 
-fn pegs(inode: &mut View, keys: Range<Key>) -> Step<Vec<(Key, Commit)>> {
+fn vote_slots(inode: &mut View, keys: Range<Key>) -> Step<Vec<(Key, TxRecord)>> {
     if inode.state().attrs().is_none_or(|attrs| attrs.kind != Kind::Directory) {
         return Ok(Vec::new());
     }
     let items = inode.items(keys, usize::MAX)?.into_iter();
-    let peg = |(key, value): (Key, Bytes)| {
+    let slot = |(key, value): (Key, Bytes)| {
         // The commit may be moved to the state, and a server refuses a log entry that has an invalid one there.
-        let commit = inode.decode(&key, &value)?;
-        validate::commit(&commit).map_err(|_| inode.damaged(&key))?;
-        Ok((key, commit))
+        let record = inode.decode(&key, &value)?;
+        validate::tx_record(&record).map_err(|_| inode.damaged(&key))?;
+        Ok((key, record))
     };
-    items.map(peg).collect()
+    items.map(slot).collect()
 }

@@ -5,15 +5,15 @@ use sixfold_log::{ExpiredReplies, Properties};
 use sixfold_protocol::FILE_BYTES_MAX;
 use sixfold_protocol::validate::{Checked, Sender};
 
-use super::transaction::clear_pegs;
+use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
 use crate::inode::{Attrs, Life};
 
 /// Gives the number of a block of inode numbers that nobody else will use. The volume's inode counts them in its size.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reserve;
+pub struct ReserveNumbers;
 
-impl Operation for Reserve {
+impl Operation for ReserveNumbers {
     type Output = u64;
     const PROPERTIES: Properties = Properties::WRITE;
 
@@ -76,14 +76,15 @@ impl Operation for CollectOrphan {
             Life::Gone => false,
         };
         if is_abandoned {
-            clear_pegs(inode, |_| true)?;
+            clear_vote_slots(inode, |_| true)?;
             inode.end_life();
         }
         Ok(())
     }
 }
 
-/// Prunes the reply cache as [`ExpiredReplies::find`] says, and clears the pegs of the clients that drop out of it.
+/// Prunes the reply cache as [`ExpiredReplies::find`] says, and clears the vote slots of the clients that drop out of
+/// it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prune {
     pub before: u64,
@@ -101,7 +102,7 @@ impl Operation for Prune {
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let expired = ExpiredReplies::find(inode, self.before, self.keep)?;
-        clear_pegs(inode, |client| !expired.spares(client))?;
+        clear_vote_slots(inode, |client| !expired.spares(client))?;
         expired.prune(inode);
         Ok(())
     }

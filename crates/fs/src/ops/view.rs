@@ -77,7 +77,7 @@ impl<'a, 'b> View<'a, 'b> {
 
     /// Deletes the inode, unless a transaction may still need it.
     pub(super) fn end_life(&mut self) {
-        if self.state().intents.is_empty() && self.state().commits.is_empty() {
+        if self.state().intents.is_empty() && self.state().tx_records.is_empty() {
             self.delete();
         }
     }

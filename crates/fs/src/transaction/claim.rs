@@ -2,9 +2,9 @@
 //!
 //! A rename must lay its intent on the file that it replaces, so of many that go for one name, all but one find that
 //! file gone and start again. Chance alone would let one of them lose a hundred times. So a rename that has lost once
-//! lays a **bid** on the directory, and waits until the earlier bids for that name have been withdrawn. While there is
-//! a bid, a rename without one counts as having lost, so nobody jumps the queue. Only later bidders wait for a bid,
-//! and they have no other intents yet, so it cannot make a deadlock.
+//! lays a **reservation** on the directory, and waits until the earlier reservations for that name have been
+//! withdrawn. While there is a reservation, a rename without one counts as having lost, so nobody jumps the queue.
+//! Only later reservations wait for a reservation, and they have no other intents yet, so it cannot make a deadlock.
 //!
 //! A `chmod` of a busy directory likewise lays an [`Edit::PauseNames`], so that it gets its turn.
 //!
@@ -44,10 +44,10 @@ impl<'a> Claim<'a> {
     }
 
     /// Joins the queue for a name, and waits for its turn.
-    pub(crate) async fn bid(&mut self, name: Name) -> Result<()> {
-        self.client.count(|stats| stats.bids += 1);
-        let bid = self.lay(Edit::Bid(name)).await?;
-        self.client.apply(self.dir, AwaitTurn(bid)).await
+    pub(crate) async fn reserve(&mut self, name: Name) -> Result<()> {
+        self.client.count(|stats| stats.reservations += 1);
+        let reservation = self.lay(Edit::Reservation(name)).await?;
+        self.client.apply(self.dir, AwaitTurn(reservation)).await
     }
 
     /// Withdraws the claim in the background.

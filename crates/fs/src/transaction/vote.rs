@@ -5,7 +5,7 @@
 //! another's intent is refused instead of waiting. The transaction then starts again, a step at a time.
 //!
 //! A directory must remember its vote until every intent is resolved. So that no message is needed to say when that
-//! is, the directory keeps the commit in a **peg**: an item that the client numbers, and later uses again.
+//! is, the directory keeps the commit in a **vote slot**: an item that the client numbers, and later uses again.
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -13,37 +13,39 @@ use rustc_hash::FxHashSet;
 use sixfold_protocol::InodeId;
 
 use super::{Attempt, Transaction};
-use crate::inode::{Commit, Edit};
+use crate::inode::{Edit, TxRecord};
 use crate::{Client, Conflict, Error, Locking, Result};
 
-/// A directory, and the number of one of this client's pegs there.
-type Peg = (InodeId, u32);
+/// A directory, and the number of one of this client's vote slots there.
+type VoteSlot = (InodeId, u32);
 
-/// The pegs whose commits may still be asked for.
+/// The vote slots whose commits may still be asked for.
 #[derive(Default)]
-pub(super) struct Pegs(Mutex<FxHashSet<Peg>>);
+pub(super) struct VoteSlots(Mutex<FxHashSet<VoteSlot>>);
 
-/// The two directories that vote on a transaction, each with a peg.
+/// The two directories that vote on a transaction, each with a vote slot.
 #[derive(Clone, Copy)]
-pub(super) struct Voters([Peg; 2]);
+pub(super) struct Voters([VoteSlot; 2]);
 
 impl Voters {
-    /// Takes a peg in each directory, if two can vote on this transaction.
+    /// Takes a vote slot in each directory, if two can vote on this transaction.
     pub(super) fn find(client: &Client, transaction: &Transaction) -> Option<Self> {
         let only_names = |edits: &[Edit]| {
-            edits.iter().all(|it| matches!(it, Edit::Name { .. } | Edit::HeedBids(_) | Edit::OwnerRequired))
+            edits
+                .iter()
+                .all(|it| matches!(it, Edit::Name { .. } | Edit::HeedReservations(_) | Edit::OwnerRequired))
         };
         let directories = transaction.parts().filter(|(_, edits)| only_names(edits)).map(|(dir, _)| dir);
         let directories: [InodeId; 2] = Vec::from_iter(directories).try_into().ok()?;
         // One vote would hide its name for as long as the other waited for servers.
         let may_vote =
             client.locking() != Locking::PerOp && directories.iter().all(|dir| client.is_writable(dir.set()));
-        let pegs = &mut *client.coordinator().pegs.0.lock();
-        let take_peg = |dir| {
-            let number = (0..u32::MAX).take_while(|number| !pegs.insert((dir, *number))).count();
+        let vote_slots = &mut *client.coordinator().vote_slots.0.lock();
+        let take_slot = |dir| {
+            let number = (0..u32::MAX).take_while(|number| !vote_slots.insert((dir, *number))).count();
             (dir, number as u32)
         };
-        may_vote.then(|| Self(directories.map(take_peg)))
+        may_vote.then(|| Self(directories.map(take_slot)))
     }
 
     pub(super) fn directories(self) -> Vec<InodeId> {
@@ -59,10 +61,10 @@ impl Voters {
         laid: &mut Vec<InodeId>,
     ) -> Result<()> {
         client.count(|stats| stats.votes += 1);
-        let vote = async |(dir, peg): Peg| {
+        let vote = async |(dir, slot): VoteSlot| {
             let others = transaction.parts().map(|(inode, _)| inode).filter(|inode| *inode != dir).collect();
             let mut edits = transaction.edits_of(dir);
-            edits.push(Edit::Vote { peg, commit: Commit { tx: attempt.tx, others } });
+            edits.push(Edit::Vote { slot, record: TxRecord { tx: attempt.tx, others } });
             (dir, client.apply_once(dir, attempt.intend(client, edits)).await)
         };
         let mut verdict = Ok(());
@@ -74,10 +76,10 @@ impl Voters {
         verdict
     }
 
-    /// Call this only once nobody can need the commits in the pegs.
-    pub(super) fn free_pegs(self, client: &Client) {
-        let pegs = &mut *client.coordinator().pegs.0.lock();
-        self.0.iter().for_each(|peg| _ = pegs.remove(peg));
+    /// Call this only once nobody can need the commits in the vote slots.
+    pub(super) fn free_slots(self, client: &Client) {
+        let vote_slots = &mut *client.coordinator().vote_slots.0.lock();
+        self.0.iter().for_each(|slot| _ = vote_slots.remove(slot));
     }
 }
 

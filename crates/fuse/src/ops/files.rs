@@ -182,7 +182,7 @@ impl Files {
 
     /// Checks that the caller may open the inode, and gives its size. Later reads and writes rest on this check.
     async fn check_open(&self, inode: InodeId, flags: OpenFlags, caller: Caller) -> Result<u64> {
-        let attrs = match self.client.glance(inode).await {
+        let attrs = match self.client.leased_stat(inode).await {
             // The file has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
             // kernel's one retry.
             Err(Error::Gone(_)) => return Ok(0),

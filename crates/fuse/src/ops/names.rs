@@ -46,7 +46,7 @@ impl Names {
     pub(crate) async fn lookup(self: Arc<Self>, place: Place, caller: Caller) -> Result<FileAttr> {
         let began = Instant::now();
         // The times in these attributes may be old. The kernel asks again before it shows attributes to a program.
-        let search = async |client: Client| client.lookup_at_a_glance(place.dir, place.name.clone()).await;
+        let search = async |client: Client| client.leased_lookup(place.dir, place.name.clone()).await;
         let found = self.tree.lookup(&place, caller.thread, self.callers.act(caller, search)).await?;
         self.handles.note_name(&place, found.1);
         Ok(self.attrs.lookup(found, began, caller.thread).await)

@@ -124,7 +124,7 @@ impl KernelAttrs {
         }
         let mut guard = self.sizes.lock_shared(node).await;
         let mut attrs = if self.client.is_hot_directory(inode) && is_permission_check() {
-            self.client.glance(inode).await?
+            self.client.leased_stat(inode).await?
         } else {
             self.client.stat(inode).await?
         };

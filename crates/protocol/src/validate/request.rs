@@ -7,7 +7,9 @@ use super::{
 use crate::access::{Principal, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
 use crate::generation::{Greeting, History, Superblock};
-use crate::message::{Forward, HeldFileLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want};
+use crate::message::{
+    Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
+};
 use crate::query::{BUCKETS, INSPECT_MAX, Query};
 use crate::time::LEASE_MAX;
 use crate::{ClientId, SetId};
@@ -49,9 +51,9 @@ impl Validator {
                 count("the number of open references in a message", inodes.len(), OPEN_REFS_MAX)?;
                 inodes.iter().try_for_each(|inode| in_set(self.set, *inode))
             }),
-            Request::HeldFileLocks(HeldFileLocks { issued: _, serials }) => sender
+            Request::HeldAdvisoryLocks(HeldAdvisoryLocks { issued: _, serials }) => sender
                 .needs(Role::Client)
-                .and_then(|()| count("the number of file locks held", serials.len(), HeldFileLocks::MAX)),
+                .and_then(|()| count("the number of file locks held", serials.len(), HeldAdvisoryLocks::MAX)),
             Request::Inode(inode, request) => {
                 let verdict = in_set(self.set, *inode).and_then(|()| inode_request::<P>(sender, request));
                 return verdict.unwrap_or_else(Verdict::Refuse);

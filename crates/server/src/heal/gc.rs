@@ -213,10 +213,10 @@ impl Healer {
         for intent in now.intents.iter().filter(|intent| then.intents.contains(intent)) {
             done += u64::from(resolve_abandoned(&self.client, inode, intent).await.is_ok());
         }
-        // Pegs are cleared many at a time, and their commits can share log entries.
-        let commits = now.commits.iter().filter(|commit| then.commits.contains(commit));
+        // Vote slots are cleared many at a time, and their commits can share log entries.
+        let tx_records = now.tx_records.iter().filter(|commit| then.tx_records.contains(commit));
         let concluded =
-            join_all(commits.map(|commit| conclude(&self.client, inode, commit.clone(), true))).await;
+            join_all(tx_records.map(|commit| conclude(&self.client, inode, commit.clone(), true))).await;
         done += concluded.iter().flatten().count() as u64;
         self.core.lock().stats.gc_tasks += done;
     }
@@ -249,7 +249,7 @@ fn is_abandoned(then: &Inspected, now: &Inspected) -> bool {
         || stays_nameless(then, now) && !now.referenced
         || !(now.absent.is_empty() && now.given_up.is_empty())
         || after.intents.iter().any(|intent| before.intents.contains(intent))
-        || after.commits.iter().any(|commit| before.commits.contains(commit))
+        || after.tx_records.iter().any(|commit| before.tx_records.contains(commit))
 }
 
 /// A log entry has stayed prepared, or a recovery has got no further than its promise.

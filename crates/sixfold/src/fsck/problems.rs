@@ -93,7 +93,7 @@ fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
         let detail = format!("waits for {} to decide {:?}", primaries.join(" and "), intent.tx);
         found.push((Kind::LeftoverIntent, detail));
     }
-    for commit in &stored.state.commits {
+    for commit in &stored.state.tx_records {
         found.push((Kind::LeftoverCommit, format!("has not forgotten {:?}", commit.tx)));
     }
     if stored.attrs().is_none_or(|attrs| attrs.links == 0 && !stored.open) {

@@ -7,7 +7,7 @@ use std::thread;
 
 use serde_json::Value;
 use sixfold_cluster::{Connection, Options};
-use sixfold_fs::inode::{Commit, Edit, Intent, Kind, Primary};
+use sixfold_fs::inode::{Edit, Intent, Kind, Primary, TxRecord};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{CommitEdits, Intend, Operation};
 use sixfold_protocol::access::Role;
@@ -43,7 +43,7 @@ impl Vandal {
         self.apply(
             inode,
             CommitEdits {
-                commit: Commit { tx: self.tx(), others: Vec::new() },
+                record: TxRecord { tx: self.tx(), others: Vec::new() },
                 edits: vec![edit],
                 seen: u64::MAX,
             },
@@ -95,7 +95,7 @@ fn every_planted_fault_is_reported_and_nothing_else() {
     vandal.apply(
         leaked,
         CommitEdits {
-            commit: Commit { tx: vandal.tx(), others: vec![nowhere] },
+            record: TxRecord { tx: vandal.tx(), others: vec![nowhere] },
             edits: vec![Edit::Unlink],
             seen: u64::MAX,
         },

@@ -116,7 +116,7 @@ impl Census {
             }
             let state = InodeState::decode(*inode, metadata).map_err(|error| error.to_string())?;
             let is_plain =
-                state.intents.is_empty() && state.commits.is_empty() && state.file_locks.is_empty();
+                state.intents.is_empty() && state.tx_records.is_empty() && state.file_locks.is_empty();
             match state.life {
                 inode::Life::Alive(attrs) if attrs.links > 0 && is_plain && metadata.is_settled => {
                     _ = alive.insert(*inode, attrs)

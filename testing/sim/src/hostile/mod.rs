@@ -8,8 +8,8 @@ mod forge;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sixfold_fs::inode::{Attrs, Commit, InodeState, Kind, Life};
-use sixfold_fs::item::peg_key;
+use sixfold_fs::inode::{Attrs, InodeState, Kind, Life, TxRecord};
+use sixfold_fs::item::vote_slot_key;
 use sixfold_fs::ops::{self, Decide, Hold, Op, Read};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy, ReplicaState};
@@ -78,7 +78,7 @@ impl Attacker {
 
     /// Whether an inode is one that no honest client uses.
     pub fn owns(inode: InodeId) -> bool {
-        !inode.is_side_lock() && inode >= InodeId::new(FIRST_NUMBER, SetId(0), false)
+        !inode.is_permission_lock() && inode >= InodeId::new(FIRST_NUMBER, SetId(0), false)
     }
 
     /// Shows it an honest request. A real attacker would have to guess, but ids and grants are no secrets.
@@ -211,10 +211,12 @@ impl Attacker {
             let state = InodeState::decode(inode, &change.metadata).unwrap_or_default();
             change.metadata = InodeState { life: Life::Alive(attrs), abort_watermark: 0, ..state }.encode();
         }
-        // The next holder decodes these, and moves a peg's commit to the metadata.
+        // The next holder decodes these, and moves a vote slot's commit to the metadata.
         if forge.one_in(4) {
             change.items.insert(Key::new(Key::REPLY_CACHE, &self.client.0.to_be_bytes()), forge.any());
-            change.items.insert(peg_key(self.client, 0), Some(wire::encode(&forge.any::<Commit>()).into()));
+            change
+                .items
+                .insert(vote_slot_key(self.client, 0), Some(wire::encode(&forge.any::<TxRecord>()).into()));
         }
         let version = Version { seq: prev.seq.saturating_add(1), term: TermId(self.serial), ..prev };
         LogEntry { version, prev, members: [None; SET_SIZE], change, redundancy: forge.any() }

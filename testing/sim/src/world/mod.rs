@@ -100,7 +100,7 @@ impl World {
         world
     }
 
-    /// The workload's calls come in no order, so its clients must give head starts without any evidence.
+    /// The workload's calls come in no order, so its clients must give speculative intents without any evidence.
     fn guesses_always(&self, node: NodeId) -> bool {
         self.plan.clears && node < self.servers() + self.plan.lockings.len()
     }

@@ -80,7 +80,7 @@ impl Votes {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_fs::inode::Commit;
+    use sixfold_fs::inode::TxRecord;
     use sixfold_protocol::{ClientId, WallTime};
 
     use super::*;
@@ -88,7 +88,7 @@ mod tests {
     /// Whether a vote counts after so many tries, and this answer to the first.
     fn counts(tries: u64, answer: Forwarded) -> bool {
         let (mut votes, tx) = (Votes::default(), OpId { client: ClientId(1), counter: 1 });
-        let edits = vec![Edit::Vote { peg: 0, commit: Commit { tx, others: Vec::new() } }];
+        let edits = vec![Edit::Vote { slot: 0, record: TxRecord { tx, others: Vec::new() } }];
         let intent = Intent { tx, primaries: Vec::new(), edits, time: WallTime(0) };
         (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));
         votes.note_answer(0, &answer);

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::{InodeId, Instant, OpId, wire};
 
-use crate::inode::{Attrs, Commit, Edit};
+use crate::inode::{Attrs, Edit, TxRecord};
 use crate::item::{DirEntry, Family, entries_after, entry_key};
 use crate::ops::StatBefore;
 use crate::transaction::{Attempt, conclude};
@@ -25,7 +25,8 @@ use crate::{Client, Locking, Result};
 
 /// How long an intent waits for its unlink, and so how long it can hold up another machine's `stat`.
 const UNUSED_MAX: Duration = Duration::from_millis(100);
-/// Twice as many files get a head start as have gone in this time, so that the head starts are used in time.
+/// Twice as many files get a speculative intent as have gone in this time, so that the speculative intents are used in
+/// time.
 const PACE_OVER: Duration = Duration::from_millis(25);
 const GUESS_AFTER: usize = 2;
 const AHEAD_MIN: usize = 4;
@@ -34,12 +35,12 @@ const AHEAD_MAX: usize = 32;
 const EXPECTED_MAX: usize = 64;
 
 #[derive(Default)]
-pub(crate) struct HeadStarts(Mutex<State>);
+pub(crate) struct UnlinkAhead(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// By file, the head starts that no unlink has taken yet. None of these can commit.
-    untaken: FxHashMap<InodeId, HeadStart>,
+    /// By file, the speculative intents that no unlink has taken yet. None of these can commit.
+    untaken: FxHashMap<InodeId, SpeculativeIntent>,
     /// The file that would go next in each of the directories lately seen, newest first.
     expected: VecDeque<InodeId>,
     /// When expectations have lately come true.
@@ -47,7 +48,7 @@ struct State {
     guess_after: Option<usize>,
 }
 
-struct HeadStart {
+struct SpeculativeIntent {
     dir: InodeId,
     attempt: Attempt,
     /// Cancelled if the intent could not be laid.
@@ -67,7 +68,7 @@ impl State {
         self.expected.push_front(inode);
     }
 
-    fn take(&mut self, dir: InodeId, file: InodeId) -> Option<HeadStart> {
+    fn take(&mut self, dir: InodeId, file: InodeId) -> Option<SpeculativeIntent> {
         self.untaken.get(&file).filter(|start| start.dir == dir)?;
         self.untaken.remove(&file)
     }
@@ -77,7 +78,7 @@ impl State {
     }
 }
 
-impl HeadStarts {
+impl UnlinkAhead {
     pub(crate) fn guess_after(&self, unlinks: usize) {
         self.0.lock().guess_after = Some(unlinks);
     }
@@ -107,19 +108,19 @@ impl HeadStarts {
             (pace, state.take(dir, file))
         };
         self.look_ahead(client, dir, entry_key(name).next(), pace);
-        let HeadStart { attempt, laid, .. } = start?;
+        let SpeculativeIntent { attempt, laid, .. } = start?;
         laid.await.ok().map(|()| attempt)
     }
 
-    /// Stats a file if it has a head start, whose intent would hold up a plain stat.
+    /// Stats a file if it has a speculative intent, whose intent would hold up a plain stat.
     pub(crate) async fn stat(&self, client: &Client, file: InodeId) -> Option<Result<Attrs>> {
         let tx = self.0.lock().untaken(file)?;
         let result = client.apply(file, StatBefore(tx)).await;
-        // If an unlink has taken the head start meanwhile, the transaction may have committed before the stat.
+        // If an unlink has taken the speculative intent meanwhile, the transaction may have committed before the stat.
         (result.is_err() || self.0.lock().untaken(file) == Some(tx)).then_some(result)
     }
 
-    /// Expects the entry at `from` to go next, and at a brisk pace gives head starts from there on.
+    /// Expects the entry at `from` to go next, and at a brisk pace gives speculative intents from there on.
     fn look_ahead(&self, client: &Client, dir: InodeId, from: Key, pace: usize) {
         let count = (2 * pace).clamp(AHEAD_MIN, AHEAD_MAX);
         let next = client.cached_items(dir, from..Family::DirEntry.keys().end, count);
@@ -143,7 +144,7 @@ impl HeadStarts {
         let (attempt, (say_laid, laid)) = (Attempt::begin(&client, &[dir]), oneshot::channel());
         let (tx, intend) = (attempt.tx(), attempt.intend(&client, vec![Edit::Unlink]));
         match self.0.lock().untaken.entry(file) {
-            Entry::Vacant(entry) => entry.insert(HeadStart { dir, attempt, laid }),
+            Entry::Vacant(entry) => entry.insert(SpeculativeIntent { dir, attempt, laid }),
             // The file has several names here.
             Entry::Occupied(_) => return,
         };
@@ -154,12 +155,12 @@ impl HeadStarts {
                 client.sleep(UNUSED_MAX).await;
             }
             let is_unused = {
-                let state = &mut *client.head_starts().0.lock();
+                let state = &mut *client.unlink_ahead().0.lock();
                 state.untaken(file) == Some(tx) && state.take(dir, file).is_some()
             };
             if is_unused || !is_laid {
-                client.count(|stats| stats.head_starts_withdrawn += 1);
-                _ = conclude(&client, dir, Commit { tx, others: vec![file] }, false).await;
+                client.count(|stats| stats.speculative_intents_withdrawn += 1);
+                _ = conclude(&client, dir, TxRecord { tx, others: vec![file] }, false).await;
             }
         });
     }

@@ -9,10 +9,11 @@
 //! - The inode is a directory that another machine has given a new parent, and the kernel cannot follow. To move a
 //!   node the kernel *tries* for its rename lock, and fails the call with `ESTALE` if any thread holds that lock.
 
+use std::hash::BuildHasher;
 use std::time::Instant;
 
 use fuser::INodeNo;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use sixfold_protocol::InodeId;
 
 use super::history::{Context, Lookup};
@@ -44,7 +45,13 @@ struct Node {
 
 enum NodeKind {
     Directory(Directory),
-    Other(LinkCount),
+    Other(File),
+}
+
+struct File {
+    links: LinkCount,
+    /// A hash of the only name under which the kernel has had this node. It is `None` once there has been a second.
+    only_name: Option<u64>,
 }
 
 struct Directory {
@@ -93,7 +100,13 @@ impl Nodes {
         if found.context.is_hidden {
             node.hidden_at = Some(Box::new(found.place.clone()));
         }
-        let NodeKind::Directory(dir) = &mut node.kind else { return (number, false) };
+        let dir = match &mut node.kind {
+            NodeKind::Directory(dir) => dir,
+            NodeKind::Other(file) => {
+                file.only_name.take_if(|name| *name != hash_of(found.place));
+                return (number, false);
+            }
+        };
         if dir.was_renamed_since(found.began) {
             return (number, false);
         }
@@ -126,7 +139,7 @@ impl Nodes {
             && *false_ancestor != Some(node.number)
             && match &node.kind {
                 NodeKind::Directory(dir) => fits(dir),
-                NodeKind::Other(count) => !links_needed.is_some_and(|links| count.may_be_below(links)),
+                NodeKind::Other(file) => !links_needed.is_some_and(|links| file.links.may_be_below(links)),
             }
     }
 
@@ -146,7 +159,7 @@ impl Nodes {
                 opens: 0,
             })
         } else {
-            NodeKind::Other(LinkCount::new())
+            NodeKind::Other(File { links: LinkCount::new(), only_name: Some(hash_of(place)) })
         };
         nodes.push(Node { number, lookups: 0, is_retired: false, hidden_at: None, kind });
         number
@@ -184,8 +197,11 @@ impl Nodes {
     pub(super) fn note_rename(&mut self, number: INodeNo, from: &Place, to: &Place) {
         let Some(node) = self.get_mut(number) else { return };
         node.hidden_at.take_if(|name| **name == *from);
-        if let NodeKind::Directory(dir) = &mut node.kind {
-            (dir.place, dir.may_have_moved, dir.renamed_at) = (to.clone(), false, Some(Instant::now()));
+        match &mut node.kind {
+            NodeKind::Directory(dir) => {
+                (dir.place, dir.may_have_moved, dir.renamed_at) = (to.clone(), false, Some(Instant::now()));
+            }
+            NodeKind::Other(file) => file.only_name = file.only_name.map(|_| hash_of(to)),
         }
     }
 
@@ -197,7 +213,7 @@ impl Nodes {
         match &mut node.kind {
             // The kernel marks the node dead, and looks nothing up in that directory node again.
             NodeKind::Directory(_) => node.is_retired = true,
-            NodeKind::Other(count) => count.end_unlink(),
+            NodeKind::Other(file) => file.links.end_unlink(),
         }
     }
 
@@ -238,8 +254,15 @@ impl Nodes {
 
     /// Gives nothing for a directory.
     pub(super) fn link_count(&mut self, number: INodeNo) -> Option<&mut LinkCount> {
-        let NodeKind::Other(count) = &mut self.get_mut(number)?.kind else { return None };
-        Some(count)
+        let NodeKind::Other(file) = &mut self.get_mut(number)?.kind else { return None };
+        Some(&mut file.links)
+    }
+
+    /// Whether the kernel has had a shared node of this file under any name but `place`.
+    pub(super) fn has_other_name(&self, inode: InodeId, place: &Place) -> bool {
+        self.of(inode).iter().any(|node| {
+            matches!(&node.kind, NodeKind::Other(file) if !node.is_retired && file.only_name != Some(hash_of(place)))
+        })
     }
 
     /// The node that an ordinary lookup of a file gets, if it has one.
@@ -263,6 +286,10 @@ impl Nodes {
         let NodeKind::Directory(dir) = &mut self.get_mut(number)?.kind else { return None };
         Some(dir)
     }
+}
+
+fn hash_of(place: &Place) -> u64 {
+    FxBuildHasher.hash_one((place.dir, &place.name))
 }
 
 impl Node {
@@ -311,6 +338,16 @@ mod tests {
         let second = enter(&mut nodes, &b, file, &hidden);
         assert_ne!(second, first);
         assert_eq!([&a, &b].map(|name| enter(&mut nodes, name, file, &hidden)), [first, second]);
+    }
+
+    #[test]
+    fn a_file_that_has_been_seen_under_two_names_has_another_name_at_both() {
+        let (mut nodes, file) = (Nodes::default(), InodeId::new(7, SetId(0), false));
+        let [a, b] = ["a", "b"].map(|name| at(INodeNo::ROOT, name));
+        enter(&mut nodes, &a, file, &ordinary());
+        assert_eq!([&a, &b].map(|name| nodes.has_other_name(file, name)), [false, true]);
+        enter(&mut nodes, &b, file, &ordinary());
+        assert_eq!([&a, &b].map(|name| nodes.has_other_name(file, name)), [true, true]);
     }
 
     #[test]

@@ -48,7 +48,7 @@ impl KernelTree {
         }
         let false_ancestor = self.false_ancestor(inode, context.other_dir).await?;
         let links_needed = self.links_needed(inode, &attrs, thread).await;
-        let is_private = self.needs_private_node(inode, &attrs, context, thread).await;
+        let is_private = self.needs_private_node(inode, place, context, thread).await;
 
         let found = Found { place, inode, began, context, false_ancestor, links_needed, is_private };
         let (node, is_moving) = self.nodes.lock().enter(&found);
@@ -210,21 +210,24 @@ impl KernelTree {
     ///
     /// - A rename's target is the same inode as its source. The kernel would skip a rename between equal nodes, and
     ///   after a success it takes the target's node for deleted.
-    /// - One of a file's several names is about to be removed. The kernel would subtract a link from the shared node,
-    ///   perhaps down to zero, while a `link` from another name has that node and is waiting for its directory.
+    /// - The caller is linking to a file, or removing one of its names, and the kernel has had the file under another
+    ///   name too. With a shared node, the removal of one name could count the node's links down to zero while a
+    ///   `link` from the other name is waiting for its directory, and the `link` would then fail with `ENOENT`.
     async fn needs_private_node(
         &self,
         inode: InodeId,
-        attrs: &Attrs,
+        place: &Place,
         context: &Context,
         thread: u32,
     ) -> bool {
-        let has_other_names = !inode.is_directory() && attrs.links > 1;
+        let has_other_name = || self.nodes.lock().has_other_name(inode, place);
         match &context.source {
-            Some(source) => source.inode == inode || has_other_names,
+            Some(source) => source.inode == inode || has_other_name(),
             None => {
-                has_other_names
-                    && Syscall::of(thread, &self.client).await.is_some_and(|call| call.is_unlink())
+                has_other_name()
+                    && Syscall::of(thread, &self.client)
+                        .await
+                        .is_some_and(|call| call.is_link() || call.is_unlink())
             }
         }
     }

@@ -40,7 +40,7 @@ pub enum Unlocked {
     AfterLoss,
 }
 
-/// The lock states of this client, by file.
+/// This client's lock states, by file.
 #[derive(Default)]
 pub(crate) struct FileLocks(Mutex<FxHashMap<InodeId, Vec<Arc<LockState>>>>);
 
@@ -129,7 +129,8 @@ impl Client {
     /// The lowest lock that stands in the way of `lock`, if any.
     pub async fn test_file_lock(&self, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
         loop {
-            // Without the turn, another thread could begin a new state for this program, whose lock the test would meet.
+            // Without the turn, another thread could begin a new state for this program, whose lock the test would
+            // meet.
             let turn = self.take_turn(inode, lock.owner).await;
             let test = TestFileLock(FileLock { owner: turn.state.owner, ..lock.clone() });
             let found = self.apply(inode, test).await?;
@@ -195,8 +196,8 @@ impl Client {
                 Err(Error::FileLockLost(_)) => {}
                 result => return result,
             }
-            // One of our own unlocks may have overtaken the change. Only the unlock's answer tells whether its
-            // locks had stood until then, and only in that case may the change go ahead without them.
+            // One of this client's own unlocks may have overtaken the change. Only the unlock's answer tells whether
+            // its locks had stood until then, and only in that case may the change go ahead without them.
             for state in &states {
                 drop(state.turn.lock().await);
             }
@@ -285,7 +286,7 @@ impl Client {
                 state
             });
             let guard = state.turn.clone().lock_owned().await;
-            // The state may have ended in the turn before ours.
+            // The state may have ended while this call waited for its turn.
             if self.lock_state(inode, |other| other.owner == state.owner).is_some() {
                 return Turn { client: self, inode, state, _guard: guard };
             }

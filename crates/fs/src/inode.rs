@@ -203,9 +203,9 @@ pub enum Edit {
     HeedReservations(Name),
     /// Makes the intent count as this directory's half of the commit.
     Vote {
-        /// Which of its client's vote slots remembers that, once the intent has been carried out.
+        /// The vote slot that keeps the record once the intent has been carried out.
         slot: u32,
-        /// What hangs there.
+        /// The record to keep.
         record: TxRecord,
     },
 }
@@ -255,11 +255,12 @@ pub(crate) fn subdirectories(entry: &Option<DirEntry>) -> u32 {
 pub struct Intent {
     /// The transaction.
     pub tx: OpId,
-    /// The inode on which it commits, or the two that vote on it.
+    /// The inode on which the transaction commits, or the two that vote on it.
     pub primaries: Vec<Primary>,
     /// What is to happen here.
     pub edits: Vec<Edit>,
-    /// When it was asked for. A read that finds it committed, but cannot resolve it, shows this as the ctime.
+    /// When the transaction began. A read that finds it committed, but cannot resolve the intent, shows this as the
+    /// ctime.
     pub time: WallTime,
 }
 
@@ -268,20 +269,20 @@ pub struct Intent {
 pub struct Primary {
     /// The inode.
     pub inode: InodeId,
-    /// The `seq` of one of its log entries that was committed before the transaction began, or 0. This is the
+    /// The `seq` of one of that inode's log entries that was committed before the transaction began, or 0. This is the
     /// transaction's age there: raising the inode's [abort watermark](InodeState::abort_watermark) above it aborts the
     /// transaction.
     pub seen: u64,
 }
 
 impl Intent {
-    /// Whether it is one of the two that together commit their transaction.
+    /// Whether this intent is one of the two that together commit their transaction.
     pub fn is_vote(&self) -> bool {
         self.edits.iter().any(|edit| matches!(edit, Edit::Vote { .. }))
     }
 }
 
-/// The proof that a transaction committed.
+/// The proof that a transaction committed, which is kept until all its intents are resolved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxRecord {
     /// The transaction.
@@ -306,7 +307,7 @@ pub struct FileLock {
 }
 
 impl FileLock {
-    /// The name by which it can be revoked.
+    /// The name by which the lock can be revoked.
     pub fn id(&self) -> AdvisoryLockId {
         AdvisoryLockId { client: self.owner.client, serial: self.serial }
     }

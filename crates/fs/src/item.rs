@@ -38,7 +38,7 @@ pub enum Family {
     Xattr,
     /// A symlink's target.
     Target,
-    /// For each client, the last few commits that this directory voted for.
+    /// For each client, the records of the last few transactions that this directory voted for.
     VoteSlot,
 }
 

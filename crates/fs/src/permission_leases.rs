@@ -2,12 +2,12 @@
 //!
 //! The kernel wants a directory's attributes at each step of a path, if only to check permissions. Those of a hot
 //! directory cannot be cached, because its times keep changing. Its mode, owner and group hardly ever change, so a
-//! client may hold a **permission lease**: a lease on those three, for as long as it shares the directory's permission
-//! lock.
+//! client may hold a **permission lease** on those three. The lease lasts while the client shares the directory's
+//! **permission lock**, a second lock that guards no data.
 //!
-//! The client takes the permission lock first, and then has the directory count the permission lease. A `chmod` or
+//! The client takes the permission lock first, and then has the directory count the lease. A `chmod` or
 //! `chown` reads that count, takes the permission lock from everybody, and makes its change only if the count is still
-//! the same. So no permission lease outlives the permissions that it covers, and nothing is left to tidy if either
+//! the same. So no lease outlives the permissions that it covers, and nothing is left to tidy if either
 //! client dies.
 //!
 //! Files get no permission leases. The kernel goes by whichever size it was given last, so it must never get an old
@@ -34,7 +34,7 @@ pub(crate) struct PermissionLeases(Mutex<FxHashMap<InodeId, PermissionLease>>);
 
 #[derive(Default)]
 struct PermissionLease {
-    /// The term of the permission lock, and the attributes that came with the permission lease.
+    /// The term of the permission lock, and the attributes that came with the lease.
     given: Option<(TermId, Attrs)>,
     misses: u32,
     ask_at: Instant,

@@ -234,7 +234,7 @@ impl Transaction {
             }
         }
         self.edit(dir, Edit::OwnerRequired);
-        // The intent of a speculative intent lacks the new edit.
+        // A speculative intent lacks the new edit.
         self.speculative = None;
     }
 
@@ -252,7 +252,7 @@ impl Transaction {
     }
 }
 
-/// Resolves a transaction's intents, after which its commit on `primary`, if any, is no longer needed.
+/// Resolves a transaction's intents, after which its record on `primary`, if any, is no longer needed.
 pub async fn conclude(client: &Client, primary: InodeId, record: TxRecord, committed: bool) -> Result<()> {
     resolve(client, &record, committed).await?;
     if committed {

@@ -1,8 +1,9 @@
 //! Laying the intents of unlinks before the program asks for them, while it clears a directory out as `rm -r` does.
 //!
 //! An unlink takes the file's lock, lays an intent there, and commits on the directory. Only the commit needs to know
-//! that the program wants it. So once names are going in the order of their listing, the next few files get a **head
-//! start**: an ordinary transaction that pauses before its commit. Each unlink is then left with one round trip.
+//! that the program wants it. So once names are going in the order of their listing, the next few files get a
+//! **speculative intent**, from an ordinary transaction that then pauses before its commit. Each unlink is then left
+//! with one round trip.
 //!
 //! A wrong guess changes nothing. Its intent is withdrawn shortly, whatever else is happening, so it cannot be part
 //! of a deadlock.
@@ -25,8 +26,7 @@ use crate::{Client, Locking, Result};
 
 /// How long an intent waits for its unlink, and so how long it can hold up another machine's `stat`.
 const UNUSED_MAX: Duration = Duration::from_millis(100);
-/// Twice as many files get a speculative intent as have gone in this time, so that the speculative intents are used in
-/// time.
+/// Twice as many files get a speculative intent as have gone in this time, so that each is used before it is withdrawn.
 const PACE_OVER: Duration = Duration::from_millis(25);
 const GUESS_AFTER: usize = 2;
 const AHEAD_MIN: usize = 4;
@@ -112,7 +112,7 @@ impl UnlinkAhead {
         laid.await.ok().map(|()| attempt)
     }
 
-    /// Stats a file if it has a speculative intent, whose intent would hold up a plain stat.
+    /// Stats a file if it has a speculative intent, which would hold up a plain stat.
     pub(crate) async fn stat(&self, client: &Client, file: InodeId) -> Option<Result<Attrs>> {
         let tx = self.0.lock().untaken(file)?;
         let result = client.apply(file, StatBefore(tx)).await;

@@ -172,7 +172,7 @@ pub(crate) fn edits(tx: OpId, edits: &[Edit]) -> Checked {
         Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_) => Ok(()),
         Edit::Reservation(wanted) | Edit::HeedReservations(wanted) => name(wanted),
         Edit::Vote { slot: _, record: voted } => {
-            // The commit's client says whose vote slot it overwrites.
+            // The record's client says whose vote slot it overwrites.
             ensure(voted.tx == tx, "a vote is for another transaction")?;
             tx_record(voted)
         }

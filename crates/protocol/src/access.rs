@@ -1,4 +1,5 @@
-//! Roles, and the principals that certify them. [`validate`](crate::validate) holds every request against them.
+//! Who is at the other end of a connection, and what it may ask for. [`validate`](crate::validate) checks every request
+//! against the sender's role.
 
 use std::fmt;
 use std::str::FromStr;
@@ -36,11 +37,11 @@ pub enum Role {
 /// What the volume's authority has certified about the other end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Principal {
-    /// The volume that it belongs to.
+    /// The volume that the peer belongs to.
     pub volume: VolumeId,
-    /// The name under which it can be revoked.
+    /// The name under which its credential can be revoked.
     pub credential: CredentialId,
-    /// What it may do.
+    /// What the peer may do.
     pub role: Role,
 }
 

@@ -1,9 +1,9 @@
-//! Log entries: the only way in which an inode changes.
+//! Log entries: the only way in which an object changes.
 //!
-//! An inode is a [`Metadata`], a map of items and a row of stripes. Its history is a chain of log entries,
-//! each written by the holder of its lock. A log entry is **prepared** on a server until that server
-//! hears that it is **committed**, which means synced on five. Only then is it applied over what came
-//! before, so nothing ever needs undoing.
+//! An object is its [`Metadata`], a map of items and a row of stripes. Its history is a chain of log entries, each
+//! written by the **leader**: the client that held its lock. A log entry is **prepared** on a server until that server
+//! hears that it is **committed**, which means synced on five. Only then is it applied over what came before, so
+//! nothing ever needs undoing.
 //!
 //! A log entry sets values and never reads them. Applying it twice, or over a copy that is already
 //! partly newer, does no harm; recovery and repair both rely on that.
@@ -19,10 +19,10 @@ use crate::metadata::Metadata;
 use crate::runs::{Fragments, Runs, Stripes};
 use crate::{FRAGMENT, GrantId, SET_SIZE, STRIPE, Version};
 
-/// What a log entry does to an inode. The holder has it in whole stripes, and each server in fragments.
+/// What a log entry does to an object. The leader has the data in whole stripes, and each server in fragments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change<const UNIT: usize> {
-    /// The new metadata. One that is [`Gone`](crate::metadata::Life::Gone) takes all items and stripes with it.
+    /// The new metadata. If it says [`Gone`](crate::metadata::Life::Gone), all items and stripes are deleted too.
     pub metadata: Metadata,
     /// Items that are set, or removed.
     pub items: BTreeMap<Key, Option<Bytes>>,
@@ -53,21 +53,22 @@ impl<const UNIT: usize> Change<UNIT> {
     }
 }
 
-/// A change as its holder batches it.
+/// The changes of a batch of operations, as their leader collects them.
 pub type Batch = Change<STRIPE>;
 
-/// One server's share of a change.
+/// One server's copy of a log entry, with that server's fragments of the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
-    /// The version that it makes.
+    /// The version that the entry makes.
     pub version: Version,
-    /// The version that it builds on.
+    /// The version that the entry builds on.
     pub prev: Version,
-    /// By slot, the grant under which each server may accept it. The rest only learn it once committed.
+    /// By slot, the grant under which each server may accept the entry. A server with no grant buffers the entry, and
+    /// applies it only once it has committed.
     pub members: [Option<GrantId>; SET_SIZE],
-    /// What it does, with this server's fragments.
+    /// What the entry does, with this server's fragments.
     pub change: Change<FRAGMENT>,
-    /// More of its data, kept only while it is prepared.
+    /// More of the data, which is kept only while the entry is prepared.
     pub redundancy: Redundancy,
 }
 
@@ -104,16 +105,16 @@ impl LogEntry {
     }
 }
 
-/// Where one server's copy of an inode stands.
+/// How far one server's copy of a log has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaState {
-    /// The newest version that it knows to be committed, and has applied.
+    /// The newest version that the server knows to be committed, and has applied.
     pub committed: Version,
-    /// The version of its last prepared entry, or `committed` if it has none.
+    /// The version of the last prepared entry, or `committed` if there is none.
     pub last: Version,
-    /// Whether its prepared entry is a recovery entry.
+    /// Whether the prepared entry is a recovery entry.
     pub recovery_entry: bool,
-    /// It accepts nothing from an epoch before this one.
+    /// The server has promised to accept nothing from an epoch before this one.
     pub promised: u64,
     /// The copy counts for nothing. Repair has begun to overwrite it, it is in quarantine, or its store has lost
     /// data and has not compared this inode with its peers.

@@ -51,7 +51,7 @@ number!(
     CredentialId(u64), "{:016x}"
 );
 number!(
-    /// One client's one spell with one inode's lock. Chosen at random.
+    /// Names one lock term: the time from one client's request for an inode's lock until its release. Chosen at random.
     TermId(u64), "{:016x}"
 );
 number!(
@@ -59,8 +59,9 @@ number!(
     GroupId(u16), "{}"
 );
 number!(
-    /// Names an inode for ever. From the top, its bits are: one that is clear in every inode's id (permission locks and
-    /// the mount's aliases set it), 48 of a number that is never reused, 14 of its group, and one for a directory.
+    /// Names an object for ever. The log uses only its group, and the other parts are for the file system. From the
+    /// top, its bits are: one that is clear in every inode's id (permission locks and the mount's aliases set it), 48
+    /// of a number that is never reused, 14 of its group, and one for a directory.
     InodeId(u64), "{}"
 );
 
@@ -179,7 +180,8 @@ impl InodeId {
     }
 }
 
-/// One server's one grant of a lock. A log entry that names it is accepted only while it stands.
+/// One server's one grant of a lock. It is a fencing token: a log entry that names the grant is accepted only while the
+/// grant stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GrantId {
     /// The run of the server that gave it.
@@ -197,7 +199,7 @@ pub struct Version {
     pub epoch: u64,
     /// Counts log entries.
     pub seq: u64,
-    /// Who wrote it.
+    /// The lock term in which the entry was written.
     pub term: TermId,
 }
 
@@ -222,7 +224,7 @@ impl fmt::Debug for Version {
 /// Names an operation or a transaction. Only its own client moves the counter, so it is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OpId {
-    /// Who began it.
+    /// The client that began the operation.
     pub client: ClientId,
     /// Rises with each operation or transaction that the client begins.
     pub counter: u64,

@@ -1,7 +1,9 @@
-//! What clients and servers agree on: ids, log entries and messages.
+//! What the leader and the replicas of a log agree on: ids, log entries and messages.
 //!
-//! Nothing here touches a socket, a clock or a disk. Start with [`entry`], which says what an inode
-//! is, then [`message`], which says how it is locked and changed.
+//! Nothing here touches a socket, a clock or a disk, or knows what an operation means. Each log belongs to one
+//! **object**, which the names here call an inode, as the file system does. The object's state, its operations and
+//! their answers travel as opaque bytes. Start with [`entry`], which says what an object is, and then [`message`],
+//! which says how it is locked and changed.
 
 pub mod access;
 pub mod activity;
@@ -38,7 +40,7 @@ pub const FORGETFUL_MAX: usize = 1;
 
 /// The most bytes that one read or write may move. It is atomic.
 pub const IO_BYTES_MAX: usize = 1 << 20;
-/// The largest size of a file.
+/// The largest length of an object's data.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 
 // Two write quorums share enough fragments to decode.

@@ -37,11 +37,11 @@ pub enum Request {
     Inode(InodeId, InodeRequest),
     /// A question that needs no lock, with a number for its answer.
     Query(u64, Query),
-    /// Replaces the list of file locks that this client still holds.
+    /// Replaces the list of advisory locks that this client still holds.
     HeldAdvisoryLocks(HeldAdvisoryLocks),
 }
 
-/// The file locks that a client holds or is taking, by their serials.
+/// The advisory locks that a client holds or is taking, by their serials.
 ///
 /// A serial that has left the list never returns to it, so even an old list is right about what it lacks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,9 +82,9 @@ pub struct Hello {
 /// A time for which a client trusts its locks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
-    /// When it asked, by its own clock.
+    /// When the client asked for the lease, by its own clock.
     pub from: Instant,
-    /// How long, which is never more than [`LEASE_MAX`](crate::time::LEASE_MAX).
+    /// How long the lease lasts, which is never more than [`LEASE_MAX`](crate::time::LEASE_MAX).
     pub lasts: Duration,
 }
 
@@ -93,7 +93,8 @@ pub struct Lease {
 pub enum InodeRequest {
     /// Joins the queue for the lock, in place of any earlier request in this session.
     Lock(Lock),
-    /// Gives a grant back for the sake of an older ticket, and stays in the queue.
+    /// Gives a grant back to an older ticket, and stays in the queue. Otherwise two clients with three grants each
+    /// would wait for each other for ever.
     Yield(GrantId),
     /// Gives up the grant, or the place in the queue.
     Release {
@@ -116,7 +117,8 @@ pub enum InodeRequest {
     },
     /// Tells of a committed version when there is no log entry to carry the news.
     Committed(Version),
-    /// Tells a laggard to compare the inode with its peers and repair it at once, because a quorum needs it.
+    /// Tells a server that is behind to compare the inode with its peers and repair it at once, because a quorum needs
+    /// it.
     CatchUp,
     /// Asks the server's executor to run an operation.
     Forward(Box<Forward>),
@@ -126,7 +128,7 @@ pub enum InodeRequest {
         serial: u64,
         /// The version.
         at: Version,
-        /// The part.
+        /// The part of the inode to read.
         want: Want,
     },
 }
@@ -140,7 +142,7 @@ pub struct Lock {
     pub ticket: Ticket,
     /// Whether others may hold it too.
     pub mode: Mode,
-    /// The client would rather forward its operations than join a fight.
+    /// The client would rather forward its operations than queue for a contended lock.
     pub prefers_forwarding: bool,
     /// Fragments that the client will need first. The grant brings them if they are in memory.
     pub fragments: Option<Needed>,
@@ -171,35 +173,36 @@ pub struct Forward {
     pub op: Bytes,
     /// Another try may have taken effect, or may yet.
     pub in_doubt: bool,
-    /// The client has had the answers to all its write operations of this inode whose counters are below this.
+    /// The client has had the answers to all its writes to this inode whose counters are below this.
     pub confirmed: u64,
-    /// The `seq` of a log entry of this inode that was committed before any try that may have run. A write
-    /// operation that has none is not run: it is answered with [`Forwarded::BelowLowWaterMark`].
+    /// The `seq` of a log entry of this inode that was committed before any try that may have run. A write that has
+    /// none is not run: it is answered with [`Forwarded::BelowLowWaterMark`].
     pub seen: Option<u64>,
-    /// A write operation must not be run from this time on, by the executor's steady clock.
+    /// A write must not start from this time on, by the executor's steady clock. After that its client may report it as
+    /// failed.
     pub start_by: Instant,
 }
 
 /// What became of a [`Forward`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Forwarded {
-    /// It has run.
+    /// The operation has run.
     Done {
-        /// Its committed answer, as the state machine encodes it.
+        /// The committed answer, as the state machine encodes it.
         result: Bytes,
-        /// The inode has calmed down, and the client would do better with the lock itself.
+        /// The inode is no longer contended, and the client would do better with the lock itself.
         quiet: bool,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
         seen: Option<u64>,
     },
-    /// It has not run, because its [`Forward::seen`] is missing or too old. The `seq` given here will do.
+    /// The operation has not run, because its [`Forward::seen`] is missing or too old. The `seq` given here will do.
     BelowLowWaterMark(u64),
-    /// Its time ran out while it waited behind other work.
+    /// The operation's time ran out while it waited behind other work.
     Late {
-        /// It may have run.
+        /// An earlier try may have run.
         in_doubt: bool,
     },
-    /// The executor cannot get on with the inode. It may have run.
+    /// The executor can make no progress on the inode. The operation may have run.
     Declined,
 }
 
@@ -277,19 +280,19 @@ pub enum Reply {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Participation {
-    /// It does.
+    /// The server takes part in quorums.
     #[default]
     Voting,
-    /// It has started, and waits for three intact peers to show that its store is not an old one.
+    /// The server has started, and waits for three intact peers to show that its store is not an old one.
     Starting,
-    /// Its store has lost data, and too few of its peers are intact for it to vote before it has caught up.
+    /// The server's store has lost data, and too few of its peers are intact for it to vote before it has caught up.
     LostData,
 }
 
 /// The room on one server's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
-    /// Its size.
+    /// The size of the disk.
     pub total_bytes: u64,
     /// What is left for new data. At 0, only a reserve for recoveries and deletions remains.
     pub free_bytes: u64,
@@ -302,7 +305,7 @@ pub struct Space {
 pub enum InodeReply {
     /// The lock is the client's, as far as this server is concerned.
     Granted(TermId, Box<Grant>),
-    /// A request that prefers forwarding is turned away, because the lock is being fought over.
+    /// A request that prefers forwarding is turned away, because the lock is contended.
     Hot(TermId),
     /// A request is turned away, because it would go ahead of one that has waited too long to be overtaken.
     /// The server's ticket clock shows this.
@@ -331,14 +334,14 @@ pub enum InodeReply {
 pub enum Waiter {
     /// A holder that is still gathering grants yields this one.
     Older,
-    /// The holder may have its turn first.
+    /// The holder may first run the operations that it has.
     Younger,
 }
 
 /// One server's grant of a lock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
-    /// Its name.
+    /// The grant's name.
     pub id: GrantId,
     /// The state of the server's copy.
     pub replica_state: ReplicaState,
@@ -355,13 +358,13 @@ pub struct Grant {
 pub struct Promise {
     /// The run of the server that is speaking.
     pub boot: BootId,
-    /// The newest version that it knows to be committed.
+    /// The newest version that the server knows to be committed.
     pub committed: Version,
     /// The metadata at that version.
     pub metadata: Metadata,
     /// Its prepared entries, in order.
     pub prepared: Vec<Arc<LogEntry>>,
-    /// Log entries that it was sent but could not accept. They count for nothing, but have fragments to decode
-    /// from.
+    /// Log entries that the server was sent but could not accept. They count towards no quorum, but have fragments to
+    /// decode from.
     pub buffered: Vec<Arc<LogEntry>>,
 }

@@ -25,31 +25,31 @@ pub fn bucket_of(inode: InodeId) -> u16 {
 /// A question to one server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
-    /// How is it?
+    /// Asks for the server's [`Health`].
     Health,
-    /// From a peer: this is my history, and what I remember of yours.
+    /// Tells a peer the sender's history, and what the sender remembers of that peer's.
     Greet(Box<Greeting>),
-    /// Take this step towards making one state of the set from whatever its stores still hold.
+    /// Takes this step towards making one state of the set from whatever its stores still hold.
     Salvage(Salvage),
-    /// Start to compare everything with the other servers. Gives the number of that anti-entropy pass.
+    /// Starts to compare everything with the other servers. Gives the number of that anti-entropy pass.
     AntiEntropy,
-    /// The buckets in which its digests differ from these.
+    /// Asks for the buckets in which the server's digests differ from these.
     Compare(Vec<u64>),
-    /// Every inode that it has in these buckets.
+    /// Asks for every inode that the server has in these buckets.
     Inventory(Vec<u16>),
-    /// What it knows of these inodes.
+    /// Asks what the server knows of these inodes.
     Inspect(Vec<InodeId>),
-    /// Part of an inode at a version that will never be dropped, or at a later one that is committed.
+    /// Reads part of an inode at a version that will never be dropped, or at a later one that is committed.
     Copy(InodeId, Version, Want),
-    /// The recovery entry that it has prepared on an inode.
+    /// Asks for the recovery entry that the server has prepared on an inode.
     RecoveryEntry(InodeId),
-    /// Keep this for operators to see, in place of the client's last report.
+    /// Keeps this for operators to see, in place of the client's last report.
     Report(Box<Usage>),
-    /// What is it doing, and for whom?
+    /// Asks what the server is doing, and for whom.
     Activity,
-    /// Who holds this inode's lock, and who waits?
+    /// Asks who holds this inode's lock, and who waits for it.
     Claims(InodeId),
-    /// End this client's session, and give it no other.
+    /// Ends this client's session, and refuses it any other.
     Evict(ClientId),
 }
 
@@ -75,7 +75,7 @@ pub enum Answer {
     Buckets(Vec<u16>),
     /// To [`Query::Inventory`].
     Inventory(Vec<(InodeId, ReplicaState)>),
-    /// To [`Query::Inspect`], in the order asked. If the metadata are large, it has only the first few.
+    /// To [`Query::Inspect`], in the order asked. If their metadata is large, the answer has only the first few.
     Inspected(Vec<Inspected>),
     /// To [`Query::Copy`]: the version that was read, and the data.
     Copied(Version, Data),
@@ -94,7 +94,7 @@ pub enum Answer {
 /// What one server knows of one inode.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inspected {
-    /// The state of its copy. All zeros if it has none.
+    /// The state of the server's copy. It is all zeros if there is no copy.
     pub replica_state: ReplicaState,
     /// The run of the server, if it votes on this inode. If it does not, its copy or its lack of one proves nothing.
     pub voter: Option<BootId>,
@@ -102,29 +102,29 @@ pub struct Inspected {
     pub metadata: Metadata,
     /// The metadata at `replica_state.last`, if that is a recovery entry.
     pub recovery_entry_metadata: Option<Metadata>,
-    /// Some client has it open, or the server has not been up long enough to know.
+    /// Some client has the inode open, or the server has not been up long enough to know.
     pub referenced: bool,
-    /// The clients with file locks on it of whom the server has heard nothing for a long time.
+    /// The clients that have advisory locks on the inode, and from which the server has long heard nothing.
     pub absent: Vec<ClientId>,
-    /// Its file locks whose clients have told the server that they no longer hold them.
+    /// The advisory locks whose clients have told the server that they no longer hold them.
     pub given_up: Vec<AdvisoryLockId>,
 }
 
-/// How one server is.
+/// One server's state of repair, and how full it is.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Health {
-    /// Whether it takes part in quorums.
+    /// Whether the server takes part in quorums.
     pub participation: Participation,
     /// Why its store lacks data, until it has caught up.
     pub loss: Option<Loss>,
-    /// The number of the last anti-entropy pass that it finished since it started; 0 if none. It then held
-    /// everything that was acknowledged before that anti-entropy pass began.
+    /// The number of the last anti-entropy pass that the server has finished since it started, or 0. The server then
+    /// held everything that was acknowledged before that pass began.
     pub finished_pass: u64,
-    /// Inodes on which it knows that it is behind or damaged.
+    /// Inodes of which the server knows its copy to be behind or damaged.
     pub behind: u64,
     /// Those of them with stripes that cannot be rebuilt, although all its peers answer.
     pub unrepairable: u64,
-    /// Those of them of which it has newer versions than its peers can have lost, and which it leaves alone.
+    /// Those of them for which the server has a newer version than its peers can have lost. Repair leaves these alone.
     pub disputed: u64,
     /// Inodes that its peers have forgotten, and that it keeps aside before it erases them.
     pub quarantined: u64,
@@ -134,7 +134,7 @@ pub struct Health {
     pub repaired_bytes: u64,
     /// Inodes that it stores.
     pub inodes: u64,
-    /// The files and directories among those, without the top directory. Tombstones are not counted.
+    /// The live inodes among those, without the two that exist from the start. Tombstones are not counted.
     pub files: u64,
     /// Clients connected to it.
     pub sessions: u64,

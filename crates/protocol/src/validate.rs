@@ -1,16 +1,17 @@
 //! Every check of what a peer sends: its role, its lengths, its ranges and its ids.
 //!
-//! A request passes [`Validator::judge`] before a server sees it, on real sockets, in the simulator and in
-//! the fuzzers. A reply passes [`reply`] before a client sees it, which includes the clients inside a server.
-//! Code behind those two may rely on what they check. `docs/SECURITY.md` lists the limits.
+//! A request passes [`Validator::judge`] before a server sees it, on real sockets, in the simulator and in the fuzzers.
+//! A reply passes [`reply`] before a client sees it, which includes the clients inside a server. Code behind those two
+//! may rely on what they check. Both hand the opaque parts of a message to the state machine's [`Payloads`].
+//! `docs/SECURITY.md` lists the limits.
 //!
 //! The checks name every variant and every field, with no `..` and no wildcard arm, so a new one does not
 //! compile until somebody has decided its limits. A field bound to `_` may have any value.
 //!
 //! # Choosing a limit
 //!
-//! A holder builds its log entries on what the previous holder wrote. If a number or a list could be left just
-//! under a limit, the next holder would pass that limit in good faith, and lose its session with all its
+//! A leader builds its log entries on what the previous leader wrote. If a number or a list could be left just
+//! under a limit, the next leader would pass that limit in good faith, and lose its session with all its
 //! locks. So a value may be [refused](Verdict::Refuse) only if no honest client can derive it from valid
 //! state. Whatever else is too large is [ignored](Verdict::Ignore), which holds up one inode and no other.
 
@@ -40,7 +41,7 @@ pub const METADATA_BYTES_MAX: usize = 3 << 19;
 /// week to leave a server so far behind.
 pub const STEP_MAX: u64 = 1 << 24;
 
-/// One past the last stripe of the largest file.
+/// One past the last stripe of the largest object.
 pub const STRIPES_END: u64 = FILE_BYTES_MAX.div_ceil(STRIPE as u64);
 
 /// What is wrong with a message.

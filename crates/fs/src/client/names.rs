@@ -14,17 +14,17 @@ use crate::{Client, Error, Result};
 /// What to create.
 #[derive(Clone, Debug)]
 pub struct NewInode {
-    /// Its type.
+    /// The type of file.
     pub kind: Kind,
-    /// Its permissions.
+    /// The permission, set-id and sticky bits.
     pub mode: u16,
-    /// Its owner.
+    /// The owner.
     pub uid: u32,
-    /// Its group, unless its directory hands one down.
+    /// The group, unless the directory hands one down.
     pub gid: u32,
     /// The device, for a device file.
     pub device: u32,
-    /// Where it points, for a symlink.
+    /// The target, for a symlink.
     pub target: Bytes,
 }
 
@@ -34,7 +34,7 @@ impl Client {
         self.find(dir, name, |inode| self.stat(inode)).await
     }
 
-    /// What a name leads to, with only a [`leased_stat`](Self::leased_stat) at its attributes.
+    /// What a name leads to, with only a [`leased_stat`](Self::leased_stat) of its attributes.
     pub async fn leased_lookup(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
         self.find(dir, name, |inode| self.leased_stat(inode)).await
     }

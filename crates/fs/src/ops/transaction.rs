@@ -1,10 +1,10 @@
 //! One inode's part in a transaction. [`crate::transaction`] is the coordinator's part.
 //!
-//! An edit is checked when its intent is laid, and from then on the intent holds off everything that could make the
+//! An edit is checked when its intent is written, and from then on the intent holds off everything that could make the
 //! check untrue. So carrying the edit out needs no data and cannot fail.
 //!
-//! A primary keeps a [`TxRecord`] in its state until it is told to forget it. A directory that voted keeps the commit
-//! in an item, a **vote slot**, until the same client uses that vote slot again.
+//! A primary keeps a [`TxRecord`] in its state until it is told to forget it. A directory that voted keeps the record
+//! in an item, a **vote slot**, until the same client uses that slot again.
 
 use std::ops::Range;
 
@@ -25,9 +25,9 @@ use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error};
 
 const LINKS_MAX: u32 = 65_000;
-/// A state that encodes to this many bytes takes no new intent or commit. The room above is for file locks.
+/// A state that encodes to this many bytes takes no new intent or record. The room above is for file locks.
 const STATE_BYTES_FULL: usize = METADATA_BYTES_MAX * 2 / 3;
-/// Every log entry carries the state, so vote slots are cleared only while the state has fewer commits than this.
+/// Every log entry carries the state, so vote slots are cleared only while the state has fewer records than this.
 const TX_RECORDS_MAX: usize = 256;
 
 /// The steps that end a transaction. Others may be waiting for them, and any writer may send them, because the
@@ -132,7 +132,7 @@ impl Operation for Resolve {
     }
 }
 
-/// Drops the commits of transactions that have no intents left.
+/// Drops the records of transactions that have no intents left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forget(pub Vec<OpId>);
 
@@ -152,7 +152,7 @@ impl Operation for Forget {
     }
 }
 
-/// Like [`HasCommitted`], but if the transaction has no commit or vote here, sees that it never will.
+/// Like [`HasCommitted`], but if the transaction has no record or vote here, sees that it never will.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decide {
     pub tx: OpId,
@@ -205,7 +205,7 @@ impl Operation for HasCommitted {
     }
 }
 
-/// Waits until no earlier reservation for the same name is ahead of this one. A reservation that has been cleared away
+/// Waits until no earlier reservation for the same name is ahead of this one. One that has been cleared away
 /// waits no more.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AwaitTurn(pub OpId);
@@ -338,7 +338,7 @@ fn make(inode: &mut View, edit: &Edit) {
     }
 }
 
-/// Moves the commits of the `chosen` clients from their vote slots to the state, where garbage collection concludes
+/// Moves the records of the `chosen` clients from their vote slots to the state, where garbage collection concludes
 /// them.
 pub(super) fn clear_vote_slots(inode: &mut View, chosen: impl Fn(ClientId) -> bool) -> Step<()> {
     let old = vote_slots(inode, Family::VoteSlot.keys())?
@@ -357,7 +357,7 @@ fn vote_slots(inode: &mut View, keys: Range<Key>) -> Step<Vec<(Key, TxRecord)>> 
     }
     let items = inode.items(keys, usize::MAX)?.into_iter();
     let slot = |(key, value): (Key, Bytes)| {
-        // The commit may be moved to the state, and a server refuses a log entry that has an invalid one there.
+        // The record may be moved to the state, and a server refuses a log entry that has an invalid one there.
         let record = inode.decode(&key, &value)?;
         validate::tx_record(&record).map_err(|_| inode.damaged(&key))?;
         Ok((key, record))

@@ -37,8 +37,8 @@ pub(crate) async fn get_past(
 
 /// Reads without resolving any intent, because four servers are enough to read but not to resolve.
 ///
-/// A transaction that has not committed still may, and a commit is forgotten once its intents are resolved. So an
-/// answer stands only if a second round finds the same verdicts and the same answer.
+/// A transaction that has not committed still may, and a transaction's record is forgotten once its intents are
+/// resolved. So an answer stands only if a second round finds the same verdicts and the same answer.
 async fn read_past(
     client: &Client,
     inode: InodeId,

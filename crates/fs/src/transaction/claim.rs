@@ -4,7 +4,7 @@
 //! file gone and start again. Chance alone would let one of them lose a hundred times. So a rename that has lost once
 //! lays a **reservation** on the directory, and waits until the earlier reservations for that name have been
 //! withdrawn. While there is a reservation, a rename without one counts as having lost, so nobody jumps the queue.
-//! Only later reservations wait for a reservation, and they have no other intents yet, so it cannot make a deadlock.
+//! The only renames that wait for a reservation have no other intents yet, so the wait cannot deadlock.
 //!
 //! A `chmod` of a busy directory likewise lays an [`Edit::PauseNames`], so that it gets its turn.
 //!

@@ -4,8 +4,9 @@
 //! transaction has committed as soon as both are in their logs. Votes are laid in no fixed order, so one that meets
 //! another's intent is refused instead of waiting. The transaction then starts again, a step at a time.
 //!
-//! A directory must remember its vote until every intent is resolved. So that no message is needed to say when that
-//! is, the directory keeps the commit in a **vote slot**: an item that the client numbers, and later uses again.
+//! A directory must remember its vote until every intent is resolved. So that no message is needed to say when that is,
+//! the directory keeps the transaction's record in a **vote slot**: an item that the client numbers, and later uses
+//! again.
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ use crate::{Client, Conflict, Error, Locking, Result};
 /// A directory, and the number of one of this client's vote slots there.
 type VoteSlot = (InodeId, u32);
 
-/// The vote slots whose commits may still be asked for.
+/// The vote slots whose records may still be asked for.
 #[derive(Default)]
 pub(super) struct VoteSlots(Mutex<FxHashSet<VoteSlot>>);
 
@@ -76,7 +77,7 @@ impl Voters {
         verdict
     }
 
-    /// Call this only once nobody can need the commits in the vote slots.
+    /// Call this only once nobody can need the records in the vote slots.
     pub(super) fn free_slots(self, client: &Client) {
         let vote_slots = &mut *client.coordinator().vote_slots.0.lock();
         self.0.iter().for_each(|slot| _ = vote_slots.remove(slot));

@@ -19,7 +19,8 @@ const ENTRY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 2 * METADATA_BYTES_MAX;
 /// metadata.
 const PARTS_MAX: usize = 120_000;
 
-/// Whether a log entry keeps to the limits that a holder can pass by building on its predecessor's.
+/// Whether a log entry keeps to the limits that an honest leader can pass by building on what the previous leader
+/// wrote.
 pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
     let LogEntry { version, prev, members: _, change, redundancy: _ } = entry;
     let Some((entries, epochs)) =
@@ -39,7 +40,8 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
         && wire::size(entry) <= ENTRY_BYTES_MAX
 }
 
-/// Returns whether the metadata stays within the log. A `seq` ahead of the log would refuse every later write.
+/// Checks a log entry, and returns whether its metadata names no `seq` ahead of the entry. Such a `seq` would make
+/// every later write or transaction look too old.
 pub(super) fn entry<P: Payloads>(
     LogEntry { version, prev, members: _, change, redundancy }: &LogEntry,
 ) -> Result<bool, Invalid> {

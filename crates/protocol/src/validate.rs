@@ -1,7 +1,7 @@
 //! Every check of what a peer sends: its role, its lengths, its ranges and its ids.
 //!
 //! A request passes [`Validator::judge`] before a server sees it, on real sockets, in the simulator and in the fuzzers.
-//! A reply passes [`reply`] before a client sees it, which includes the clients inside a server. Code behind those two
+//! A reply passes [`reply()`] before a client sees it, which includes the clients inside a server. Code behind those two
 //! may rely on what they check. Both hand the opaque parts of a message to the state machine's [`Payloads`].
 //! `docs/SECURITY.md` lists the limits.
 //!

@@ -57,7 +57,7 @@ pub enum Query {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Salvage {
     /// Show the peers all that the store holds, and bring back what is in quarantine.
-    RequestPromise,
+    Prepare,
     /// Take the newest version of each inode from any peer, even if some of its stripes can no longer be decoded.
     Run,
 }

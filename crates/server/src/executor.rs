@@ -1,54 +1,47 @@
 //! The client inside a server that runs the operations forwarded to it.
 //!
-//! It is a machine of its own, with its own connections, and all that it shares with its server is the list
-//! of open sessions. So it can have a thread to itself, and a hot file does not wait for a busy server: its
+//! The executor is a machine of its own, with its own connections, and all that it shares with its server is the list of
+//! open sessions. So it can have a thread to itself, and a hot file does not wait even for its executor's server: its
 //! log entries need only the five quickest.
 
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_fs::{Client, ops};
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
-use sixfold_protocol::{ClientId, Instant, SetId, wire};
+use sixfold_protocol::{Instant, SetId, wire};
+use sixfold_replica::{Limits, OpenSessions};
 
-use crate::Limits;
-
-/// Roughly what the least of forwarded requests takes, if it is the first for its inode.
+/// Roughly the memory that the smallest forwarded request takes, if it is the first for its inode.
 const FORWARD_BYTES: usize = 4096;
-
-/// Whose each of the server's open sessions is.
-pub(crate) type RemoteCallers = Arc<Mutex<FxHashMap<LinkId, ClientId>>>;
 
 /// A server's executor. Its replies go out on that server's links.
 pub struct Executor {
     client: Client,
-    remote_callers: RemoteCallers,
+    sessions: OpenSessions,
     refusals: Vec<Action>,
-    /// The credential and the weight of each forwarded request that has not been answered. A remote caller may
-    /// repeat a serial.
+    /// The credential and the weight of each forwarded request that has not been answered. A caller may repeat a
+    /// serial, so each has a list.
     unanswered: FxHashMap<(LinkId, u64), Vec<(CredentialPrefix, usize)>>,
     /// Those weights, added up by credential.
     forward_bytes: FxHashMap<CredentialPrefix, usize>,
     forward_bytes_max: usize,
 }
 
-/// Roughly what a forwarded request, its inode's state and its result take in memory until the forwarded request
-/// is answered.
+/// Roughly what a forwarded request, its inode's state and its result take in memory until it is answered.
 fn weight(forward: &Forward, request: &ops::Request) -> usize {
     FORWARD_BYTES + 2 * wire::size(forward) + request.op.properties().reply_bytes
 }
 
 impl Executor {
-    pub(crate) fn new(client: Client, set: SetId, remote_callers: RemoteCallers, limits: Limits) -> Self {
+    pub(crate) fn new(client: Client, set: SetId, sessions: OpenSessions, limits: Limits) -> Self {
         client.connect(set);
         let (refusals, unanswered, forward_bytes) = Default::default();
         Self {
             client,
-            remote_callers,
+            sessions,
             refusals,
             unanswered,
             forward_bytes,
@@ -82,7 +75,7 @@ impl Machine<Sixfold> for Executor {
         let Event::Request(link, Request::Inode(inode, InodeRequest::Forward(forward))) = event else {
             return self.client.handle(event);
         };
-        if self.remote_callers.lock().get(&link) != Some(&forward.id.client) {
+        if self.sessions.client(link) != Some(forward.id.client) {
             return self
                 .refusals
                 .push(Action::Reply(link, Reply::Rejected("the session is not open".into())));

@@ -1,118 +1,63 @@
-//! Sixfold's server, with no I/O in it.
+//! Sixfold's server: a [`ReplicaServer`], and the parts that need to know what a file is.
 //!
-//! A server does not know what operations mean. It keeps a lock table (`locks`), accepts the log entries
-//! of whoever holds a lock (`entries`), has them synced (`jobs`), and reads them back (`reads`). Beside
-//! that run two ordinary clients. One runs the operations that others forward to it (`executor`). Through
-//! the other the server catches up, and tidies after clients that died (`heal`). It takes part in none of this
-//! until its peers have shown that its store has lost nothing (`peering`).
+//! Two ordinary clients run inside each server. The [`Executor`] runs the operations that other clients forward. The
+//! second client carries the replica's healing tasks, and finishes the work of clients that have died (`gc`).
 //!
-//! Whoever drives a server must pass every request through a
-//! [`Validator`](sixfold_protocol::validate::Validator) first. The code here relies on what that checks.
+//! [`Server`] and [`Executor`] do no I/O, so the simulator runs them as they are. [`serve`] gives them sockets, a disk
+//! and threads. Every request must have passed a [`Validator`](sixfold_protocol::validate::Validator) before it gets here.
 
-mod buffered;
-mod core;
-mod entries;
 mod executor;
-mod heal;
-mod jobs;
-mod locks;
-mod operator;
-mod peering;
-mod queries;
-mod quota;
-mod reads;
-mod room;
+mod gc;
 mod service;
-mod sessions;
-mod sync_point;
-mod voting;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use sixfold_fs::{Client, Locking};
-use sixfold_protocol::histogram::Histogram;
+use sixfold_log::Timeout;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Reply;
-use sixfold_protocol::query::Health;
-use sixfold_protocol::{BootId, ClientId, Clock, Instant};
+use sixfold_protocol::query::{Answer, Health, Query};
+use sixfold_protocol::{BootId, ClientId, Clock, Instant, ServerId, SetId};
+pub use sixfold_replica::{Done, Footprint, Job, Limits};
+use sixfold_replica::{Peers, ReplicaServer};
 use sixfold_store::{Store, StoreError};
 
-use crate::core::Core;
 pub use crate::executor::Executor;
-use crate::heal::Healer;
-pub use crate::jobs::{Done, Job};
-pub use crate::quota::{Footprint, Limits};
+use crate::gc::GarbageCollector;
 pub use crate::service::{Probe, ServeError, serve, with_kept_volume};
+
+/// Longer than a lease, and than a client takes to report an open file or to finish a transaction.
+const GRACE_PERIOD: Timeout = Timeout::new(2500, 16);
 
 /// A server's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The settings of the clients inside it. `host` says which server this is.
+    /// The settings of the clients inside the server. `host` says which server this is.
     pub client: sixfold_fs::Config,
     /// Must be random, and new at every start.
     pub boot: BootId,
-    /// How much it keeps for its peers.
+    /// How much memory and work its clients may take.
     pub limits: Limits,
 }
 
 /// Counts since the server started.
-#[derive(Clone, Debug, Default, serde::Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Stats {
-    /// Locks granted.
-    pub grants: u64,
-    /// Requests that prefer forwarding for a hot lock that were turned away.
-    pub turned_away: u64,
-    /// Requests that were turned away because their tickets would have jumped the queue.
-    pub tickets_refused: u64,
-    /// Holders asked to let go.
-    pub recalls: u64,
-    /// Grants taken from holders whose leases had run out.
-    pub revocations: u64,
-    /// Log entries accepted under a grant.
-    pub entries_accepted: u64,
-    /// Log entries taken without a grant, on hearing that they were committed.
-    pub entries_learned: u64,
-    /// Inodes copied from the other servers.
-    pub repaired_inodes: u64,
-    /// Bytes copied for them.
-    pub repaired_bytes: u64,
-    /// Repairs that ended by learning the log entries that had arrived meanwhile.
-    pub repairs_bridged: u64,
-    /// Recovery entries on four servers that this one made the fifth copy of, without a grant.
-    pub recovery_entries_learned: u64,
-    /// Damaged fragments replaced.
-    pub repaired_fragments: u64,
-    /// Inodes on which a store that had lost data began to vote before it had caught up on all.
-    pub confirmed_inodes: u64,
-    /// Copies of inodes that the peers have forgotten, put in quarantine.
-    pub quarantines: u64,
-    /// Things done on behalf of clients that had gone.
-    pub gc_tasks: u64,
-    /// Times that an inode was looked at for a GC task, or a tombstone to be erased.
-    pub gc_inspections: u64,
-    /// How long requests for a lock waited for their grants.
-    #[serde(skip)]
-    pub lock_waits: Histogram,
-    /// How long group commits took.
-    #[serde(skip)]
-    pub flushes: Histogram,
-    /// Of the two clients inside.
-    #[serde(skip)]
+    /// Those of its replicas and its store.
+    pub replica: sixfold_replica::Stats,
+    /// Those of the two clients inside it, added up.
     pub client: sixfold_fs::Stats,
-    /// Of the disk.
-    #[serde(skip)]
-    pub store: sixfold_store::Stats,
 }
 
 /// One server.
 pub struct Server {
-    core: Arc<Mutex<Core>>,
-    healer_client: Client,
+    replica: ReplicaServer,
+    healing_client: Client,
     /// Kept only for its counts.
     executor_client: Client,
-    healer: Healer,
-    failure: Option<StoreError>,
 }
 
 impl Server {
@@ -121,106 +66,115 @@ impl Server {
     /// # Panics
     /// If the configuration names no host.
     pub fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> (Self, Executor) {
-        // The two ids differ in their last bit, which is random.
-        let [healer_client, executor_client] = [0, 1].map(|bit| {
-            let id = ClientId(config.client.id.0 ^ bit);
-            Client::new(
-                sixfold_fs::Config { id, locking: Locking::Eager, ..config.client.clone() },
-                clock.clone(),
-            )
+        let Config { client, boot, limits } = config;
+        let (volume, id) = (client.volume, client.host.expect("a server's client names its host"));
+        // The two clients' ids differ in their last bit, which is random.
+        let [healing_client, executor_client] = [0, 1].map(|bit| {
+            let id = ClientId(client.id.0 ^ bit);
+            Client::new(sixfold_fs::Config { id, locking: Locking::Eager, ..client.clone() }, clock.clone())
         });
-        let core = Core::new(&config, store, clock);
-        let executor = Executor::new(
-            executor_client.clone(),
-            core.id.set(),
-            core.sessions.remote_callers.clone(),
-            config.limits,
-        );
-        let core = Arc::new(Mutex::new(core));
-        let healer = Healer::start(core.clone(), healer_client.clone());
-        (Self { core, healer_client, executor_client, healer, failure: None }, executor)
+        let peers = Arc::new(OwnSet { client: healing_client.clone(), set: id.set() });
+        let collector = Arc::new(GarbageCollector::new(healing_client.clone()));
+        let config = sixfold_replica::Config { volume, id, boot, limits };
+        let replica = ReplicaServer::new(config, store, clock, peers, collector);
+        let executor = Executor::new(executor_client.clone(), id.set(), replica.open_sessions(), limits);
+        (Self { replica, healing_client, executor_client }, executor)
     }
 
     /// The next piece of disk work. Take all there is after every run.
     pub fn poll_job(&mut self) -> Option<Job> {
-        self.failure.is_none().then(|| self.core.lock().poll_job())?
+        self.replica.poll_job()
     }
 
-    /// Takes note of a finished job. Run the server afterwards.
+    /// Takes a finished job. Run the server afterwards.
     pub fn handle_done(&mut self, done: Done) {
-        self.try_core(|core| core.handle_done(done));
+        self.replica.handle_done(done);
     }
 
-    /// Gets ready to stop, and says whether it is. Stopping sooner is safe, but may cost recoveries at the next
-    /// start.
+    /// Gets ready to stop, and says whether it is. Stopping sooner is safe, but may cost recoveries at the next start.
     pub fn drain(&mut self) -> bool {
-        self.core.lock().store.drain()
+        self.replica.drain()
     }
 
-    /// What went wrong with the disk. From then on the server says nothing.
+    /// What went wrong with the disk. From then on the server answers nobody.
     pub fn failure(&self) -> Option<&StoreError> {
-        self.failure.as_ref()
+        self.replica.failure()
     }
 
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
-        let core = self.core.lock();
         Stats {
-            client: self.healer_client.stats() + self.executor_client.stats(),
-            store: core.store.stats(),
-            ..core.stats.clone()
+            replica: self.replica.stats(),
+            client: self.healing_client.stats() + self.executor_client.stats(),
         }
     }
 
-    /// How it is, as it would tell an operator.
+    /// Its state, as `sixfold status` shows it.
     pub fn health(&self) -> Health {
-        self.core.lock().health()
+        self.replica.health()
     }
 
-    /// What it keeps for its peers.
+    /// What it keeps for its clients.
     pub fn footprint(&self) -> Footprint {
-        self.core.lock().footprint()
-    }
-
-    fn try_core<T>(&mut self, work: impl FnOnce(&mut Core) -> Result<T, StoreError>) -> Option<T> {
-        if self.failure.is_some() {
-            return None;
-        }
-        let core = &mut *self.core.lock();
-        core.now = core.clock.now();
-        core.failure.take().map_or_else(|| work(core), Err).map_err(|error| self.failure = Some(error)).ok()
+        self.replica.footprint()
     }
 }
 
 impl Machine<Sixfold> for Server {
     fn handle(&mut self, event: Event) {
         if let Event::Reply(peer, Reply::Pong { ticket, .. }) = event {
-            let core = &mut *self.core.lock();
-            core.now = core.clock.now();
-            if peer.set() == core.id.set() {
-                core.follow_ticket_clock(ticket);
-            }
+            self.replica.handle_ticket(peer, ticket);
         }
         match event {
-            Event::Request(link, request) => _ = self.try_core(|core| core.handle_request(link, request)),
-            Event::Closed(link) => self.core.lock().handle_closed(link),
-            Event::Reply(..) | Event::Lost(_) | Event::Reconfigured(_) => self.healer_client.handle(event),
+            Event::Request(link, request) => self.replica.handle_request(link, request),
+            Event::Closed(link) => self.replica.handle_closed(link),
+            Event::Reply(..) | Event::Lost(_) | Event::Reconfigured(_) => self.healing_client.handle(event),
         }
     }
 
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
-        if self.try_core(|core| core.run(actions)).is_none() {
-            return Instant(u64::MAX);
+        const NEVER: Instant = Instant(u64::MAX);
+        if self.replica.run(actions).is_none() {
+            return NEVER;
         }
-        self.healer.start_tasks();
-        let client_due = self.healer_client.run(actions);
-        // The healer runs among the client's tasks, and may have moved inodes on.
-        self.try_core(|core| core.run(actions)).map_or(Instant(u64::MAX), |due| due.min(client_due))
+        self.replica.start_tasks();
+        let client_due = self.healing_client.run(actions);
+        // The client has polled the healing tasks, which may have caught up on inodes that clients are waiting for.
+        self.replica.run(actions).map_or(NEVER, |due| due.min(client_due))
     }
 }
 
 impl Drop for Server {
+    /// The healing tasks refer to their client and to the store, which would otherwise never be freed.
     fn drop(&mut self) {
-        self.healer_client.halt();
+        self.healing_client.halt();
+    }
+}
+
+/// The replica's way to its peers: the sessions and timers of a client, and none of its file operations.
+struct OwnSet {
+    client: Client,
+    set: SetId,
+}
+
+impl Peers for OwnSet {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.client.spawn(task);
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'_, ()> {
+        self.client.sleep(duration).boxed()
+    }
+
+    fn ask(&self, server: ServerId, query: Query) -> BoxFuture<'_, Option<Answer>> {
+        self.client.ask(server, query).map(Result::ok).boxed()
+    }
+
+    fn down(&self) -> Vec<ServerId> {
+        self.client.down(self.set)
+    }
+
+    fn grace_period(&self) -> Duration {
+        self.client.allow(GRACE_PERIOD, self.set)
     }
 }

@@ -1,7 +1,7 @@
 //! A server on real sockets and a real disk.
 //!
-//! Disk jobs run on pools of threads. The thread that finishes a job runs the server itself, unless that
-//! is busy. Writes sync on a pool of their own, so no number of reads can hold one up.
+//! Disk jobs run on pools of threads. The thread that finishes a job goes on to run the server, which spares a wake-up,
+//! unless another thread is running it already. Syncs have a pool of their own, so no number of reads can hold one up.
 
 use std::convert::Infallible;
 use std::io;
@@ -22,7 +22,7 @@ use crate::{Config, Executor, Job, Limits, Server, Stats};
 
 const DISK_THREADS_MAX: usize = 32;
 /// A write may have to wait behind every large read that is under way: at the disk, and again for the
-/// server while their replies are sent. So there are only enough to keep both busy.
+/// server while the reads' replies are sent. So there are only enough threads to keep the disk and the server busy.
 const STREAM_THREADS_MAX: usize = 4;
 const DRAIN_POLL: Duration = Duration::from_millis(1);
 const GOSSIP_EVERY: Duration = Duration::from_secs(5);
@@ -97,14 +97,14 @@ pub fn serve(
     }
 }
 
-/// Goes by the description in a server's data folder, if that is the newer. If it is lost, the other
-/// servers supply it again.
+/// Uses the copy of the volume file in a server's data folder, if that is newer than the one in `access`. If the copy is
+/// lost, the other servers supply it again.
 pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
     let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| kept.supersedes(access.volume()));
     kept.map_or_else(|| access.clone(), |kept| access.with_volume(kept))
 }
 
-/// Syncs a newer description before the server announces it. An administrator who has been told that this server has
+/// Syncs a newer volume file before the server announces it. An administrator who has been told that this server has
 /// a revocation relies on that, also after a restart. Changes are rare, so the server may stand still for the sync.
 fn keep_volume(access: &Access, file: &Path) {
     if let Err(error) = access.volume().save(file) {
@@ -112,8 +112,8 @@ fn keep_volume(access: &Access, file: &Path) {
     }
 }
 
-/// A set's servers tell each other of changes at once, but sets need not talk at all. So each server now
-/// and then offers what it knows to any other, in case a whole set was away. Dropping the result ends it.
+/// Offers the volume file to a random server now and then, until the returned sender is dropped. A set's servers tell each
+/// other of changes at once, but sets need not talk at all, so a set that was away as a whole would never hear.
 fn gossip(access: Access, folder: PathBuf) -> mpsc::Sender<()> {
     let (running, stopped) = mpsc::channel();
     thread::spawn(move || {
@@ -132,7 +132,7 @@ fn gossip(access: Access, folder: PathBuf) -> mpsc::Sender<()> {
 pub struct Probe(Arc<Mutex<Option<Runtime<Host>>>>);
 
 impl Probe {
-    /// What it has done and how it is, unless it is starting afresh.
+    /// The server's counts and health, unless it is starting afresh.
     pub fn read(&self) -> Option<(Stats, Health)> {
         Some(self.0.lock().ok()?.as_ref()?.with(|host| (host.server.stats(), host.server.health())))
     }
@@ -179,7 +179,7 @@ impl Machine<Sixfold> for Host {
             && let Some(job) = self.server.poll_job()
         {
             match job.is_urgent() {
-                true => disk.log.submit(job),
+                true => disk.sync.submit(job),
                 false if job.is_large_read() => disk.stream.submit(job),
                 false => disk.other.submit(job),
             }
@@ -189,7 +189,7 @@ impl Machine<Sixfold> for Host {
 }
 
 struct DiskThreads {
-    log: Pool<Job>,
+    sync: Pool<Job>,
     stream: Pool<Job>,
     other: Pool<Job>,
 }
@@ -204,7 +204,7 @@ impl DiskThreads {
             })
         };
         Self {
-            log: pool("log", DISK_THREADS_MAX),
+            sync: pool("sync", DISK_THREADS_MAX),
             stream: pool("stream", STREAM_THREADS_MAX),
             other: pool("disk", DISK_THREADS_MAX),
         }

@@ -80,7 +80,7 @@ fn begin_salvage(survey: &Survey, set: SetId, deadline: Instant) -> Result<()> {
         eprintln!("No server of set {set} has lost data, so there is nothing to salvage.");
         return Ok(());
     }
-    take(Salvage::RequestPromise)?;
+    take(Salvage::Prepare)?;
     while health()?.iter().any(|health| health.quarantined > 0) {
         ensure!(
             Instant::now() < deadline,

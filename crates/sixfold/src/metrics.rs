@@ -121,7 +121,7 @@ pub(crate) struct Page(Registry);
 
 impl Page {
     pub(crate) fn of_server(server: ServerId, stats: &sixfold_server::Stats, health: &Health) -> Self {
-        let mut page = Self::of_client(&stats.client);
+        let (mut page, stats) = (Self::of_client(&stats.client), &stats.replica);
         page.add("server", Info::new([("server", server.0), ("set", server.set().0)]));
         page.gauge("server_in_sync", health.is_in_sync().into());
         page.gauge("server_lost_data", health.loss.is_some().into());

@@ -236,9 +236,9 @@ impl Set {
             self.servers.iter().map(|server| count(server.stats())).sum()
         };
         Reached {
-            entries_accepted: sum(|stats| stats.entries_accepted),
+            entries_accepted: sum(|stats| stats.replica.entries_accepted),
             forwards: sum(|stats| stats.client.executed),
-            checkpoints: sum(|stats| stats.store.checkpoints),
+            checkpoints: sum(|stats| stats.replica.store.checkpoints),
             lies: self.lies,
         }
     }

@@ -95,7 +95,7 @@ impl Outage {
 
     /// The inodes that the five servers have looked at and asked about.
     fn inspections(&self) -> u64 {
-        let own = (0..AWAY).map(|server| self.world.server(server).stats().gc_inspections);
+        let own = (0..AWAY).map(|server| self.world.server(server).stats().replica.gc_inspections);
         self.world.inspected as u64 + own.sum::<u64>()
     }
 
@@ -110,7 +110,7 @@ impl Outage {
     }
 
     fn tombstones(&self) -> u64 {
-        (0..AWAY).map(|server| self.world.server(server).stats().store.held.tombstones).sum()
+        (0..AWAY).map(|server| self.world.server(server).stats().replica.store.held.tombstones).sum()
     }
 }
 

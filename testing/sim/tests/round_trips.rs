@@ -184,7 +184,7 @@ impl Lockstep {
     }
 
     fn index_writes(&self) -> u64 {
-        self.servers.iter().map(|server| server.stats().store.index_writes).sum()
+        self.servers.iter().map(|server| server.stats().replica.store.index_writes).sum()
     }
 }
 

@@ -8,3 +8,4 @@ mod queries;
 mod reads;
 mod repair;
 mod rig;
+mod stalls;

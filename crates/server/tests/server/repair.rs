@@ -116,5 +116,5 @@ fn a_partial_copy_does_not_show_that_a_recovery_entry_is_committed() {
     assert!(!synced_replica_state(&mut rig).partial);
     supply(&mut rig);
     assert_eq!(synced_replica_state(&mut rig).committed, held.last);
-    assert_eq!(rig.server.stats().recovery_entries_learned, 1);
+    assert_eq!(rig.server.stats().replica.recovery_entries_learned, 1);
 }

@@ -129,7 +129,8 @@ impl Rig {
     }
 
     pub(crate) fn hello(&mut self, link: u64, client: u64) -> Replies {
-        let (Identity { volume, server }, client, name) = (SERVER, ClientId(client), String::new());
+        let (Identity { volume, server }, client, name) =
+            (SERVER, ClientId(client), format!("mount {client}"));
         let hello = Hello { volume, server, client, serial: link, host: None, name };
         let replies = self.send(link, Request::Hello(hello));
         if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {

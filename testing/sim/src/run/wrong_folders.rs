@@ -225,7 +225,7 @@ impl Run {
         }
         self.world.tally.add("world.salvages", 1);
         let admin = self.world.add_node(None, Locking::PerOp);
-        for step in [Salvage::RequestPromise, Salvage::Run] {
+        for step in [Salvage::Prepare, Salvage::Run] {
             for server in SetId(0).servers() {
                 let (client, (sender, answer)) = (self.world.client(admin).expect("it runs"), channel());
                 client

@@ -81,10 +81,10 @@ impl Process {
             }
             Self::Server(server, _) => {
                 let stats = server.stats();
-                tally.add_fields("server", &stats);
+                tally.add_fields("server", &stats.replica);
                 tally.add_fields("client", &stats.client);
-                tally.add("store.checkpoints", stats.store.checkpoints);
-                tally.add("store.damaged_fragments", stats.store.damaged_fragments);
+                tally.add("store.checkpoints", stats.replica.store.checkpoints);
+                tally.add("store.damaged_fragments", stats.replica.store.damaged_fragments);
             }
         }
     }

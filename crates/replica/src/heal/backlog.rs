@@ -1,7 +1,9 @@
-//! What a server knows that it has to heal.
+//! What a server knows that it has to heal. The backlog guarantees that one task at a time repairs an inode, and that an
+//! inode stays on it until its repair would survive a power cut.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use rangemap::RangeSet;
 use sixfold_protocol::{InodeId, Instant};
@@ -9,39 +11,43 @@ use sixfold_store::Store;
 
 use crate::sync_point::SyncPoint;
 
-/// Repairs at once. More may start for inodes that a client is using.
+/// How many repairs run at once. More may start for inodes that a client is using.
 pub(super) const REPAIRS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    /// Inodes that wait for repair, and those of them that a client is using.
+    /// Inodes that wait for repair.
     wanted: BTreeSet<InodeId>,
+    wanted_max: usize,
+    /// Those of the wanted inodes that a client is using.
     urgent: BTreeSet<InodeId>,
-    /// Each inode is repaired by one task at a time.
     repairing: BTreeSet<InodeId>,
     /// The inodes that have turned out to be behind, and are not yet whole.
-    pub(super) behind: BTreeSet<InodeId>,
-    /// One for each that is whole again, but would not be after a power cut.
+    behind: BTreeSet<InodeId>,
+    /// One for each inode that is whole again, but would not be after a power cut.
     syncing: Vec<SyncPoint>,
-    pub(super) damaged: BTreeMap<InodeId, RangeSet<u64>>,
-    /// Those of the damaged that all five peers together could not rebuild. They get one more try after each
-    /// anti-entropy pass.
+    /// By inode, the stripes whose fragments have failed their checksums.
+    damaged: BTreeMap<InodeId, RangeSet<u64>>,
+    /// Damaged inodes that all five peers together could not rebuild. Each anti-entropy pass gives them one more try.
     unrepairable: BTreeSet<InodeId>,
-    /// How many copies the last anti-entropy pass left alone, although the peers show that they should not be
-    /// here.
-    pub(crate) disputed: u64,
-    /// When a copy was last put in quarantine.
-    pub(super) quarantined_at: Instant,
-    /// Buckets that an anti-entropy pass which has had to repair something has still to go through.
-    pub(super) buckets_left: usize,
-    /// The numbers of the last anti-entropy pass that was asked for, that began, and that finished.
-    pub(super) requested: u64,
-    pub(super) begun: u64,
-    pub(super) finished: u64,
+    /// How many copies the last anti-entropy pass left alone, although the peers show that they should not be here.
+    disputed: u64,
+    /// When a copy was last put in quarantine, or else when the server started.
+    quarantined_at: Instant,
+    /// How many buckets the running anti-entropy pass has left, if it has had to repair anything.
+    buckets_left: usize,
+    /// The numbers of the last anti-entropy pass that was requested, that began, and that finished.
+    requested: u64,
+    begun: u64,
+    finished: u64,
 }
 
 impl Backlog {
-    pub(crate) fn want(&mut self, inode: InodeId, urgent: bool) {
+    pub(crate) fn new(wanted_max: usize, now: Instant) -> Self {
+        Self { wanted_max, quarantined_at: now, ..Self::default() }
+    }
+
+    pub(super) fn want(&mut self, inode: InodeId, urgent: bool) {
         if !self.repairing.contains(&inode) {
             self.wanted.insert(inode);
             if urgent {
@@ -51,8 +57,8 @@ impl Backlog {
     }
 
     /// Like `want`, for an inode that may be in need of repair only because a peer says so.
-    pub(crate) fn want_if_room(&mut self, inode: InodeId, urgent: bool, wanted_max: usize) {
-        if self.wanted.len() < wanted_max || self.wanted.contains(&inode) {
+    pub(crate) fn want_if_room(&mut self, inode: InodeId, urgent: bool) {
+        if self.wanted.len() < self.wanted_max || self.wanted.contains(&inode) {
             self.want(inode, urgent);
         }
     }
@@ -67,6 +73,10 @@ impl Backlog {
             self.damaged.entry(inode).or_default().insert(stripes);
             self.want(inode, false);
         }
+    }
+
+    pub(super) fn damage(&self, inode: InodeId) -> Option<RangeSet<u64>> {
+        self.damaged.get(&inode).cloned()
     }
 
     pub(super) fn note_fragments_repaired(&mut self, inode: InodeId, stripes: Range<u64>) {
@@ -112,9 +122,14 @@ impl Backlog {
         }
     }
 
-    pub(super) fn note_whole(&mut self, inode: InodeId, store: &Store) {
+    pub(super) fn note_behind(&mut self, inode: InodeId) {
+        self.behind.insert(inode);
+    }
+
+    /// Notes that an inode will be whole once `point` is synced.
+    pub(super) fn note_whole(&mut self, inode: InodeId, point: SyncPoint) {
         if self.behind.remove(&inode) {
-            self.syncing.push(SyncPoint::of(store, &[inode]));
+            self.syncing.push(point);
         }
     }
 
@@ -123,7 +138,7 @@ impl Backlog {
     }
 
     /// Returns the number of an anti-entropy pass that has not begun yet.
-    pub(crate) fn request_anti_entropy(&mut self) -> u64 {
+    pub(crate) fn request_pass(&mut self) -> u64 {
         self.requested = self.begun + 1;
         self.requested
     }
@@ -132,8 +147,44 @@ impl Backlog {
         self.finished
     }
 
-    pub(super) fn retry_unrepairable(&mut self) {
+    pub(super) fn is_pass_requested(&self) -> bool {
+        self.requested > self.begun
+    }
+
+    pub(super) fn begin_pass(&mut self) {
+        self.begun += 1;
+    }
+
+    pub(super) fn note_buckets_left(&mut self, count: usize) {
+        self.buckets_left = count;
+    }
+
+    pub(super) fn end_pass(&mut self, has_finished: bool) {
+        self.finished = if has_finished { self.begun } else { self.finished };
+        self.buckets_left = 0;
         self.unrepairable.clone().into_iter().for_each(|inode| self.want(inode, false));
+    }
+
+    pub(super) fn note_disputed(&mut self, inodes: u64) {
+        if inodes > std::mem::replace(&mut self.disputed, inodes) {
+            tracing::error!(
+                inodes,
+                "this store has more than its peers can have lost, and keeps it; see `sixfold status`"
+            );
+        }
+    }
+
+    pub(crate) fn count_disputed(&self) -> u64 {
+        self.disputed
+    }
+
+    pub(super) fn note_quarantine(&mut self, now: Instant) {
+        self.quarantined_at = now;
+    }
+
+    /// At least how long every quarantined copy has been kept.
+    pub(super) fn quarantine_age(&self, now: Instant) -> Duration {
+        now - self.quarantined_at
     }
 
     pub(crate) fn count_unrepairable(&self) -> u64 {

@@ -1,43 +1,67 @@
 //! Log entries that have arrived but cannot be taken yet, and versions that are known to be committed.
 //!
-//! Successive holders use different connections, so their log entries can overtake each other, and a
-//! server may not be a log entry's member at all. Keeping such log entries for a moment spares a repair.
+//! Successive holders use different connections, so their log entries can overtake each other. A holder also sends its
+//! entries to a server whose grant it lacks, and that server can take them only once they are committed. Keeping such
+//! entries for a moment spares a repair.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
+use std::time::Duration;
 
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::{Instant, Version};
 
-/// Roughly what an entry takes in the maps.
+/// Roughly what an empty buffer and one committed version take in memory.
 const INODE_BYTES: usize = 512;
 const VERSION_BYTES: usize = 64;
 
-pub(crate) struct Buffered {
+pub(crate) struct Buffer {
     entries: BTreeMap<Version, Arc<LogEntry>>,
     /// Committed versions that the server has not reached.
     committed: BTreeSet<Version>,
-    /// When the server last moved on, or else when the first of these arrived.
-    pub(crate) since: Instant,
+    /// When the copy last moved on, or else when the buffer was made.
+    since: Instant,
+    /// Whether the wait since then has been reported as a stall.
+    is_reported: bool,
     entry_bytes: usize,
 }
 
-impl Buffered {
-    pub(crate) fn new(now: Instant) -> Self {
-        Self { entries: BTreeMap::new(), committed: BTreeSet::new(), since: now, entry_bytes: 0 }
+impl Buffer {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            committed: BTreeSet::new(),
+            since: now,
+            is_reported: false,
+            entry_bytes: 0,
+        }
+    }
+
+    pub(super) fn note_progress(&mut self, now: Instant) {
+        (self.since, self.is_reported) = (now, false);
+    }
+
+    pub(super) fn stuck_for(&self, now: Instant) -> Duration {
+        now - self.since
+    }
+
+    /// Returns false if this wait has been reported before.
+    pub(super) fn mark_reported(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_reported, true)
     }
 
     /// Roughly the memory that it takes.
-    pub(crate) fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         INODE_BYTES + self.entry_bytes + self.committed.len() * VERSION_BYTES
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.committed.is_empty()
     }
 
-    pub(crate) fn buffer(&mut self, entry: Arc<LogEntry>) {
+    /// A recovery entry shows that the version on which it builds is committed.
+    pub(super) fn insert(&mut self, entry: Arc<LogEntry>) {
         if entry.is_recovery_entry() || self.committed.contains(&entry.version) {
             self.note_committed(entry.prev);
         }
@@ -46,7 +70,7 @@ impl Buffered {
     }
 
     /// Whatever a committed entry builds on is committed too.
-    pub(crate) fn note_committed(&mut self, mut version: Version) {
+    pub(super) fn note_committed(&mut self, mut version: Version) {
         while self.committed.insert(version)
             && let Some(entry) = self.entries.get(&version)
         {
@@ -59,22 +83,22 @@ impl Buffered {
         self.committed.iter().copied()
     }
 
-    pub(crate) fn get(&self, version: Version) -> Option<&Arc<LogEntry>> {
+    pub(super) fn get(&self, version: Version) -> Option<&Arc<LogEntry>> {
         self.entries.get(&version)
     }
 
     /// The log entries that may still be waiting for an acknowledgement.
-    pub(crate) fn uncommitted(&self) -> impl Iterator<Item = &Arc<LogEntry>> {
+    pub(super) fn uncommitted(&self) -> impl Iterator<Item = &Arc<LogEntry>> {
         let newest = self.committed.last().copied().unwrap_or_default();
         self.entries.range((Excluded(newest), Unbounded)).map(|(_, entry)| entry)
     }
 
-    pub(crate) fn remove(&mut self, version: Version) {
+    pub(super) fn remove(&mut self, version: Version) {
         self.entry_bytes -= self.entries.remove(&version).map_or(0, |entry| entry.weight());
     }
 
-    /// Drops what a server that has reached `version` has no more use for.
-    pub(crate) fn drop_through(&mut self, version: Version) {
+    /// Drops what a copy that has reached `version` has no more use for.
+    pub(super) fn drop_through(&mut self, version: Version) {
         while let Some((&oldest, _)) =
             self.entries.first_key_value().filter(|(oldest, _)| **oldest <= version)
         {
@@ -86,7 +110,7 @@ impl Buffered {
     }
 
     /// Drops the oldest log entries, and then the oldest versions, until no more than `bytes` are left.
-    pub(crate) fn shrink_to(&mut self, bytes: usize) {
+    pub(super) fn shrink_to(&mut self, bytes: usize) {
         while self.bytes() > bytes
             && let Some((&oldest, _)) = self.entries.first_key_value()
         {

@@ -1,4 +1,4 @@
-//! One pass of copying from the other servers: items whose values differ, and stripes whose versions do.
+//! Copying an inode from the other servers: the items whose values differ, and the stripes whose versions differ.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,23 +13,24 @@ use sixfold_protocol::{DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Ve
 use sixfold_store::{Patch, WalRecord};
 
 use super::{Healer, Result, RetryReason};
-use crate::core::{self, Core};
+use crate::node::Local;
 
 /// Stripes rebuilt in one step, which is short enough not to hold the server's clients up.
 const STEP: u64 = 128;
 
-pub(super) struct Pass<'a> {
+/// Copies one inode's differences from the `sources`, which have its `target` version or a later one.
+pub(super) struct Copier<'a> {
     healer: &'a Healer,
     inode: InodeId,
     target: Version,
     sources: Vec<ServerId>,
     /// The newest version that any source has read from.
     horizon: Version,
-    /// The sources that answer are all that there will ever be.
+    /// In a salvage, a source that does not answer is not waited for.
     is_salvage: bool,
 }
 
-impl<'a> Pass<'a> {
+impl<'a> Copier<'a> {
     pub(super) fn new(
         healer: &'a Healer,
         inode: InodeId,
@@ -59,16 +60,16 @@ impl<'a> Pass<'a> {
         Ok(self.horizon)
     }
 
-    /// Replaces fragments by ones of the same version. A stripe that has moved on has no need of it.
+    /// Replaces damaged fragments by ones of the same version. A stripe that has been written since is left alone.
     pub(super) async fn repair_fragments(mut self, stripes: Range<u64>) -> Result<()> {
         let inode = self.inode;
-        let ours = self.healer.with_core(|core| core.versions(inode, stripes.clone()))?;
+        let ours = self.healer.with_local(|local| versions(local, inode, stripes.clone()))?;
         let mut is_whole = true;
         for step in steps(&ours.iter().map(|(stripes, _)| stripes.clone()).collect()) {
             let mut fragment_range = self.rebuild(step.clone()).await?.fragment_range;
             is_whole &= lost_stripes(&fragment_range).is_empty();
-            self.healer.with_core(|core| {
-                let ours = core.versions(inode, step.clone())?;
+            self.healer.with_local(|local| {
+                let ours = versions(local, inode, step.clone())?;
                 let has_moved_on =
                     |stripe: &u64| ours.get(stripe).copied() != fragment_range.version(*stripe);
                 let moved_on: Vec<u64> = step.filter(has_moved_on).collect();
@@ -78,8 +79,8 @@ impl<'a> Pass<'a> {
                         .map(move |(stripes, &version)| Extent { stripes: clip(stripes, &span), version })
                 });
                 fragment_range.extents = extents.collect();
-                core.stats.repaired_fragments += fragment_range.fragments.count() as u64;
-                core.store.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))
+                local.stats().repaired_fragments += fragment_range.fragments.count() as u64;
+                local.log(inode, WalRecord::Patch(Patch { fragment_range, ..Patch::default() }))
             })?;
             self.pace().await?;
         }
@@ -95,10 +96,7 @@ impl<'a> Pass<'a> {
             items.into_iter().map(|(key, value)| (key, Some(value))).collect();
         let mut rest = keys.start..end.clone();
         while rest.start < rest.end {
-            let ours = self.healer.with_core(|core| {
-                let committed = core.store.replica(self.inode)?.replica_state.committed;
-                core.store.items(self.inode, committed, rest.clone())
-            })?;
+            let ours = self.healer.with_local(|local| local.items(self.inode, rest.clone()))?;
             let ours = ours.ok_or(RetryReason::Moved)?;
             for (key, value) in ours.items {
                 if *changes.entry(key.clone()).or_insert(None) == Some(value) {
@@ -116,7 +114,7 @@ impl<'a> Pass<'a> {
         let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
             return Err(RetryReason::TooFewSources);
         };
-        let mut surplus = self.healer.with_core(|core| core.versions(self.inode, from..end))?;
+        let mut surplus = self.healer.with_local(|local| versions(local, self.inode, from..end))?;
         let mut wanted = RangeSet::new();
         for Extent { stripes, version } in theirs.into_iter().filter(|extent| !extent.stripes.is_empty()) {
             wanted.insert(stripes.clone());
@@ -131,7 +129,7 @@ impl<'a> Pass<'a> {
             let patch = self.rebuild(step).await?;
             let lost = lost_stripes(&patch.fragment_range);
             self.apply(patch).await?;
-            lost.into_iter().for_each(|lost| self.healer.core.lock().backlog.note_damage(self.inode, lost));
+            lost.into_iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost));
         }
         Ok(end)
     }
@@ -174,7 +172,7 @@ impl<'a> Pass<'a> {
                     continue;
                 }
                 Some(None) => patch.holes.push(stripe..stripe + 1),
-                // The sources disagree, so a log entry after the target has touched it, and will again here.
+                // The sources disagree, so an entry after the target has written the stripe, and will write it here too.
                 _ if seen.iter().any(|version| *version != seen[0]) => {}
                 _ => match seen.first().filter(|_| has_heard_all).ok_or(RetryReason::TooFewSources)? {
                     Some(version) => versions.insert(stripe..stripe + 1, *version),
@@ -208,14 +206,15 @@ impl<'a> Pass<'a> {
             return Ok(());
         }
         self.pace().await?;
-        self.healer.with_core(|core| {
+        self.healer.with_local(|local| {
             let items: usize = patch
                 .items
                 .iter()
                 .map(|(key, value)| key.0.len() + value.as_ref().map_or(0, |value| value.len()))
                 .sum();
-            core.stats.repaired_bytes += (items + patch.fragment_range.fragments.count() * FRAGMENT) as u64;
-            core.store.log(self.inode, WalRecord::Patch(patch))
+            local.stats().repaired_bytes +=
+                (items + patch.fragment_range.fragments.count() * FRAGMENT) as u64;
+            local.log(self.inode, WalRecord::Patch(patch))
         })
     }
 
@@ -226,20 +225,17 @@ impl<'a> Pass<'a> {
     }
 }
 
-impl Core {
-    /// The versions of this server's stripes, as applied.
-    fn versions(&mut self, inode: InodeId, mut stripes: Range<u64>) -> core::Result<RangeMap<u64, u64>> {
-        let committed = self.store.replica(inode)?.replica_state.committed;
-        let mut versions = RangeMap::new();
-        while !stripes.is_empty()
-            && let Some((extents, end)) = self.store.extents(inode, committed, stripes.start)?
-        {
-            let clipped = extents.into_iter().map(|extent| (clip(&extent.stripes, &stripes), extent.version));
-            versions.extend(clipped.filter(|(stripes, _)| !stripes.is_empty()));
-            stripes.start = end;
-        }
-        Ok(versions)
+/// The versions of this server's stripes, at its committed version.
+fn versions(local: &mut Local, inode: InodeId, mut stripes: Range<u64>) -> crate::Result<RangeMap<u64, u64>> {
+    let mut versions = RangeMap::new();
+    while !stripes.is_empty()
+        && let Some((extents, end)) = local.extents(inode, stripes.start)?
+    {
+        let clipped = extents.into_iter().map(|extent| (clip(&extent.stripes, &stripes), extent.version));
+        versions.extend(clipped.filter(|(stripes, _)| !stripes.is_empty()));
+        stripes.start = end;
     }
+    Ok(versions)
 }
 
 /// The stripes to which a fragment range gives a version and no fragment.

@@ -17,12 +17,13 @@ use sixfold_protocol::generation::{Greeting, History, Loss, Superblock};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Salvage;
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
+use sixfold_store::Store;
 
 /// Any quorum that this server was part of has three other members, and so shares one with this many peers.
 pub(crate) const WITNESSES_MIN: usize = 3;
 const _: () = assert!(WITNESSES_MIN + (READ_QUORUM - 1) > SET_SIZE - 1);
 
-/// A copy of a store that is older than about twice this is known for what it is.
+/// How often a busy store's generation advances. A snapshot that is older than about twice this is recognised as old.
 const ADVANCE_EVERY: Duration = Duration::from_millis(250);
 const GREET_EVERY: Duration = Duration::from_secs(2);
 const GREET_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -34,26 +35,28 @@ pub(crate) struct Peering {
     boot: BootId,
     /// The superblock as it is to be written next.
     superblock: Superblock,
-    /// The part of that history that has reached the disk.
+    /// The part of its history that has reached the disk. Peers are shown only this, because a peer that remembered a
+    /// generation which a power cut then undid would take the store for an old copy.
     synced: History,
     /// The history must count this many rebuilds to supersede all that peers remember of earlier stores.
     rebuilds: u64,
-    /// When the superblock was last looked at, and how many entries the store had logged at the last advance.
-    committed_at: Instant,
-    entries: u64,
+    /// When the superblock was last handed to the store.
+    written_at: Instant,
+    /// How many WAL records the store had logged when the history last advanced.
+    records: u64,
     is_vouched_for: bool,
     votes: bool,
     confirmed: BTreeSet<InodeId>,
     peers: [Peer; SET_SIZE],
     /// The step that a salvage has reached here.
-    pub(crate) salvage: Option<Salvage>,
+    salvage: Option<Salvage>,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// The last that it has said.
+    /// The peer's last greeting.
     greeting: Option<Greeting>,
-    /// Its history includes all that this server, or any peer in reach, remembers of it.
+    /// The peer's history includes every generation that this server, or any peer in reach, remembers of it.
     is_current: bool,
     is_reachable: bool,
     is_being_greeted: bool,
@@ -81,8 +84,8 @@ impl Peering {
             synced: superblock.history.clone(),
             rebuilds: superblock.history.rebuilds(),
             superblock,
-            committed_at: Instant(0),
-            entries: 0,
+            written_at: Instant(0),
+            records: 0,
             is_vouched_for: false,
             votes: false,
             confirmed: BTreeSet::new(),
@@ -91,10 +94,31 @@ impl Peering {
         }
     }
 
+    pub(crate) fn id(&self) -> ServerId {
+        self.id
+    }
+
+    pub(crate) fn boot(&self) -> BootId {
+        self.boot
+    }
+
+    pub(crate) fn is_peer(&self, server: ServerId) -> bool {
+        server.set() == self.id.set() && server != self.id
+    }
+
+    pub(crate) fn salvage(&self) -> Option<Salvage> {
+        self.salvage
+    }
+
+    pub(crate) fn set_salvage(&mut self, step: Option<Salvage>) {
+        self.salvage = step;
+    }
+
     pub(crate) fn loss(&self) -> Option<Loss> {
         self.superblock.loss
     }
 
+    /// Whether three intact peers have seen this store's history, since the server started or was found to be old.
     pub(crate) fn is_vouched_for(&self) -> bool {
         self.is_vouched_for
     }
@@ -116,8 +140,8 @@ impl Peering {
         self.votes && (self.loss().is_none() || self.confirmed.contains(&inode))
     }
 
-    /// Whether what a peer said as a voter, in this run of it, may be counted. A store that this server knows
-    /// to be old may not have heard so yet.
+    /// Whether a vote that a peer cast in the run `boot` may be counted. A peer can claim to vote although this server
+    /// knows its store to be old, because the peer may not have heard that yet.
     pub(crate) fn believes(&self, peer: ServerId, boot: BootId) -> bool {
         let Peer { greeting, is_current, .. } = &self.peers[peer.slot()];
         *is_current && greeting.as_ref().is_some_and(|greeting| greeting.boot == boot)
@@ -188,7 +212,7 @@ impl Peering {
         remembered.all(|it| superblock.history.includes(it) || it.boot == *boot)
     }
 
-    /// A peer that is due a greeting. Call [`note_greeted`](Self::note_greeted) when it has answered, or failed to.
+    /// A peer that is due a greeting, and is not being greeted already.
     pub(crate) fn poll_greeting(&mut self, now: Instant) -> Option<ServerId> {
         let is_due = |peer: &Peer| !peer.is_being_greeted && now >= peer.greet_at;
         let slot = (0..SET_SIZE).find(|&slot| slot != self.id.slot() && is_due(&self.peers[slot]))?;
@@ -216,26 +240,25 @@ impl Peering {
         }
     }
 
-    /// The superblock to write, if it is time to look. `entries` counts all that the store has logged.
-    ///
-    /// Only a voter's history advances. So a folder that abstains never supersedes the one that it stands in for.
-    pub(crate) fn poll_superblock(&mut self, entries: u64, now: Instant) -> Option<&Superblock> {
-        if now - self.committed_at < ADVANCE_EVERY {
-            return None;
-        }
-        let has_changed = entries != self.entries || self.rebuilds > self.superblock.history.rebuilds();
-        if has_changed && self.votes {
-            self.superblock.history.advance(self.boot, self.rebuilds);
-            self.entries = entries;
-        }
-        self.committed_at = now;
-        Some(&self.superblock)
-    }
-
-    pub(crate) fn note_synced(&mut self, history: &History) {
-        if self.synced != *history {
-            self.synced = history.clone();
+    /// Announces the generations that have reached the disk, and has the store write the next.
+    pub(crate) fn tick(&mut self, store: &mut Store, now: Instant) {
+        if self.synced != store.superblock().history {
+            self.synced = store.superblock().history.clone();
             self.greet_all();
+        }
+        if now - self.written_at >= ADVANCE_EVERY {
+            // Only a voter's history advances, so a folder that abstains never supersedes the one that it stands in for.
+            let records = store.stats().records;
+            if self.votes && (records != self.records || self.rebuilds > self.superblock.history.rebuilds()) {
+                self.superblock.history.advance(self.boot, self.rebuilds);
+                self.records = records;
+            }
+            self.written_at = now;
+            store.write_superblock(&self.superblock);
+        }
+        // Files that were set aside as damaged may be all that is left of some data, unless the peers have it all.
+        if store.space().free_bytes == 0 && self.are_all_peers_intact() {
+            store.discard_aside();
         }
     }
 

@@ -1,8 +1,8 @@
 //! Bringing this server's copy of one inode up to a version that will never be dropped.
 //!
-//! Repair takes no lock, so writers carry on. A pass of [`copy`](super::copy) therefore yields a blend:
-//! the target version, except where later log entries have touched it. Those log entries have been buffered
-//! here meanwhile, and learning them makes the blend whole, because a log entry only ever sets values.
+//! Repair takes no lock, so writers carry on. A [`Copier`] therefore yields a blend: the target version, except where
+//! later log entries have touched it. Those entries have been buffered here meanwhile, and learning them makes the blend
+//! whole, because a log entry only ever sets values. Until then the copy is marked partial, and counts for nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,13 +15,15 @@ use sixfold_protocol::{
 };
 use sixfold_store::WalRecord;
 
-use super::copy::Pass;
+use super::copy::Copier;
+use super::quarantine::{quarantine, restore};
 use super::{Healer, Result, RetryReason, View};
-use crate::core::{self, Core};
+use crate::node::Local;
 use crate::peering::WITNESSES_MIN;
+use crate::sync_point::SyncPoint;
 
-/// Passes before a repair gives other inodes a turn.
-const PASSES_MAX: usize = 8;
+/// How often a repair chases an inode that keeps changing, before it gives other inodes a turn.
+const TRIES_MAX: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Only this many servers can lack a committed inode: one that it missed, and one that lost its disk.
@@ -39,7 +41,7 @@ pub(super) fn has_no_trace(replica_state: &ReplicaState) -> bool {
     replica_state.last == Version::ZERO && !replica_state.partial
 }
 
-/// Whether too many of the others have no trace of an inode for it to be committed and not deleted.
+/// Whether so many peers have no trace of an inode that it was either never committed, or has been deleted.
 pub(super) fn is_forgotten(views: &[View]) -> bool {
     views.iter().filter(|(_, view)| has_no_trace(&view.replica_state)).count() > LACKING_MAX
 }
@@ -70,18 +72,18 @@ impl Healer {
         };
         if let Err(reason) = &result {
             tracing::debug!(%inode, %reason, "a repair must wait");
-            self.client.sleep(RETRY_AFTER).await;
+            self.peers.sleep(RETRY_AFTER).await;
         }
-        self.core.lock().backlog.unclaim(inode);
+        self.local().backlog().unclaim(inode);
     }
 
     pub(super) async fn repair(&self, inode: InodeId) -> Result<Found> {
-        for _ in 0..PASSES_MAX {
+        for _ in 0..TRIES_MAX {
             match self.repair_once(inode).await {
                 Err(RetryReason::Moved) => {}
                 Ok(found) => {
-                    let Core { backlog, store, .. } = &mut *self.core.lock();
-                    backlog.note_whole(inode, store);
+                    let point = SyncPoint::of(self.local().store(), &[inode]);
+                    self.local().backlog().note_whole(inode, point);
                     return Ok(found);
                 }
                 reason => return reason,
@@ -91,11 +93,11 @@ impl Healer {
     }
 
     async fn repair_once(&self, inode: InodeId) -> Result<Found> {
-        // Read before the others are asked: what was committed here by now had reached five by now.
-        let (ours, heard_of, salvage) = self.with_core(|core| {
-            let heard_of =
-                core.buffered.get(&inode).is_some_and(|buffered| buffered.committed().next().is_some());
-            Ok((core.store.replica(inode)?.replica_state, heard_of, core.peering.salvage))
+        // Our own state is read first. What is committed here has reached five servers by now, so if the peers then
+        // lack it, that cannot be because it is still on its way to them.
+        let (ours, heard_of, salvage) = self.with_local(|local| {
+            let heard_of = local.buffer(inode).is_some_and(|buffered| buffered.committed().next().is_some());
+            Ok((local.copy(inode)?.replica_state, heard_of, local.peering().salvage()))
         })?;
         let evidence = if salvage == Some(Salvage::Run) {
             self.inspect_for_salvage(inode).await?
@@ -103,12 +105,12 @@ impl Healer {
             let views = self.inspect(&[inode], four_agree).await.concat();
             Evidence { is_forgotten: is_forgotten(&views), views, is_salvage: false }
         };
-        if !self.core.lock().peering.may_heal() {
+        if !self.local().peering().may_heal() {
             return Err(RetryReason::TooFewSources);
         }
         let found = self.follow(inode, ours, heard_of, &evidence).await?;
         if !evidence.is_salvage {
-            self.with_core(|core| core.confirm(inode, &evidence.views))?;
+            self.with_local(|local| confirm(local, inode, &evidence.views))?;
         }
         Ok(found)
     }
@@ -116,7 +118,7 @@ impl Healer {
     /// Every copy counts, for the newest may be on a store that has lost others. Only an intact store's lack of
     /// an inode still means something: a committed inode can have missed one such store, but not two.
     async fn inspect_for_salvage(&self, inode: InodeId) -> Result<Evidence> {
-        let answers = self.ask_each(&self.peers(), Query::Inspect(vec![inode])).await;
+        let answers = self.ask_each(&self.others(), Query::Inspect(vec![inode])).await;
         let view = |(peer, answer)| match answer {
             Answer::Inspected(mut copies) => Some((peer, copies.pop()?)),
             _ => None,
@@ -125,12 +127,12 @@ impl Healer {
         if views.len() < SET_SIZE - 1 {
             return Err(RetryReason::TooFewSources);
         }
-        self.with_core(|core| {
+        self.with_local(|local| {
             let lacks =
-                |(peer, view): &&View| core.peering.is_intact(*peer) && has_no_trace(&view.replica_state);
+                |(peer, view): &&View| local.peering().is_intact(*peer) && has_no_trace(&view.replica_state);
             let lacking = views.iter().filter(lacks).count();
             let lacks_too =
-                core.peering.loss().is_none() && has_no_trace(&core.store.replica(inode)?.replica_state);
+                local.peering().loss().is_none() && has_no_trace(&local.copy(inode)?.replica_state);
             let is_forgotten = lacking + usize::from(lacks_too) > SET_SIZE - WRITE_QUORUM;
             Ok(Evidence { views, is_forgotten, is_salvage: true })
         })
@@ -146,30 +148,30 @@ impl Healer {
     ) -> Result<Found> {
         let Evidence { views, is_forgotten, is_salvage } = evidence;
         let (target, metadata) = decided_version(views, *is_salvage).ok_or(RetryReason::TooFewSources)?;
-        // A partial copy is no version at all, so it cannot be the fifth.
+        // Otherwise the target is a recovery entry on four servers, and writers wait for this one to be the fifth.
         let committed = whole(views).any(|(_, view)| view.replica_state.committed == target);
         if metadata.life == Life::Gone {
-            return self.with_core(|core| core.adopt_tombstone(inode, target, metadata, committed));
+            return self.with_local(|local| adopt_tombstone(local, inode, target, metadata, committed));
         }
         if *is_forgotten {
             let once_committed = ours.committed != Version::ZERO || ours.partial || heard_of;
             return self
-                .with_core(|core| core.set_forgotten_aside(inode, once_committed, target))?
+                .with_local(|local| set_forgotten_aside(local, inode, once_committed, target))?
                 .ok_or(RetryReason::Disputed);
         }
         if target != Version::ZERO {
-            self.with_core(|core| core.restore(inode))?;
+            self.with_local(|local| restore(local, inode))?;
         }
-        // What was committed on this store and is on none of three intact ones was written to other folders than
-        // theirs.
+        // A version that is committed here, and that three intact peers lack, was written together with other data
+        // folders than theirs. It may be the only copy left, so it is never overwritten.
         if !is_salvage && !may_be_committed(ours.committed, views.iter().map(|(_, view)| &view.replica_state))
         {
             return Err(RetryReason::Disputed);
         }
-        if !self.with_core(|core| core.is_behind(inode, target))? {
+        if !self.with_local(|local| is_behind(local, inode, target))? {
             return Ok(Found::InSync);
         }
-        self.core.lock().backlog.behind.insert(inode);
+        self.local().backlog().note_behind(inode);
         let sources = whole(views).filter(|(_, view)| view.replica_state.last.seq >= target.seq);
         let sources: Vec<ServerId> = sources.map(|(server, _)| *server).collect();
         if !committed && self.learn_recovery_entry(inode, target, &sources).await? {
@@ -178,18 +180,18 @@ impl Healer {
         if sources.len() < DATA_FRAGMENTS && !is_salvage {
             return Err(RetryReason::TooFewSources);
         }
-        if !self.with_core(|core| core.begin_repair(inode, target))? {
+        if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
         let horizon =
-            Pass::new(self, inode, target, sources).salvaging(*is_salvage).all_that_differs().await?;
-        self.with_core(|core| core.finish_repair(inode, target, metadata, horizon))?
+            Copier::new(self, inode, target, sources).salvaging(*is_salvage).all_that_differs().await?;
+        self.with_local(|local| finish_repair(local, inode, target, metadata, horizon))?
             .then_some(Found::InSync)
             .ok_or(RetryReason::Moved)
     }
 
-    /// Takes a recovery entry that is on four in one step, if this server has what it builds on. The
-    /// server may then be one of the five that keep the last committed version, and must not become partial.
+    /// Learns in one step a recovery entry that is on four servers, if this server has the version that it builds on.
+    /// This may be one of only five copies of that version, so it must not become partial on the way.
     async fn learn_recovery_entry(
         &self,
         inode: InodeId,
@@ -205,17 +207,19 @@ impl Healer {
         let Redundancy::Whole(stripes) = &entry.redundancy else { return Err(RetryReason::TooFewSources) };
         entry.change.runs = code::encode(stripes, inode.fragment_index(self.id.slot()));
         self.check_room()?;
-        self.with_core(|core| core.learn_recovery_entry(inode, entry))
+        self.with_local(|local| learn_recovery_entry(local, inode, entry))
     }
 
     /// Rebuilds the fragments of a whole copy that have failed their checksums.
     async fn repair_fragments(&self, inode: InodeId) -> Result<()> {
-        let Some(damaged) = self.core.lock().backlog.damaged.get(&inode).cloned() else { return Ok(()) };
+        let Some(damaged) = self.local().backlog().damage(inode) else { return Ok(()) };
         let mut is_unrepairable = false;
         for stripes in damaged {
-            let committed = self.with_core(|core| Ok(core.store.replica(inode)?.replica_state.committed))?;
+            let committed = self.with_local(|local| Ok(local.copy(inode)?.replica_state.committed))?;
             if committed != Version::ZERO {
-                match Pass::new(self, inode, committed, self.peers()).repair_fragments(stripes.clone()).await
+                match Copier::new(self, inode, committed, self.others())
+                    .repair_fragments(stripes.clone())
+                    .await
                 {
                     Err(RetryReason::Unrepairable) => {
                         is_unrepairable = true;
@@ -224,9 +228,9 @@ impl Healer {
                     repaired => repaired?,
                 }
             }
-            self.core.lock().backlog.note_fragments_repaired(inode, stripes);
+            self.local().backlog().note_fragments_repaired(inode, stripes);
         }
-        self.core.lock().backlog.note_repairable(inode, !is_unrepairable);
+        self.local().backlog().note_repairable(inode, !is_unrepairable);
         Ok(())
     }
 }
@@ -264,130 +268,121 @@ fn decided_version(views: &[View], is_salvage: bool) -> Option<(Version, Metadat
     tombstone.or(newest).map(|(version, metadata)| (version, metadata.clone()))
 }
 
-impl Core {
-    fn is_behind(&mut self, inode: InodeId, target: Version) -> core::Result<bool> {
-        let replica = self.store.replica(inode)?;
-        let ReplicaState { committed, last, recovery_entry, partial, .. } = replica.replica_state;
-        // A later recovery entry does all that the target did, and this may be a copy of it that is needed.
-        let has_target = committed >= target || replica.holds(target) || recovery_entry && last > target;
-        Ok(partial || !has_target)
-    }
+fn is_behind(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
+    let replica = local.copy(inode)?;
+    let ReplicaState { committed, last, recovery_entry, partial, .. } = replica.replica_state;
+    // A later recovery entry does all that the target did, and may be decided only thanks to this copy.
+    let has_target = committed >= target || replica.holds(target) || recovery_entry && last > target;
+    Ok(partial || !has_target)
+}
 
-    /// Returns whether the copy has reached the recovery entry.
-    fn learn_recovery_entry(&mut self, inode: InodeId, recovery_entry: LogEntry) -> core::Result<bool> {
-        self.handle_committed(inode, recovery_entry.prev)?;
-        let ReplicaState { committed, partial, .. } = self.store.replica(inode)?.replica_state;
-        let may_be_on_another_chain = committed > recovery_entry.prev && !self.peering.votes_on(inode);
-        if partial || committed < recovery_entry.prev || may_be_on_another_chain {
+/// Returns whether the copy has reached the recovery entry.
+fn learn_recovery_entry(local: &mut Local, inode: InodeId, recovery_entry: LogEntry) -> crate::Result<bool> {
+    local.note_committed(inode, recovery_entry.prev)?;
+    let ReplicaState { committed, partial, .. } = local.copy(inode)?.replica_state;
+    let may_be_on_another_chain = committed > recovery_entry.prev && !local.peering().votes_on(inode);
+    if partial || committed < recovery_entry.prev || may_be_on_another_chain {
+        return Ok(false);
+    }
+    if is_behind(local, inode, recovery_entry.version)? {
+        local.stats().recovery_entries_learned += 1;
+        local.restate(inode, WalRecord::Learn(Arc::new(recovery_entry)))?;
+        local.take_buffered(inode)?;
+    }
+    Ok(true)
+}
+
+/// Returns false, and keeps the copy, if it has caught up by itself meanwhile.
+fn begin_repair(local: &mut Local, inode: InodeId, target: Version) -> crate::Result<bool> {
+    let behind = is_behind(local, inode, target)?;
+    if behind {
+        local.restate(inode, WalRecord::Partial)?;
+    }
+    Ok(behind)
+}
+
+/// Makes a blend of versions from `target` to `horizon` whole, if the log entries between are buffered.
+fn finish_repair(
+    local: &mut Local,
+    inode: InodeId,
+    target: Version,
+    mut metadata: Metadata,
+    horizon: Version,
+) -> crate::Result<bool> {
+    if horizon > target {
+        let Some(entries) = local.buffer(inode).and_then(|buffered| buffered.bridge(target, horizon)) else {
             return Ok(false);
-        }
-        if self.is_behind(inode, recovery_entry.version)? {
-            self.stats.recovery_entries_learned += 1;
-            self.wal_synced(inode, WalRecord::Learn(Arc::new(recovery_entry)), None)?;
-            self.note_caught_up(inode);
-            self.take_buffered(inode)?;
-        }
-        Ok(true)
-    }
-
-    /// Returns false, and keeps the copy, if it has caught up by itself meanwhile.
-    fn begin_repair(&mut self, inode: InodeId, target: Version) -> core::Result<bool> {
-        let behind = self.is_behind(inode, target)?;
-        if behind {
-            self.wal_synced(inode, WalRecord::Partial, None)?;
-        }
-        Ok(behind)
-    }
-
-    /// Makes a blend of versions from `target` to `horizon` whole, if the log entries between are buffered.
-    fn finish_repair(
-        &mut self,
-        inode: InodeId,
-        target: Version,
-        mut metadata: Metadata,
-        horizon: Version,
-    ) -> core::Result<bool> {
-        if horizon > target {
-            let Some(entries) =
-                self.buffered.get(&inode).and_then(|buffered| buffered.bridge(target, horizon))
-            else {
-                return Ok(false);
-            };
-            self.stats.repairs_bridged += 1;
-            for entry in entries {
-                metadata = entry.change.metadata.clone();
-                self.store.log(inode, WalRecord::Learn(entry))?;
-            }
-        }
-        self.stats.repaired_inodes += 1;
-        self.make_whole(inode, horizon, metadata).map(|()| true)
-    }
-
-    fn make_whole(&mut self, inode: InodeId, version: Version, metadata: Metadata) -> core::Result<()> {
-        self.wal_synced(inode, WalRecord::Whole(version, metadata), None)?;
-        self.note_caught_up(inode);
-        self.take_buffered(inode)
-    }
-
-    /// A server with nothing to delete needs no tombstone, unless that still lacks its fifth copy.
-    fn adopt_tombstone(
-        &mut self,
-        inode: InodeId,
-        version: Version,
-        metadata: Metadata,
-        committed: bool,
-    ) -> core::Result<Found> {
-        self.restore(inode)?;
-        let ours = self.store.replica(inode)?.replica_state;
-        let lacks = if committed {
-            !has_no_trace(&ours) && (ours.partial || ours.committed < version)
-        } else {
-            self.is_behind(inode, version)?
         };
-        if lacks {
-            self.make_whole(inode, version, metadata)?;
+        local.stats().repairs_bridged += 1;
+        for entry in entries {
+            metadata = entry.change.metadata.clone();
+            local.log(inode, WalRecord::Learn(entry))?;
         }
-        self.buffered.remove(&inode);
-        Ok(Found::Deleted)
     }
+    local.stats().repaired_inodes += 1;
+    make_whole(local, inode, horizon, metadata).map(|()| true)
+}
 
-    /// Most servers have no trace of the inode. If it was ever committed, it has been deleted and forgotten.
-    /// Returns `None` if the copy may not be put in quarantine.
-    fn set_forgotten_aside(
-        &mut self,
-        inode: InodeId,
-        once_committed: bool,
-        target: Version,
-    ) -> core::Result<Option<Found>> {
-        if once_committed {
-            self.buffered.remove(&inode);
-            if !self.quarantine(inode)? {
-                return Ok(None);
-            }
+fn make_whole(local: &mut Local, inode: InodeId, version: Version, metadata: Metadata) -> crate::Result<()> {
+    local.restate(inode, WalRecord::Whole(version, metadata))?;
+    local.take_buffered(inode)
+}
+
+/// A server with nothing to delete needs no tombstone, unless that still lacks its fifth copy.
+fn adopt_tombstone(
+    local: &mut Local,
+    inode: InodeId,
+    version: Version,
+    metadata: Metadata,
+    committed: bool,
+) -> crate::Result<Found> {
+    restore(local, inode)?;
+    let ours = local.copy(inode)?.replica_state;
+    let lacks = if committed {
+        !has_no_trace(&ours) && (ours.partial || ours.committed < version)
+    } else {
+        is_behind(local, inode, version)?
+    };
+    if lacks {
+        make_whole(local, inode, version, metadata)?;
+    }
+    local.drop_buffer(inode);
+    Ok(Found::Deleted)
+}
+
+/// Deals with an inode of which most peers have no trace. If it was ever committed, it has been deleted and forgotten.
+/// Returns `None` if the copy may not be put in quarantine.
+fn set_forgotten_aside(
+    local: &mut Local,
+    inode: InodeId,
+    once_committed: bool,
+    target: Version,
+) -> crate::Result<Option<Found>> {
+    if once_committed {
+        local.drop_buffer(inode);
+        if !quarantine(local, inode)? {
+            return Ok(None);
         }
-        Ok(Some(if once_committed || target != Version::ZERO { Found::Deleted } else { Found::InSync }))
     }
+    Ok(Some(if once_committed || target != Version::ZERO { Found::Deleted } else { Found::InSync }))
+}
 
-    /// Lets a store that has lost data vote on an inode that it has just repaired.
-    ///
-    /// With four intact peers it is the one forgetful server that a recovery allows for, and the recovery may need
-    /// its answer. With three it may be one of several, so it must also have every prepared entry and promise that
-    /// they have. Whatever it has lost that a quorum relied on is then back, or superseded.
-    fn confirm(&mut self, inode: InodeId, views: &[View]) -> core::Result<()> {
-        let witnesses = whole(views).count();
-        if self.peering.votes_on(inode) || witnesses < WITNESSES_MIN {
+/// Lets a store that has lost data vote on an inode that it has just repaired.
+///
+/// With four intact peers, this is the one forgetful server that a recovery allows for, and the recovery may need its
+/// answer. With three, it may be one of several, so its copy must also have every prepared entry and promise that those
+/// three have. Whatever the store has lost that a quorum relied on is then back, or superseded.
+fn confirm(local: &mut Local, inode: InodeId, views: &[View]) -> crate::Result<()> {
+    let witnesses = whole(views).count();
+    if local.peering().votes_on(inode) || witnesses < WITNESSES_MIN {
+        return Ok(());
+    }
+    let promised = local.copy(inode)?.replica_state.promised;
+    for (_, view) in whole(views).filter(|_| witnesses < READ_QUORUM) {
+        if view.replica_state.promised > promised || is_behind(local, inode, view.replica_state.last)? {
             return Ok(());
         }
-        let promised = self.store.replica(inode)?.replica_state.promised;
-        for (_, view) in whole(views).filter(|_| witnesses < READ_QUORUM) {
-            if view.replica_state.promised > promised || self.is_behind(inode, view.replica_state.last)? {
-                return Ok(());
-            }
-        }
-        if self.peering.confirm(inode, |other| self.locks.contains_key(&other)) {
-            self.stats.confirmed_inodes += 1;
-            self.note_caught_up(inode);
-        }
-        Ok(())
     }
+    local.confirm(inode);
+    Ok(())
 }

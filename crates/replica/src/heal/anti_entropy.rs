@@ -1,11 +1,10 @@
 //! Finding out what this server has missed, whether it was down, cut off, or given an old or empty disk.
 //!
-//! It compares a digest of each bucket of inodes with the other servers, lists the buckets that differ, and
-//! repairs each inode on which somebody is ahead. When an anti-entropy pass has finished, the server has synced
-//! everything that was acknowledged before the anti-entropy pass began. That is how a store that has lost data
-//! becomes intact again.
+//! A **pass** compares a digest of each bucket of inodes with the other servers, lists the buckets that differ, and
+//! repairs each inode on which a peer is ahead. When a pass has finished, the server has synced everything that was
+//! acknowledged before the pass began. That is how a store that has lost data becomes intact again.
 //!
-//! It goes by intact peers only, except in a salvage, which needs all five.
+//! A pass relies on intact peers only, except in a salvage, which needs all five peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,8 +17,7 @@ use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 use super::backlog::REPAIRS_MAX;
 use super::repair::{Found, has_no_trace, may_be_committed};
 use super::{Healer, Result, RetryReason};
-use crate::core::Core;
-use crate::peering::WITNESSES_MIN;
+use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
 
 const ANTI_ENTROPY_EVERY: Duration = Duration::from_secs(10);
@@ -32,83 +30,68 @@ const SETTLE_POLLS: usize = 100;
 /// By peer, the buckets in which it differs from this server.
 type Differing = BTreeMap<ServerId, BTreeSet<u16>>;
 
-/// How things stood when an anti-entropy pass began.
+/// How things stood when a pass began. A pass during which they change counts for nothing.
 #[derive(Clone, Copy, PartialEq)]
 struct Occasion {
     has_lost_data: bool,
     is_salvage: bool,
 }
 
-impl Core {
-    fn occasion(&self) -> Occasion {
-        Occasion {
-            has_lost_data: self.peering.loss().is_some(),
-            is_salvage: self.peering.salvage == Some(Salvage::Run),
-        }
-    }
-
-    /// Keeps the answers of the peers that an anti-entropy pass may go by, provided that they are enough.
-    fn witnesses<T>(&self, occasion: Occasion, answers: &mut BTreeMap<ServerId, T>) -> Result<()> {
-        answers.retain(|&peer, _| occasion.is_salvage || self.peering.is_intact(peer));
-        let needed = if occasion.is_salvage { SET_SIZE - 1 } else { WITNESSES_MIN };
-        let goes_on = answers.len() >= needed && self.peering.may_heal() && self.occasion() == occasion;
-        goes_on.then_some(()).ok_or(RetryReason::TooFewSources)
-    }
-
-    fn finish_pass(&mut self, number: u64, occasion: Occasion) {
-        self.backlog.finished = number;
-        if occasion.is_salvage {
-            self.peering.salvage = None;
-        }
-        if occasion.has_lost_data {
-            self.peering.note_caught_up();
-            self.review_voting();
-            Vec::from_iter(self.locks.keys().copied())
-                .into_iter()
-                .for_each(|inode| self.note_caught_up(inode));
-        }
+impl Occasion {
+    fn of(peering: &Peering) -> Self {
+        Self { has_lost_data: peering.loss().is_some(), is_salvage: peering.salvage() == Some(Salvage::Run) }
     }
 }
 
 impl Healer {
     pub(super) async fn run_anti_entropy(self) {
         loop {
-            let (number, occasion) = {
-                let core = &mut *self.core.lock();
-                core.backlog.begun += 1;
-                (core.backlog.begun, core.occasion())
-            };
+            self.local().backlog().begin_pass();
+            let occasion = Occasion::of(self.local().peering());
             let result = self.pass(occasion).await;
-            let rest = {
-                let core = &mut *self.core.lock();
-                core.backlog.buckets_left = 0;
-                core.backlog.retry_unrepairable();
-                match result {
-                    Ok(()) => core.finish_pass(number, occasion),
-                    Err(ref reason) => tracing::debug!(%reason, "an anti-entropy pass did not finish"),
-                }
-                if matches!(result, Ok(()) | Err(RetryReason::Disputed)) {
-                    ANTI_ENTROPY_EVERY
-                } else {
-                    5 * POLL
-                }
-            };
+            self.end_pass(occasion, &result);
+            let may_rest = matches!(result, Ok(()) | Err(RetryReason::Disputed));
+            let rest = if may_rest { ANTI_ENTROPY_EVERY } else { 5 * POLL };
             for _ in 0..rest.div_duration_f32(POLL) as u32 {
-                self.client.sleep(POLL).await;
-                let core = self.core.lock();
-                if core.backlog.requested > number || core.occasion() != occasion {
+                self.peers.sleep(POLL).await;
+                let local = &mut self.local();
+                if local.backlog().is_pass_requested() || Occasion::of(local.peering()) != occasion {
                     break;
                 }
             }
         }
     }
 
+    fn end_pass(&self, occasion: Occasion, result: &Result<()>) {
+        let local = &mut self.local();
+        local.backlog().end_pass(result.is_ok());
+        if let Err(reason) = result {
+            return tracing::debug!(%reason, "an anti-entropy pass did not finish");
+        }
+        if occasion.is_salvage {
+            local.end_salvage();
+        }
+        if occasion.has_lost_data {
+            local.note_store_caught_up();
+        }
+    }
+
+    /// Keeps the answers of the peers that a pass may rely on, and fails unless those are enough.
+    fn keep_witnesses<T>(&self, occasion: Occasion, answers: &mut BTreeMap<ServerId, T>) -> Result<()> {
+        let local = self.local();
+        let peering = local.peering();
+        answers.retain(|&peer, _| occasion.is_salvage || peering.is_intact(peer));
+        let needed = if occasion.is_salvage { SET_SIZE - 1 } else { WITNESSES_MIN };
+        let goes_on = answers.len() >= needed && peering.may_heal() && Occasion::of(peering) == occasion;
+        goes_on.then_some(()).ok_or(RetryReason::TooFewSources)
+    }
+
     async fn pass(&self, occasion: Occasion) -> Result<()> {
-        // A bucket that is equal at any moment needs no more. Those that differ only because a write
-        // is on its way are mostly equal a moment later.
-        let mut differing = self.compare(self.peers(), occasion).await?;
+        // A bucket that is equal at any moment of the pass needs no repair. Most buckets that differ only because a
+        // write is on its way are equal a moment later.
+        let mut differing = self.compare(self.others(), occasion).await?;
         if differing.values().any(|buckets| !buckets.is_empty()) {
-            self.client.sleep(POLL).await;
+            self.peers.sleep(POLL).await;
             let again = self.compare(differing.keys().copied().collect(), occasion).await?;
             differing.retain(|peer, _| again.contains_key(peer));
             for (peer, buckets) in &mut differing {
@@ -116,18 +99,18 @@ impl Healer {
             }
         }
         self.repair_buckets(&differing, occasion).await?;
-        // It has compared and repaired what was logged, and that is not yet what is on the disk.
-        let point = SyncPoint::all(&self.core.lock().store);
+        // The pass has compared what was logged, and a power cut could still take some of that away.
+        let point = SyncPoint::all(self.local().store());
         self.wait_until_synced(point).await?;
-        // The peers that it went by may have turned out to be old meanwhile.
-        self.core.lock().witnesses(occasion, &mut differing)
+        // The peers that the pass relied on may have turned out to be old meanwhile.
+        self.keep_witnesses(occasion, &mut differing)
     }
 
     async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {
         let mut buckets: Vec<u16> =
             differing.values().flatten().copied().collect::<BTreeSet<_>>().into_iter().collect();
         let (mut width, mut result, mut disputed) = (1, Ok(()), 0);
-        let repaired_before = self.core.lock().stats.repaired_inodes;
+        let repaired_before = self.local().stats().repaired_inodes;
         while !buckets.is_empty() {
             let piece = buckets.split_off(buckets.len().saturating_sub(width));
             let (targets, listed) = self.targets(&piece, differing, occasion).await?;
@@ -138,35 +121,29 @@ impl Healer {
                 .buffer_unordered(REPAIRS_MAX);
             while let Some(repair) = repairs.next().await {
                 disputed += u64::from(matches!(repair, Err(RetryReason::Disputed)));
-                // One inode that cannot be repaired must not keep the rest from it.
+                // One inode that cannot be repaired must not keep the rest from being repaired.
                 result = result.and(repair);
-                let core = &mut *self.core.lock();
-                core.backlog.buckets_left =
-                    if core.stats.repaired_inodes > repaired_before { buckets.len() } else { 0 };
+                let has_repaired = self.local().stats().repaired_inodes > repaired_before;
+                self.local().backlog().note_buckets_left(if has_repaired { buckets.len() } else { 0 });
             }
         }
-        if disputed > std::mem::replace(&mut self.core.lock().backlog.disputed, disputed) {
-            tracing::error!(
-                inodes = disputed,
-                "this store has more than its peers can have lost, and keeps it; see `sixfold status`"
-            );
-        }
+        self.local().backlog().note_disputed(disputed);
         result
     }
 
     async fn compare(&self, peers: Vec<ServerId>, occasion: Occasion) -> Result<Differing> {
-        let digests = self.core.lock().store.digests().to_vec();
+        let digests = self.local().store().digests().to_vec();
         let mut differing = BTreeMap::new();
         for (peer, answer) in self.ask_each(&peers, Query::Compare(digests)).await {
             if let Answer::Buckets(buckets) = answer {
                 differing.insert(peer, buckets.into_iter().collect());
             }
         }
-        self.core.lock().witnesses(occasion, &mut differing)?;
+        self.keep_witnesses(occasion, &mut differing)?;
         Ok(differing)
     }
 
-    /// The inodes of these buckets that need a look, each with the newest version that may be committed. `None`
+    /// The inodes of these buckets that may need repair, each with the newest version that may be committed. `None`
     /// means that no peer is ahead. Also says how long the longest inventory was.
     async fn targets(
         &self,
@@ -176,7 +153,7 @@ impl Healer {
     ) -> Result<(BTreeMap<InodeId, Option<Version>>, usize)> {
         let mut ours = BTreeMap::new();
         for &bucket in buckets {
-            ours.extend(self.with_core(|core| core.store.inventory(bucket))?);
+            ours.extend(self.with_local(|local| local.inventory(bucket))?);
         }
         let peers: Vec<ServerId> = differing.keys().copied().collect();
         let mut inventories: BTreeMap<ServerId, BTreeMap<InodeId, ReplicaState>> = BTreeMap::new();
@@ -185,7 +162,7 @@ impl Healer {
                 inventories.insert(peer, list.into_iter().collect());
             }
         }
-        self.core.lock().witnesses(occasion, &mut inventories)?;
+        self.keep_witnesses(occasion, &mut inventories)?;
         let inodes: BTreeSet<InodeId> =
             inventories.values().chain([&ours]).flatten().map(|it| *it.0).collect();
         let replica_state =
@@ -200,8 +177,8 @@ impl Healer {
                 .filter(|&end| occasion.is_salvage || may_be_committed(end, &theirs))
                 .max()
                 .unwrap_or_default();
-            // Perhaps it was deleted while this server was away. That one peer lacks it means nothing, unless so
-            // many have lost data that the one may hold the only tombstone.
+            // An inode that peers lack may have been deleted while this server was away. One peer's lack means nothing,
+            // except in a salvage, where that peer may hold the only tombstone.
             let lacks = |theirs: &&ReplicaState| {
                 has_no_trace(theirs) && !has_no_trace(&ours) || theirs.last < ours.committed
             };
@@ -218,8 +195,8 @@ impl Healer {
     /// Repairs an inode until it has `target`, or something committed that supersedes it.
     async fn reach(&self, inode: InodeId, target: Option<Version>) -> Result<()> {
         let reached = || {
-            self.with_core(|core| {
-                let replica = core.store.replica(inode)?;
+            self.with_local(|local| {
+                let replica = local.copy(inode)?;
                 let has = |target| replica.replica_state.committed >= target || replica.holds(target);
                 Ok(!replica.replica_state.partial && target.is_none_or(has))
             })
@@ -228,15 +205,15 @@ impl Healer {
             return Ok(());
         }
         for _ in 0..SETTLE_POLLS {
-            while !self.core.lock().backlog.claim(inode) {
-                self.client.sleep(POLL).await;
+            while !self.local().backlog().claim(inode) {
+                self.peers.sleep(POLL).await;
             }
             let found = self.repair(inode).await;
-            self.core.lock().backlog.unclaim(inode);
+            self.local().backlog().unclaim(inode);
             if found? == Found::Deleted || reached()? {
                 return Ok(());
             }
-            self.client.sleep(POLL).await;
+            self.peers.sleep(POLL).await;
         }
         Err(RetryReason::Moved)
     }

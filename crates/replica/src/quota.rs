@@ -1,16 +1,13 @@
-//! How much a server keeps for its peers.
+//! How much memory and work a server's clients may take.
 //!
 //! Quotas are for each credential, because a peer can take as many client ids and connections as it likes.
 //! Machines that share a credential share its quota, and the defaults are far above what 600 busy mounts need.
 
-use std::collections::VecDeque;
-
 use rustc_hash::FxHashMap;
-use sixfold_protocol::InodeId;
 use sixfold_protocol::access::CredentialPrefix;
-use sixfold_protocol::machine::LinkId;
 
-use crate::core::Core;
+use crate::locks::LockTable;
+use crate::sessions::Sessions;
 
 /// The most that a server keeps for one credential, unless a field says otherwise.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +18,7 @@ pub struct Limits {
     pub locks: usize,
     /// Open references. The session that adds one more is ended.
     pub open_refs: usize,
-    /// Promises on inodes that have no log entry, each of which takes a row until the GC tasks remove it.
+    /// Promises on inodes that have no log entry, each of which takes a row until it is collected.
     pub bare_promises: usize,
     /// Reads that wait for the disk. One more is answered as if the server lacked the version.
     pub reads: usize,
@@ -29,11 +26,10 @@ pub struct Limits {
     pub answer_bytes: usize,
     /// Bytes of forwarded operations and their results. One more is handed back as late, to be sent again.
     pub forward_bytes: usize,
-    /// Bytes of buffered entries and versions, from all peers together. The inodes that have most lose their
-    /// oldest.
+    /// Bytes of buffered entries and versions, from all peers together. The largest buffers lose their oldest.
     pub buffered_bytes: usize,
     /// Bytes in the metadata and prepared entries of unsettled inodes, in all. Beyond it, as on a full disk, the
-    /// server takes only the log entries with which servers tidy up.
+    /// server takes only the log entries of garbage collection.
     pub unsettled_bytes: usize,
     /// Inodes that wait for repair on the word of any peer. An anti-entropy pass finds the rest.
     pub wanted_repairs: usize,
@@ -81,7 +77,7 @@ impl Limits {
     }
 }
 
-/// What a server keeps for all its peers together, counted from the tables themselves.
+/// What a server keeps for all its clients together, counted from the tables themselves.
 #[derive(Clone, Copy, Debug, Default)]
 #[expect(missing_docs, reason = "see `Limits`")]
 pub struct Footprint {
@@ -101,79 +97,57 @@ pub(crate) enum Resource {
     OpenRefs,
 }
 
-/// What one credential has in use.
-#[derive(Default)]
-pub(crate) struct Account {
-    /// By [`Resource`], what it had at the last [`Core::recount`] and all that it has asked for since.
-    used: [usize; 3],
-    pub(crate) reads: usize,
-    pub(crate) answer_bytes: usize,
-    /// The inodes that had no log entry when they were promised, oldest first.
-    pub(crate) bare_promises: VecDeque<InodeId>,
+/// Keeps each credential's sessions, locks and open references within their [`Limits`].
+///
+/// Only additions are counted. When a count would pass its limit, all counts are taken afresh from the tables, so the
+/// many places that free something need keep no account.
+pub(crate) struct Quotas {
+    limits: Limits,
+    /// By [`Resource`], what a credential had at the last recount, and all that it has asked for since. There are
+    /// 65,536 prefixes at most, and only those of issued credentials can come up.
+    used: FxHashMap<CredentialPrefix, [usize; 3]>,
 }
 
-/// There are 65,536 prefixes at most, and only those of issued credentials can come up.
-pub(crate) type Accounts = FxHashMap<CredentialPrefix, Account>;
-
-impl Core {
-    /// The credential of an open session.
-    pub(crate) fn credential(&mut self, link: LinkId) -> CredentialPrefix {
-        self.sessions.get_mut(link).map(|session| session.hello.client.credential()).unwrap_or_default()
+impl Quotas {
+    pub(crate) fn new(limits: Limits) -> Self {
+        Self { limits, used: FxHashMap::default() }
     }
 
-    pub(crate) fn account(&mut self, link: LinkId) -> &mut Account {
-        let credential = self.credential(link);
-        self.accounts.entry(credential).or_default()
-    }
-
-    /// Counts more of a resource for a credential, or ends the session on `link` if that would pass its limit.
+    /// Counts more of a resource for a credential, or says why the session that asks for it must end.
     pub(crate) fn charge(
         &mut self,
-        link: LinkId,
         credential: CredentialPrefix,
         resource: Resource,
         count: usize,
-    ) -> bool {
+        sessions: &Sessions,
+        locks: &LockTable,
+    ) -> Result<(), String> {
         let (what, limit) = match resource {
             Resource::Sessions => ("sessions", self.limits.sessions),
             Resource::Locks => ("locks", self.limits.locks),
             Resource::OpenRefs => ("open files", self.limits.open_refs),
         };
-        let total =
-            |core: &mut Self| core.accounts.entry(credential).or_default().used[resource as usize] + count;
-        // What has been given up since the last count must not be held against the credential.
-        if total(self) > limit {
-            self.recount();
+        if *self.used(credential, resource) + count > limit {
+            self.recount(sessions, locks);
         }
-        let total = total(self);
+        let total = *self.used(credential, resource) + count;
         if total > limit {
-            self.reject(link, format!("its credential would have more than {limit} {what} on this server"));
-            return false;
+            return Err(format!("its credential would have more than {limit} {what} on this server"));
         }
-        self.accounts.entry(credential).or_default().used[resource as usize] = total;
-        true
+        *self.used(credential, resource) = total;
+        Ok(())
     }
 
-    /// Counts sessions, locks and sends its open references afresh, so that the many places that free them need
-    /// keep no account.
-    fn recount(&mut self) {
-        self.accounts.values_mut().for_each(|account| account.used = Default::default());
-        for session in self.sessions.all() {
-            let used = &mut self.accounts.entry(session.hello.client.credential()).or_default().used;
-            used[Resource::Sessions as usize] += 1;
-            used[Resource::Locks as usize] += session.inodes.len();
-            used[Resource::OpenRefs as usize] += session.referenced.len();
+    fn recount(&mut self, sessions: &Sessions, locks: &LockTable) {
+        self.used.clear();
+        for (link, credential, open_refs) in sessions.accounts() {
+            *self.used(credential, Resource::Sessions) += 1;
+            *self.used(credential, Resource::Locks) += locks.count_for(link);
+            *self.used(credential, Resource::OpenRefs) += open_refs;
         }
     }
 
-    pub(crate) fn footprint(&self) -> Footprint {
-        Footprint {
-            sessions: self.sessions.all().count(),
-            locks: self.locks.values().map(|lock| lock.count().max(1)).sum(),
-            open_refs: self.sessions.count_open_refs(),
-            buffered_bytes: self.buffered.values().map(|buffered| buffered.bytes()).sum(),
-            wanted_repairs: self.backlog.count_wanted(),
-            evictions: self.sessions.evicted.len(),
-        }
+    fn used(&mut self, credential: CredentialPrefix, resource: Resource) -> &mut usize {
+        &mut self.used.entry(credential).or_default()[resource as usize]
     }
 }

@@ -11,63 +11,62 @@ use sixfold_protocol::query::INSPECT_MAX;
 use sixfold_protocol::{FORGETFUL_MAX, InodeId, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
-use super::gc::REINSPECT_AFTER;
 use super::repair::has_no_trace;
 use super::{Healer, Result, View};
 
-/// The tombstones that are in memory at once.
+/// How many tombstones are in memory at once.
 const BATCH: usize = 32 * INSPECT_MAX;
 /// The pause after each [`INSPECT_MAX`] tombstones, which leaves the servers time for their clients.
 const PACE: Duration = Duration::from_millis(100);
-/// The same if none of them could go, as when a peer is still catching up.
+/// The pause if none of them could be erased, as when a peer is still catching up.
 const SLOW_PACE: Duration = Duration::from_secs(2);
-/// How often to look whether there are tombstones, and whether all peers are back.
+/// How often to check whether there are tombstones, and whether all peers are back.
 const POLL: Duration = Duration::from_millis(500);
 
 impl Healer {
     pub(super) async fn erase_tombstones_for_ever(self) {
         while self.erase_oldest_tombstones().await.is_ok() {
-            self.client.sleep(POLL).await;
+            self.peers.sleep(POLL).await;
         }
     }
 
     async fn await_every_peer(&self) {
-        while self.client.down(self.id.set()).iter().any(|&down| down != self.id) {
-            self.client.sleep(POLL).await;
+        while self.peers.down().iter().any(|&down| down != self.id) {
+            self.peers.sleep(POLL).await;
         }
     }
 
     async fn erase_oldest_tombstones(&self) -> Result<()> {
         self.await_every_peer().await;
-        let mut batch = self.with_core(|core| core.store.oldest_tombstones(BATCH))?;
+        let mut batch = self.with_local(|local| local.store().oldest_tombstones(BATCH))?;
         if batch.inodes.is_empty() {
             return Ok(());
         }
         // A slow peer has no trace of an inode whose first log entry is still on its way. If the tombstones went
         // now, that peer would be left with a stale copy, which repair could tell only by the others' lack.
-        self.client.sleep(self.client.allow(REINSPECT_AFTER, self.id.set())).await;
+        self.peers.sleep(self.peers.grace_period()).await;
         for piece in std::mem::take(&mut batch.inodes).chunks(INSPECT_MAX) {
             self.await_every_peer().await;
             let kept = self.erase_where_peers_agree(piece).await?;
-            self.client.sleep(if kept.len() < piece.len() { PACE } else { SLOW_PACE }).await;
+            self.peers.sleep(if kept.len() < piece.len() { PACE } else { SLOW_PACE }).await;
             batch.inodes.extend(kept);
         }
-        self.core.lock().store.requeue_tombstones(batch);
+        self.local().requeue_tombstones(batch);
         Ok(())
     }
 
     /// Returns the tombstones that have to stay.
     async fn erase_where_peers_agree(&self, inodes: &[InodeId]) -> Result<Vec<InodeId>> {
         let views = self.inspect(inodes, |_| false).await;
-        self.with_core(|core| {
+        self.with_local(|local| {
             let mut kept = Vec::new();
-            core.stats.gc_inspections += inodes.len() as u64;
+            local.stats().gc_inspections += inodes.len() as u64;
             for (&inode, views) in inodes.iter().zip(views) {
-                if !core.store.replica(inode)?.is_tombstone() {
+                if !local.copy(inode)?.is_tombstone() {
                     continue;
                 }
-                if no_peer_needs_it(&views) && core.store.has_room() {
-                    core.store.log(inode, WalRecord::Erase)?;
+                if no_peer_needs_it(&views) && local.store().has_room() {
+                    local.log(inode, WalRecord::Erase)?;
                 } else {
                     kept.push(inode);
                 }

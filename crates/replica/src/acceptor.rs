@@ -1,0 +1,432 @@
+//! The way of a log entry through a server, from its arrival to its acknowledgement.
+//!
+//! 1. [`Acceptor::append`] puts the entry in its inode's [`Buffer`].
+//! 2. [`Acceptor::take_buffered`] applies what is known to be committed, and accepts each entry that the [`rules`]
+//!    allow. So one path serves an entry that is in order, one that came early, and one that repair has caught up with.
+//! 3. [`Acceptor::log_before_reply`] appends the entry to the write-ahead log, and holds its acknowledgement back.
+//! 4. [`Acceptor::acknowledge_synced`] sends the acknowledgement once the store has synced the entry.
+//!
+//! The acceptor guarantees that it accepts an entry only under the grant that the entry names, and never from an epoch
+//! before its promise. No acknowledgement or promise leaves before it would survive a power cut.
+
+mod buffer;
+mod rules;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::entry::{LogEntry, ReplicaState};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{InodeReply, Promise};
+use sixfold_protocol::validate::STEP_MAX;
+use sixfold_protocol::{GrantId, InodeId, Instant, Version};
+use sixfold_store::{Position, Replica, Store, WalRecord};
+
+pub(crate) use self::buffer::Buffer;
+use self::rules::{Obstacle, PREPARED_MAX};
+use crate::context::Context;
+use crate::heal::Backlog;
+use crate::locks::LockTable;
+use crate::room::frees_space;
+use crate::stalls::{Stalls, Wait, is_slow};
+use crate::{Limits, Result, invariants};
+
+/// A gap in the log that has not closed by itself in this time needs repair.
+const GAP_MAX: Duration = Duration::from_millis(50);
+/// A buffer is dropped when its copy has not moved on for this long, unless a repair may still use it.
+const BUFFERED_MAX: Duration = Duration::from_secs(4);
+/// An honest holder waits for a promise before it asks for another, and has only a few log entries in flight.
+const UNSYNCED_MAX: usize = 2 * PREPARED_MAX;
+
+pub(crate) struct Acceptor {
+    limits: Limits,
+    buffers: BTreeMap<InodeId, Buffer>,
+    /// How much the buffers have grown since they were last trimmed.
+    newly_buffered_bytes: usize,
+    /// Inodes with a log entry that the store had no room for.
+    starved: BTreeSet<InodeId>,
+    /// By inode, the WAL records that are not synced yet, oldest first.
+    unsynced: FxHashMap<InodeId, VecDeque<Unsynced>>,
+    /// By credential, the inodes that had no log entry when they were promised, oldest first.
+    bare_promises: FxHashMap<CredentialPrefix, VecDeque<InodeId>>,
+    has_warned_of_unsettled: bool,
+}
+
+struct Unsynced {
+    position: Position,
+    reply: Option<(LinkId, InodeReply)>,
+    /// When the record was logged, until its wait has been reported as a stall.
+    since: Option<Instant>,
+}
+
+/// A buffered entry whose grant still stands: the grant's holder, the entry, and what the entry still waits for.
+type Candidate = (LinkId, Arc<LogEntry>, Option<Obstacle>);
+
+impl Acceptor {
+    pub(crate) fn new(limits: Limits) -> Self {
+        let (buffers, starved, unsynced, bare_promises) = Default::default();
+        let (newly_buffered_bytes, has_warned_of_unsettled) = (0, false);
+        Self {
+            limits,
+            buffers,
+            newly_buffered_bytes,
+            starved,
+            unsynced,
+            bare_promises,
+            has_warned_of_unsettled,
+        }
+    }
+
+    /// Takes a log entry, and with it the news that an earlier version is `committed`.
+    pub(crate) fn append(
+        &mut self,
+        cx: &mut Context,
+        locks: &mut LockTable,
+        link: LinkId,
+        inode: InodeId,
+        entry: Arc<LogEntry>,
+        committed: Version,
+    ) -> Result<()> {
+        // Grants are easy to guess, and the real holder would take this entry's acknowledgement for that of its own.
+        let grant = grant_of(cx, &entry);
+        if locks.writer(inode, grant).is_some_and(|holder| holder != link) {
+            return Ok(());
+        }
+        locks.count_unaccepted(inode, grant, 1);
+        self.add_to_buffer(cx, locks, inode, |buffer| {
+            buffer.insert(entry);
+            buffer.note_committed(committed);
+        })
+    }
+
+    pub(crate) fn note_committed(
+        &mut self,
+        cx: &mut Context,
+        locks: &mut LockTable,
+        inode: InodeId,
+        version: Version,
+    ) -> Result<()> {
+        self.add_to_buffer(cx, locks, inode, |buffer| buffer.note_committed(version))
+    }
+
+    fn add_to_buffer(
+        &mut self,
+        cx: &mut Context,
+        locks: &mut LockTable,
+        inode: InodeId,
+        add: impl FnOnce(&mut Buffer),
+    ) -> Result<()> {
+        let before = self.buffer(inode).map_or(0, Buffer::bytes);
+        add(self.buffers.entry(inode).or_insert_with(|| Buffer::new(cx.now)));
+        self.take_buffered(cx, locks, inode)?;
+        self.newly_buffered_bytes += self.buffer(inode).map_or(0, Buffer::bytes).saturating_sub(before);
+        Ok(())
+    }
+
+    /// Applies what is known to be committed, and accepts what builds on that, until neither gets further.
+    pub(crate) fn take_buffered(
+        &mut self,
+        cx: &mut Context,
+        locks: &mut LockTable,
+        inode: InodeId,
+    ) -> Result<()> {
+        let Some(mut buffer) = self.buffers.remove(&inode) else { return Ok(()) };
+        loop {
+            buffer.drop_through(cx.store.replica(inode)?.replica_state.committed);
+            if !(self.apply_committed(cx, locks, inode, &buffer)?
+                || self.accept_next(cx, locks, inode, &mut buffer)?)
+            {
+                break;
+            }
+            buffer.note_progress(cx.now);
+        }
+        if !buffer.is_empty() {
+            self.buffers.insert(inode, buffer);
+        }
+        Ok(())
+    }
+
+    /// Moves the committed version on by one step, if it can: to an entry that is prepared here, or else to a buffered
+    /// one. A committed entry needs no grant, and nobody waits for it to be synced.
+    fn apply_committed(
+        &self,
+        cx: &mut Context,
+        locks: &mut LockTable,
+        inode: InodeId,
+        buffer: &Buffer,
+    ) -> Result<bool> {
+        let has_room = cx.store.has_room() && !self.has_too_much_unsettled(cx.store);
+        let is_confirmed = cx.peering.votes_on(inode);
+        let copy = cx.store.replica(inode)?;
+        let before = copy.replica_state;
+        let Some(oldest) = buffer.committed().next().filter(|_| !before.partial) else { return Ok(false) };
+        let newest_held = buffer.committed().take(PREPARED_MAX).filter(|version| copy.holds(*version)).last();
+        let record = match (newest_held, buffer.get(oldest)) {
+            (Some(version), _) => WalRecord::Committed(version),
+            (None, Some(entry)) if rules::builds_on(entry, before, is_confirmed) && has_room => {
+                cx.stats.entries_learned += 1;
+                WalRecord::Learn(entry.clone())
+            }
+            _ => return Ok(false),
+        };
+        invariants::log(cx.store, inode, record)?;
+        let after = cx.store.replica(inode)?.replica_state;
+        if after.last != before.last {
+            locks.note_caught_up(inode);
+        }
+        Ok(after.committed != before.committed)
+    }
+
+    /// Accepts one log entry, if there is one whose grant still stands and that may be prepared now.
+    fn accept_next(
+        &mut self,
+        cx: &mut Context,
+        locks: &mut LockTable,
+        inode: InodeId,
+        buffer: &mut Buffer,
+    ) -> Result<bool> {
+        let Some((link, entry, obstacle)) = self.next_entry(cx, locks, inode, buffer)? else {
+            return Ok(false);
+        };
+        if obstacle == Some(Obstacle::NoRoom) {
+            self.starved.insert(inode);
+        }
+        if obstacle.is_some() {
+            return Ok(false);
+        }
+        buffer.remove(entry.version);
+        locks.count_unaccepted(inode, grant_of(cx, &entry), -1);
+        cx.stats.entries_accepted += 1;
+        if frees_space(&entry) {
+            cx.room.expect(cx.now);
+        }
+        let reply = InodeReply::Accepted(entry.version);
+        self.log_before_reply(cx, inode, WalRecord::Accept(entry), Some((link, reply)))?;
+        Ok(true)
+    }
+
+    /// Of the buffered entries whose grant still stands, the first that the copy can take, or else the first of all.
+    fn next_entry(
+        &self,
+        cx: &mut Context,
+        locks: &LockTable,
+        inode: InodeId,
+        buffer: &Buffer,
+    ) -> Result<Option<Candidate>> {
+        let mut first = None;
+        for entry in buffer.uncommitted() {
+            let Some(link) = locks.writer(inode, grant_of(cx, entry)) else { continue };
+            let state = cx.replica_state(inode)?;
+            match rules::may_prepare(entry, state, cx.store.replica(inode)?) {
+                Ok(()) => return Ok(Some((link, entry.clone(), self.lack_of_room(cx, link, inode, entry)?))),
+                Err(obstacle) => _ = first.get_or_insert((link, entry, obstacle)),
+            }
+        }
+        Ok(first.map(|(link, entry, obstacle)| (link, entry.clone(), Some(obstacle))))
+    }
+
+    /// When unsettled inodes take too much memory, a server's garbage collection must still be able to settle them. So
+    /// its entries pass, provided that they add neither an unsettled inode nor anything to the metadata of one.
+    fn lack_of_room(
+        &self,
+        cx: &mut Context,
+        link: LinkId,
+        inode: InodeId,
+        entry: &LogEntry,
+    ) -> Result<Option<Obstacle>> {
+        if self.has_too_much_unsettled(cx.store) {
+            let adds_nothing =
+                !rules::grows_metadata(entry, cx.store.replica(inode)?) && cx.store.is_unsettled(inode)?;
+            if !(adds_nothing && cx.sessions.host(link).is_some()) {
+                return Ok(Some(Obstacle::TooMuchUnsettled));
+            }
+        }
+        Ok((!cx.store.has_room()).then_some(Obstacle::NoRoom))
+    }
+
+    /// Unsettled inodes stay in memory, and a writer can leave inodes that never settle.
+    fn has_too_much_unsettled(&self, store: &Store) -> bool {
+        store.unsettled_bytes() > self.limits.unsettled_bytes as u64
+    }
+
+    /// Logs a record that no client may hear of until it is synced. `reply` waits for that, and so does any grant.
+    pub(crate) fn log_before_reply(
+        &mut self,
+        cx: &mut Context,
+        inode: InodeId,
+        record: WalRecord,
+        reply: Option<(LinkId, InodeReply)>,
+    ) -> Result<()> {
+        invariants::log(cx.store, inode, record)?;
+        let position = cx.store.position(inode).expect("what was logged a moment ago is not synced");
+        self.unsynced.entry(inode).or_default().push_back(Unsynced { position, reply, since: Some(cx.now) });
+        Ok(())
+    }
+
+    /// Sends the replies whose records the store has synced, and lets the lock table grant those inodes again.
+    pub(crate) fn acknowledge_synced(&mut self, cx: &mut Context, locks: &mut LockTable) {
+        while let Some(inode) = cx.store.poll_synced() {
+            let Some(unsynced) = self.unsynced.get_mut(&inode) else { continue };
+            while let Some(synced) = unsynced.pop_front_if(|first| cx.store.is_synced(inode, first.position))
+            {
+                synced.reply.into_iter().for_each(|(link, reply)| cx.outbox.reply_about(link, inode, reply));
+            }
+            if unsynced.is_empty() {
+                self.unsynced.remove(&inode);
+                locks.touch(inode);
+            }
+        }
+    }
+
+    /// Whether all that a grant would show of an inode would survive a power cut.
+    pub(crate) fn is_synced(&self, inode: InodeId) -> bool {
+        !self.unsynced.contains_key(&inode)
+    }
+
+    /// Goes on with the log entries that the store had no room for.
+    pub(crate) fn retry_starved(&mut self, cx: &mut Context, locks: &mut LockTable) -> Result<()> {
+        while cx.store.has_room()
+            && let Some(inode) = self.starved.pop_first()
+        {
+            self.take_buffered(cx, locks, inode)?;
+        }
+        Ok(())
+    }
+
+    /// The first phase of a recovery: promises the lock's exclusive holder to accept nothing from before `epoch`, and
+    /// shows it the prepared entries. A request that cannot be granted gets no answer.
+    pub(crate) fn promise(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        inode: InodeId,
+        grant: GrantId,
+        epoch: u64,
+    ) -> Result<()> {
+        let state = cx.replica_state(inode)?;
+        let is_backed_up = self.unsynced.get(&inode).is_some_and(|unsynced| unsynced.len() >= UNSYNCED_MAX);
+        if epoch <= state.promised || is_backed_up || state.partial {
+            return Ok(());
+        }
+        if state == ReplicaState::default() && !self.admit_bare_promise(cx, link, inode)? {
+            return Ok(());
+        }
+        // One message must not use up all the epochs. The promise still goes part of the way, so that a recovery whose
+        // epoch comes from another server's high promise succeeds at a later try.
+        let furthest = state.promised.saturating_add(STEP_MAX);
+        if epoch > furthest {
+            return self.log_before_reply(cx, inode, WalRecord::Promise(furthest), None);
+        }
+        let Replica { metadata, prepared, .. } = cx.store.replica(inode)?;
+        let buffered = self.buffer(inode).into_iter().flat_map(Buffer::uncommitted);
+        let promise = Promise {
+            boot: cx.peering.boot(),
+            committed: state.committed,
+            metadata: metadata.clone(),
+            prepared: prepared.clone(),
+            buffered: rules::as_many_as_fit_in_promise(buffered, prepared),
+        };
+        let reply = InodeReply::Promised(grant, Box::new(promise));
+        self.log_before_reply(cx, inode, WalRecord::Promise(epoch), Some((link, reply)))
+    }
+
+    /// A promise on an inode that has no log entry takes a new row in the index. A credential that is at its limit of
+    /// those gets another only if its oldest has been written to or collected.
+    fn admit_bare_promise(&mut self, cx: &mut Context, link: LinkId, inode: InodeId) -> Result<bool> {
+        let earlier = self.bare_promises.entry(cx.sessions.credential(link)).or_default();
+        if earlier.len() >= self.limits.bare_promises
+            && let Some(oldest) = earlier.pop_front()
+        {
+            let ReplicaState { last, promised, .. } = cx.store.replica(oldest)?.replica_state;
+            if last == Version::ZERO && promised > 0 {
+                earlier.push_back(oldest);
+                return Ok(false);
+            }
+        }
+        earlier.push_back(inode);
+        Ok(true)
+    }
+
+    pub(crate) fn buffer(&self, inode: InodeId) -> Option<&Buffer> {
+        self.buffers.get(&inode)
+    }
+
+    pub(crate) fn drop_buffer(&mut self, inode: InodeId) {
+        self.buffers.remove(&inode);
+    }
+
+    pub(crate) fn buffered_inodes(&self) -> usize {
+        self.buffers.len()
+    }
+
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.buffers.values().map(Buffer::bytes).sum()
+    }
+
+    pub(crate) fn have_buffers_grown(&self) -> bool {
+        self.newly_buffered_bytes > self.limits.buffered_bytes / 4
+    }
+
+    /// Brings the buffers within their limit, and asks for repair where a committed version has stayed out of reach.
+    pub(crate) fn trim_buffers(&mut self, cx: &Context, locks: &LockTable, backlog: &mut Backlog) {
+        self.newly_buffered_bytes = 0;
+        let limit = self.limits.buffered_bytes;
+        let share = if self.buffered_bytes() > limit { limit / self.buffers.len() } else { usize::MAX };
+        self.buffers.retain(|&inode, buffer| {
+            buffer.shrink_to(share);
+            let stuck_for = buffer.stuck_for(cx.now);
+            if buffer.committed().next().is_some() && stuck_for >= GAP_MAX {
+                backlog.want_if_room(inode, locks.is_in_use(inode));
+            }
+            !buffer.is_empty() && (stuck_for < BUFFERED_MAX || backlog.is_repairing(inode))
+        });
+    }
+
+    /// Explains each log entry that has waited long to be accepted, or to be synced.
+    pub(crate) fn report_stalls(
+        &mut self,
+        cx: &mut Context,
+        locks: &LockTable,
+        stalls: &mut Stalls,
+    ) -> Result<()> {
+        let (now, is_over) = (cx.now, self.has_too_much_unsettled(cx.store));
+        if !std::mem::replace(&mut self.has_warned_of_unsettled, is_over) && is_over {
+            let limit = self.limits.unsettled_bytes;
+            tracing::warn!(
+                limit,
+                "unsettled inodes take too much memory, so writes wait until some are settled"
+            );
+        }
+        let is_news = |buffer: &mut Buffer| is_slow(buffer.stuck_for(now)) && buffer.mark_reported();
+        let stuck =
+            Vec::from_iter(self.buffers.iter_mut().filter_map(|(&inode, it)| is_news(it).then_some(inode)));
+        for inode in stuck {
+            let buffer = &self.buffers[&inode];
+            if let Some((link, entry, Some(obstacle))) = self.next_entry(cx, locks, inode, buffer)? {
+                stalls.report(Wait::Entry, now, || {
+                    let (version, client, waited) = (entry.version, cx.sessions.name(link), buffer.stuck_for(now));
+                    format!("slow log entry: {version:?} of inode {inode}, from {client}, has waited {waited:.1?} for {obstacle}")
+                });
+            }
+        }
+        for (inode, unsynced) in &mut self.unsynced {
+            if let Some(Unsynced { reply: Some((link, _)), since, .. }) = unsynced.front_mut()
+                && let Some(since) = since.take_if(|since| is_slow(now - *since))
+            {
+                stalls.report(Wait::Entry, now, || {
+                    let (client, waited) = (cx.sessions.name(*link), now - since);
+                    format!("slow log entry: the reply about inode {inode}, to {client}, has waited {waited:.1?} for the disk to sync")
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The grant under which this server may accept a log entry. It has none if the entry's writer left it out.
+fn grant_of(cx: &Context, entry: &LogEntry) -> Option<GrantId> {
+    entry.members[cx.peering.id().slot()]
+}

@@ -1,0 +1,186 @@
+//! Healing: everything that a server does of its own accord.
+//!
+//! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed. `unsettled`
+//! finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
+//! the peers have forgotten. All are async tasks, which reach their own server through [`Local`] and the other five
+//! through [`Peers`].
+
+mod anti_entropy;
+mod backlog;
+mod copy;
+mod quarantine;
+mod repair;
+mod tombstones;
+mod unsettled;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::{InodeId, ServerId};
+
+pub(crate) use self::backlog::Backlog;
+pub use self::unsettled::{Abandoned, Collector};
+use crate::node::{Local, Node};
+use crate::sync_point::SyncPoint;
+
+const SYNC_POLL: Duration = Duration::from_millis(1);
+
+/// What another server knows of an inode.
+pub type View = (ServerId, Inspected);
+
+/// A plain client of this server's own set, on which the healing tasks run.
+pub trait Peers: Send + Sync {
+    /// Starts a task. It must be polled on the thread that runs the server.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Waits on the server's clock.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'_, ()>;
+
+    /// Asks one server a question. `None` means that no answer came.
+    fn ask(&self, server: ServerId, query: Query) -> BoxFuture<'_, Option<Answer>>;
+
+    /// The servers of the set that do not answer.
+    fn down(&self) -> Vec<ServerId>;
+
+    /// How long a live client may take to finish what it has begun, as busy as the set is now.
+    fn grace_period(&self) -> Duration;
+}
+
+/// Why a piece of healing has to be tried again later.
+#[derive(Debug, thiserror::Error)]
+enum RetryReason {
+    #[error("too few servers can supply it")]
+    TooFewSources,
+    #[error("the inode has moved on, or will not keep still")]
+    Moved,
+    #[error("too few fragments are left to rebuild a stripe")]
+    Unrepairable,
+    #[error("this server has more than its peers, and leaves that alone")]
+    Disputed,
+    #[error("this server's disk is full")]
+    Full,
+    #[error("this server's disk has failed")]
+    Disk,
+}
+
+type Result<T> = std::result::Result<T, RetryReason>;
+
+/// What every healing task has a clone of.
+#[derive(Clone)]
+pub(crate) struct Healer {
+    id: ServerId,
+    node: Arc<Mutex<Node>>,
+    peers: Arc<dyn Peers>,
+}
+
+impl Healer {
+    /// Starts the tasks that run for as long as the server does.
+    pub(crate) fn start(
+        id: ServerId,
+        node: Arc<Mutex<Node>>,
+        peers: Arc<dyn Peers>,
+        collector: Arc<dyn Collector>,
+    ) -> Self {
+        let healer = Self { id, node, peers };
+        healer.spawn(healer.clone().run_anti_entropy());
+        healer.spawn(healer.clone().watch_unsettled(collector));
+        healer.spawn(healer.clone().erase_tombstones_for_ever());
+        healer.spawn(healer.clone().end_quarantines_for_ever());
+        healer
+    }
+
+    /// Starts a task for each peer that is due a greeting, and for as many of the wanted repairs as may run at once.
+    pub(crate) fn start_tasks(&self) {
+        let local = &mut self.local();
+        while let Some(peer) = local.poll_greeting() {
+            self.spawn(self.clone().greet(peer, local.peering().greeting()));
+        }
+        while local.peering().may_heal()
+            && let Some(inode) = local.backlog().start_next()
+        {
+            self.spawn(self.clone().repair_wanted(inode));
+        }
+    }
+
+    async fn greet(self, peer: ServerId, greeting: Greeting) {
+        match self.peers.ask(peer, Query::Greet(Box::new(greeting))).await {
+            Some(Answer::Greeting(theirs)) => self.local().note_greeted(peer, Some(&theirs)),
+            _ => self.local().note_greeted(peer, None),
+        }
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.peers.spawn(Box::pin(task));
+    }
+
+    fn local(&self) -> Local<'_> {
+        Local::lock(&self.node)
+    }
+
+    fn with_local<T>(&self, work: impl FnOnce(&mut Local) -> crate::Result<T>) -> Result<T> {
+        self.local().unless_failed(work).ok_or(RetryReason::Disk)
+    }
+
+    fn check_room(&self) -> Result<()> {
+        self.with_local(|local| Ok(local.store().has_room()))?.then_some(()).ok_or(RetryReason::Full)
+    }
+
+    async fn wait_until_synced(&self, mut point: SyncPoint) -> Result<()> {
+        while !self.with_local(|local| Ok(point.is_synced(local.store())))? {
+            self.peers.sleep(SYNC_POLL).await;
+        }
+        Ok(())
+    }
+
+    async fn wait_until_all_is_synced(&self, inodes: &[InodeId]) -> Result<()> {
+        let point = self.with_local(|local| Ok(SyncPoint::of(local.store(), inodes)))?;
+        self.wait_until_synced(point).await
+    }
+
+    fn others(&self) -> Vec<ServerId> {
+        self.id.set().servers().filter(|&server| server != self.id).collect()
+    }
+
+    /// Skips a peer that is the only one down. The query would take a while to fail, the other four are enough, and
+    /// writers may be waiting for this server to catch up and make their quorum.
+    async fn ask(&self, server: ServerId, query: Query) -> Option<(ServerId, Answer)> {
+        if self.peers.down().into_iter().filter(|down| *down != self.id).eq([server]) {
+            return None;
+        }
+        Some((server, self.peers.ask(server, query).await?))
+    }
+
+    /// Asks several servers at once, and returns the answers that come.
+    async fn ask_each(&self, servers: &[ServerId], query: Query) -> Vec<(ServerId, Answer)> {
+        let answers = join_all(servers.iter().map(|&server| self.ask(server, query.clone()))).await;
+        answers.into_iter().flatten().collect()
+    }
+
+    /// For each inode, what the other servers that answer know of it. A slow server is not waited for once the
+    /// views of every inode are `enough`.
+    ///
+    /// The copy of a peer that does not vote on the inode shows as partial, and so is evidence of nothing.
+    async fn inspect(&self, inodes: &[InodeId], enough: fn(&[View]) -> bool) -> Vec<Vec<View>> {
+        let mut all = vec![Vec::new(); inodes.len()];
+        let ask = |server| self.ask(server, Query::Inspect(inodes.to_vec()));
+        let mut answers: FuturesUnordered<_> = self.others().into_iter().map(ask).collect();
+        while !all.iter().all(|views| enough(views))
+            && let Some(answer) = answers.next().await
+        {
+            let Some((server, Answer::Inspected(inspected))) = answer else { continue };
+            let local = self.local();
+            for (views, mut view) in all.iter_mut().zip(inspected) {
+                view.replica_state.partial |=
+                    !view.voter.is_some_and(|boot| local.peering().believes(server, boot));
+                views.push((server, view));
+            }
+        }
+        all
+    }
+}

@@ -1,0 +1,114 @@
+//! Keeping aside the copies that healing would erase.
+//!
+//! A store that has gone back in time holds inodes that its peers have since deleted and forgotten. The only
+//! evidence is that three intact peers lack them, and that evidence is wrong if those three have gone back
+//! unnoticed themselves. So such a copy is put in **quarantine**: it counts for nothing, but stays on the disk.
+//! Repair restores it if the peers turn out to have the inode after all, and so does a salvage. It is erased only
+//! after a day, or when the disk is full, and only while all five peers are there and intact.
+
+use std::time::Duration;
+
+use sixfold_protocol::InodeId;
+use sixfold_protocol::query::{INSPECT_MAX, Salvage};
+use sixfold_store::WalRecord;
+
+use super::repair::{has_no_trace, is_forgotten};
+use super::{Healer, Result};
+use crate::node::Local;
+
+/// A store that is not known to have lost data should hold no forgotten inode at all, but for the odd first log
+/// entry that arrived late. Beyond this many in one run, the peers are more likely to be wrong than the store is,
+/// so it keeps its copies.
+const QUARANTINES_MAX: u64 = 1000;
+const POLL: Duration = Duration::from_secs(1);
+
+/// Puts a copy in quarantine. Returns false if it has to stay as it is.
+pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<bool> {
+    let replica = local.copy(inode)?;
+    if has_no_trace(&replica.replica_state) || replica.quarantined.is_some() || replica.is_tombstone() {
+        return Ok(true);
+    }
+    let (count, salvage) = (local.stats().quarantines + 1, local.peering().salvage());
+    let is_expected = local.peering().loss().is_some() || salvage == Some(Salvage::Run);
+    if salvage == Some(Salvage::Prepare) || count > QUARANTINES_MAX && !is_expected {
+        return Ok(false);
+    }
+    if count <= QUARANTINES_MAX || count.is_multiple_of(QUARANTINES_MAX) {
+        tracing::warn!(%inode, count, "the peers have no trace of this inode; keeping its copy in quarantine");
+    }
+    let now = local.now();
+    local.stats().quarantines = count;
+    local.backlog().note_quarantine(now);
+    local.restate(inode, WalRecord::Quarantine)?;
+    Ok(true)
+}
+
+pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
+    if local.copy(inode)?.quarantined.is_some() {
+        tracing::info!(%inode, "restoring a copy from quarantine");
+        local.restate(inode, WalRecord::Restore)?;
+    }
+    Ok(())
+}
+
+fn may_erase_quarantined(local: &mut Local) -> bool {
+    let now = local.now();
+    let kept = local.backlog().quarantine_age(now);
+    let is_due = kept >= local.store().options().quarantine || local.store().space().free_bytes == 0;
+    is_due && local.peering().are_all_peers_intact() && local.peering().salvage().is_none()
+}
+
+impl Healer {
+    pub(super) async fn end_quarantines_for_ever(self) {
+        while self.end_quarantines().await.is_ok() {
+            self.peers.sleep(POLL).await;
+        }
+    }
+
+    /// Goes once through the quarantined copies, if they are to be restored or erased.
+    async fn end_quarantines(&self) -> Result<()> {
+        let mut from = InodeId(0);
+        loop {
+            let (inodes, restores) = self.with_local(|local| {
+                let restores = local.peering().salvage() == Some(Salvage::Prepare);
+                let has_work =
+                    local.store().stats().held.quarantined > 0 && (restores || may_erase_quarantined(local));
+                let inodes = if has_work {
+                    local.store().quarantined_in_index(from, INSPECT_MAX)?
+                } else {
+                    Vec::new()
+                };
+                Ok((inodes, restores))
+            })?;
+            if restores {
+                self.with_local(|local| inodes.iter().try_for_each(|&inode| restore(local, inode)))?;
+            } else if !inodes.is_empty() {
+                self.erase_forgotten(&inodes).await?;
+            }
+            self.wait_until_all_is_synced(&inodes).await?;
+            let Some(next) = inodes.last().and_then(|last| last.0.checked_add(1)) else { return Ok(()) };
+            from = InodeId(next);
+        }
+    }
+
+    async fn erase_forgotten(&self, inodes: &[InodeId]) -> Result<()> {
+        let views = self.inspect(inodes, |_| false).await;
+        self.with_local(|local| {
+            for (&inode, views) in inodes.iter().zip(views) {
+                if local.copy(inode)?.quarantined.is_none() || !may_erase_quarantined(local) {
+                    continue;
+                }
+                if is_forgotten(&views) {
+                    local.log(inode, WalRecord::Erase)?;
+                } else {
+                    local.backlog().want(inode, false);
+                }
+            }
+            tracing::info!(
+                left = local.store().stats().held.quarantined,
+                "erasing copies whose quarantine is over"
+            );
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,208 @@
+//! Finding the work that clients began and did not live to finish.
+//!
+//! An inode is **unsettled** while it has prepared entries or an unused promise, while its metadata says that something
+//! is left to do, or while its copy is partial. Such an inode is inspected twice, a few seconds apart. A live client has
+//! done its part long before that, so whatever both inspections show has been abandoned, and a [`Collector`] finishes it.
+//! Finishing something twice, or for a client that is merely slow, costs time and nothing else.
+//!
+//! The cost follows how much changes, and not how much waits. An inode joins a queue when the store says that it has
+//! become unsettled. If it only waits for a program to close it, as an open file with a lock or without a name does, it
+//! leaves the queue until an open reference on it ends. Tombstones have [a queue of their own](super::tombstones).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::query::{INSPECT_MAX, Inspected};
+use sixfold_protocol::{InodeId, Instant, Version, WRITE_QUORUM};
+
+use super::repair::is_forgotten;
+use super::{Healer, View};
+use crate::Result;
+use crate::node::Local;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// Each of the six servers waits this much longer than the one before it, so that usually only one does the work.
+const STAGGER: Duration = Duration::from_millis(400);
+/// How many inodes are worked on at once. One that waits for another set holds up only its own worker.
+const WORKERS_MAX: usize = 32;
+/// How many inodes one round takes from each of its sources.
+const DUE_MAX: usize = 8 * INSPECT_MAX;
+/// How often to check whether the workers have taken up the last batch.
+const BATCH_POLL: Duration = Duration::from_millis(5);
+
+/// The part of garbage collection that knows what an inode's metadata means.
+pub trait Collector: Send + Sync {
+    /// Whether an inode holds data that will be deleted unless somebody opens it first.
+    fn will_free_space(&self, inode: InodeId, inspection: &Inspected) -> bool;
+
+    /// Whether two inspections, a grace period apart, show the same unfinished work.
+    fn is_abandoned(&self, inode: InodeId, then: &Inspected, now: &Inspected) -> bool;
+
+    /// Finishes that work by ordinary operations, and returns how many succeeded. What fails is found again. This
+    /// server's copy is up to date, and `views` has those of at least four peers.
+    fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64>;
+}
+
+/// An inode on which something has been left unfinished.
+pub struct Abandoned {
+    /// The inode.
+    pub inode: InodeId,
+    /// Its first inspection.
+    pub then: Inspected,
+    /// Its second inspection.
+    pub now: Inspected,
+}
+
+/// The inodes that have had one inspection, and wait for the next.
+struct Queue {
+    collector: Arc<dyn Collector>,
+    /// By inode, when its wait began and what the inspection showed.
+    inspections: BTreeMap<InodeId, (Instant, Inspected)>,
+    /// Ordered by the start of the wait and not its end, because an overload lengthens the grace period meanwhile.
+    order: BTreeSet<(Instant, InodeId)>,
+    /// How far the queue has read through the inodes that were unsettled before this server started.
+    unread_from: Option<InodeId>,
+}
+
+/// The abandoned inodes that are ready to be finished, and how many workers there are.
+#[derive(Default)]
+struct Workers {
+    ready: VecDeque<(Abandoned, Vec<View>)>,
+    count: usize,
+}
+
+impl Queue {
+    /// Returns the inodes whose second inspection is due, and shows something abandoned.
+    fn run_round(&mut self, local: &mut Local, grace_period: Duration) -> Result<Vec<Abandoned>> {
+        let now = local.now();
+        while let Some((inode, is_unsettled)) = local.poll_unsettled() {
+            if is_unsettled { self.watch(local, inode, now)? } else { drop(self.remove(inode)) }
+        }
+        if let Some(from) = self.unread_from {
+            let inodes = local.store().unsettled_in_index(from, DUE_MAX)?;
+            self.unread_from = inodes.last().and_then(|last| last.0.checked_add(1)).map(InodeId);
+            inodes.into_iter().try_for_each(|inode| self.watch(local, inode, now))?;
+        }
+        // An inode leaves the queue only after two equal inspections, and any change since has put it back above. So an
+        // inode that is not in the queue has had its grace period, and a dead client's file locks need not outlast another.
+        let waited_since = Instant(now.0.saturating_sub(grace_period.as_nanos() as u64));
+        for _ in 0..DUE_MAX {
+            let Some(inode) = local.poll_closed() else { break };
+            self.watch(local, inode, waited_since)?;
+        }
+        let is_due = |(since, _): &&(Instant, InodeId)| *since + grace_period <= now;
+        let inodes: Vec<InodeId> =
+            self.order.iter().take_while(is_due).take(DUE_MAX).map(|it| it.1).collect();
+        inodes.into_iter().filter_map(|inode| self.inspect_again(local, inode).transpose()).collect()
+    }
+
+    /// Gives an unsettled inode its first inspection, unless it has had one.
+    fn watch(&mut self, local: &mut Local, inode: InodeId, since: Instant) -> Result<()> {
+        if !self.inspections.contains_key(&inode) && local.is_unsettled(inode)? {
+            local.stats().gc_inspections += 1;
+            let inspection = local.inspect(inode)?;
+            if self.collector.will_free_space(inode, &inspection) {
+                local.expect_room();
+            }
+            self.insert(local, inode, since, inspection);
+        }
+        Ok(())
+    }
+
+    fn inspect_again(&mut self, local: &mut Local, inode: InodeId) -> Result<Option<Abandoned>> {
+        let then = self.remove(inode).expect("an inode in the order has had an inspection");
+        local.stats().gc_inspections += 1;
+        let now = local.inspect(inode)?;
+        let is_abandoned = now.replica_state.partial || self.collector.is_abandoned(inode, &then, &now);
+        let is_at_rest = !is_abandoned && then.replica_state == now.replica_state;
+        let abandoned = is_abandoned.then(|| Abandoned { inode, then, now: now.clone() });
+        if !(is_at_rest && local.await_close(inode, &now.metadata)) {
+            self.insert(local, inode, local.now(), now);
+        }
+        Ok(abandoned)
+    }
+
+    fn insert(&mut self, local: &Local, inode: InodeId, since: Instant, inspection: Inspected) {
+        let since = since + STAGGER * inode.fragment_index(local.peering().id().slot()) as u32;
+        self.order.insert((since, inode));
+        self.inspections.insert(inode, (since, inspection));
+    }
+
+    fn remove(&mut self, inode: InodeId) -> Option<Inspected> {
+        let (since, inspection) = self.inspections.remove(&inode)?;
+        self.order.remove(&(since, inode));
+        Some(inspection)
+    }
+}
+
+impl Healer {
+    pub(super) async fn watch_unsettled(self, collector: Arc<dyn Collector>) {
+        let (inspections, order, workers): (_, _, Arc<Mutex<Workers>>) = Default::default();
+        let mut queue = Queue { collector, inspections, order, unread_from: Some(InodeId(0)) };
+        loop {
+            self.peers.sleep(ROUND).await;
+            let grace_period = self.peers.grace_period();
+            let Ok(mut due) = self.with_local(|local| queue.run_round(local, grace_period)) else { return };
+            while !due.is_empty() {
+                let batch: Vec<Abandoned> = due.drain(..due.len().min(INSPECT_MAX)).collect();
+                let inodes: Vec<InodeId> = batch.iter().map(|abandoned| abandoned.inode).collect();
+                let views = self.inspect(&inodes, |_| false).await;
+                workers.lock().ready.extend(batch.into_iter().zip(views));
+                self.start_workers(&workers, &queue.collector);
+                while !workers.lock().ready.is_empty() {
+                    self.peers.sleep(BATCH_POLL).await;
+                }
+            }
+        }
+    }
+
+    fn start_workers(&self, shared: &Arc<Mutex<Workers>>, collector: &Arc<dyn Collector>) {
+        let mut workers = shared.lock();
+        for _ in 0..workers.ready.len().min(WORKERS_MAX - workers.count) {
+            workers.count += 1;
+            self.spawn(self.clone().work(shared.clone(), collector.clone()));
+        }
+    }
+
+    async fn work(self, workers: Arc<Mutex<Workers>>, collector: Arc<dyn Collector>) {
+        let next = || workers.lock().ready.pop_front();
+        while let Some((abandoned, views)) = next() {
+            self.settle(&*collector, &abandoned, &views).await;
+        }
+        workers.lock().count -= 1;
+    }
+
+    /// Has the collector finish an inode's work, unless the inode only looks abandoned because this copy is out of date.
+    async fn settle(&self, collector: &dyn Collector, abandoned: &Abandoned, views: &[View]) {
+        let (inode, ours) = (abandoned.inode, abandoned.now.replica_state);
+        // Repair leaves a later recovery entry alone unless the inode is deleted, so only a recovery settles such a copy.
+        let is_ahead = |(_, view): &View| {
+            let has_later_recovery_entry = ours.recovery_entry && ours.last > view.replica_state.committed;
+            view.replica_state.committed > ours.committed
+                && (!has_later_recovery_entry || view.metadata.life == Life::Gone)
+        };
+        if ours.partial || views.iter().any(is_ahead) {
+            self.catch_up(inode, views);
+        } else if ours.committed != Version::ZERO && is_forgotten(views) {
+            self.local().backlog().want(inode, false);
+        } else if views.len() + 1 >= WRITE_QUORUM {
+            let done = collector.finish(abandoned, views).await;
+            self.local().stats().gc_tasks += done;
+        }
+    }
+
+    fn catch_up(&self, inode: InodeId, views: &[View]) {
+        let whole = views.iter().map(|(_, view)| view.replica_state).filter(|state| !state.partial);
+        let committed = whole.map(|state| state.committed).max().unwrap_or_default();
+        _ = self.with_local(|local| {
+            if local.copy(inode)?.replica_state.partial {
+                local.backlog().want(inode, false);
+            }
+            local.note_committed(inode, committed)
+        });
+    }
+}

@@ -1,0 +1,199 @@
+//! The server's side of the replicated logs. It does no I/O, and does not know what an operation means.
+//!
+//! A server keeps one copy of each inode's log. It grants the inode's lock (`locks`) to clients that have a session
+//! (`sessions`), accepts log entries from the lock's holder (`acceptor`), has them synced (`jobs`), and reads them
+//! back (`reads`). It votes only once its peers have shown that its store has lost nothing (`peering`), and background
+//! tasks copy what it has missed (`heal`). One owner, in `node`, routes requests to those parts. Start reading there.
+//!
+//! Every request must have passed a [`Validator`](sixfold_protocol::validate::Validator) before it gets here.
+
+mod acceptor;
+mod context;
+mod heal;
+mod invariants;
+mod jobs;
+mod locks;
+mod node;
+mod operator;
+mod peering;
+mod queries;
+mod quota;
+mod reads;
+mod room;
+mod sessions;
+mod stalls;
+mod sync_point;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sixfold_protocol::histogram::Histogram;
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::Request;
+use sixfold_protocol::query::Health;
+use sixfold_protocol::{BootId, Clock, Instant, ServerId, Ticket, VolumeId};
+use sixfold_store::{Store, StoreError};
+
+use crate::heal::Healer;
+pub use crate::heal::{Abandoned, Collector, Peers, View};
+pub use crate::jobs::{Done, Job};
+use crate::node::Node;
+pub use crate::quota::{Footprint, Limits};
+pub use crate::sessions::OpenSessions;
+
+/// An error of the store is final: the server stops answering.
+type Result<T> = std::result::Result<T, StoreError>;
+
+/// A replica server's settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The volume that it belongs to.
+    pub volume: VolumeId,
+    /// Which server it is.
+    pub id: ServerId,
+    /// Must be random, and new at every start.
+    pub boot: BootId,
+    /// How much memory and work its clients may take.
+    pub limits: Limits,
+}
+
+/// Counts since the server started.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct Stats {
+    /// Locks granted.
+    pub grants: u64,
+    /// Requests for a hot lock that were told to forward their operations instead.
+    pub turned_away: u64,
+    /// Requests that were refused because their tickets would have jumped the queue.
+    pub tickets_refused: u64,
+    /// Holders asked to release a lock.
+    pub recalls: u64,
+    /// Grants taken from holders whose leases had run out.
+    pub revocations: u64,
+    /// Log entries accepted under a grant.
+    pub entries_accepted: u64,
+    /// Log entries taken without a grant, on hearing that they were committed.
+    pub entries_learned: u64,
+    /// Inodes copied from the other servers.
+    pub repaired_inodes: u64,
+    /// Bytes copied for those inodes.
+    pub repaired_bytes: u64,
+    /// Repairs that ended by learning the log entries that had arrived meanwhile.
+    pub repairs_bridged: u64,
+    /// Recovery entries that were on four servers, and that this server copied to be the fifth.
+    pub recovery_entries_learned: u64,
+    /// Damaged fragments replaced.
+    pub repaired_fragments: u64,
+    /// Inodes on which a store that had lost data began to vote before it had caught up on all.
+    pub confirmed_inodes: u64,
+    /// Copies that were put in quarantine because the peers have no trace of their inodes.
+    pub quarantines: u64,
+    /// Steps that garbage collection took on behalf of clients that had gone.
+    pub gc_tasks: u64,
+    /// Inspections of unsettled inodes and of tombstones.
+    pub gc_inspections: u64,
+    /// How long requests for a lock waited for their grants.
+    #[serde(skip)]
+    pub lock_waits: Histogram,
+    /// How long group commits took.
+    #[serde(skip)]
+    pub flushes: Histogram,
+    /// The store's own counts.
+    #[serde(skip)]
+    pub store: sixfold_store::Stats,
+}
+
+/// One server's copies of all its set's logs, with the tasks that heal them.
+pub struct ReplicaServer {
+    /// Shared with the healing tasks, which run on the same thread and so never contend for it.
+    node: Arc<Mutex<Node>>,
+    healer: Healer,
+    failure: Option<StoreError>,
+}
+
+impl ReplicaServer {
+    /// Starts on an open store. The healing tasks run on `peers`, which the caller must drive.
+    pub fn new(
+        config: Config,
+        store: Store,
+        clock: Arc<dyn Clock>,
+        peers: Arc<dyn Peers>,
+        collector: Arc<dyn Collector>,
+    ) -> Self {
+        let node = Arc::new(Mutex::new(Node::new(config, store, clock)));
+        Self { healer: Healer::start(config.id, node.clone(), peers, collector), node, failure: None }
+    }
+
+    /// Takes a client's request. The replies come out of the next [`run`](Self::run).
+    pub fn handle_request(&mut self, link: LinkId, request: Request) {
+        self.unless_failed(|node| node.handle_request(link, request));
+    }
+
+    /// Notes that a client's connection has broken.
+    pub fn handle_closed(&mut self, link: LinkId) {
+        self.node.lock().handle_closed(link);
+    }
+
+    /// Notes what a peer's ticket clock showed in a pong.
+    pub fn handle_ticket(&mut self, peer: ServerId, ticket: Ticket) {
+        self.node.lock().handle_ticket(peer, ticket);
+    }
+
+    /// Does all that can be done now, and returns when to run next, or `None` once the store has failed.
+    pub fn run(&mut self, actions: &mut Vec<Action>) -> Option<Instant> {
+        self.unless_failed(|node| node.run(actions))
+    }
+
+    /// Spawns the greetings and repairs that are due. Call it after a run, and before the tasks are polled.
+    pub fn start_tasks(&self) {
+        self.healer.start_tasks();
+    }
+
+    /// The next piece of disk work. Take all there is after every run.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.failure.is_none().then(|| self.node.lock().poll_job())?
+    }
+
+    /// Takes a finished job. Run the server afterwards.
+    pub fn handle_done(&mut self, done: Done) {
+        self.unless_failed(|node| node.handle_done(done));
+    }
+
+    /// Gets ready to stop, and says whether it is. Stopping sooner is safe, but may cost recoveries at the next start.
+    pub fn drain(&mut self) -> bool {
+        self.node.lock().drain()
+    }
+
+    /// What went wrong with the disk. From then on the server answers nobody.
+    pub fn failure(&self) -> Option<&StoreError> {
+        self.failure.as_ref()
+    }
+
+    /// A list of the open sessions that stays up to date, and that another thread can read.
+    pub fn open_sessions(&self) -> OpenSessions {
+        self.node.lock().open_sessions()
+    }
+
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        self.node.lock().stats()
+    }
+
+    /// Its state, as `sixfold status` shows it.
+    pub fn health(&self) -> Health {
+        self.node.lock().health()
+    }
+
+    /// What it keeps for its clients.
+    pub fn footprint(&self) -> Footprint {
+        self.node.lock().footprint()
+    }
+
+    fn unless_failed<T>(&mut self, work: impl FnOnce(&mut Node) -> Result<T>) -> Option<T> {
+        if self.failure.is_some() {
+            return None;
+        }
+        let node = &mut *self.node.lock();
+        node.wake().and_then(|()| work(node)).map_err(|error| self.failure = Some(error)).ok()
+    }
+}

@@ -1,0 +1,203 @@
+//! The lock table: a fair queue for each inode, in memory.
+//!
+//! It guarantees that an exclusive grant excludes all others, that a grant is revoked only after its holder's lease has
+//! run out, and that a grant shows nothing that a power cut could undo.
+//!
+//! Every server serves the oldest ticket first, so six tables that hear requests in different orders still come to
+//! agree. A request only edits its inode's [`Queue`] and marks the inode as touched. [`LockTable::review`] then grants,
+//! recalls and revokes, once for a whole batch of requests.
+
+mod queue;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use sixfold_protocol::activity::Claim;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{InodeReply, Lock};
+use sixfold_protocol::{GrantId, InodeId, Instant, Ticket};
+
+use self::queue::Queue;
+use crate::Result;
+use crate::context::{Context, Outbox};
+use crate::stalls::{Stalls, Wait};
+
+pub(crate) struct LockTable {
+    queues: FxHashMap<InodeId, Queue>,
+    /// By session, the inodes whose locks it holds or waits for.
+    by_session: FxHashMap<LinkId, FxHashSet<InodeId>>,
+    /// Inodes whose locks have waiters.
+    contended: BTreeSet<InodeId>,
+    /// Inodes whose locks are to be reviewed.
+    touched: BTreeSet<InodeId>,
+    /// What the ticket clock showed, and when.
+    ticket_clock: (Ticket, Instant),
+}
+
+impl LockTable {
+    pub(crate) fn new(now: Instant) -> Self {
+        let (queues, by_session, contended, touched) = Default::default();
+        Self { queues, by_session, contended, touched, ticket_clock: (Ticket(0), now) }
+    }
+
+    /// Queues a request, in place of whatever the session held or asked for before.
+    pub(crate) fn request(&mut self, cx: &mut Context, link: LinkId, inode: InodeId, request: Lock) {
+        self.release(link, inode, cx.outbox);
+        let ticket_now = self.ticket_clock(cx.now);
+        match self.queues.entry(inode).or_default().join(cx, link, request, ticket_now) {
+            Ok(()) => _ = self.by_session.entry(link).or_default().insert(inode),
+            Err(refusal) => cx.outbox.reply_about(link, inode, refusal),
+        }
+    }
+
+    /// Takes a grant back, and puts its holder in the queue again under the same ticket.
+    pub(crate) fn yield_grant(&mut self, link: LinkId, inode: InodeId, grant: GrantId, now: Instant) {
+        if self.queues.get_mut(&inode).is_some_and(|queue| queue.yield_grant(link, grant, now)) {
+            self.touch(inode);
+        }
+    }
+
+    pub(crate) fn release(&mut self, link: LinkId, inode: InodeId, outbox: &mut Outbox) {
+        // A holder releases without waiting for its last log entries, so it must hear if one was never accepted.
+        if let Some(grant) = self.queues.get_mut(&inode).and_then(|queue| queue.leave(link)) {
+            outbox.reply_about(link, inode, InodeReply::Revoked(grant));
+        }
+        self.unlist(link, inode);
+        self.touch(inode);
+    }
+
+    pub(crate) fn release_all(&mut self, link: LinkId, outbox: &mut Outbox) {
+        for inode in self.by_session.remove(&link).unwrap_or_default() {
+            self.release(link, inode, outbox);
+        }
+    }
+
+    pub(crate) fn stop_waiting_for_all(&mut self, link: LinkId) {
+        for inode in self.by_session.get(&link).into_iter().flatten() {
+            if let Some(queue) = self.queues.get_mut(inode) {
+                queue.stop_waiting(link);
+                self.touched.insert(*inode);
+            }
+        }
+    }
+
+    fn unlist(&mut self, link: LinkId, inode: InodeId) {
+        self.by_session.get_mut(&link).map(|inodes| inodes.remove(&inode));
+    }
+
+    /// The session that holds the lock exclusively under this very grant. A grant is thus a fencing token: once it has
+    /// been revoked, no log entry that names it is accepted.
+    pub(crate) fn writer(&self, inode: InodeId, grant: Option<GrantId>) -> Option<LinkId> {
+        self.queues.get(&inode)?.writer(grant?)
+    }
+
+    /// Counts a log entry as sent under `grant` (1), or as accepted (-1).
+    pub(crate) fn count_unaccepted(&mut self, inode: InodeId, grant: Option<GrantId>, change: isize) {
+        if let Some((queue, grant)) = self.queues.get_mut(&inode).zip(grant) {
+            queue.count_unaccepted(grant, change);
+        }
+    }
+
+    /// Has the lock's holders told that this server's copy has moved on without their doing.
+    pub(crate) fn note_caught_up(&mut self, inode: InodeId) {
+        if let Some(queue) = self.queues.get_mut(&inode) {
+            queue.note_caught_up();
+            self.touch(inode);
+        }
+    }
+
+    pub(crate) fn note_all_caught_up(&mut self) {
+        self.queues.values_mut().for_each(Queue::note_caught_up);
+        self.touch_all();
+    }
+
+    /// Has an inode's lock reviewed in the next run.
+    pub(crate) fn touch(&mut self, inode: InodeId) {
+        self.touched.insert(inode);
+    }
+
+    pub(crate) fn touch_all(&mut self) {
+        self.touched.extend(self.queues.keys());
+    }
+
+    /// Touches the contended locks, since a holder's lease may have run out, and explains the waits that have grown long.
+    pub(crate) fn tick(&mut self, cx: &Context, stalls: &mut Stalls, is_synced: impl Fn(InodeId) -> bool) {
+        self.touched.extend(&self.contended);
+        for &inode in &self.contended {
+            if let Some(queue) = self.queues.get_mut(&inode)
+                && let Some(link) = queue.poll_slow_waiter(cx.now)
+            {
+                stalls.report(Wait::Lock, cx.now, || queue.explain_wait(cx, inode, link, is_synced(inode)));
+            }
+        }
+    }
+
+    pub(crate) fn poll_touched(&mut self) -> Option<InodeId> {
+        self.touched.pop_first()
+    }
+
+    /// Revokes, grants and recalls as an inode's queue now requires. Nothing is granted unless the inode `is_synced`.
+    /// Returns the holders that have ignored a recall for too long, whose sessions the caller must close.
+    pub(crate) fn review(
+        &mut self,
+        cx: &mut Context,
+        inode: InodeId,
+        is_synced: bool,
+    ) -> Result<Vec<LinkId>> {
+        let Some(queue) = self.queues.get_mut(&inode) else { return Ok(Vec::new()) };
+        let revoked = queue.grant(cx, inode, is_synced)?;
+        let deaf = queue.recall(cx, inode);
+        if queue.has_waiters() {
+            self.contended.insert(inode);
+        } else {
+            self.contended.remove(&inode);
+        }
+        if queue.count() == 0 {
+            self.queues.remove(&inode);
+        }
+        revoked.into_iter().for_each(|link| self.unlist(link, inode));
+        Ok(deaf)
+    }
+
+    /// What this server's ticket clock shows.
+    pub(crate) fn ticket_clock(&self, now: Instant) -> Ticket {
+        let (ticket, at) = self.ticket_clock;
+        ticket + (now - at)
+    }
+
+    /// Moves the ticket clock up to a peer's, so that all six agree and a restart does not set it back.
+    pub(crate) fn follow_ticket_clock(&mut self, peers: Ticket, now: Instant) {
+        self.ticket_clock = (self.ticket_clock(now).max(peers), now);
+    }
+
+    /// Whether anybody holds an inode's lock or waits for it.
+    pub(crate) fn is_in_use(&self, inode: InodeId) -> bool {
+        self.queues.contains_key(&inode)
+    }
+
+    pub(crate) fn has_waiters(&self) -> bool {
+        !self.contended.is_empty()
+    }
+
+    /// How many locks one session holds or waits for.
+    pub(crate) fn count_for(&self, link: LinkId) -> usize {
+        self.by_session.get(&link).map_or(0, |inodes| inodes.len())
+    }
+
+    /// How many holders and waiters there are. An empty queue takes memory too, and counts as one.
+    pub(crate) fn count(&self) -> usize {
+        self.queues.values().map(|queue| queue.count().max(1)).sum()
+    }
+
+    /// An inode's holders, and then its waiters in their order.
+    pub(crate) fn claims(&self, inode: InodeId, now: Instant) -> Vec<Claim> {
+        self.queues.get(&inode).map_or_else(Vec::new, |queue| queue.claims(now))
+    }
+
+    /// How long each waiter has waited.
+    pub(crate) fn waits(&self, now: Instant) -> Vec<Duration> {
+        let claims = self.contended.iter().flat_map(|&inode| self.claims(inode, now));
+        claims.filter(|claim| !claim.held).map(|claim| claim.time).collect()
+    }
+}

@@ -1,0 +1,419 @@
+//! The owner of a server's state. It routes each request to the part that deals with it, and orders the parts' work.
+//!
+//! Handling a request does little more than take note of it. [`Node::run`] then acknowledges, grants and answers for a
+//! whole batch of requests at once.
+
+/// Lends a part its [`Context`](crate::context::Context). A method would borrow the whole node, and with it the part.
+macro_rules! context {
+    ($node:expr) => {
+        $crate::context::Context {
+            now: $node.now,
+            peering: &$node.peering,
+            sessions: &$node.sessions,
+            store: &mut $node.store,
+            room: &mut $node.room,
+            stats: &mut $node.stats,
+            outbox: &mut $node.outbox,
+        }
+    };
+}
+
+mod local;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::machine::{Action, LinkId};
+use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request};
+use sixfold_protocol::query::{Answer, Health, Query};
+use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Ticket, Version};
+use sixfold_store::{Store, StoreError};
+
+pub(crate) use self::local::Local;
+use crate::acceptor::Acceptor;
+use crate::context::Outbox;
+use crate::heal::Backlog;
+use crate::jobs::{DiskJobs, Done, Job};
+use crate::locks::LockTable;
+use crate::peering::Peering;
+use crate::quota::{Footprint, Quotas, Resource};
+use crate::reads::Reads;
+use crate::room::Room;
+use crate::sessions::{OpenSessions, Sessions};
+use crate::stalls::Stalls;
+use crate::{Config, Result, Stats, operator, queries};
+
+/// How often leases, buffered entries and the disk are checked.
+const TICK: Duration = Duration::from_millis(25);
+/// The tick while no lock is contended and no log entry is buffered.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+const NOT_OPEN: &str = "the session is not open";
+
+pub(crate) struct Node {
+    clock: Arc<dyn Clock>,
+    now: Instant,
+    ticked_at: Instant,
+    store: Store,
+    peering: Peering,
+    sessions: Sessions,
+    quotas: Quotas,
+    locks: LockTable,
+    acceptor: Acceptor,
+    reads: Reads,
+    jobs: DiskJobs,
+    room: Room,
+    backlog: Backlog,
+    stalls: Stalls,
+    stats: Stats,
+    outbox: Outbox,
+    /// An error of the store that a healing task has met.
+    failure: Option<StoreError>,
+}
+
+impl Node {
+    pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
+        let (Config { volume, id, boot, limits }, now) = (config, clock.now());
+        Self {
+            clock,
+            now,
+            ticked_at: now,
+            peering: Peering::new(id, boot, store.superblock().clone()),
+            store,
+            sessions: Sessions::new(volume, id, limits.evictions, now),
+            quotas: Quotas::new(limits),
+            locks: LockTable::new(now),
+            acceptor: Acceptor::new(limits),
+            reads: Reads::new(limits),
+            jobs: DiskJobs::default(),
+            room: Room::default(),
+            backlog: Backlog::new(limits.wanted_repairs, now),
+            stalls: Stalls::default(),
+            stats: Stats::default(),
+            outbox: Outbox::default(),
+            failure: None,
+        }
+    }
+
+    /// Reads the clock, and returns any error that a healing task has met. Call it before each piece of work.
+    pub(crate) fn wake(&mut self) -> Result<()> {
+        self.now = self.clock.now();
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn handle_request(&mut self, link: LinkId, request: Request) -> Result<()> {
+        match request {
+            Request::Hello(hello) => self.handle_hello(link, hello),
+            Request::Ping(lease) => self.handle_ping(link, lease),
+            // Requests that were queued behind the one that ended a session do not each need a line in the log.
+            _ if self.sessions.has_ended(link) => {}
+            _ if !self.sessions.is_open(link) => self.reject(link, NOT_OPEN.into()),
+            Request::Goodbye => self.forget(link),
+            Request::OpenRef { add, remove } => {
+                if self.charge(link, self.sessions.credential(link), Resource::OpenRefs, add.len()) {
+                    self.sessions.update_open_refs(link, add, remove);
+                }
+            }
+            Request::HeldAdvisoryLocks(held) => self.sessions.update_advisory_locks(link, held),
+            Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
+            Request::Query(serial, query) => self.handle_query(link, serial, query)?,
+        }
+        Ok(())
+    }
+
+    fn handle_inode_request(&mut self, link: LinkId, inode: InodeId, request: InodeRequest) -> Result<()> {
+        match request {
+            InodeRequest::Lock(lock) => {
+                if self.charge(link, self.sessions.credential(link), Resource::Locks, 1) {
+                    self.locks.request(&mut context!(self), link, inode, lock);
+                }
+            }
+            InodeRequest::Yield(grant) => self.locks.yield_grant(link, inode, grant, self.now),
+            InodeRequest::Release { confirm } => {
+                self.locks.release(link, inode, &mut self.outbox);
+                if confirm {
+                    self.outbox.reply_about(link, inode, InodeReply::Released);
+                }
+            }
+            // The five peers may be old copies. What a writer has committed on those must not overwrite this store.
+            InodeRequest::Append { .. } | InodeRequest::Committed(_) if !self.peering.is_vouched_for() => {}
+            InodeRequest::Append { entry, committed } => {
+                self.acceptor.append(&mut context!(self), &mut self.locks, link, inode, entry, committed)?;
+                self.trim_buffers_if_grown();
+            }
+            InodeRequest::Committed(version) => self.handle_committed(inode, version)?,
+            InodeRequest::RequestPromise { grant, epoch } => {
+                if self.locks.writer(inode, Some(grant)) == Some(link) {
+                    self.acceptor.promise(&mut context!(self), link, inode, grant, epoch)?;
+                }
+            }
+            InodeRequest::Fetch { serial, at, want } => {
+                self.reads.fetch(&mut context!(self), link, serial, inode, at, want)?;
+            }
+            InodeRequest::CatchUp => self.backlog.want_if_room(inode, true),
+            InodeRequest::Forward(_) => self.reject(link, "a server's own clients do not forward".into()),
+        }
+        Ok(())
+    }
+
+    fn handle_query(&mut self, link: LinkId, serial: u64, query: Query) -> Result<()> {
+        if !self.reads.may_answer(self.sessions.credential(link)) {
+            self.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
+            return Ok(());
+        }
+        let shown = queries::shown_by(&query, &self.store);
+        let answer = match query {
+            Query::Greet(greeting) => self.handle_greet(link, &greeting),
+            Query::Compare(digests) => queries::compare(&context!(self), &digests),
+            Query::Inventory(buckets) => queries::inventory(&mut context!(self), buckets)?,
+            Query::Inspect(inodes) => queries::inspect_all(&mut context!(self), inodes)?,
+            Query::RecoveryEntry(inode) => queries::recovery_entry(&mut context!(self), inode)?,
+            Query::Copy(inode, oldest, want) => {
+                return self.reads.copy(&mut context!(self), link, serial, inode, oldest, want);
+            }
+            Query::Health => Answer::Health(self.health()),
+            Query::Activity => operator::activity(&context!(self), &self.backlog, &self.locks),
+            Query::Claims(inode) => Answer::Claims(self.locks.claims(inode, self.now)),
+            Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
+            Query::AntiEntropy => Answer::AntiEntropy(self.backlog.request_pass()),
+            Query::Salvage(step) => {
+                operator::salvage(step, &mut self.peering, &mut self.backlog, &self.store)
+            }
+            Query::Evict(client) => self.handle_evict(client),
+        };
+        self.reads.answer(&mut context!(self), link, serial, answer, shown);
+        Ok(())
+    }
+
+    /// Does all that can be done, and returns when it next needs to run.
+    pub(crate) fn run(&mut self, actions: &mut Vec<Action>) -> Result<Instant> {
+        if self.now >= self.next_tick() {
+            self.tick()?;
+        }
+        self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
+        self.acceptor.retry_starved(&mut context!(self), &mut self.locks)?;
+        // Acknowledgements go first, so that a holder hears of its last log entry before its successor gets a grant.
+        self.acceptor.acknowledge_synced(&mut context!(self), &mut self.locks);
+        self.reads.send_synced_answers(&mut context!(self));
+        self.backlog.forget_synced(&self.store);
+        while let Some(inode) = self.locks.poll_touched() {
+            for deaf in self.locks.review(&mut context!(self), inode, self.acceptor.is_synced(inode))? {
+                // A rejection would fail the client's calls at once, and it may only have been unable to hear.
+                let client = self.sessions.name(deaf);
+                tracing::warn!(%inode, "ending the session of {client}, which has ignored a recall");
+                self.close(deaf);
+            }
+        }
+        while let Some((inode, stripes)) = self.store.poll_damaged() {
+            self.backlog.note_damage(inode, stripes);
+        }
+        self.reads.end_batch();
+        self.outbox.move_to(actions);
+        Ok(self.next_tick())
+    }
+
+    fn tick(&mut self) -> Result<()> {
+        self.ticked_at = self.now;
+        self.store.tick(self.now);
+        self.review_voting();
+        self.peering.tick(&mut self.store, self.now);
+        for link in self.sessions.waiting() {
+            self.welcome_if_ready(link);
+        }
+        for link in self.sessions.tick(self.now) {
+            self.forget(link);
+        }
+        self.acceptor.report_stalls(&mut context!(self), &self.locks, &mut self.stalls)?;
+        self.acceptor.trim_buffers(&context!(self), &self.locks, &mut self.backlog);
+        self.locks.tick(&context!(self), &mut self.stalls, |inode| self.acceptor.is_synced(inode));
+        Ok(())
+    }
+
+    fn next_tick(&self) -> Instant {
+        let is_busy = self.locks.has_waiters() || self.acceptor.buffered_inodes() > 0;
+        self.ticked_at + if is_busy { TICK } else { IDLE_TICK }
+    }
+
+    fn handle_committed(&mut self, inode: InodeId, version: Version) -> Result<()> {
+        self.acceptor.note_committed(&mut context!(self), &mut self.locks, inode, version)?;
+        self.trim_buffers_if_grown();
+        Ok(())
+    }
+
+    /// One batch of requests can hold far more than the buffers' limit, so this cannot wait for the tick.
+    fn trim_buffers_if_grown(&mut self) {
+        if self.acceptor.have_buffers_grown() {
+            self.acceptor.trim_buffers(&context!(self), &self.locks, &mut self.backlog);
+        }
+    }
+
+    pub(crate) fn poll_job(&mut self) -> Option<Job> {
+        self.jobs.poll(&mut self.store, &mut self.reads, self.now)
+    }
+
+    pub(crate) fn handle_done(&mut self, done: Done) -> Result<()> {
+        self.jobs.finish(&mut context!(self), &mut self.reads, &mut self.stalls, done)
+    }
+
+    // Sessions begin and end here, because that concerns the lock table and the quotas too.
+
+    fn handle_hello(&mut self, link: LinkId, hello: Hello) {
+        if let Err(reason) = self.sessions.check(&hello) {
+            return self.reject(link, reason);
+        }
+        if self.sessions.is_evicted(hello.client) {
+            return self.turn_out(link);
+        }
+        // A new session shows that the client has stopped trusting the grants of its earlier ones.
+        for earlier in self.sessions.links_of(hello.client) {
+            self.close(earlier);
+            self.locks.release_all(earlier, &mut self.outbox);
+        }
+        if self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
+            self.sessions.add(link, hello, self.now);
+            self.welcome_if_ready(link);
+        }
+    }
+
+    fn welcome_if_ready(&mut self, link: LinkId) {
+        // The newcomer must be told the same as the others were last told, or it might miss the next change.
+        self.room.announce_change(&self.store, &self.sessions, &mut self.outbox, self.now);
+        if self.sessions.open_if_ready(link, self.now) {
+            self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
+            self.outbox.reply(link, Reply::Participation(self.peering.participation()));
+            self.outbox.reply(link, Reply::Welcome);
+        }
+    }
+
+    fn handle_ping(&mut self, link: LinkId, lease: Lease) {
+        if !self.sessions.renew(link, lease, self.now) {
+            return self.reject(link, NOT_OPEN.into());
+        }
+        let (clock, ticket) = (self.now, self.locks.ticket_clock(self.now));
+        let (disk_time, sync_age) = (self.jobs.disk_time(clock), self.jobs.sync_age(clock));
+        self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age });
+    }
+
+    /// Ends the session instead, and returns false, if its credential would pass a limit.
+    fn charge(&mut self, link: LinkId, credential: CredentialPrefix, what: Resource, count: usize) -> bool {
+        let charged = self.quotas.charge(credential, what, count, &self.sessions, &self.locks);
+        charged.map_err(|reason| self.reject(link, reason)).is_ok()
+    }
+
+    /// The client may not hear of its eviction, and may still trust its cache, so its grants outlive the session.
+    fn handle_evict(&mut self, client: ClientId) -> Answer {
+        if !self.sessions.evict(client) {
+            return Answer::Unable;
+        }
+        self.sessions.links_of(client).into_iter().for_each(|link| self.turn_out(link));
+        Answer::Done
+    }
+
+    fn turn_out(&mut self, link: LinkId) {
+        self.outbox.reply(link, Reply::Evicted);
+        self.close(link);
+    }
+
+    fn reject(&mut self, link: LinkId, reason: String) {
+        tracing::warn!(reason, "turned a client away");
+        self.outbox.reply(link, Reply::Rejected(reason));
+        self.close(link);
+    }
+
+    fn close(&mut self, link: LinkId) {
+        self.outbox.close(link);
+        self.handle_closed(link);
+    }
+
+    /// The session stops waiting for locks. It keeps those that it holds, which its client may still trust.
+    pub(crate) fn handle_closed(&mut self, link: LinkId) {
+        self.sessions.close(link);
+        self.locks.stop_waiting_for_all(link);
+    }
+
+    /// Drops all that is left of a session whose client has said goodbye, or has been silent for several leases.
+    fn forget(&mut self, link: LinkId) {
+        self.close(link);
+        self.locks.release_all(link, &mut self.outbox);
+        self.sessions.remove(link);
+    }
+
+    // `Peering` decides whether the server votes. The consequences for clients follow here.
+
+    fn handle_greet(&mut self, link: LinkId, greeting: &Greeting) -> Answer {
+        let Some(peer) = self.sessions.host(link).filter(|host| self.peering.is_peer(*host)) else {
+            return Answer::Unable;
+        };
+        self.handle_greeting(peer, greeting);
+        Answer::Greeting(Box::new(self.peering.greeting()))
+    }
+
+    fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) {
+        let is_found_old = self.peering.handle_greeting(peer, greeting);
+        if is_found_old && self.peering.votes() {
+            self.void_grants();
+        }
+        self.review_voting();
+    }
+
+    fn review_voting(&mut self) {
+        let (voted, before) = (self.peering.votes(), self.peering.participation());
+        self.peering.review(self.sessions.has_outlasted_old_leases(self.now));
+        let participation = self.peering.participation();
+        if participation == before {
+            return;
+        }
+        tracing::info!(?participation, "this server's part in its set has changed");
+        if voted {
+            self.void_grants();
+        }
+        for link in self.sessions.open_links() {
+            self.outbox.reply(link, Reply::Participation(participation));
+        }
+        self.locks.touch_all();
+    }
+
+    /// A client trusts what a grant showed for as long as its session lasts, so only closing the session takes it back.
+    fn void_grants(&mut self) {
+        for link in self.sessions.open_links() {
+            if self.locks.count_for(link) > 0 {
+                self.close(link);
+            }
+        }
+    }
+
+    pub(crate) fn handle_ticket(&mut self, server: ServerId, ticket: Ticket) {
+        self.now = self.clock.now();
+        if server.set() == self.peering.id().set() {
+            self.locks.follow_ticket_clock(ticket, self.now);
+        }
+    }
+
+    pub(crate) fn drain(&mut self) -> bool {
+        self.store.drain()
+    }
+
+    pub(crate) fn open_sessions(&self) -> OpenSessions {
+        self.sessions.shared()
+    }
+
+    pub(crate) fn stats(&self) -> Stats {
+        Stats { store: self.store.stats(), ..self.stats.clone() }
+    }
+
+    pub(crate) fn health(&mut self) -> Health {
+        operator::health(&context!(self), &self.backlog)
+    }
+
+    pub(crate) fn footprint(&self) -> Footprint {
+        Footprint {
+            sessions: self.sessions.accounts().count(),
+            locks: self.locks.count(),
+            open_refs: self.sessions.count_open_refs(),
+            buffered_bytes: self.acceptor.buffered_bytes(),
+            wanted_repairs: self.backlog.count_wanted(),
+            evictions: self.sessions.count_evicted(),
+        }
+    }
+}

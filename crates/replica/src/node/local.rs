@@ -1,0 +1,182 @@
+//! All that a healing task may do to its own server.
+//!
+//! A task can read the store, and can change it only by WAL records that go through the
+//! [`invariants`](crate::invariants). It cannot grant a lock, accept a log entry, or reply to a client.
+
+use std::ops::Range;
+
+use parking_lot::{Mutex, MutexGuard};
+use sixfold_protocol::entry::{Extent, ReplicaState};
+use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::query::Inspected;
+use sixfold_protocol::{InodeId, Instant, ServerId, Version};
+use sixfold_store::{Replica, Store, TombstoneBatch, WalRecord};
+
+use super::Node;
+use crate::acceptor::Buffer;
+use crate::heal::Backlog;
+use crate::peering::Peering;
+use crate::{Result, Stats, invariants, queries};
+
+/// The local server, locked for one step of a healing task. It cannot be held across an `await`.
+pub(crate) struct Local<'a>(MutexGuard<'a, Node>);
+
+impl<'a> Local<'a> {
+    pub(crate) fn lock(node: &'a Mutex<Node>) -> Self {
+        Self(node.lock())
+    }
+
+    /// Runs `work` unless the store has failed. An error is left for the node, which stops when it next wakes.
+    pub(crate) fn unless_failed<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Option<T> {
+        self.0.failure.is_none().then(|| work(self))?.map_err(|error| self.0.failure = Some(error)).ok()
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.0.now
+    }
+
+    pub(crate) fn backlog(&mut self) -> &mut Backlog {
+        &mut self.0.backlog
+    }
+
+    pub(crate) fn stats(&mut self) -> &mut Stats {
+        &mut self.0.stats
+    }
+
+    // Reading.
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub(crate) fn copy(&mut self, inode: InodeId) -> Result<&Replica> {
+        self.0.store.replica(inode)
+    }
+
+    /// The first items in `keys`, at the copy's committed version.
+    pub(crate) fn items(&mut self, inode: InodeId, keys: Range<Key>) -> Result<Option<Page>> {
+        let committed = self.copy(inode)?.replica_state.committed;
+        self.0.store.items(inode, committed, keys)
+    }
+
+    /// The first extents from a stripe on, at the copy's committed version, and the stripe where they end.
+    pub(crate) fn extents(&mut self, inode: InodeId, from: u64) -> Result<Option<(Vec<Extent>, u64)>> {
+        let committed = self.copy(inode)?.replica_state.committed;
+        self.0.store.extents(inode, committed, from)
+    }
+
+    pub(crate) fn inventory(&mut self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
+        self.0.store.inventory(bucket)
+    }
+
+    pub(crate) fn inspect(&mut self, inode: InodeId) -> Result<Inspected> {
+        let node = &mut *self.0;
+        queries::inspect(&mut context!(node), inode)
+    }
+
+    // Writing.
+
+    /// Logs a record that no grant has to wait for, because no client is shown what it changes.
+    pub(crate) fn log(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
+        invariants::log(&mut self.0.store, inode, record)
+    }
+
+    /// Logs a record that changes where the copy stands. Grants wait until the record is synced, and the lock's holders
+    /// are then told, unless the copy has only become partial.
+    pub(crate) fn restate(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
+        let node = &mut *self.0;
+        if !matches!(record, WalRecord::Partial) {
+            node.locks.note_caught_up(inode);
+        }
+        node.acceptor.log_before_reply(&mut context!(node), inode, record, None)
+    }
+
+    pub(crate) fn requeue_tombstones(&mut self, batch: TombstoneBatch) {
+        self.0.store.requeue_tombstones(batch);
+    }
+
+    // The log entries that arrived while the copy was behind.
+
+    pub(crate) fn buffer(&self, inode: InodeId) -> Option<&Buffer> {
+        self.0.acceptor.buffer(inode)
+    }
+
+    pub(crate) fn note_committed(&mut self, inode: InodeId, version: Version) -> Result<()> {
+        self.0.handle_committed(inode, version)
+    }
+
+    pub(crate) fn take_buffered(&mut self, inode: InodeId) -> Result<()> {
+        let node = &mut *self.0;
+        node.acceptor.take_buffered(&mut context!(node), &mut node.locks, inode)
+    }
+
+    pub(crate) fn drop_buffer(&mut self, inode: InodeId) {
+        self.0.acceptor.drop_buffer(inode);
+    }
+
+    // Peering.
+
+    pub(crate) fn peering(&self) -> &Peering {
+        &self.0.peering
+    }
+
+    /// A peer that is due a greeting. Call [`note_greeted`](Self::note_greeted) when it has answered, or failed to.
+    pub(crate) fn poll_greeting(&mut self) -> Option<ServerId> {
+        let now = self.now();
+        self.0.peering.poll_greeting(now)
+    }
+
+    pub(crate) fn note_greeted(&mut self, peer: ServerId, answer: Option<&Greeting>) {
+        let node = &mut *self.0;
+        node.peering.note_greeted(peer, answer.is_some(), node.now);
+        answer.into_iter().for_each(|greeting| node.handle_greeting(peer, greeting));
+    }
+
+    /// Lets a store that has lost data vote on one inode.
+    pub(crate) fn confirm(&mut self, inode: InodeId) {
+        let node = &mut *self.0;
+        if node.peering.confirm(inode, |other| node.locks.is_in_use(other)) {
+            node.stats.confirmed_inodes += 1;
+            node.locks.note_caught_up(inode);
+        }
+    }
+
+    /// Lets a store that had lost data vote on every inode again.
+    pub(crate) fn note_store_caught_up(&mut self) {
+        self.0.peering.note_caught_up();
+        self.0.review_voting();
+        self.0.locks.note_all_caught_up();
+    }
+
+    pub(crate) fn end_salvage(&mut self) {
+        self.0.peering.set_salvage(None);
+    }
+
+    // Watching unsettled inodes.
+
+    /// An inode that has changed, and whether it is unsettled now.
+    pub(crate) fn poll_unsettled(&mut self) -> Option<(InodeId, bool)> {
+        self.0.store.poll_unsettled()
+    }
+
+    pub(crate) fn is_unsettled(&mut self, inode: InodeId) -> Result<bool> {
+        self.0.store.is_unsettled(inode)
+    }
+
+    /// See [`Sessions::await_close`](crate::sessions::Sessions::await_close).
+    pub(crate) fn await_close(&mut self, inode: InodeId, metadata: &Metadata) -> bool {
+        let now = self.now();
+        self.0.sessions.await_close(inode, &metadata.locks, now)
+    }
+
+    pub(crate) fn poll_closed(&mut self) -> Option<InodeId> {
+        self.0.sessions.poll_closed()
+    }
+
+    pub(crate) fn expect_room(&mut self) {
+        let now = self.now();
+        self.0.room.expect(now);
+    }
+}

@@ -1,0 +1,55 @@
+//! What `sixfold status`, `sixfold top` and `sixfold salvage` ask of a server.
+
+use sixfold_protocol::activity::Activity;
+use sixfold_protocol::query::{Answer, Health, Salvage};
+use sixfold_store::Store;
+
+use crate::context::Context;
+use crate::heal::Backlog;
+use crate::locks::LockTable;
+use crate::peering::Peering;
+use crate::queries::as_many_as_fit;
+
+pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
+    let held = cx.store.stats().held;
+    Health {
+        participation: cx.peering.participation(),
+        loss: cx.peering.loss(),
+        finished_pass: backlog.finished_pass(),
+        behind: backlog.size(),
+        unrepairable: backlog.count_unrepairable(),
+        disputed: backlog.count_disputed(),
+        quarantined: held.quarantined,
+        repaired_inodes: cx.stats.repaired_inodes,
+        repaired_bytes: cx.stats.repaired_bytes,
+        inodes: held.inodes,
+        files: held.files,
+        sessions: cx.sessions.open_links().len() as u64,
+        space: cx.room.space(cx.store, cx.now),
+    }
+}
+
+pub(crate) fn activity(cx: &Context, backlog: &Backlog, locks: &LockTable) -> Answer {
+    let waits = locks.waits(cx.now);
+    Answer::Activity(Box::new(Activity {
+        health: health(cx, backlog),
+        entries: cx.stats.entries_accepted,
+        recalls: cx.stats.recalls,
+        flushes: cx.stats.flushes.clone(),
+        waiters: waits.len() as u64,
+        longest_wait: waits.into_iter().max().unwrap_or_default(),
+        callers: as_many_as_fit(cx.sessions.callers(cx.now)),
+    }))
+}
+
+/// Takes a step of a salvage. The second is refused until the first has brought every copy back from quarantine.
+pub(crate) fn salvage(step: Salvage, peering: &mut Peering, backlog: &mut Backlog, store: &Store) -> Answer {
+    let is_prepared = peering.salvage().is_some() && store.stats().held.quarantined == 0;
+    if step == Salvage::Run && !is_prepared {
+        return Answer::Unable;
+    }
+    tracing::warn!(?step, "salvaging, as an administrator has asked");
+    peering.set_salvage(Some(step));
+    backlog.request_pass();
+    Answer::Done
+}

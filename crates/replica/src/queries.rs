@@ -1,0 +1,93 @@
+//! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
+
+use serde::Serialize;
+use sixfold_protocol::InodeId;
+use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
+use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
+use sixfold_store::Store;
+
+use crate::context::Context;
+use crate::sync_point::SyncPoint;
+use crate::{Result, invariants};
+
+/// An inventory of more inodes might not fit in a message.
+const INVENTORY_MAX: usize = MESSAGE_BYTES_MAX / 96;
+
+/// What must be synced before a query's answer may leave.
+pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
+    match query {
+        Query::Compare(_) | Query::Inventory(_) => SyncPoint::all(store),
+        Query::Inspect(inodes) => SyncPoint::of(store, inodes),
+        Query::RecoveryEntry(inode) => SyncPoint::of(store, &[*inode]),
+        // The answer to `Copy` is held back once its data has been read, and the rest show no copy.
+        _ => SyncPoint::default(),
+    }
+}
+
+/// What a store lacks after a loss says nothing about what exists, so only a salvage may see its list of inodes.
+fn may_list(cx: &Context) -> bool {
+    cx.peering.loss().is_none() || cx.peering.salvage().is_some()
+}
+
+/// The buckets whose digests differ from the asker's.
+pub(crate) fn compare(cx: &Context, theirs: &[u64]) -> Answer {
+    let ours = cx.store.digests();
+    let differing = (0..BUCKETS as u16).filter(|&i| ours[usize::from(i)] != theirs[usize::from(i)]);
+    if may_list(cx) { Answer::Buckets(differing.collect()) } else { Answer::Unable }
+}
+
+/// All the inodes of some buckets, or none: a part of the list would show the rest as missing.
+pub(crate) fn inventory(cx: &mut Context, buckets: Vec<u16>) -> Result<Answer> {
+    if !may_list(cx) {
+        return Ok(Answer::Unable);
+    }
+    let mut inodes = Vec::new();
+    for bucket in buckets {
+        inodes.append(&mut cx.store.inventory(bucket)?);
+        if inodes.len() > INVENTORY_MAX {
+            return Ok(Answer::Unable);
+        }
+    }
+    Ok(Answer::Inventory(inodes))
+}
+
+pub(crate) fn recovery_entry(cx: &mut Context, inode: InodeId) -> Result<Answer> {
+    Ok(cx.store.replica(inode)?.recovery_entry().cloned().map_or(Answer::Unable, Answer::RecoveryEntry))
+}
+
+pub(crate) fn inspect_all(cx: &mut Context, inodes: Vec<InodeId>) -> Result<Answer> {
+    let mut failure = Ok(());
+    let copies =
+        inodes.into_iter().map_while(|inode| inspect(cx, inode).map_err(|error| failure = Err(error)).ok());
+    let copies = as_many_as_fit(copies);
+    failure.map(|()| Answer::Inspected(copies))
+}
+
+/// Where this server's copy of an inode stands, and what its sessions show of the clients that use the inode.
+pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
+    let copy = cx.store.replica(inode)?;
+    invariants::check_copy(inode, copy);
+    let advisory_locks = || copy.metadata.locks.iter().copied();
+    Ok(Inspected {
+        replica_state: copy.replica_state,
+        voter: cx.peering.votes_on(inode).then_some(cx.peering.boot()),
+        metadata: copy.metadata.clone(),
+        recovery_entry_metadata: copy.recovery_entry().map(|entry| entry.change.metadata.clone()),
+        referenced: cx.sessions.may_be_referenced(inode, cx.now),
+        absent: advisory_locks()
+            .map(|lock| lock.client)
+            .filter(|&it| cx.sessions.is_absent(it, cx.now))
+            .collect(),
+        given_up: advisory_locks().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
+    })
+}
+
+/// The start of a list, as far as it fits in half a message. A larger message would end the asker's connection.
+pub(crate) fn as_many_as_fit<T: Serialize>(all: impl Iterator<Item = T>) -> Vec<T> {
+    let mut bytes = 0;
+    all.take_while(|next| {
+        bytes += wire::size(next);
+        bytes <= MESSAGE_BYTES_MAX / 2
+    })
+    .collect()
+}

@@ -1,0 +1,200 @@
+//! Sending data back: items and fragments to clients, and answers to the queries of peers and operators.
+//!
+//! A read needs no lock, because it names its version. It gets exactly that version or nothing, and nothing from a
+//! partial copy.
+//!
+//! An answer to a query shows only what would survive a power cut, because the asker may count this copy as one of four
+//! or five and throw its own away. The answer is worked out at once, and then held back until all that it shows is
+//! synced. So an inode that is written without a pause delays it by only a sync or two.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Data, InodeReply, Reply, Want};
+use sixfold_protocol::query::Answer;
+use sixfold_protocol::{InodeId, Instant, Version, wire};
+use sixfold_store::Read;
+
+use crate::context::Context;
+use crate::sync_point::SyncPoint;
+use crate::{Limits, Result, invariants};
+
+/// Bounds the memory that answers take while the disk is stuck.
+const HELD_ANSWERS_MAX: usize = 512;
+
+pub(crate) struct Reads {
+    limits: Limits,
+    /// By credential, the reads that wait for the disk. They count even after their sessions have ended.
+    on_disk: FxHashMap<CredentialPrefix, usize>,
+    /// By credential, the bytes of items and answers that this batch of requests has asked for.
+    answer_bytes: FxHashMap<CredentialPrefix, usize>,
+    /// Reads that need the disk, and have not been handed out as jobs yet.
+    queued: VecDeque<(Reader, Read, Instant)>,
+    held: Vec<HeldAnswer>,
+}
+
+/// The request that some data will answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader {
+    link: LinkId,
+    credential: CredentialPrefix,
+    serial: u64,
+    inode: InodeId,
+    at: Version,
+    /// A peer is asking, for a repair.
+    is_copy: bool,
+}
+
+impl Reader {
+    pub(crate) fn describe(&self, cx: &Context) -> String {
+        format!("inode {}, for {}", self.inode, cx.sessions.name(self.link))
+    }
+}
+
+struct HeldAnswer {
+    link: LinkId,
+    reply: Reply,
+    shown: SyncPoint,
+}
+
+impl Reads {
+    pub(crate) fn new(limits: Limits) -> Self {
+        let (on_disk, answer_bytes, queued, held) = Default::default();
+        Self { limits, on_disk, answer_bytes, queued, held }
+    }
+
+    /// Reads for a client, at the version that it names.
+    pub(crate) fn fetch(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        serial: u64,
+        inode: InodeId,
+        at: Version,
+        want: Want,
+    ) -> Result<()> {
+        let credential = cx.sessions.credential(link);
+        self.read(cx, Reader { link, credential, serial, inode, at, is_copy: false }, want)
+    }
+
+    /// Reads for a peer's repair, at `oldest` or at a later committed version. A server that does not vote on the inode
+    /// offers no later version, because its own may not follow from `oldest`.
+    pub(crate) fn copy(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        serial: u64,
+        inode: InodeId,
+        oldest: Version,
+        want: Want,
+    ) -> Result<()> {
+        let (state, credential) = (cx.replica_state(inode)?, cx.sessions.credential(link));
+        let at = if state.partial { oldest } else { oldest.max(state.committed) };
+        self.read(cx, Reader { link, credential, serial, inode, at, is_copy: true }, want)
+    }
+
+    fn read(&mut self, cx: &mut Context, reader: Reader, want: Want) -> Result<()> {
+        let Reader { credential, inode, at, .. } = reader;
+        let data = match want {
+            _ if !self.may_answer(credential) => None,
+            _ if cx.store.replica(inode)?.replica_state.partial => None,
+            Want::Items(keys) if keys.start < keys.end => cx.store.items(inode, at, keys)?.map(Data::Items),
+            Want::Extents(from) => {
+                cx.store.extents(inode, at, from)?.map(|(extents, end)| Data::Extents(extents, end))
+            }
+            Want::Fragments(stripes) if !stripes.is_empty() => {
+                match cx.store.fragments(inode, at, stripes)? {
+                    Some(read) if read.needs_disk() => {
+                        // A client that finds this disk slow asks other servers and goes on, so its reads can pile up here.
+                        let on_disk = self.on_disk.entry(credential).or_default();
+                        if *on_disk < self.limits.reads {
+                            *on_disk += 1;
+                            self.queued.push_back((reader, read, cx.now));
+                            return Ok(());
+                        }
+                        None
+                    }
+                    read => read.map(|read| Data::Fragments(read.load())),
+                }
+            }
+            Want::Items(_) | Want::Fragments(_) => None,
+        };
+        // Fragments that are in memory are shared with the store, and take no more room until they are sent.
+        if let Some(listed @ (Data::Items(_) | Data::Extents(..))) = &data {
+            *self.answer_bytes.entry(credential).or_default() += wire::size(listed);
+        }
+        self.send(cx, reader, data);
+        Ok(())
+    }
+
+    /// A read that needs the disk, and when it was asked for. Its data must come back through [`finish`](Self::finish).
+    pub(crate) fn poll_queued(&mut self) -> Option<(Reader, Read, Instant)> {
+        self.queued.pop_front()
+    }
+
+    pub(crate) fn finish(&mut self, cx: &mut Context, reader: Reader, data: Data) {
+        *self.on_disk.entry(reader.credential).or_default() -= 1;
+        self.send(cx, reader, Some(data));
+    }
+
+    fn send(&mut self, cx: &mut Context, reader: Reader, data: Option<Data>) {
+        let Reader { link, serial, inode, at, .. } = reader;
+        if let Some(Data::Fragments(fragments)) = &data {
+            invariants::check_fragments(inode, fragments);
+        }
+        if reader.is_copy {
+            let answer = data.map_or(Answer::Unable, |data| Answer::Copied(at, data));
+            self.send_when_synced(cx, link, serial, answer, SyncPoint::of(cx.store, &[inode]));
+        } else {
+            cx.outbox.reply_about(link, inode, InodeReply::Fetched(serial, data));
+        }
+    }
+
+    /// Whether a credential has any of its quota left in this batch of requests.
+    pub(crate) fn may_answer(&self, credential: CredentialPrefix) -> bool {
+        self.answer_bytes.get(&credential).copied().unwrap_or(0) < self.limits.answer_bytes
+    }
+
+    pub(crate) fn end_batch(&mut self) {
+        self.answer_bytes.clear();
+    }
+
+    /// Answers a query as soon as all that the answer has `shown` is synced.
+    pub(crate) fn answer(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        serial: u64,
+        answer: Answer,
+        shown: SyncPoint,
+    ) {
+        *self.answer_bytes.entry(cx.sessions.credential(link)).or_default() += wire::size(&answer);
+        self.send_when_synced(cx, link, serial, answer, shown);
+    }
+
+    fn send_when_synced(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        serial: u64,
+        answer: Answer,
+        mut shown: SyncPoint,
+    ) {
+        if shown.is_synced(cx.store) {
+            cx.outbox.reply(link, Reply::Answer(serial, answer));
+        } else if self.held.len() < HELD_ANSWERS_MAX {
+            self.held.push(HeldAnswer { link, reply: Reply::Answer(serial, answer), shown });
+        } else {
+            cx.outbox.reply(link, Reply::Answer(serial, Answer::Unable));
+        }
+    }
+
+    pub(crate) fn send_synced_answers(&mut self, cx: &mut Context) {
+        for HeldAnswer { link, reply, .. } in self.held.extract_if(.., |held| held.shown.is_synced(cx.store))
+        {
+            cx.outbox.reply(link, reply);
+        }
+    }
+}

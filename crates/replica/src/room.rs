@@ -1,0 +1,65 @@
+//! Telling clients whether there is room for new data, and if not, whether it is worth waiting for.
+//!
+//! The space of deleted data comes back seconds after the call that deleted it has returned. A program that deletes
+//! one file to make room for the next must not be refused in between.
+
+use std::time::Duration;
+
+use sixfold_protocol::Instant;
+use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::message::{Reply, Space};
+use sixfold_protocol::metadata::Life;
+use sixfold_store::Store;
+
+use crate::context::Outbox;
+use crate::sessions::Sessions;
+
+/// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
+/// committed to arrive. From then on the store itself knows that it has something to free.
+const FREED_WITHIN: Duration = Duration::from_secs(6);
+
+#[derive(Default)]
+pub(crate) struct Room {
+    /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
+    expected_by: Instant,
+    /// What every open session was last told: whether the disk was full, and whether space was coming back.
+    announced: (bool, bool),
+}
+
+impl Room {
+    pub(crate) fn space(&self, store: &Store, now: Instant) -> Space {
+        let space = store.space();
+        let is_expected = space.free_bytes == 0 && now < self.expected_by;
+        Space { reclaiming: space.reclaiming || is_expected, ..space }
+    }
+
+    /// Notes that some data is about to be deleted.
+    pub(crate) fn expect(&mut self, now: Instant) {
+        self.expected_by = now + FREED_WITHIN;
+    }
+
+    /// Clients must hear at once that the disk is full, or a fast writer would use up the store's reserve as well.
+    pub(crate) fn announce_change(
+        &mut self,
+        store: &Store,
+        sessions: &Sessions,
+        outbox: &mut Outbox,
+        now: Instant,
+    ) {
+        let space = self.space(store, now);
+        let news = (space.free_bytes == 0, space.reclaiming);
+        if std::mem::replace(&mut self.announced, news) != news {
+            sessions.open_links().into_iter().for_each(|link| outbox.reply(link, Reply::Space(space)));
+        }
+    }
+}
+
+/// Whether a log entry deletes data, or announces that its inode is about to be deleted.
+pub(crate) fn frees_space(entry: &LogEntry) -> bool {
+    let metadata = &entry.change.metadata;
+    match &metadata.life {
+        Life::Gone => true,
+        Life::Alive => !entry.change.holes.is_empty() || metadata.stripes > 0 && metadata.is_dying,
+        Life::Unborn => false,
+    }
+}

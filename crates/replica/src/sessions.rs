@@ -1,0 +1,369 @@
+//! The clients that a server knows, their leases, and the inodes that they have open.
+//!
+//! The guarantee is that a lease ends here only after it has ended for its client, across a restart too.
+//!
+//! A broken connection therefore frees nothing: the client may not know of the break, and may still trust its cache.
+//! The session's grants go when its lease has run out, or when the client shows by a new session that it does know.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::activity::{Caller, Usage};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
+use sixfold_protocol::metadata::AdvisoryLockId;
+use sixfold_protocol::query::Answer;
+use sixfold_protocol::time::{LEASE_MAX, OPEN_REF_LEASE};
+use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
+
+/// A connection that has been silent this long is closed.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+
+/// How long a server waits to outlast a client's lease, even if their clocks run 3% apart.
+fn outlasting(lease: Duration) -> Duration {
+    lease + lease / 32
+}
+
+/// The client of each open session. The server's executor reads this from its own thread.
+#[derive(Clone, Default)]
+pub struct OpenSessions(Arc<Mutex<FxHashMap<LinkId, ClientId>>>);
+
+impl OpenSessions {
+    /// The client on a connection, if its session is open.
+    pub fn client(&self, link: LinkId) -> Option<ClientId> {
+        self.0.lock().get(&link).copied()
+    }
+}
+
+pub(crate) struct Sessions {
+    volume: VolumeId,
+    server: ServerId,
+    started_at: Instant,
+    by_link: BTreeMap<LinkId, Session>,
+    open: OpenSessions,
+    open_refs: BTreeSet<(InodeId, LinkId)>,
+    /// Inodes whose close [`Sessions::await_close`] was waiting for.
+    closed: VecDeque<InodeId>,
+    evicted: BTreeSet<ClientId>,
+    evictions_max: usize,
+}
+
+struct Session {
+    hello: Hello,
+    state: State,
+    pinged_at: Instant,
+    /// By then every lease that the session has been given is over.
+    expires_at: Instant,
+    /// The inodes that the client has open.
+    referenced: FxHashSet<InodeId>,
+    /// Those open inodes whose close garbage collection waits for.
+    awaited: BTreeSet<InodeId>,
+    /// For the awaited inodes on which the client holds advisory locks, those locks' serials.
+    awaited_locks: BTreeMap<InodeId, BTreeSet<u64>>,
+    advisory_locks: HeldAdvisoryLocks,
+    /// The client's last report for `sixfold top`, and when that came.
+    usage: Option<(Instant, Box<Usage>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// The client has said hello, but the server has only just started.
+    Waiting,
+    Open,
+    Closed,
+}
+
+impl Session {
+    /// Whether the client's open references and advisory locks still count. They outlast its connection and its lease.
+    fn is_present(&self, now: Instant) -> bool {
+        now - self.pinged_at < OPEN_REF_LEASE
+    }
+
+    fn stop_awaiting(&mut self) -> BTreeSet<InodeId> {
+        self.awaited_locks.clear();
+        std::mem::take(&mut self.awaited)
+    }
+}
+
+impl Sessions {
+    pub(crate) fn new(volume: VolumeId, server: ServerId, evictions_max: usize, started_at: Instant) -> Self {
+        let (by_link, open, open_refs, closed, evicted) = Default::default();
+        Self { volume, server, started_at, by_link, open, open_refs, closed, evicted, evictions_max }
+    }
+
+    /// Says why a hello must be refused, if it must.
+    pub(crate) fn check(&self, hello: &Hello) -> Result<(), String> {
+        let is_later =
+            |session: &Session| session.hello.client == hello.client && session.hello.serial >= hello.serial;
+        if hello.volume != self.volume {
+            Err(format!("it belongs to volume {}, not {}", self.volume, hello.volume))
+        } else if hello.server != self.server {
+            Err(format!(
+                "it is server {}, not {}; check the addresses in the volume file",
+                self.server, hello.server
+            ))
+        } else if self.by_link.values().any(is_later) {
+            Err("the client has a later session".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Adds a session, which waits until [`open_if_ready`](Self::open_if_ready) opens it.
+    pub(crate) fn add(&mut self, link: LinkId, hello: Hello, now: Instant) {
+        let (referenced, awaited, awaited_locks, advisory_locks, usage) = Default::default();
+        let (state, pinged_at, expires_at) = (State::Waiting, now, now);
+        let session = Session {
+            hello,
+            state,
+            pinged_at,
+            expires_at,
+            referenced,
+            awaited,
+            awaited_locks,
+            advisory_locks,
+            usage,
+        };
+        self.by_link.insert(link, session);
+    }
+
+    /// A restart forgets the lock table, so nothing may be granted until every lease of the last run has ended.
+    pub(crate) fn has_outlasted_old_leases(&self, now: Instant) -> bool {
+        now - self.started_at >= outlasting(LEASE_MAX)
+    }
+
+    /// Opens a waiting session, and says whether it has. Servers get in at once, because they need a session to greet
+    /// this one, and they are granted nothing until it votes.
+    pub(crate) fn open_if_ready(&mut self, link: LinkId, now: Instant) -> bool {
+        let has_waited = self.has_outlasted_old_leases(now);
+        let is_ready = |session: &&mut Session| has_waited || session.hello.host.is_some();
+        let Some(session) = self.by_link.get_mut(&link).filter(is_ready) else { return false };
+        session.state = State::Open;
+        self.open.0.lock().insert(link, session.hello.client);
+        true
+    }
+
+    /// Extends a session's lease. Returns false if the session has ended.
+    pub(crate) fn renew(&mut self, link: LinkId, lease: Lease, now: Instant) -> bool {
+        let Some(session) = self.by_link.get_mut(&link).filter(|session| session.state != State::Closed)
+        else {
+            return false;
+        };
+        session.pinged_at = now;
+        session.expires_at = session.expires_at.max(now + outlasting(lease.lasts));
+        true
+    }
+
+    /// Whether the client can no longer trust any grant of this session.
+    pub(crate) fn has_expired(&self, link: LinkId, now: Instant) -> bool {
+        self.by_link.get(&link).is_none_or(|session| now >= session.expires_at)
+    }
+
+    /// Ends a session. Its lease and its open references run out by themselves.
+    pub(crate) fn close(&mut self, link: LinkId) {
+        self.open.0.lock().remove(&link);
+        self.by_link.entry(link).and_modify(|session| session.state = State::Closed);
+    }
+
+    /// Returns the sessions that have been silent so long that the caller must remove them.
+    pub(crate) fn tick(&mut self, now: Instant) -> Vec<LinkId> {
+        for session in self.by_link.values_mut().filter(|session| !session.is_present(now)) {
+            self.closed.extend(session.stop_awaiting());
+        }
+        self.links(|session| match session.state {
+            State::Closed => !session.is_present(now),
+            State::Waiting | State::Open => now - session.pinged_at >= SILENCE_MAX,
+        })
+    }
+
+    pub(crate) fn remove(&mut self, link: LinkId) {
+        let Some(mut session) = self.by_link.remove(&link) else { return };
+        self.closed.extend(session.stop_awaiting());
+        for inode in session.referenced {
+            self.open_refs.remove(&(inode, link));
+        }
+    }
+
+    /// Refuses a client's future sessions. Returns false if the list of such clients is full, or if the client runs
+    /// inside a server, which could then neither heal nor execute.
+    pub(crate) fn evict(&mut self, client: ClientId) -> bool {
+        let is_server = self.links_of(client).into_iter().any(|link| self.host(link).is_some());
+        if is_server || self.evicted.len() >= self.evictions_max && !self.is_evicted(client) {
+            return false;
+        }
+        if self.evicted.insert(client) {
+            tracing::warn!(%client, "evicting a client");
+        }
+        true
+    }
+
+    pub(crate) fn is_evicted(&self, client: ClientId) -> bool {
+        self.evicted.contains(&client)
+    }
+
+    pub(crate) fn count_evicted(&self) -> usize {
+        self.evicted.len()
+    }
+
+    pub(crate) fn is_open(&self, link: LinkId) -> bool {
+        self.by_link.get(&link).is_some_and(|session| session.state == State::Open)
+    }
+
+    pub(crate) fn has_ended(&self, link: LinkId) -> bool {
+        self.by_link.get(&link).is_some_and(|session| session.state == State::Closed)
+    }
+
+    pub(crate) fn hello(&self, link: LinkId) -> Option<&Hello> {
+        self.by_link.get(&link).map(|session| &session.hello)
+    }
+
+    /// The server inside which a session's client runs, if it does.
+    pub(crate) fn host(&self, link: LinkId) -> Option<ServerId> {
+        self.hello(link)?.host
+    }
+
+    pub(crate) fn credential(&self, link: LinkId) -> CredentialPrefix {
+        self.hello(link).map(|hello| hello.client.credential()).unwrap_or_default()
+    }
+
+    pub(crate) fn shared(&self) -> OpenSessions {
+        self.open.clone()
+    }
+
+    pub(crate) fn open_links(&self) -> Vec<LinkId> {
+        self.links(|session| session.state == State::Open)
+    }
+
+    pub(crate) fn waiting(&self) -> Vec<LinkId> {
+        self.links(|session| session.state == State::Waiting)
+    }
+
+    pub(crate) fn links_of(&self, client: ClientId) -> Vec<LinkId> {
+        self.links(|session| session.hello.client == client)
+    }
+
+    fn links(&self, chosen: impl Fn(&Session) -> bool) -> Vec<LinkId> {
+        self.by_link.iter().filter(|(_, session)| chosen(session)).map(|(link, _)| *link).collect()
+    }
+
+    // Open references and advisory locks, which garbage collection must respect.
+
+    pub(crate) fn update_open_refs(&mut self, link: LinkId, add: Vec<InodeId>, remove: Vec<InodeId>) {
+        let Some(session) = self.by_link.get_mut(&link) else { return };
+        for inode in add {
+            session.referenced.insert(inode);
+            self.open_refs.insert((inode, link));
+        }
+        for inode in remove {
+            session.referenced.remove(&inode);
+            self.closed.extend(session.awaited.take(&inode));
+            session.awaited_locks.remove(&inode);
+            self.open_refs.remove(&(inode, link));
+        }
+    }
+
+    pub(crate) fn update_advisory_locks(&mut self, link: LinkId, held: HeldAdvisoryLocks) {
+        let Some(session) = self.by_link.get_mut(&link) else { return };
+        // The client may have given up a lock on an inode that it keeps open.
+        let given_up = session
+            .awaited_locks
+            .extract_if(.., |_, serials| serials.iter().any(|&it| held.has_given_up(it)));
+        self.closed.extend(given_up.filter_map(|(inode, _)| session.awaited.take(&inode)));
+        session.advisory_locks = held;
+    }
+
+    /// Clients that were here before a restart get as long to come back as they would have had without it.
+    fn knows_all_clients(&self, now: Instant) -> bool {
+        now - self.started_at >= OPEN_REF_LEASE
+    }
+
+    pub(crate) fn may_be_referenced(&self, inode: InodeId, now: Instant) -> bool {
+        !self.knows_all_clients(now) || self.openers(inode, now).next().is_some()
+    }
+
+    pub(crate) fn is_absent(&self, client: ClientId, now: Instant) -> bool {
+        let is_present = |session: &Session| session.hello.client == client && session.is_present(now);
+        self.knows_all_clients(now) && !self.by_link.values().any(is_present)
+    }
+
+    pub(crate) fn has_given_up(&self, lock: AdvisoryLockId) -> bool {
+        let mut own = self.by_link.values().filter(|session| session.hello.client == lock.client);
+        own.any(|session| session.advisory_locks.has_given_up(lock.serial))
+    }
+
+    fn openers(&self, inode: InodeId, now: Instant) -> impl Iterator<Item = LinkId> {
+        let refs = self.open_refs.range((inode, LinkId(0))..=(inode, LinkId(u64::MAX)));
+        refs.map(|(_, link)| *link).filter(move |link| self.by_link[link].is_present(now))
+    }
+
+    /// Has [`poll_closed`](Self::poll_closed) return an inode when a client closes it, gives up one of its advisory `locks`,
+    /// or falls silent. That works only if the inode is open, by the client of each lock at least. Otherwise this
+    /// returns false, and the caller must keep checking.
+    pub(crate) fn await_close(&mut self, inode: InodeId, locks: &[AdvisoryLockId], now: Instant) -> bool {
+        let links: Vec<LinkId> = self.openers(inode, now).collect();
+        let openers: BTreeSet<ClientId> = links.iter().map(|link| self.by_link[link].hello.client).collect();
+        let is_open = !openers.is_empty() && locks.iter().all(|lock| openers.contains(&lock.client));
+        for link in links.into_iter().filter(|_| is_open) {
+            let Some(session) = self.by_link.get_mut(&link) else { continue };
+            let own = locks.iter().filter(|lock| lock.client == session.hello.client);
+            let serials: BTreeSet<u64> = own.map(|lock| lock.serial).collect();
+            session.awaited.insert(inode);
+            session.awaited_locks.extend((!serials.is_empty()).then_some((inode, serials)));
+        }
+        is_open
+    }
+
+    pub(crate) fn poll_closed(&mut self) -> Option<InodeId> {
+        self.closed.pop_front()
+    }
+
+    pub(crate) fn count_open_refs(&self) -> usize {
+        self.open_refs.len()
+    }
+
+    /// Each session, with its credential and its number of open references.
+    pub(crate) fn accounts(&self) -> impl Iterator<Item = (LinkId, CredentialPrefix, usize)> {
+        self.by_link.iter().map(|(link, it)| (*link, it.hello.client.credential(), it.referenced.len()))
+    }
+
+    // What operators are shown.
+
+    pub(crate) fn keep_report(&mut self, link: LinkId, usage: Box<Usage>, now: Instant) -> Answer {
+        let Some(session) = self.by_link.get_mut(&link) else { return Answer::Unable };
+        session.usage = Some((now, usage));
+        Answer::Done
+    }
+
+    pub(crate) fn callers(&self, now: Instant) -> impl Iterator<Item = Caller> {
+        self.by_link.values().map(move |Session { hello, pinged_at, usage, .. }| Caller {
+            client: hello.client,
+            name: hello.name.clone(),
+            host: hello.host,
+            silent: now - *pinged_at,
+            usage: usage
+                .as_ref()
+                .filter(|(at, _)| now - *at < Usage::EVERY * 3 / 2)
+                .map(|(_, it)| it.clone()),
+        })
+    }
+
+    /// What the log calls a session's client. The name is quoted and escaped, because the client chose it.
+    pub(crate) fn name(&self, link: LinkId) -> String {
+        let name = |Hello { name, client, .. }: &Hello| format!("{name:?} (client {client})");
+        self.hello(link).map_or_else(|| "a client that has left".into(), name)
+    }
+
+    /// Says whether a session's client is still heard from.
+    pub(crate) fn liveness(&self, link: LinkId, now: Instant) -> String {
+        let Some(Session { state, pinged_at, expires_at, .. }) = self.by_link.get(&link) else {
+            return "is gone".into();
+        };
+        let connection = if *state == State::Closed { " on a connection that is now closed" } else { "" };
+        let (silent, left) = (now - *pinged_at, *expires_at.max(&now) - now);
+        format!("last pinged {silent:.1?} ago{connection}, with {left:.1?} of its lease left")
+    }
+}

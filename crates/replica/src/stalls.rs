@@ -1,0 +1,60 @@
+//! The log lines that explain a slow request.
+//!
+//! Each part of the server looks at its own waits on the tick, and reports a long one once, while its cause can still
+//! be seen. So a quick request costs nothing, and a wait that its client gives up on is explained too.
+
+use std::time::Duration;
+
+use sixfold_protocol::Instant;
+
+/// A wait is explained once it has lasted this long. That is half of what makes a whole call slow, because a call can wait
+/// in several places, and because a client that has queued for a second leaves the queue.
+const SLOW_WAIT: Duration = Duration::from_millis(500);
+/// Each kind of wait gets at most [`LINES_MAX`] lines in this time.
+const WINDOW: Duration = Duration::from_secs(10);
+const LINES_MAX: u64 = 10;
+
+/// What has waited. Each kind has its own allowance, because one stuck sync delays thousands of requests, and their
+/// lines must not crowd out the line about the sync.
+#[derive(Clone, Copy)]
+pub(crate) enum Wait {
+    Lock,
+    Entry,
+    Sync,
+    Read,
+}
+
+/// Logs long waits at a bounded rate.
+#[derive(Default)]
+pub(crate) struct Stalls {
+    allowances: [Allowance; 4],
+}
+
+#[derive(Default)]
+struct Allowance {
+    ends_at: Instant,
+    lines: u64,
+    /// How many waits have gone unreported since the last line.
+    left_out: u64,
+}
+
+pub(crate) fn is_slow(waited: Duration) -> bool {
+    waited >= SLOW_WAIT
+}
+
+impl Stalls {
+    /// Logs one line, if the allowance has room for it. Only then is `explain` called.
+    pub(crate) fn report(&mut self, wait: Wait, now: Instant, explain: impl FnOnce() -> String) {
+        let allowance = &mut self.allowances[wait as usize];
+        if now >= allowance.ends_at {
+            (allowance.ends_at, allowance.lines) = (now + WINDOW, 0);
+        }
+        allowance.lines += 1;
+        if allowance.lines > LINES_MAX {
+            allowance.left_out += 1;
+        } else {
+            let similar_left_out = Some(std::mem::take(&mut allowance.left_out)).filter(|count| *count > 0);
+            tracing::warn!(similar_left_out, "{}", explain());
+        }
+    }
+}

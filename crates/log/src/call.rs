@@ -7,14 +7,18 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, Mode, Reply};
 use sixfold_protocol::{InodeId, Instant, OpId};
 
-use crate::inode::{Context, START_WITHIN};
+use crate::engine::Context;
+use crate::inode::START_WITHIN;
+use crate::slow::{TRACE_AFTER, Trace, Wait};
 use crate::{Answer, Properties, StateMachine};
 
 /// How long a call may wait with no sign that its queue moves. It ends a wait
 /// that nothing explains.
 const WAIT_MAX: Duration = Duration::from_secs(100);
 
+/// A call is owned by one part of its inode at a time: the queue, the pipeline, or the forwarded requests.
 pub(crate) struct Call<S: StateMachine> {
+    inode: InodeId,
     pub(crate) id: OpId,
     pub(crate) op: S::Op,
     pub(crate) properties: Properties,
@@ -26,12 +30,14 @@ pub(crate) struct Call<S: StateMachine> {
     pub(crate) in_doubt: bool,
     /// See [`Forward::seen`]. It must not move while the call is in doubt.
     pub(crate) seen: Option<u64>,
-    /// What it has waited for in this lock term. It is then not worth keeping the lock for.
+    /// The transaction that has blocked the call in this lock term.
     pub(crate) blocked_by: Option<OpId>,
     /// Until this time an executor may still start it, so it must not be reported as failed.
     pub(crate) forwarded_until: Instant,
     pub(crate) way: Way,
     origin: Origin<S>,
+    /// Absent unless the call has had to wait.
+    trace: Option<Box<Trace>>,
 }
 
 /// Who should run a call.
@@ -52,25 +58,22 @@ enum Origin<S: StateMachine> {
 #[derive(Clone, Copy)]
 pub(crate) struct RemoteCaller {
     link: LinkId,
-    inode: InodeId,
     serial: u64,
     pub(crate) confirmed: u64,
-    /// Whether to tell it that it may as well take the lock.
+    /// Whether to tell the caller that it may as well take the lock.
     quiet: bool,
-}
-
-impl RemoteCaller {
-    pub(crate) fn tell(self, cx: &mut Context, forwarded: Forwarded) {
-        let reply = Reply::Inode(self.inode, InodeReply::Forwarded(self.serial, forwarded));
-        cx.sessions.reply(self.link, reply);
-    }
 }
 
 impl<S: StateMachine> Call<S> {
     /// A call of this client's own, and where its answer will arrive.
-    pub(crate) fn own(cx: &mut Context, inode: InodeId, op: S::Op) -> (Self, oneshot::Receiver<Answer<S>>) {
+    pub(crate) fn own(
+        cx: &mut Context,
+        inode: InodeId,
+        op: S::Op,
+        way: Way,
+    ) -> (Self, oneshot::Receiver<Answer<S>>) {
         let ((reply, answer), id) = (oneshot::channel(), cx.ids.op());
-        (Self::new(id, inode, op, cx, Origin::Own(reply)), answer)
+        (Self { way, ..Self::new(id, inode, op, cx, Origin::Own(reply)) }, answer)
     }
 
     pub(crate) fn for_remote_caller(
@@ -79,18 +82,19 @@ impl<S: StateMachine> Call<S> {
         inode: InodeId,
         forward: Forward,
         op: S::Op,
-        quiet: bool,
     ) -> Self {
         let Forward { serial, id, op: _, in_doubt, confirmed, seen, start_by } = forward;
-        let origin = Origin::RemoteCaller(RemoteCaller { link, inode, serial, confirmed, quiet });
+        let origin = Origin::RemoteCaller(RemoteCaller { link, serial, confirmed, quiet: false });
+        let call = Self::new(id, inode, op, cx, origin);
         // A read that runs late does no harm, and its client would only send it again.
-        let is_write = S::properties(inode, &op).is_write;
-        let deadline = if is_write { start_by.min(cx.now + START_WITHIN) } else { cx.now + START_WITHIN };
-        Self { in_doubt, seen, deadline, ..Self::new(id, inode, op, cx, origin) }
+        let deadline =
+            if call.is_write() { start_by.min(cx.now + START_WITHIN) } else { cx.now + START_WITHIN };
+        Self { in_doubt, seen, deadline, ..call }
     }
 
     fn new(id: OpId, inode: InodeId, op: S::Op, cx: &mut Context, origin: Origin<S>) -> Self {
         Self {
+            inode,
             id,
             properties: S::properties(inode, &op),
             op,
@@ -103,10 +107,11 @@ impl<S: StateMachine> Call<S> {
             forwarded_until: Instant(0),
             way: Way::Any,
             origin,
+            trace: None,
         }
     }
 
-    /// It has been kept waiting by a queue that pings show too, and so not by a disk that hangs.
+    /// Extends the deadline of a call that waits in a queue which pings show too, and so not for a disk that hangs.
     pub(crate) fn renew_wait(&mut self, now: Instant) {
         self.deadline = now + WAIT_MAX;
     }
@@ -140,18 +145,59 @@ impl<S: StateMachine> Call<S> {
         self.properties.bytes.max(sixfold_protocol::STRIPE)
     }
 
-    pub(crate) fn answer(self, cx: &mut Context, result: Answer<S>) {
+    /// Has the answer tell a remote caller that the inode is no longer contended.
+    pub(crate) fn mark_quiet(&mut self) {
+        if let Origin::RemoteCaller(remote_caller) = &mut self.origin {
+            remote_caller.quiet = true;
+        }
+    }
+
+    /// Ends the call. A remote caller is also told the newest committed entry, `seen`, for its next write to name.
+    pub(crate) fn answer(self, cx: &mut Context, answer: Answer<S>, seen: Option<u64>) {
+        self.end_trace(cx, if answer.is_ok() { "done" } else { "failed" });
         match self.origin {
             // A caller that has gone away needs no answer.
-            Origin::Own(reply) => _ = reply.send(result),
-            Origin::RemoteCaller(remote_caller) => remote_caller.tell(
-                cx,
-                Forwarded::Done {
-                    result: S::encode_answer(&result),
-                    quiet: remote_caller.quiet,
-                    seen: self.seen,
-                },
-            ),
+            Origin::Own(reply) => _ = reply.send(answer),
+            Origin::RemoteCaller(RemoteCaller { quiet, .. }) => {
+                self.tell(cx, Forwarded::Done { result: S::encode_answer(&answer), quiet, seen })
+            }
         }
+    }
+
+    /// Ends a remote caller's call without running it.
+    pub(crate) fn hand_back(&self, cx: &mut Context, reply: Forwarded) {
+        self.end_trace(cx, "handed back");
+        self.tell(cx, reply);
+    }
+
+    fn tell(&self, cx: &mut Context, reply: Forwarded) {
+        let RemoteCaller { link, serial, .. } =
+            self.remote_caller().expect("only forwarded calls have a link");
+        cx.sessions.reply(link, Reply::Inode(self.inode, InodeReply::Forwarded(serial, reply)));
+    }
+
+    /// Records how long the call was kept from being submitted.
+    pub(crate) fn record_backpressure(&mut self, delay: Duration) {
+        if !delay.is_zero() {
+            let now = self.arrived_at;
+            self.trace(Instant(now.0.saturating_sub(delay.as_nanos() as u64)))
+                .add(Wait::Local("backpressure"), now);
+        }
+    }
+
+    /// Records what a tick has found the call waiting for.
+    pub(crate) fn record_wait(&mut self, cx: &mut Context, wait: Wait) {
+        if cx.now - self.arrived_at >= TRACE_AFTER {
+            self.trace(self.arrived_at).sample(cx.slow_log, wait, cx.now);
+        }
+    }
+
+    fn trace(&mut self, began_at: Instant) -> &mut Trace {
+        let new = || Box::new(Trace::new(self.inode, self.properties.name, self.id.client, began_at));
+        self.trace.get_or_insert_with(new)
+    }
+
+    fn end_trace(&self, cx: &mut Context, outcome: &str) {
+        self.trace.iter().for_each(|trace| trace.end(cx.slow_log, outcome, cx.now));
     }
 }

@@ -51,10 +51,9 @@ impl<S: StateMachine> Leader<S> {
     ///
     /// The operation must be one that [`check_op`](sixfold_protocol::validate::Payloads::check_op) allows this client.
     pub async fn call(&self, id: InodeId, op: S::Op, way: Way) -> Answer<S> {
-        if !self.engine().backpressure(id, &op).is_zero() {
-            self.backpressure(id, &op).await;
-        }
-        let answer = self.engine().submit(id, op, way);
+        let is_overloaded = !self.engine().backpressure(id, &op).is_zero();
+        let delayed = if is_overloaded { self.backpressure(id, &op).await } else { Duration::ZERO };
+        let answer = self.engine().submit(id, op, way, delayed);
         answered(answer).await
     }
 
@@ -75,42 +74,42 @@ impl<S: StateMachine> Leader<S> {
 
     /// Whether an object's operations go to an executor at present, so that even a read is a round trip.
     pub fn is_hot(&self, id: InodeId) -> bool {
-        self.engine().with_held(id, |inode, _| Some(inode.is_hot())) == Some(true)
+        self.engine().visit(id, |inode, _| inode.is_hot()) == Some(true)
     }
 
     /// The term in which this client shares an object's lock, if nobody has recalled it and its leases stand.
     pub fn shared_term(&self, id: InodeId) -> Option<TermId> {
-        self.engine().with_held(id, |inode, cx| inode.shared_term(cx))
+        self.engine().visit(id, |inode, cx| inode.shared_term(cx))?
     }
 
     /// The values of the first few items among `keys` when last seen. They may be stale, and are good only for a guess.
     pub fn cached_items(&self, id: InodeId, keys: Range<Key>, limit: usize) -> Vec<Bytes> {
-        self.engine().with_held(id, |inode, _| Some(inode.cached_items(keys, limit))).unwrap_or_default()
+        self.engine().visit(id, |inode, _| inode.cached_items(keys, limit)).unwrap_or_default()
     }
 
     /// Keeps garbage collection from deleting an object, until a matching [`drop_ref`](Self::drop_ref).
     pub fn add_ref(&self, id: InodeId) {
-        self.engine().open_refs.open(id);
+        self.engine().open_refs().open(id);
     }
 
     /// Undoes one [`add_ref`](Self::add_ref).
     pub fn drop_ref(&self, id: InodeId) {
-        self.engine().open_refs.close(id);
+        self.engine().open_refs().close(id);
     }
 
     /// Reads or changes the list of advisory locks that the servers are told this client holds.
     pub fn with_held_locks<T>(&self, work: impl FnOnce(&mut HeldLocks) -> T) -> T {
-        work(&mut self.engine().held_locks)
+        work(self.engine().held_locks())
     }
 
     /// An id that no operation has had.
     pub fn new_id(&self) -> OpId {
-        self.engine().shared.ids.op()
+        self.engine().context().ids.op()
     }
 
     /// A number from 0 to 1, by which clients that would act together choose different pauses.
     pub fn jitter(&self) -> f32 {
-        self.engine().shared.ids.chance()
+        self.engine().context().ids.chance()
     }
 
     /// How the client uses locks.
@@ -125,22 +124,22 @@ impl<S: StateMachine> Leader<S> {
 
     /// How many sets take new objects.
     pub fn sets(&self) -> usize {
-        self.engine().shared.config.sets
+        self.engine().context().config.sets
     }
 
     /// Whether this client reaches enough servers of a set to write there.
     pub fn is_writable(&self, set: SetId) -> bool {
-        self.engine().shared.sessions.has_quorum(set, Mode::Exclusive)
+        self.engine().context().sessions.has_quorum(set, Mode::Exclusive)
     }
 
     /// Whether a set is known to have no room for new data.
     pub fn is_full(&self, set: SetId) -> bool {
-        self.engine().shared.sessions.is_full(set)
+        self.engine().context().sessions.is_full(set)
     }
 
     /// The time of day.
     pub fn wall(&self) -> WallTime {
-        self.engine().shared.clock.wall()
+        self.engine().context().wall
     }
 
     /// The name under which the servers know this client.
@@ -150,17 +149,17 @@ impl<S: StateMachine> Leader<S> {
 
     /// The time on the client's steady clock.
     pub fn now(&self) -> Instant {
-        self.engine().shared.clock.now()
+        self.engine().now()
     }
 
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
-        self.engine().shared.stats.clone()
+        self.engine().context().stats.clone()
     }
 
     /// Sets what to call when the client has gone idle and freed most of its cache.
     pub fn on_idle(&self, call: fn()) {
-        self.engine().on_idle = call;
+        self.engine().set_on_idle(call);
     }
 
     /// Starts a task. It is polled inside [`Machine::run`], so it must never block.
@@ -180,8 +179,9 @@ impl<S: StateMachine> Leader<S> {
 
     /// Calls a set's servers now, instead of at their first use.
     pub fn connect(&self, set: SetId) {
-        let shared = &mut self.engine().shared;
-        shared.sessions.need(set, shared.clock.now());
+        let mut engine = self.engine();
+        let cx = engine.context();
+        cx.sessions.need(set, cx.now);
     }
 
     /// Waits on the client's clock.
@@ -192,41 +192,40 @@ impl<S: StateMachine> Leader<S> {
 
     /// How long a timeout lasts, as busy as a set is now.
     pub fn allow(&self, timeout: Timeout, set: SetId) -> Duration {
-        let shared = &self.engine().shared;
-        shared.sessions.allow(timeout, set, shared.clock.now())
+        let mut engine = self.engine();
+        let cx = engine.context();
+        cx.sessions.allow(timeout, set, cx.now)
     }
 
     /// The servers of a set that have no session with this client, or have stopped answering it.
     pub fn down(&self, set: SetId) -> Vec<ServerId> {
-        let shared = &mut self.engine().shared;
-        shared.sessions.need(set, shared.clock.now());
-        set.servers().filter(|&server| !shared.sessions[server].is_reachable()).collect()
+        let mut engine = self.engine();
+        let cx = engine.context();
+        cx.sessions.need(set, cx.now);
+        set.servers().filter(|&server| !cx.sessions[server].is_reachable()).collect()
     }
 
     /// Asks one server a question.
     pub async fn ask(&self, server: ServerId, query: Query) -> Result<query::Answer, LogError> {
-        let answer = {
-            let engine = &mut *self.engine();
-            if usize::from(server.set().0) >= SetId::COUNT_MAX {
-                return Err(LogError::Silent(server));
-            }
-            let now = engine.shared.clock.now();
-            engine.shared.sessions.need(server.set(), now);
-            engine.queries.add(engine.shared.ids.serial(), server, query, now)
-        };
+        if usize::from(server.set().0) >= SetId::COUNT_MAX {
+            return Err(LogError::Silent(server));
+        }
+        let answer = self.engine().ask(server, query);
         answered(answer).await
     }
 
-    /// Each call waits for a share of its own, or all would come back together.
-    async fn backpressure(&self, inode: InodeId, op: &S::Op) {
+    /// Delays a call, and returns for how long. Each call waits for a random share of the pause, or all would come
+    /// back together.
+    async fn backpressure(&self, inode: InodeId, op: &S::Op) -> Duration {
         let (share, mut waited) = (self.jitter(), Duration::ZERO);
-        self.engine().shared.stats.throttled += 1;
+        self.engine().context().stats.throttled += 1;
         let mut pause = self.engine().backpressure(inode, op);
         while waited < pause.mul_f32(share) {
             self.sleep(BACKPRESSURE_STEP).await;
             waited += BACKPRESSURE_STEP;
             pause = self.engine().backpressure(inode, op).max(pause.mul_f32(BACKPRESSURE_EASING));
         }
+        waited
     }
 
     fn engine(&self) -> MutexGuard<'_, Engine<S>> {

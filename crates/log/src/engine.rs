@@ -1,176 +1,133 @@
-//! The one owner of a client's state. It routes events to inodes, and advances those that they touch.
+//! The one owner of a client's state. Events only record facts, and [`Engine::run`] then acts on them.
 
-mod forget;
-
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use hashlink::LinkedHashMap;
-use rustc_hash::FxBuildHasher;
+use futures::channel::oneshot::{self, Receiver};
 use sixfold_protocol::machine::{Action, LinkId};
-use sixfold_protocol::message::{Forward, Reply, Request};
-use sixfold_protocol::{Clock, InodeId, Instant, ServerId, validate};
+use sixfold_protocol::message::{Forward, Mode, Reply, Request};
+use sixfold_protocol::query::{self, Query};
+use sixfold_protocol::{Clock, InodeId, Instant, LogError, ServerId, WallTime, validate};
 
-use self::forget::IDLE_AFTER;
 use crate::call::{Call, Way};
 use crate::held_locks::HeldLocks;
 use crate::ids::Ids;
-use crate::inode::{Context, Inode};
+use crate::inode::Inode;
+use crate::inodes::Inodes;
 use crate::open_refs::OpenRefs;
 use crate::queries::Queries;
-use crate::session::Sessions;
-use crate::{Answer, StateMachine};
-use crate::{Config, Stats};
-
-/// How often busy inodes look at the time. No healthy operation waits for it.
-const TICK: Duration = Duration::from_millis(50);
+use crate::session::{Session, Sessions};
+use crate::slow::SlowLog;
+use crate::{Answer, Config, StateMachine, Stats, Timeout};
 
 pub(crate) struct Engine<S: StateMachine> {
-    /// Everything but the inodes, so that one of them can borrow it.
-    pub(crate) shared: Shared,
-    /// The least recently used first.
-    inodes: LinkedHashMap<InodeId, Box<Inode<S>>, FxBuildHasher>,
-    /// Inodes that have had a call or a reply since they last advanced.
-    touched: BTreeSet<InodeId>,
-    busy: BTreeSet<InodeId>,
-    /// Inodes that may owe the servers news of a committed entry.
-    with_news: BTreeSet<InodeId>,
-    cached_bytes: usize,
-    /// When the client will count as idle, unless it does already.
-    idle_at: Option<Instant>,
-    /// It is idle, and is letting go of every inode.
-    emptying: bool,
-    /// Called when going idle has freed memory.
-    pub(crate) on_idle: fn(),
-    next_tick: Instant,
-    next_ping: Instant,
-    pub(crate) open_refs: OpenRefs,
-    pub(crate) held_locks: HeldLocks,
-    pub(crate) queries: Queries,
+    shared: Shared,
+    inodes: Inodes<S>,
+    open_refs: OpenRefs,
+    held_locks: HeldLocks,
+    queries: Queries,
     sleepers: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
-    left: bool,
+    next_ping: Instant,
+    on_idle: fn(),
+    has_left: bool,
 }
 
-pub(crate) struct Shared {
-    pub(crate) config: Config,
-    pub(crate) clock: Arc<dyn Clock>,
-    pub(crate) sessions: Sessions,
-    pub(crate) ids: Ids,
-    pub(crate) stats: Stats,
+/// What the engine lends out as a [`Context`].
+struct Shared {
+    config: Config,
+    clock: Arc<dyn Clock>,
+    sessions: Sessions,
+    ids: Ids,
+    stats: Stats,
+    slow_log: SlowLog,
 }
 
-impl Shared {
-    fn context(&mut self) -> Context<'_> {
-        let Self { config, clock, sessions, ids, stats } = self;
-        Context { now: clock.now(), wall: clock.wall(), config, sessions, ids, stats }
-    }
+/// The time, and the parts of a client that all its inodes use.
+pub(crate) struct Context<'a> {
+    /// Read after the waiting calls arrived, so a lease that stands now stood at some moment during each of them.
+    pub(crate) now: Instant,
+    pub(crate) wall: WallTime,
+    pub(crate) config: &'a Config,
+    pub(crate) sessions: &'a mut Sessions,
+    pub(crate) ids: &'a mut Ids,
+    pub(crate) stats: &'a mut Stats,
+    pub(crate) slow_log: &'a mut SlowLog,
 }
 
 impl<S: StateMachine> Engine<S> {
     pub(crate) fn new(config: Config, clock: Arc<dyn Clock>) -> Self {
         let (sessions, ids) = (Sessions::new(config.clone()), Ids::new(config.id));
         Self {
-            shared: Shared { config, clock, sessions, ids, stats: Stats::default() },
-            inodes: LinkedHashMap::default(),
-            touched: BTreeSet::new(),
-            busy: BTreeSet::new(),
-            with_news: BTreeSet::new(),
-            cached_bytes: 0,
-            idle_at: None,
-            emptying: false,
-            on_idle: || (),
-            next_tick: Instant(0),
-            next_ping: Instant(0),
+            shared: Shared {
+                config,
+                clock,
+                sessions,
+                ids,
+                stats: Stats::default(),
+                slow_log: SlowLog::default(),
+            },
+            inodes: Inodes::default(),
             open_refs: OpenRefs::default(),
             held_locks: HeldLocks::default(),
             queries: Queries::default(),
             sleepers: BTreeMap::new(),
-            left: false,
+            next_ping: Instant(0),
+            on_idle: || (),
+            has_left: false,
         }
     }
 
-    /// The longest that an operation should wait before it adds to an overload. One that ends a transaction
-    /// does not, for others may be waiting for it. Nor does a read that the cache can probably answer.
+    /// The longest that an operation should wait before it adds to an overload. A read that the cache can probably
+    /// answer adds nothing.
     pub(crate) fn backpressure(&self, id: InodeId, op: &S::Op) -> Duration {
         let is_exempt = || match S::properties(id, op) {
             properties if properties.is_write => properties.skips_backpressure,
-            _ => self.inodes.get(&id).is_some_and(|inode| inode.is_ours()),
+            _ => self.inodes.get(id).is_some_and(Inode::is_ours),
         };
         let pause = self.shared.sessions.backpressure(id.set());
         if pause.is_zero() || is_exempt() { Duration::ZERO } else { pause }
     }
 
-    pub(crate) fn read_at_once(&mut self, id: InodeId, op: &S::Op) -> Option<S::Output> {
-        let (outcome, now) = self.with_held(id, |inode, cx| Some((inode.read_at_once(cx, op)?, cx.now)))?;
-        (self.idle_at, self.emptying) = (Some(now + IDLE_AFTER), false);
-        self.shared.stats.calls += 1;
-        Some(outcome)
+    /// Submits an operation that backpressure has `delayed`, and returns where its answer will arrive.
+    pub(crate) fn submit(
+        &mut self,
+        id: InodeId,
+        op: S::Op,
+        way: Way,
+        delayed: Duration,
+    ) -> Receiver<Answer<S>> {
+        let mut cx = self.shared.context();
+        let (mut call, answer) = Call::own(&mut cx, id, op, way);
+        call.record_backpressure(delayed);
+        cx.stats.calls += 1;
+        self.inodes.submit(&mut cx, id, (call, answer))
     }
 
-    pub(crate) fn submit(&mut self, id: InodeId, op: S::Op, way: Way) -> oneshot::Receiver<Answer<S>> {
-        let mut cx = self.shared.context();
-        let (mut call, answer) = Call::own(&mut cx, id, op);
-        cx.stats.calls += 1;
-        call.way = way;
-        let (inode, mut cx) = self.touch(id);
-        if way == Way::Executor {
-            inode.leave_to_executor(&mut cx);
-        }
-        inode.submit(call);
-        answer
+    pub(crate) fn read_at_once(&mut self, id: InodeId, op: &S::Op) -> Option<S::Output> {
+        let cx = self.shared.context();
+        self.inodes.read_at_once(&cx, id, op).inspect(|_| cx.stats.calls += 1)
     }
 
     pub(crate) fn execute(&mut self, link: LinkId, id: InodeId, forward: Forward, op: S::Op) {
-        let (inode, mut cx) = self.touch(id);
-        inode.submit_for_remote_caller(&mut cx, link, forward, op);
-    }
-
-    /// The `seq` of the newest log entry of an inode that this client knows to be committed.
-    pub(crate) fn seen(&self, id: InodeId) -> Option<u64> {
-        self.inodes.get(&id)?.seen()
-    }
-
-    /// An inode that is about to be given a call.
-    fn touch(&mut self, id: InodeId) -> (&mut Inode<S>, Context<'_>) {
-        let cx = self.shared.context();
-        cx.sessions.need(id.set(), cx.now);
-        (self.idle_at, self.emptying) = (Some(cx.now + IDLE_AFTER), false);
-        if self.inodes.to_back(&id).is_none() {
-            let inode = Box::new(Inode::new(id));
-            self.cached_bytes += inode.bytes();
-            self.inodes.insert(id, inode);
-        }
-        self.touched.insert(id);
-        let inode = &mut self.inodes[&id];
-        inode.used_at = cx.now;
-        (inode, cx)
-    }
-
-    /// Looks at an inode without giving it a call, if the engine has it.
-    pub(crate) fn with_held<T>(
-        &mut self,
-        id: InodeId,
-        work: impl FnOnce(&mut Inode<S>, &Context) -> Option<T>,
-    ) -> Option<T> {
-        let (inode, cx) = (self.inodes.to_back(&id)?, self.shared.context());
-        inode.used_at = cx.now;
-        work(inode, &cx)
-    }
-
-    pub(crate) fn sleep(&mut self, duration: Duration) -> oneshot::Receiver<()> {
-        let (alarm, woken) = oneshot::channel();
-        self.sleepers.insert((self.shared.clock.now() + duration, self.shared.ids.serial()), alarm);
-        woken
-    }
-
-    /// Gives up every lock at once. The engine does nothing more afterwards.
-    pub(crate) fn leave(&mut self) {
         let mut cx = self.shared.context();
-        self.inodes.drain().for_each(|(_, mut inode)| inode.release(&mut cx));
-        cx.sessions.servers().for_each(|server| cx.sessions.send(server, Request::Goodbye));
-        self.left = true;
+        self.inodes.touch(&mut cx, id).execute(&mut cx, link, forward, op);
+    }
+
+    pub(crate) fn ask(
+        &mut self,
+        server: ServerId,
+        query: Query,
+    ) -> Receiver<Result<query::Answer, LogError>> {
+        let cx = self.shared.context();
+        cx.sessions.need(server.set(), cx.now);
+        self.queries.add(cx.ids.serial(), server, query, cx.now)
+    }
+
+    pub(crate) fn sleep(&mut self, duration: Duration) -> Receiver<()> {
+        let (alarm, woken) = oneshot::channel();
+        self.sleepers.insert((self.now() + duration, self.shared.ids.serial()), alarm);
+        woken
     }
 
     pub(crate) fn handle_reply(&mut self, server: ServerId, reply: Reply) {
@@ -178,30 +135,19 @@ impl<S: StateMachine> Engine<S> {
         if let Err(invalid) = validate::reply::<S>(server.set(), &reply) {
             return cx.sessions.handle_invalid(server, &invalid, cx.now);
         }
-        cx.sessions.handle_heard(server, cx.now);
-        match reply {
-            Reply::Welcome => {
-                cx.sessions.handle_welcome(server, cx.now);
+        match cx.sessions.handle_reply(server, reply, cx.now) {
+            Some(Reply::Inode(id, reply)) => self.inodes.handle_reply(&mut cx, id, server.slot(), reply),
+            Some(Reply::Answer(serial, answer)) => self.queries.handle_answer(serial, answer),
+            Some(Reply::Welcome) => {
                 self.open_refs.tell_new_session(cx.sessions, server);
                 self.held_locks.tell(cx.sessions, server);
             }
-            Reply::Rejected(reason) => cx.sessions.handle_rejected(server, reason, cx.now),
-            Reply::Evicted => cx.sessions.handle_evicted(server, cx.now),
-            Reply::Pong { lease, clock, ticket, disk_time, sync_age } => {
-                cx.sessions.note_ticket_clock(server, ticket, cx.now);
-                cx.sessions.note_sync_age(server, sync_age);
-                cx.sessions.handle_pong(server, lease, clock, disk_time, cx.now)
-            }
-            Reply::Participation(part) => cx.sessions.handle_participation(server, part, cx.now),
-            Reply::Space(space) => cx.sessions.handle_space(server, space),
-            Reply::Answer(serial, answer) => self.queries.handle_answer(serial, answer),
-            Reply::Inode(id, reply) => {
-                if let Some(inode) = self.inodes.get_mut(&id) {
-                    inode.handle_reply(&mut cx, server.slot(), reply);
-                    self.touched.insert(id);
-                }
-            }
+            _ => {}
         }
+    }
+
+    pub(crate) fn handle_lost(&mut self, server: ServerId) {
+        self.shared.sessions.handle_lost(server, self.now());
     }
 
     pub(crate) fn handle_grown(&mut self, sets: usize) {
@@ -209,86 +155,105 @@ impl<S: StateMachine> Engine<S> {
         self.shared.sessions.grow(sets);
     }
 
-    pub(crate) fn handle_lost(&mut self, server: ServerId) {
-        self.shared.sessions.handle_lost(server, self.shared.clock.now());
-    }
-
     /// Does all that can be done, and returns when it next needs to run.
     pub(crate) fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
-        if self.left {
-            self.shared.sessions.flush(actions);
+        let mut cx = self.shared.context();
+        if self.has_left {
+            cx.sessions.flush(actions);
             return Instant(u64::MAX);
         }
-        let now = self.shared.clock.now();
-        self.keep_sessions(now);
-        self.advance_inodes(now);
-        self.forget_what_is_due(now);
-        while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
+        // The sessions come first, so that the inodes know which servers to count on.
+        cx.sessions.run(cx.now);
+        // Everything that can wait for a ping goes with it, and all servers are pinged together. So an idle client
+        // wakes once for the lot.
+        if cx.now >= self.next_ping {
+            self.next_ping = cx.now + cx.sessions.lease(cx.now) / 3;
+            self.open_refs.tell_changes(cx.sessions);
+            self.held_locks.tell_changes(cx.sessions);
+            cx.sessions.servers().for_each(|server| cx.sessions.ping(server, cx.now));
+            self.inodes.announce_commits(&mut cx);
+        }
+        let sessions_changed = cx.sessions.take_changed();
+        self.inodes.advance(&mut cx, sessions_changed);
+        // Only after advancing is it known which inodes are busy, and so must be kept.
+        if self.inodes.trim(&mut cx) {
+            (self.on_idle)();
+        }
+        while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= cx.now) {
             // A task that has gone away needs no waking.
             let _ = sleeper.remove().send(());
         }
-        let sessions = &mut self.shared.sessions;
-        let query_due = self.queries.run(sessions, now);
-        let sessions_due = sessions.flush(actions);
-
-        let tick = (!self.busy.is_empty()).then_some(self.next_tick);
         let alarm = self.sleepers.first_key_value().map(|((at, _), _)| *at);
-        [tick, alarm, query_due, self.idle_at]
-            .into_iter()
-            .flatten()
-            .fold(self.next_ping.min(sessions_due), Instant::min)
+        let due = [self.inodes.wake_at(), alarm, self.queries.run(cx.sessions, cx.now)];
+        due.into_iter().flatten().fold(self.next_ping.min(cx.sessions.flush(actions)), Instant::min)
     }
 
-    fn keep_sessions(&mut self, now: Instant) {
-        let sessions = &mut self.shared.sessions;
-        sessions.run(now);
-        // All servers are pinged together, so that an idle client wakes once for the lot.
-        if now >= self.next_ping {
-            self.next_ping = now + sessions.lease(now) / 3;
-            self.open_refs.tell_changes(sessions);
-            self.held_locks.tell_changes(sessions);
-            sessions.servers().for_each(|server| sessions.ping(server, now));
-            let mut cx = self.shared.context();
-            for id in std::mem::take(&mut self.with_news) {
-                self.inodes.get_mut(&id).into_iter().for_each(|inode| inode.tell_committed(&mut cx));
-            }
-        }
-        if self.shared.sessions.take_changed() {
-            self.touched.extend(&self.busy);
-        }
+    /// Gives up every lock at once. The engine does nothing more afterwards.
+    pub(crate) fn leave(&mut self) {
+        let mut cx = self.shared.context();
+        self.inodes.clear(&mut cx);
+        cx.sessions.servers().for_each(|server| cx.sessions.send(server, Request::Goodbye));
+        self.has_left = true;
     }
 
-    fn advance_inodes(&mut self, now: Instant) {
-        let ticking = now >= self.next_tick && !self.busy.is_empty();
-        if ticking {
-            self.touched.extend(&self.busy);
-        }
-        if ticking || self.busy.is_empty() {
-            self.next_tick = now + TICK;
-        }
-        // The clock is read after the calls arrived, so a lease that is good now was good for them.
-        let (mut cx, mut deleted) = (self.shared.context(), Vec::new());
-        while let Some(id) = self.touched.pop_first() {
-            let Some(inode) = self.inodes.get_mut(&id) else { continue };
-            self.cached_bytes -= inode.bytes();
-            if ticking && self.busy.contains(&id) {
-                inode.tick(&mut cx)
-            } else {
-                inode.advance(&mut cx)
-            };
-            if inode.has_news() {
-                self.with_news.insert(id);
-            }
-            inode.shed_old_appends(&cx);
-            inode.shed(cx.config.cache_bytes / 4);
-            self.cached_bytes += inode.bytes();
-            if inode.is_busy() {
-                self.busy.insert(id)
-            } else {
-                deleted.extend(inode.is_deleted().then_some(id));
-                self.busy.remove(&id)
-            };
-        }
-        deleted.into_iter().for_each(|id| self.forget(id));
+    /// Looks at an inode without giving it a call, if the engine has it.
+    pub(crate) fn visit<T>(
+        &mut self,
+        id: InodeId,
+        look: impl FnOnce(&mut Inode<S>, &Context) -> T,
+    ) -> Option<T> {
+        let cx = self.shared.context();
+        Some(look(self.inodes.visit(id, cx.now)?, &cx))
+    }
+
+    pub(crate) fn seen(&self, id: InodeId) -> Option<u64> {
+        self.inodes.get(id)?.seen()
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.shared.clock.now()
+    }
+
+    pub(crate) fn context(&mut self) -> Context<'_> {
+        self.shared.context()
+    }
+
+    pub(crate) fn open_refs(&mut self) -> &mut OpenRefs {
+        &mut self.open_refs
+    }
+
+    pub(crate) fn held_locks(&mut self) -> &mut HeldLocks {
+        &mut self.held_locks
+    }
+
+    pub(crate) fn set_on_idle(&mut self, on_idle: fn()) {
+        self.on_idle = on_idle;
+    }
+}
+
+impl Shared {
+    fn context(&mut self) -> Context<'_> {
+        let Self { config, clock, sessions, ids, stats, slow_log } = self;
+        Context { now: clock.now(), wall: clock.wall(), config, sessions, ids, stats, slow_log }
+    }
+}
+
+impl Context<'_> {
+    pub(crate) fn session(&self, inode: InodeId, slot: usize) -> &Session {
+        &self.sessions[inode.set().server(slot)]
+    }
+
+    /// Whether a server may still answer a request that was sent in `session`.
+    pub(crate) fn may_answer(&self, inode: InodeId, slot: usize, session: Option<u64>) -> bool {
+        self.session(inode, slot).serial() == session && self.session(inode, slot).is_answering()
+    }
+
+    pub(crate) fn has_quorum(&self, inode: InodeId, mode: Mode) -> bool {
+        self.sessions.has_quorum(inode.set(), mode)
+    }
+
+    /// Whether a wait for an inode's servers, which began at `since`, has outlasted `timeout`.
+    pub(crate) fn is_overdue(&self, timeout: Timeout, inode: InodeId, since: Instant) -> bool {
+        self.sessions.is_overdue(timeout, inode.set(), since, self.now)
     }
 }

@@ -324,41 +324,52 @@ impl Sessions {
         if now - self.in_touch.end >= CUT_OFF_AFTER { now } else { self.in_touch.start }
     }
 
-    /// Any message at all shows that a server is alive.
-    pub(crate) fn handle_heard(&mut self, server: ServerId, now: Instant) {
+    /// Notes a message, which whatever it says shows that the server is alive. Returns it if it concerns others too.
+    pub(crate) fn handle_reply(&mut self, server: ServerId, reply: Reply, now: Instant) -> Option<Reply> {
+        self.handle_heard(server, now);
+        let session = self.get(server);
+        match reply {
+            Reply::Inode(..) | Reply::Answer(..) => return Some(reply),
+            Reply::Welcome => {
+                (session.state, session.rejected) = (State::Open, None);
+                self.note_change(server.set(), now);
+                return Some(reply);
+            }
+            Reply::Pong { lease, clock, ticket, disk_time, sync_age } => {
+                let was_leased = session.is_leased(now);
+                session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
+                (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
+                if session.their_time(now) < Some(clock) {
+                    session.clocks = Some((clock, now));
+                }
+                if session.latency.note(now - lease.from, disk_time, now) {
+                    self.ping(server, now);
+                }
+                self.changed |= !was_leased;
+            }
+            Reply::Space(space) => session.space = Some(space),
+            Reply::Participation(participation) => {
+                session.participation = participation;
+                self.note_change(server.set(), now);
+            }
+            Reply::Rejected(reason) => self.handle_rejected(server, reason, now),
+            Reply::Evicted => {
+                self.handle_rejected(
+                    server,
+                    "an administrator has evicted it; mount the volume again".into(),
+                    now,
+                );
+                self.get(server).state = State::Closed { retry_at: Instant(u64::MAX) };
+            }
+        }
+        None
+    }
+
+    fn handle_heard(&mut self, server: ServerId, now: Instant) {
         self.in_touch = self.in_touch_since(now)..now;
         if self.get(server).liveness.note_heard(now) {
             self.note_change(server.set(), now);
         }
-    }
-
-    pub(crate) fn handle_welcome(&mut self, server: ServerId, now: Instant) {
-        let session = self.get(server);
-        (session.state, session.rejected) = (State::Open, None);
-        self.note_change(server.set(), now);
-    }
-
-    pub(crate) fn handle_pong(
-        &mut self,
-        server: ServerId,
-        lease: Lease,
-        clock: Instant,
-        disk_time: Duration,
-        now: Instant,
-    ) {
-        self.changed |= !self[server].is_leased(now);
-        let session = self.get(server);
-        session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
-        if session.their_time(now) < Some(clock) {
-            session.clocks = Some((clock, now));
-        }
-        if session.latency.note(now - lease.from, disk_time, now) {
-            self.ping(server, now);
-        }
-    }
-
-    pub(crate) fn note_sync_age(&mut self, server: ServerId, age: Duration) {
-        self.get(server).disk_hangs = age >= HANGS_AFTER;
     }
 
     pub(crate) fn note_ticket_clock(&mut self, server: ServerId, ticket: Ticket, now: Instant) {
@@ -372,21 +383,7 @@ impl Sessions {
         readings.map(|(ticket, at)| ticket + (now - at)).max().unwrap_or_default()
     }
 
-    pub(crate) fn handle_participation(
-        &mut self,
-        server: ServerId,
-        participation: Participation,
-        now: Instant,
-    ) {
-        self.get(server).participation = participation;
-        self.note_change(server.set(), now);
-    }
-
-    pub(crate) fn handle_space(&mut self, server: ServerId, space: Space) {
-        self.get(server).space = Some(space);
-    }
-
-    pub(crate) fn handle_rejected(&mut self, server: ServerId, reason: String, now: Instant) {
+    fn handle_rejected(&mut self, server: ServerId, reason: String, now: Instant) {
         self.actions.push(Action::Disconnect(server));
         self.handle_lost(server, now);
         match self.get(server).rejected.replace(reason.clone()) {
@@ -400,11 +397,6 @@ impl Sessions {
         tracing::error!(%server, %invalid, "a server sent an invalid reply");
         self.actions.push(Action::Disconnect(server));
         self.handle_lost(server, now);
-    }
-
-    pub(crate) fn handle_evicted(&mut self, server: ServerId, now: Instant) {
-        self.handle_rejected(server, "an administrator has evicted it; mount the volume again".into(), now);
-        self.get(server).state = State::Closed { retry_at: Instant(u64::MAX) };
     }
 
     pub(crate) fn handle_lost(&mut self, server: ServerId, now: Instant) {
@@ -546,8 +538,7 @@ mod tests {
         let mut sessions = Sessions::new(Config::new(VolumeId(1), 1, ClientId(1)));
         sessions.need(WAITED_FOR.set(), START);
         for server in sessions.servers() {
-            sessions.handle_heard(server, START);
-            sessions.handle_welcome(server, START);
+            sessions.handle_reply(server, Reply::Welcome, START);
         }
         sessions.actions.clear();
         sessions

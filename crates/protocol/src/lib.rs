@@ -20,6 +20,7 @@ pub mod metadata;
 
 pub mod query;
 pub mod time;
+pub mod timing;
 pub mod validate;
 pub mod wire;
 

@@ -1,7 +1,8 @@
-//! Reading what the cache lacks from the servers.
+//! Reading from the servers what the cache lacks.
 //!
-//! A fetch names one version, so it needs no grant and any server that has that version may answer.
-//! The fewest servers that will do are asked first, and all the others if those let us down.
+//! A fetch names one version, so it needs no grant, and any server that has that version may answer. The fewest servers
+//! that will do are asked first, and the others if those fail or are slow. What arrives only fills gaps in the cache, so
+//! it cannot undo a write that ran while the fetch was under way.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,16 +10,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_protocol::entry::{Extent, FragmentRange};
-use sixfold_protocol::message::{Data, InodeRequest, Needed, Want};
+use sixfold_protocol::message::{self, InodeRequest, Needed, Want};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FILE_BYTES_MAX, FRAGMENT, InodeId, Instant, SET_SIZE, STRIPE, Version, code,
 };
 
-use super::{Context, Inode};
-use crate::Locking;
-use crate::StateMachine;
-use crate::Timeout;
+use super::grants::Grants;
+use super::lock::Failed;
+use crate::cache::Cache;
+use crate::engine::Context;
+use crate::slow::Wait;
+use crate::{Data, StateMachine, Timeout};
 
 /// How long the first servers asked may take before the others are asked too.
 const HEDGE_AFTER: Timeout = Timeout::new(50, 2);
@@ -26,8 +29,8 @@ const FETCH_STRIPES: u64 = 256;
 /// How far ahead of a sequential reader the cache is filled, at most.
 const READ_AHEAD_MAX: u64 = 8 << 20;
 
-#[derive(Default)]
 pub(super) struct Fetches {
+    inode: InodeId,
     under_way: Vec<Fetch>,
     /// The bytes that have been read in sequence up to now.
     streak: Range<u64>,
@@ -46,77 +49,239 @@ enum Asked {
     #[default]
     Not,
     InSession(Option<u64>),
-    Gave(Data),
+    Gave(message::Data),
     InVain,
 }
 
-/// Fragments that came with a grant.
-pub(super) struct Offer {
-    pub(super) slot: usize,
-    pub(super) at: Version,
-    pub(super) stripes: Range<u64>,
-    pub(super) fragment_range: FragmentRange,
-}
-
 impl Fetches {
-    pub(super) fn is_empty(&self) -> bool {
-        self.under_way.is_empty()
+    pub(super) fn new(inode: InodeId) -> Self {
+        Self { inode, under_way: Vec::new(), streak: 0..0 }
+    }
+
+    /// Starts to fetch whatever part of `want` is not on its way already.
+    pub(super) fn fetch(&mut self, cx: &mut Context, grants: &Grants, at: Version, want: Want) {
+        let Want::Fragments(stripes) = want else {
+            if self.under_way.iter().all(|fetch| fetch.want != want) {
+                self.start(cx, grants, at, want, 1);
+            }
+            return;
+        };
+        let coming = self.under_way.iter().filter_map(|fetch| match &fetch.want {
+            Want::Fragments(stripes) => Some(stripes.clone()),
+            _ => None,
+        });
+        for gap in coming.collect::<RangeSet<u64>>().gaps(&stripes) {
+            for start in gap.clone().step_by(FETCH_STRIPES as usize) {
+                let want = Want::Fragments(start..gap.end.min(start + FETCH_STRIPES));
+                self.start(cx, grants, at, want, DATA_FRAGMENTS);
+            }
+        }
+    }
+
+    /// Keeps ahead of a sequential reader by eight times as much as it has read, unless the lock is about to go.
+    pub(super) fn read_ahead<S: StateMachine>(
+        &mut self,
+        cx: &mut Context,
+        grants: &Grants,
+        cache: &Cache<S>,
+        data: &Data,
+    ) {
+        let Data::Read(bytes) = data else { return };
+        let streak = &mut self.streak;
+        // A read that has to wait comes here twice.
+        let goes_on = streak.end == bytes.start || (streak.end == bytes.end && streak.start <= bytes.start);
+        *streak = if goes_on { streak.start } else { bytes.start }..bytes.end;
+        if (streak.start < bytes.start || bytes.start == 0) && !grants.is_recalled() {
+            let reach = (streak.end.saturating_sub(streak.start).saturating_mul(8)).min(READ_AHEAD_MAX);
+            // The end is rounded down to a whole step, so that small reads do not make small fetches.
+            let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
+            let end = (bytes.end.saturating_add(reach) / step * step).min(cache.metadata.length);
+            for gap in cache.gaps(stripes_of(bytes.end..end)) {
+                self.fetch(cx, grants, cache.version, Want::Fragments(gap));
+            }
+        }
+    }
+
+    fn start(&mut self, cx: &mut Context, grants: &Grants, at: Version, want: Want, servers: usize) {
+        cx.stats.fetches += 1;
+        let mut fetch =
+            Fetch { serial: cx.ids.serial(), at, want, sent_at: cx.now, asked: Default::default() };
+        let mut slots = self.inode.slots();
+        if servers == 1 {
+            // Any server will do, so the clients spread out. Fragments come from the four that need no decoding.
+            slots.rotate_left((cx.config.id.0 % SET_SIZE as u64) as usize);
+        }
+        slots.sort_by_key(|&slot| (!cx.session(self.inode, slot).is_answering(), !grants.is_in_sync(slot)));
+        slots[..servers].iter().for_each(|&slot| fetch.ask(cx, self.inode, slot));
+        self.under_way.push(fetch);
+    }
+
+    pub(super) fn handle_data(&mut self, serial: u64, slot: usize, data: Option<message::Data>) {
+        if let Some(fetch) = self.under_way.iter_mut().find(|fetch| fetch.serial == serial) {
+            fetch.asked[slot] = data.map_or(Asked::InVain, Asked::Gave);
+        }
+    }
+
+    /// Puts what has arrived into the cache, and asks more servers for what has not.
+    ///
+    /// It fails if too few servers can give the cache's version although the log `is_settled`. A fetch that has only
+    /// been overtaken by this client's own entries is dropped, and its call asks again.
+    pub(super) fn collect<S: StateMachine>(
+        &mut self,
+        cx: &mut Context,
+        cache: &mut Cache<S>,
+        is_settled: bool,
+    ) -> Result<(), Failed> {
+        for mut fetch in std::mem::take(&mut self.under_way) {
+            if fetch.fill(self.inode, cache) {
+                continue;
+            }
+            if !fetch.awaits(cx, self.inode) || cx.is_overdue(HEDGE_AFTER, self.inode, fetch.sent_at) {
+                for slot in 0..SET_SIZE {
+                    if matches!(fetch.asked[slot], Asked::Not) {
+                        fetch.ask(cx, self.inode, slot);
+                    }
+                }
+            }
+            if fetch.awaits(cx, self.inode) {
+                self.under_way.push(fetch);
+            } else if fetch.at == cache.version && is_settled {
+                return Err(Failed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Empties a cache that has outgrown `limit`, except for what a reader that is not idle will want next.
+    pub(super) fn shed<S: StateMachine>(
+        &mut self,
+        cache: &mut Cache<S>,
+        limit: usize,
+        is_idle: bool,
+        has_calls: bool,
+    ) {
+        if is_idle {
+            self.streak = FILE_BYTES_MAX..FILE_BYTES_MAX;
+        }
+        // A waiting call may need the results of several fetches at once.
+        if cache.bytes > limit + if has_calls { 2 * READ_AHEAD_MAX as usize } else { 0 } {
+            cache.shed(stripes_of(self.streak.end..self.streak.end.saturating_add(READ_AHEAD_MAX)));
+            // A fetch of an older version would now fill gaps that this client's own writes used to cover.
+            self.under_way.retain(|fetch| fetch.at == cache.version);
+        }
     }
 
     pub(super) fn cancel(&mut self) {
         self.under_way.clear();
     }
 
-    pub(super) fn handle_data(&mut self, serial: u64, slot: usize, data: Option<Data>) {
-        if let Some(fetch) = self.under_way.iter_mut().find(|fetch| fetch.serial == serial) {
-            fetch.asked[slot] = data.map_or(Asked::InVain, Asked::Gave);
-        }
+    pub(super) fn is_empty(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
+    pub(super) fn wait(&self) -> Option<Wait> {
+        let oldest = self.under_way.first()?;
+        Some(Wait::on("fetching from", self.inode, |slot| matches!(oldest.asked[slot], Asked::InSession(_))))
     }
 }
 
 impl Fetch {
     fn ask(&mut self, cx: &mut Context, inode: InodeId, slot: usize) {
-        self.asked[slot] = Asked::InSession(cx.sessions[inode.set().server(slot)].serial());
+        self.asked[slot] = Asked::InSession(cx.session(inode, slot).serial());
         let request = InodeRequest::Fetch { serial: self.serial, at: self.at, want: self.want.clone() };
         cx.sessions.send_about(inode, slot, request);
     }
 
     fn awaits(&self, cx: &Context, inode: InodeId) -> bool {
-        inode.set().servers().zip(&self.asked).any(|(server, asked)| {
-            let server = &cx.sessions[server];
-            matches!(asked, Asked::InSession(session) if *session == server.serial()) && server.is_answering()
-        })
+        (0..SET_SIZE).any(|slot| matches!(self.asked[slot], Asked::InSession(session) if cx.may_answer(inode, slot, session)))
+    }
+
+    /// Fills the cache if enough has arrived, and returns whether it has.
+    fn fill<S: StateMachine>(&mut self, inode: InodeId, cache: &mut Cache<S>) -> bool {
+        match &self.want {
+            Want::Fragments(stripes) => fill_stripes(inode, cache, stripes, |slot| match &self.asked[slot] {
+                Asked::Gave(message::Data::Fragments(fragments)) => Some(fragments),
+                _ => None,
+            }),
+            Want::Items(keys) => self.asked.iter_mut().any(|asked| {
+                let Asked::Gave(message::Data::Items(page)) = asked else { return false };
+                cache.fill_items(keys.start.clone(), std::mem::take(page));
+                true
+            }),
+            Want::Extents(from) => self.asked.iter().any(|asked| {
+                let Asked::Gave(message::Data::Extents(extents, end)) = asked else { return false };
+                cache.fill_allocation(*from..*end, extents);
+                from < end
+            }),
+        }
     }
 }
 
-/// Whole stripes, and their extents, from the fragment ranges that each slot has given, if those are enough.
-fn decode<'a>(
+/// The stripes that an operation will need, if they are few enough to come with the grants and so spare it a fetch.
+pub(super) fn needed(data: &Data) -> Option<Needed> {
+    let stripes = match data {
+        Data::None => return None,
+        Data::Append => return Some(Needed::Tail),
+        Data::Read(bytes) | Data::Write(bytes) => stripes_of(bytes.clone()),
+    };
+    (stripes.end - stripes.start <= Needed::STRIPES_MAX).then_some(Needed::Stripes(stripes))
+}
+
+/// The fragments that came with grants: for each, the server's slot, its version, and the stripes.
+#[derive(Default)]
+pub(super) struct Offers(Vec<(usize, Version, Range<u64>, FragmentRange)>);
+
+impl Offers {
+    pub(super) fn add(&mut self, slot: usize, at: Version, offer: Option<(Range<u64>, FragmentRange)>) {
+        self.0.extend(offer.map(|(stripes, fragments)| (slot, at, stripes, fragments)));
+    }
+
+    /// Decodes the offers that are of the cache's version.
+    pub(super) fn fill<S: StateMachine>(mut self, inode: InodeId, cache: &mut Cache<S>) {
+        self.0.retain(|(_, at, ..)| *at == cache.version);
+        if let Some((_, _, stripes, _)) = self.0.first().filter(|(_, _, stripes, _)| !stripes.is_empty()) {
+            fill_stripes(inode, cache, stripes, |slot| {
+                let (.., fragments) =
+                    self.0.iter().find(|(from, _, range, _)| *from == slot && range == stripes)?;
+                Some(fragments)
+            });
+        }
+    }
+}
+
+/// Fills the cache with `stripes` if the servers have given enough to decode them, and returns whether they have.
+fn fill_stripes<'a, S: StateMachine>(
     inode: InodeId,
+    cache: &mut Cache<S>,
     stripes: &Range<u64>,
     of_slot: impl Fn(usize) -> Option<&'a FragmentRange>,
+) -> bool {
+    let Some((bytes, extents)) = decode(inode.slots().map(of_slot), stripes) else { return false };
+    assert_eq!(bytes.len() as u64, (stripes.end - stripes.start) * STRIPE as u64, "stripes decode whole");
+    cache.fill_stripes(stripes.start, bytes);
+    cache.fill_allocation(stripes.clone(), extents);
+    true
+}
+
+/// Whole stripes and their extents. Fragments are decoded together only if they are of the same version of their stripe.
+fn decode<'a>(
+    given: [Option<&'a FragmentRange>; SET_SIZE],
+    stripes: &Range<u64>,
 ) -> Option<(Bytes, &'a [Extent])> {
-    let fragment_ranges = inode.slots().map(of_slot);
-    let first = fragment_ranges
-        .iter()
-        .flatten()
-        .next()
-        .filter(|_| fragment_ranges.iter().flatten().count() >= DATA_FRAGMENTS)?;
+    let first = given.iter().flatten().next().filter(|_| given.iter().flatten().count() >= DATA_FRAGMENTS)?;
     let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
-    for piece in even_pieces(stripes, fragment_ranges.into_iter().flatten()) {
+    for piece in even_pieces(stripes, given.into_iter().flatten()) {
         let count = (piece.end - piece.start) as usize;
-        // They all read one version of the inode, so they must agree on the piece's.
         let version = first.version(piece.start);
-        let agreeing = fragment_ranges.map(|fragment_range| {
-            fragment_range.filter(|fragment_range| fragment_range.version(piece.start) == version)
-        });
+        let agreeing = given.map(|range| range.filter(|range| range.version(piece.start) == version));
         if version.is_some() {
-            let runs = agreeing
-                .map(|fragment_range| Some(fragment_range?.fragments.within(piece.clone()).next()?.1));
+            let runs = agreeing.map(|range| Some(range?.fragments.within(piece.clone()).next()?.1));
             for at in (0..count * FRAGMENT).step_by(FRAGMENT) {
                 let fragments = runs.each_ref().map(|run| run.as_ref()?.get(at..at + FRAGMENT));
                 code::decode(fragments, &mut bytes).then_some(())?;
             }
         } else {
+            // It takes four servers to vouch for a hole, too.
             agreeing.iter().flatten().nth(DATA_FRAGMENTS - 1)?;
             bytes.resize(bytes.len() + count * STRIPE, 0);
         }
@@ -124,183 +289,12 @@ fn decode<'a>(
     Some((bytes.into(), &first.extents))
 }
 
-/// Cuts `stripes` wherever an extent or a run of fragments begins or ends in any of the fragment ranges.
-fn even_pieces<'a>(
-    stripes: &Range<u64>,
-    fragment_ranges: impl Iterator<Item = &'a FragmentRange>,
-) -> Vec<Range<u64>> {
-    let spans = fragment_ranges.flat_map(|fragment_range| {
-        fragment_range
-            .extents
-            .iter()
-            .map(|extent| extent.stripes.clone())
-            .chain(fragment_range.fragments.spans())
+/// Cuts `stripes` wherever an extent or a run of fragments begins or ends at any of the servers.
+fn even_pieces<'a>(stripes: &Range<u64>, given: impl Iterator<Item = &'a FragmentRange>) -> Vec<Range<u64>> {
+    let spans = given.flat_map(|range| {
+        range.extents.iter().map(|extent| extent.stripes.clone()).chain(range.fragments.spans())
     });
     let inner = spans.flat_map(|span| [span.start, span.end]).filter(|edge| stripes.contains(edge));
     let edges: BTreeSet<u64> = inner.chain([stripes.start, stripes.end]).collect();
     edges.iter().zip(edges.iter().skip(1)).map(|(&start, &end)| start..end).collect()
-}
-
-impl<S: StateMachine> Inode<S> {
-    /// Starts to fetch whatever part of `want` is not on its way already.
-    pub(super) fn fetch(&mut self, cx: &mut Context, want: Want) {
-        let under_way = || self.fetches.under_way.iter().map(|fetch| &fetch.want);
-        let Want::Fragments(stripes) = want else {
-            if under_way().all(|other| *other != want) {
-                self.start_fetch(cx, want, 1);
-            }
-            return;
-        };
-        let coming = under_way().filter_map(|want| {
-            if let Want::Fragments(stripes) = want { Some(stripes.clone()) } else { None }
-        });
-        for gap in coming.collect::<RangeSet<u64>>().gaps(&stripes) {
-            for start in gap.clone().step_by(FETCH_STRIPES as usize) {
-                self.start_fetch(
-                    cx,
-                    Want::Fragments(start..gap.end.min(start + FETCH_STRIPES)),
-                    DATA_FRAGMENTS,
-                );
-            }
-        }
-    }
-
-    /// What the first call will need, if that is little enough to come with the grants.
-    pub(super) fn first_needed(&self, cx: &Context) -> Option<Needed> {
-        let bytes = match &self.queue.front().filter(|_| cx.config.locking != Locking::PerOp)?.properties.data
-        {
-            crate::Data::Append => return Some(Needed::Tail),
-            crate::Data::Read(bytes) | crate::Data::Write(bytes) => bytes.clone(),
-            crate::Data::None => return None,
-        };
-        let stripes = stripes_of(bytes);
-        (stripes.end - stripes.start <= Needed::STRIPES_MAX).then_some(Needed::Stripes(stripes))
-    }
-
-    pub(super) fn take_offers(&mut self, mut offers: Vec<Offer>) {
-        offers.retain(|offer| offer.at == self.cache.version);
-        let Some(Offer { stripes, .. }) = offers.first() else { return };
-        let offer = |slot| offers.iter().find(|offer| offer.slot == slot && offer.stripes == *stripes);
-        if !stripes.is_empty()
-            && let Some((bytes, extents)) =
-                decode(self.id, stripes, |slot| Some(&offer(slot)?.fragment_range))
-        {
-            self.cache.fill_stripes(stripes.start, bytes);
-            self.cache.fill_allocation(stripes.clone(), extents);
-        }
-    }
-
-    /// Keeps ahead of a sequential reader by eight times as much as it has read.
-    pub(super) fn read_ahead(&mut self, cx: &mut Context, data: &crate::Data) {
-        let crate::Data::Read(bytes) = data else {
-            return;
-        };
-        let streak = &mut self.fetches.streak;
-        // A read that has to wait comes here twice.
-        let goes_on = streak.end == bytes.start || (streak.end == bytes.end && streak.start <= bytes.start);
-        *streak = if goes_on { streak.start } else { bytes.start }..bytes.end;
-        let sequential = streak.start < bytes.start || bytes.start == 0;
-        let keeps_lock =
-            cx.config.locking != Locking::PerOp && self.term.as_ref().is_some_and(|term| !term.is_recalled());
-        if sequential && keeps_lock {
-            let reach = (streak.end.saturating_sub(streak.start).saturating_mul(8)).min(READ_AHEAD_MAX);
-            // Whole steps only, so that small reads do not make small fetches.
-            let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
-            let end = (bytes.end.saturating_add(reach) / step * step).min(self.cache.metadata.length);
-            for gap in self.cache.gaps(stripes_of(bytes.end..end)) {
-                self.fetch(cx, Want::Fragments(gap));
-            }
-        }
-    }
-
-    /// Puts what has arrived into the cache, and asks more servers for what has not.
-    pub(super) fn collect_fetches(&mut self, cx: &mut Context) {
-        for mut fetch in std::mem::take(&mut self.fetches.under_way) {
-            if self.fill_cache(&mut fetch) {
-                continue;
-            }
-            if !fetch.awaits(cx, self.id) || cx.is_overdue(HEDGE_AFTER, self.id, fetch.sent_at) {
-                for slot in 0..SET_SIZE {
-                    if matches!(fetch.asked[slot], Asked::Not) {
-                        fetch.ask(cx, self.id, slot);
-                    }
-                }
-            }
-            if fetch.awaits(cx, self.id) {
-                self.fetches.under_way.push(fetch);
-            } else if fetch.at == self.cache.version && self.pipeline.is_empty() {
-                // Too few have this version, or their copies are damaged. Look at the inode afresh.
-                return self.give_up_try(cx);
-            }
-        }
-    }
-
-    /// Empties the cache of an inode that has outgrown its share, but for what a reader will want next.
-    pub(crate) fn shed(&mut self, limit: usize) {
-        // Calls that wait may need several fetches to be there at once.
-        let slack = if self.queue.is_empty() { 0 } else { 2 * READ_AHEAD_MAX as usize };
-        if self.cache.bytes > limit + slack && self.deferred.is_none() {
-            let next = self.fetches.streak.end;
-            self.cache.shed(stripes_of(next..next.saturating_add(READ_AHEAD_MAX)));
-            // Only the cache knew what has been written since those began.
-            self.fetches.under_way.retain(|fetch| fetch.at == self.cache.version);
-        }
-    }
-
-    /// Like `shed`, when no reader is expected back.
-    pub(crate) fn shed_idle(&mut self, limit: usize) {
-        self.fetches.streak = FILE_BYTES_MAX..FILE_BYTES_MAX;
-        self.shed(limit);
-    }
-
-    fn start_fetch(&mut self, cx: &mut Context, want: Want, servers: usize) {
-        let Some(term) = &self.term else { return };
-        cx.stats.fetches += 1;
-        let mut fetch = Fetch {
-            serial: cx.ids.serial(),
-            at: self.cache.version,
-            want,
-            sent_at: cx.now,
-            asked: Default::default(),
-        };
-        let mut slots = self.id.slots();
-        if servers == 1 {
-            slots.rotate_left((cx.config.id.0 % SET_SIZE as u64) as usize);
-        }
-        slots.sort_by_key(|&slot| {
-            (!cx.sessions[self.id.set().server(slot)].is_answering(), !term.is_in_step(slot))
-        });
-        slots[..servers].iter().for_each(|&slot| fetch.ask(cx, self.id, slot));
-        self.fetches.under_way.push(fetch);
-    }
-
-    fn fill_cache(&mut self, fetch: &mut Fetch) -> bool {
-        match &fetch.want {
-            Want::Fragments(stripes) => {
-                let fragment_range = |slot: usize| {
-                    if let Asked::Gave(Data::Fragments(fragment_range)) = &fetch.asked[slot] {
-                        Some(fragment_range)
-                    } else {
-                        None
-                    }
-                };
-                decode(self.id, stripes, fragment_range)
-                    .map(|(bytes, extents)| {
-                        self.cache.fill_stripes(stripes.start, bytes);
-                        self.cache.fill_allocation(stripes.clone(), extents);
-                    })
-                    .is_some()
-            }
-            Want::Items(keys) => fetch.asked.iter_mut().any(|asked| {
-                let Asked::Gave(Data::Items(page)) = asked else { return false };
-                self.cache.fill_items(keys.start.clone(), std::mem::take(page));
-                true
-            }),
-            Want::Extents(from) => fetch.asked.iter().any(|asked| {
-                let Asked::Gave(Data::Extents(extents, end)) = asked else { return false };
-                self.cache.fill_allocation(*from..*end, extents);
-                from < end
-            }),
-        }
-    }
 }

@@ -1,204 +1,526 @@
-//! One inode as a client holds it: the calls that wait, the lock, the cache, and log entries in flight.
+//! The leader of one inode's log: the owner of the parts below, and the order in which they run.
 //!
-//! Replies only note facts. [`Inode::advance`] then does whatever those facts allow, in the order in
-//! which a write travels: `acquire` gets the lock, `serve` runs calls under it, `commit` sees their
-//! log entry committed, and `turn` lets the lock go when somebody else asks. On a hot inode, `forward` hands the
-//! calls to a server instead, where `forward` puts them in the queue of that server's executor.
+//! | Part | What it owns |
+//! |---|---|
+//! | [`Queue`] | The calls that have not run yet, and when they fail |
+//! | [`Forwards`] | The calls that were handed to an executor because the inode is hot |
+//! | [`Lock`] | The lock term: its [`grants`], its [`recovery`], and its [`handoff`] |
+//! | [`Fetches`] | The reads from the servers that fill the cache |
+//! | [`Pipeline`] | The log entries that are not committed yet, and the calls that wait for them |
+//! | [`Contention`] | On an executor, who has been using the inode |
 //!
-//! Off that path, `fetch` fills the cache, `recovery` settles what a dead holder left, and `fifth` brings in the
-//! server that a write lacks. `pace` moves forwarded requests on from a lost executor, and `patience` says when to
-//! give up. `defer` saves round trips, and `per_op` is the yardstick.
+//! Submissions and replies only record facts. [`Inode::advance`] then does whatever those facts allow. A write
+//! passes through this file from top to bottom: `submit`, `acquire`, `serve`, `run_batch`, `append` and `commit`.
 
-mod acquire;
-mod commit;
-mod defer;
-mod execute;
+mod batch;
+mod contention;
 mod fetch;
-mod fifth;
 mod forward;
+mod grants;
+mod handoff;
+mod lock;
 mod pace;
-mod patience;
-mod per_op;
+mod pipeline;
+mod queue;
 mod recovery;
-mod serve;
-mod term;
-mod turn;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::Key;
-use sixfold_protocol::message::{InodeReply, InodeRequest};
-use sixfold_protocol::metadata::Life;
-use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, Ticket, Version, WallTime};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{Forward, InodeReply, Mode};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{InodeId, TermId, Version};
 
-use self::commit::Pipeline;
-use self::defer::Deferred;
-use self::execute::Contention;
+use self::contention::Contention;
 use self::fetch::Fetches;
 pub use self::forward::FORWARD_OVER_AFTER;
 use self::forward::Forwards;
 pub(crate) use self::forward::START_WITHIN;
-use self::patience::FailureStreak;
-use self::per_op::PerOp;
-use self::term::Term;
+use self::grants::Quorum;
+use self::lock::{Ending, Lock, Progress};
+use self::pipeline::Pipeline;
+use self::queue::Queue;
 use crate::cache::Cache;
-use crate::call::Call;
-use crate::ids::Ids;
-use crate::session::Sessions;
-use crate::{Answer, StateMachine};
-use crate::{Config, Locking, Stats, Timeout};
+use crate::call::{Call, Way};
+use crate::engine::Context;
+use crate::reply_cache::Caller;
+use crate::slow::Wait;
+use crate::{Answer, Properties, StateMachine};
 
 /// A call that has taken this long may be waiting for a server that has stopped.
 const HELD_UP: Duration = Duration::from_millis(100);
-/// About what an inode's queue and maps take once they have held anything at all.
-const COLLECTIONS_BYTES: usize = 2048;
+/// The reply cache is pruned once in this many log entries.
+const PRUNE_EVERY: u64 = 8192;
+/// The cached replies of this many clients are never pruned. That is more than a large farm has mounts, so that a
+/// client that was cut off still finds its replies.
+const CACHED_REPLIES_KEPT: usize = 1024;
+/// About what an inode's lock term, queue and maps take once they have held anything at all.
+const HEAP_BYTES: usize = 3000;
 
-/// For each server, the grant under which it can accept a log entry.
-type Members = [Option<GrantId>; SET_SIZE];
-
-/// Calls that have run, with the answers that they get once their log entry is committed.
+/// Calls that have run, with the answers that they get once all that they changed or saw is committed.
 type Results<S> = Vec<(Call<S>, Answer<S>)>;
-
-/// What an inode may use of the engine while it advances.
-pub(crate) struct Context<'a> {
-    pub(crate) now: Instant,
-    pub(crate) wall: WallTime,
-    pub(crate) config: &'a Config,
-    pub(crate) sessions: &'a mut Sessions,
-    pub(crate) ids: &'a mut Ids,
-    pub(crate) stats: &'a mut Stats,
-}
-
-impl Context<'_> {
-    /// Whether a wait for an inode's servers, which began `since`, has lasted its time.
-    fn is_overdue(&self, timeout: Timeout, inode: InodeId, since: Instant) -> bool {
-        self.sessions.is_overdue(timeout, inode.set(), since, self.now)
-    }
-}
 
 pub(crate) struct Inode<S: StateMachine> {
     id: InodeId,
-    /// When the engine last had a use for it.
-    pub(crate) used_at: Instant,
-    /// Calls that have not run yet, or must run again.
-    queue: VecDeque<Call<S>>,
-    term: Option<Box<Term>>,
-    /// Our place in the lock's queue. A try that fails keeps it.
-    ticket: Option<Ticket>,
-    /// No new request for the lock, and no forwarded request, goes out before this.
-    retry_at: Instant,
-    /// The next lock term must begin with a recovery.
-    needs_recovery: bool,
-    failure_streak: FailureStreak,
+    queue: Queue<S>,
+    forwards: Forwards<S>,
+    lock: Lock,
     cache: Cache<S>,
     fetches: Fetches,
-    deferred: Option<Box<Deferred<S>>>,
     pipeline: Pipeline<S>,
-    forwards: Forwards<S>,
     contention: Contention,
-    per_op: PerOp<S>,
 }
 
 impl<S: StateMachine> Inode<S> {
     pub(crate) fn new(id: InodeId) -> Self {
         Self {
             id,
-            used_at: Instant(0),
-            queue: VecDeque::new(),
-            term: None,
-            ticket: None,
-            retry_at: Instant(0),
-            needs_recovery: false,
-            failure_streak: FailureStreak::default(),
+            queue: Queue::new(id),
+            forwards: Forwards::new(id),
+            lock: Lock::new(id),
             cache: Cache::default(),
-            fetches: Fetches::default(),
-            deferred: None,
-            pipeline: Pipeline::default(),
-            forwards: Forwards::default(),
+            fetches: Fetches::new(id),
+            pipeline: Pipeline::new(id),
             contention: Contention::default(),
-            per_op: PerOp::default(),
         }
     }
 
-    pub(crate) fn submit(&mut self, call: Call<S>) {
-        self.needs_recovery |= call.properties.needs_recovery;
-        if call.properties.jumps_queue { self.queue.push_front(call) } else { self.queue.push_back(call) }
+    pub(crate) fn submit(&mut self, cx: &mut Context, call: Call<S>) {
+        if call.way == Way::Executor && !self.is_busy() {
+            self.end_term(cx, Ending::Hot);
+        }
+        if call.properties.needs_recovery {
+            self.lock.require_recovery();
+        }
+        self.queue.push(call);
+    }
+
+    /// Takes on another client's call, which from then on is like any other.
+    pub(crate) fn execute(&mut self, cx: &mut Context, link: LinkId, forward: Forward, op: S::Op) {
+        let mut call = Call::for_remote_caller(cx, link, self.id, forward, op);
+        let under_way = self.pipeline.calls().chain(self.queue.iter().take(1));
+        self.contention.note_call(cx, self.id, &mut call, under_way);
+        cx.stats.executed += 1;
+        self.submit(cx, call);
     }
 
     pub(crate) fn handle_reply(&mut self, cx: &mut Context, slot: usize, reply: InodeReply) {
         match reply {
             InodeReply::Fetched(serial, data) => self.fetches.handle_data(serial, slot, data),
-            InodeReply::Forwarded(serial, forwarded) => self.handle_forwarded(cx, serial, forwarded),
-            InodeReply::Hot(term) => self.handle_hot(cx, slot, term),
-            InodeReply::TicketTooOld(term, ticket) => self.handle_ticket_too_old(cx, slot, term, ticket),
-            InodeReply::Released => self.per_op.handle_released(),
+            InodeReply::Forwarded(serial, reply) => {
+                self.forwards.handle_reply(cx, &mut self.queue, serial, reply)
+            }
             reply => {
                 self.pipeline.handle_reply(slot, &reply);
-                self.handle_lock_reply(cx, slot, reply);
+                if let Some(ending) = self.lock.handle_reply(cx, slot, reply) {
+                    self.end_term(cx, ending);
+                }
             }
         }
     }
 
+    /// Does all that can be done now.
     pub(crate) fn advance(&mut self, cx: &mut Context) {
+        self.prepare(cx);
+        self.serve(cx);
+        self.hand_off(cx, false);
+    }
+
+    /// Settles earlier work, and gets what the waiting calls need in order to run.
+    pub(crate) fn prepare(&mut self, cx: &mut Context) {
+        // These two put failed tries back in the queue. They come first, so that the steps below see those calls.
         self.commit(cx);
-        self.take_back_forwards(cx);
-        self.decline_remote_callers(cx);
-        self.expire(cx);
+        self.forwards.take_back(cx, &mut self.queue);
+        // No call may start after its deadline, so this comes before anything that runs or forwards one.
+        if self.queue.decline_remote_callers(cx) {
+            self.contention.note_late_caller(cx.now);
+        }
+        self.queue.expire(cx);
+        // The lock is asked for only on behalf of the calls that no executor takes.
         self.forward(cx);
         self.acquire(cx);
-        self.collect_fetches(cx);
-        self.serve(cx);
-        self.end_turn(cx);
-        self.heed_old_recall(cx);
-        // Calls that missed this turn queue for the next at once.
+        if self.fetches.collect(cx, &mut self.cache, self.pipeline.is_empty()).is_err() {
+            self.end_term(cx, Ending::Fail);
+        }
+    }
+
+    /// Hands the waiting calls to an executor, if the inode is hot.
+    fn forward(&mut self, cx: &mut Context) {
+        if self.lock.has_queued_too_long(cx) && self.can_forward(cx) {
+            self.end_term(cx, Ending::Hot);
+        }
+        let is_free = self.lock.term().is_none() && !self.queue.is_empty() && !self.queue.is_paused(cx.now);
+        let is_wanted =
+            is_free && (self.forwards.is_forced() || self.is_hot() && self.prefers_forwarding(cx));
+        if let Some(portion) = self.forwards.admit(cx, if is_wanted { self.queue.len() } else { 0 }) {
+            let (confirmed, seen) = (self.own_caller().confirmed, self.seen());
+            self.forwards.send(cx, &mut self.queue, portion, confirmed, seen);
+        }
+    }
+
+    fn can_forward(&self, cx: &Context) -> bool {
+        !self.lock.needs_recovery() && self.forwards.can_take(cx, &self.queue)
+    }
+
+    fn prefers_forwarding(&self, cx: &Context) -> bool {
+        !self.forwards.is_quiet() && self.can_forward(cx)
+    }
+
+    /// Moves towards a lock that is good enough for the waiting calls. It does nothing if that lock is held already.
+    fn acquire(&mut self, cx: &mut Context) {
+        if self.lock.is_useless(cx, !self.queue.is_empty() || self.contention.expects_callers(cx.now)) {
+            self.end_term(cx, Ending::Release);
+        }
+        let mode = self.queue.mode(cx);
+        if !self.queue.is_empty() && !self.forwards.has_claim() && cx.has_quorum(self.id, Mode::Shared) {
+            if !self.lock.covers(mode) && !self.queue.is_paused(cx.now) {
+                self.begin_term(cx, mode);
+            }
+            self.lock.ask_missing_servers(cx, self.cache.version);
+        }
+        match self.lock.advance(cx, mode, self.pipeline.is_empty()) {
+            Progress::Waiting => {}
+            Progress::Agreed { version, metadata, offers, is_committed, servers_know } => {
+                self.start_from(version, metadata);
+                offers.fill(self.id, &mut self.cache);
+                if is_committed {
+                    self.pipeline.note_committed(version, servers_know);
+                }
+                self.start_serving();
+            }
+            Progress::Disagreed(Mode::Exclusive) => self.begin_recovery(cx),
+            Progress::Disagreed(Mode::Shared) if cx.config.read_only => {
+                self.forwards.force();
+                self.end_term(cx, Ending::Release);
+                self.forward(cx);
+            }
+            Progress::Disagreed(Mode::Shared) => {
+                self.lock.require_recovery();
+                self.begin_term(cx, Mode::Exclusive);
+                self.lock.ask_missing_servers(cx, self.cache.version);
+            }
+            Progress::Proposed(version, metadata) => self.start_from(version, metadata),
+            Progress::Recovered => self.start_serving(),
+            Progress::Ended(ending) => self.end_term(cx, ending),
+        }
+        self.complete_write_quorum(cx);
+    }
+
+    fn begin_term(&mut self, cx: &mut Context, mode: Mode) {
+        self.fetches.cancel();
+        let needed = self.queue.iter().next().and_then(|call| fetch::needed(&call.properties.data));
+        self.lock.begin(cx, mode, self.prefers_forwarding(cx), needed);
+    }
+
+    fn begin_recovery(&mut self, cx: &mut Context) {
+        self.drop_work_of_term();
+        if self.lock.begin_recovery(cx).is_err() {
+            self.end_term(cx, Ending::Fail);
+        }
+    }
+
+    /// Makes `version` the one that the next log entry builds on. The cache survives if it is at that version.
+    fn start_from(&mut self, version: Version, metadata: Metadata) {
+        assert!(self.pipeline.is_empty() && !self.pipeline.has_deferred(), "an earlier term has left work");
+        if self.cache.version != version || version == Version::ZERO {
+            self.cache = Cache::new(self.id, version, metadata);
+        }
+        if version == Version::ZERO {
+            // If a version was known to be committed, the inode has since been deleted and forgotten.
+            self.pipeline = Pipeline::new(self.id);
+        }
+    }
+
+    fn start_serving(&mut self) {
+        self.queue.unblock();
+        self.forwards.note_lock_taken();
+    }
+
+    /// Four servers in sync are enough to read, but a write needs a fifth. A server that lags is told to catch up, and
+    /// one that a stray log entry or promise keeps out is brought in by a recovery.
+    fn complete_write_quorum(&mut self, cx: &mut Context) {
+        if let Some(start) = self.lock.committed_start() {
+            self.pipeline.note_committed(start, false);
+        }
+        let has_work = !self.queue.is_empty() || self.pipeline.has_deferred();
+        if !has_work || self.cache.metadata.life == Life::Gone {
+            return;
+        }
+        if self.pipeline.is_empty() && self.lock.must_recover_to_write(cx) {
+            self.begin_recovery(cx);
+        } else if self.lock.prompt_laggards(cx, self.pipeline.committed()) {
+            self.queue.note_failed_attempt(cx.now);
+        }
+    }
+
+    /// Runs every waiting call that can run, in as few log entries as they fit.
+    fn serve(&mut self, cx: &mut Context) {
+        if !self.may_serve(cx) {
+            return;
+        }
+        // Deferrable writes go first, so that the reads which they unblock need not wait for a log entry.
+        let deferrable = self.queue.iter().take_while(|call| call.properties.may_defer).count();
+        if deferrable > 0 && self.write_quorum(cx).is_some() {
+            self.run_batch(cx, deferrable);
+        }
+        let seen = self.seen();
+        self.queue.offer_each(|call| {
+            let Some(output) = self.pipeline.read_past(cx.now, &self.cache, &call.op) else {
+                return Some(call);
+            };
+            call.answer(cx, Ok(output), seen);
+            None
+        });
+        while !self.queue.is_empty() && self.run_batch(cx, usize::MAX) > 0 {}
+        if self.pipeline.is_deferred_stuck(cx) {
+            // No log entry can be sent. Back in the queue, the calls will find out why.
+            self.end_term(cx, Ending::Release);
+        } else if self.pipeline.is_deferred_due(cx.now, self.lock.is_recalled())
+            && let Some(quorum) = self.write_quorum(cx)
+        {
+            self.pipeline.send_deferred(cx, &mut self.cache, quorum);
+            self.prune_if_due(cx);
+        }
+    }
+
+    /// Whether the cache can be trusted at this moment. If so, it also fixes which calls a recalled term still runs.
+    pub(crate) fn may_serve(&mut self, cx: &mut Context) -> bool {
+        let is_readable = self.lock.is_readable(cx);
+        if is_readable {
+            self.lock.fix_cutoff(cx, &self.queue);
+        }
+        is_readable
+    }
+
+    /// The servers that would accept the next log entry, if one can be sent now.
+    fn write_quorum(&self, cx: &Context) -> Option<Quorum> {
+        self.lock.write_quorum(cx, self.pipeline.committed()).filter(|_| self.pipeline.has_room())
+    }
+
+    /// Runs up to `limit` calls against the cache, and sends their changes as one log entry. Returns how many ran.
+    pub(crate) fn run_batch(&mut self, cx: &mut Context, limit: usize) -> usize {
+        assert!(self.lock.is_readable(cx), "calls run only under a lock whose leases stand");
+        let (quorum, own) = (self.write_quorum(cx), self.own_caller());
+        let limits = batch::Limits { calls: limit, cutoff: self.lock.cutoff(), may_write: quorum.is_some() };
+        let ran =
+            batch::run(cx, self.id, &mut self.queue, &mut self.cache, self.pipeline.committed(), own, limits);
+        let (count, mut results) = (ran.results.len() + ran.deferrable.len(), ran.results);
+        let mut riders = self.append(cx, ran.changes, ran.deferrable, quorum.filter(|_| ran.is_urgent));
+
+        let grants = self.lock.grants().expect("a readable lock has grants");
+        let first_waiting = self.queue.iter().next().filter(|_| !ran.wants.is_empty());
+        ran.wants.into_iter().for_each(|want| self.fetches.fetch(cx, grants, self.cache.version, want));
+        for call in results.iter().map(|(call, _)| call).chain(first_waiting) {
+            self.fetches.read_ahead(cx, grants, &self.cache, &call.properties.data);
+        }
+
+        results.append(&mut riders);
+        let ready = self.pipeline.hold_until_committed(results);
+        self.answer(cx, ready);
+        count
+    }
+
+    /// Sends `changes` to a `quorum` as the next log entry, or defers them if there is none. Returns the calls of
+    /// `deferrable`, and of earlier batches, that are no longer deferred.
+    fn append(
+        &mut self,
+        cx: &mut Context,
+        changes: Option<Batch>,
+        deferrable: Results<S>,
+        quorum: Option<Quorum>,
+    ) -> Results<S> {
+        let riders = self.pipeline.append(cx, &mut self.cache, changes, deferrable, quorum);
+        if quorum.is_some() {
+            self.prune_if_due(cx);
+        }
+        riders
+    }
+
+    /// Sends a log entry that changes nothing, and returns whether that was possible. An inode with no log gets none,
+    /// because it would start the history of a deleted inode again.
+    pub(crate) fn append_empty(&mut self, cx: &mut Context) -> bool {
+        let quorum = self.write_quorum(cx);
+        if quorum.is_some() && !self.cache.is_blank() {
+            self.append(cx, Some(Batch::default()), Vec::new(), quorum);
+        }
+        quorum.is_some()
+    }
+
+    fn prune_if_due(&mut self, cx: &mut Context) {
+        if self.cache.version.seq.is_multiple_of(PRUNE_EVERY) {
+            let prune = S::prune(self.cache.version.seq - PRUNE_EVERY, CACHED_REPLIES_KEPT);
+            self.queue.push(Call::own(cx, self.id, prune, Way::Any).0);
+        }
+    }
+
+    /// Acknowledges the calls of each log entry that five servers have synced.
+    fn commit(&mut self, cx: &mut Context) {
+        while let Some(results) = self.pipeline.pop_committed(cx) {
+            self.answer(cx, results);
+        }
+        if let Some(results) = self.pipeline.abandon_if_stalled(cx) {
+            // The next lock term decides what became of those log entries, and the reply cache then tells each call.
+            self.queue.note_failed_attempt(cx.now);
+            self.queue.retry(results);
+            self.end_term(cx, Ending::Release);
+        }
+    }
+
+    fn answer(&self, cx: &mut Context, results: Results<S>) {
+        results.into_iter().for_each(|(call, answer)| call.answer(cx, answer, self.seen()));
+    }
+
+    /// Releases the lock if another client waits for it. With `has_more`, it is kept as if calls still needed it.
+    pub(crate) fn hand_off(&mut self, cx: &mut Context, has_more: bool) {
+        if let Some(ending) = self.lock.hand_off(cx, &self.queue, self.pipeline.has_deferred(), has_more) {
+            self.end_term(cx, ending);
+        }
+        // The calls that this term did not run join the lock's queue at once.
         self.acquire(cx);
     }
 
-    /// Like `advance`, for an inode that has been busy for a while.
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let own = self.queue.iter().chain(self.pipeline.calls()).chain(self.per_op.calls());
-        let own = own.map(|call| call.arrived_at).min();
-        for slot in 0..SET_SIZE {
-            // A forwarded call waits only for its executor, which watches the other five itself.
-            let oldest = self.forwards.calls_at(slot).map(|call| call.arrived_at).chain(own).min();
-            if let Some(since) = oldest.filter(|&since| cx.now - since >= HELD_UP) {
-                cx.sessions.probe(self.id.set().server(slot), since, cx.now);
+    /// Log entries in flight carry on after their term, and the calls that still wait ask for the lock again.
+    fn end_term(&mut self, cx: &mut Context, ending: Ending) {
+        match ending {
+            Ending::Release => {}
+            Ending::BackOff => self.queue.back_off(cx.now),
+            Ending::Fail => {
+                self.queue.note_failed_attempt(cx.now);
+                self.queue.back_off(cx.now);
+            }
+            Ending::Hot => {
+                self.forwards.note_hot();
+                self.lock.forget_ticket();
             }
         }
-        self.advance(cx);
+        self.release(cx, false);
     }
 
-    /// Whether time alone can give it something to do.
+    /// The news of the last commit goes ahead of the release, so that the next holder's grants agree.
+    fn release(&mut self, cx: &mut Context, confirm: bool) {
+        self.pipeline.announce_committed(cx);
+        self.lock.release(cx, confirm);
+        self.drop_work_of_term();
+    }
+
+    /// Deferred changes exist only in the cache, so the cache goes with them, and their calls run again.
+    fn drop_work_of_term(&mut self) {
+        self.fetches.cancel();
+        if let Some(results) = self.pipeline.drop_deferred() {
+            self.cache = Cache::default();
+            self.queue.retry(results);
+        }
+    }
+
+    /// Gives up the lock and the cache. With `confirm`, each server answers [`InodeReply::Released`].
+    pub(crate) fn evict(&mut self, cx: &mut Context, confirm: bool) {
+        self.release(cx, confirm);
+        self.cache = Cache::default();
+    }
+
+    /// Answers a read on the spot, if the cache can. Most reads are answered so, and never become calls.
+    pub(crate) fn read_at_once(&mut self, cx: &Context, op: &S::Op) -> Option<S::Output> {
+        self.lock.is_undisturbed(cx).then(|| self.pipeline.read_past(cx.now, &self.cache, op))?
+    }
+
+    /// Called at every tick while the inode is busy. It records what each slow call waits for, and pings the servers
+    /// that those calls depend on, so that one that has stopped is soon found out.
+    pub(crate) fn watch(&mut self, cx: &mut Context) {
+        let local = self.queue.iter().map(|call| call.arrived_at).chain(self.pipeline.waiting_since()).min();
+        for (slot, server) in self.id.set().servers().enumerate() {
+            // A forwarded call waits only for its executor, which watches the other five itself.
+            let oldest = self.forwards.waiting_since(slot).into_iter().chain(local).min();
+            if let Some(since) = oldest.filter(|&since| cx.now - since >= HELD_UP) {
+                cx.sessions.probe(server, since, cx.now);
+            }
+        }
+        let (mode, is_bound_for_executor) = (self.queue.mode(cx), self.forwards.has_claim());
+        let wait = (self.queue.wait(cx))
+            .or(is_bound_for_executor.then_some(Wait::Local("waiting to be forwarded")))
+            .or(self.lock.wait(cx, mode))
+            .or(self.fetches.wait())
+            .or(self.pipeline.wait());
+        self.queue.record_wait(cx, wait.unwrap_or(Wait::Local("queued")));
+        self.pipeline.record_wait(cx);
+        self.forwards.record_wait(cx);
+    }
+
+    pub(crate) fn announce_committed(&mut self, cx: &mut Context) {
+        self.pipeline.announce_committed(cx);
+    }
+
+    /// Trims a cache that has outgrown `limit`. A reader that `is_idle` is not expected back.
+    pub(crate) fn shed(&mut self, cx: &Context, limit: usize, is_idle: bool) {
+        // Deferred changes exist only in the cache.
+        if !self.pipeline.has_deferred() {
+            // A fetch under way relies on the cache for whatever is newer than the version that it reads.
+            if !is_idle && self.fetches.is_empty() && self.queue.is_empty() {
+                self.contention.shed_old_appends(cx, &mut self.cache);
+            }
+            self.fetches.shed(&mut self.cache, limit, is_idle, !self.queue.is_empty());
+        }
+    }
+
+    /// What the reply cache needs to know about this client's own unanswered writes.
+    fn own_caller(&self) -> Caller {
+        let is_own_write = |call: &&Call<S>| call.is_write() && call.remote_caller().is_none();
+        let waiting = || self.queue.iter().filter(is_own_write);
+        let tried = || self.pipeline.calls().chain(self.forwards.calls()).filter(is_own_write);
+        let confirmed = waiting().chain(tried()).map(|call| call.id.counter).min().unwrap_or(0);
+        Caller { confirmed, clean: tried().next().is_none() && waiting().all(|call| !call.in_doubt) }
+    }
+
+    /// Whether time alone can give the inode something to do.
     pub(crate) fn is_busy(&self) -> bool {
-        let unsettled = self.term.as_ref().is_some_and(|term| !term.is_serving() || term.is_recalled());
-        self.has_calls() || unsettled || self.deferred.is_some() || !self.fetches.is_empty()
+        let has_calls = !self.queue.is_empty() || !self.forwards.is_empty() || self.has_entries_in_flight();
+        has_calls || self.pipeline.has_deferred() || !self.fetches.is_empty() || self.lock.is_in_transition()
+    }
+
+    pub(crate) fn has_entries_in_flight(&self) -> bool {
+        !self.pipeline.is_empty()
+    }
+
+    /// Whether the servers have yet to hear that the last log entry is committed.
+    pub(crate) fn has_news(&self) -> bool {
+        self.pipeline.has_news()
+    }
+
+    pub(crate) fn is_hot(&self) -> bool {
+        self.forwards.is_hot()
     }
 
     pub(crate) fn is_ours(&self) -> bool {
-        self.term.as_ref().is_some_and(|term| term.is_serving())
+        self.lock.is_serving()
     }
 
-    /// The `seq` of the newest log entry that we know to be committed, unless we know nothing of the inode.
+    pub(crate) fn term(&self) -> Option<TermId> {
+        self.lock.term()
+    }
+
+    /// The present lock term, if it is a shared one that nobody has recalled and whose leases stand.
+    pub(crate) fn shared_term(&mut self, cx: &Context) -> Option<TermId> {
+        let is_shared = self.lock.grants()?.mode() == Mode::Shared;
+        self.term().filter(|_| is_shared && self.lock.is_undisturbed(cx))
+    }
+
+    /// The first write among the calls that wait.
+    pub(crate) fn next_write(&self) -> Option<&Properties> {
+        self.queue.iter().map(|call| &call.properties).find(|properties| properties.is_write)
+    }
+
+    /// The `seq` of the newest log entry that is known to be committed, unless nothing is known of the inode.
     pub(crate) fn seen(&self) -> Option<u64> {
         let committed = self.pipeline.committed();
-        (committed != Version::ZERO || self.is_ours()).then_some(committed.seq).max(self.forwards.seen)
+        (committed != Version::ZERO || self.is_ours()).then_some(committed.seq).max(self.forwards.seen())
     }
 
-    /// Whether nothing is likely to want it again, because it is gone, or nameless and no longer ours.
+    /// Whether nothing is likely to want the inode again.
     pub(crate) fn is_deleted(&self) -> bool {
-        match self.cache.metadata.life {
-            Life::Unborn => false,
-            Life::Alive => self.cache.state.is_orphan() && self.term.is_none(),
-            Life::Gone => true,
-        }
-    }
-
-    /// Roughly the memory that it takes.
-    pub(crate) fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Term>() + COLLECTIONS_BYTES + self.cache.bytes
+        self.cache.metadata.life == Life::Gone || self.cache.state.is_orphan() && self.term().is_none()
     }
 
     /// The values of the first few items among `keys` when last seen. They are good only for a guess.
@@ -206,28 +528,8 @@ impl<S: StateMachine> Inode<S> {
         self.cache.items(&keys).0.take(limit).map(|(_, value)| value.clone()).collect()
     }
 
-    fn has_calls(&self) -> bool {
-        !self.queue.is_empty()
-            || !self.pipeline.is_empty()
-            || !self.forwards.is_empty()
-            || self.per_op.has_calls()
-    }
-
-    /// Answers a call whose result is committed.
-    fn finish(&mut self, cx: &mut Context, call: Call<S>, result: Answer<S>) {
-        match cx.config.locking {
-            Locking::PerOp => self.per_op.backpressure(call, result),
-            _ => self.answer(cx, call, result),
-        }
-    }
-
-    /// A remote caller is also told how far the log has come, for its next write operation or transaction to name.
-    fn answer(&self, cx: &mut Context, mut call: Call<S>, result: Answer<S>) {
-        call.seen = self.seen();
-        call.answer(cx, result);
-    }
-
-    fn send_to_all(&self, cx: &mut Context, request: InodeRequest) {
-        cx.sessions.send_to_all(self.id, request);
+    /// Roughly the memory that the inode takes.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Self>() + HEAP_BYTES + self.cache.bytes
     }
 }

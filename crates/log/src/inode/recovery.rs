@@ -1,105 +1,120 @@
-//! The messages of a recovery: prepare, then the recovery entry. The decision itself is in `crate::recovery`.
+//! One round of Paxos about the log entries that an earlier holder left uncommitted.
+//!
+//! The holder collects promises for a new epoch, lets [`decide`] choose what to keep, and writes that as one recovery
+//! entry. Once four servers have the entry it is decided, because every later recovery will meet a copy and adopt it.
+//!
+//! Only the grants that stood at the start take part. A grant that arrives later may have had another holder in between.
 
 use std::time::Duration;
 
 use sixfold_protocol::entry::Redundancy;
-use sixfold_protocol::message::InodeRequest;
-use sixfold_protocol::{READ_QUORUM, SET_SIZE, Version};
+use sixfold_protocol::message::{InodeRequest, Mode, Promise};
+use sixfold_protocol::{GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version};
 
-use super::commit::{STALL_MAX, Shape, send_entry};
-use super::term::{Held, Phase};
-use super::{Context, Inode};
-use crate::StateMachine;
-use crate::recovery::{self, Verdict};
+use super::grants::{Grants, Members, count};
+use super::lock::{Ending, Failed, Progress};
+use super::pipeline::{Header, STALL_MAX, send_entry};
+use crate::engine::Context;
+use crate::recovery::{Promises, Verdict, decide};
+use crate::slow::Wait;
 
-/// How long four promises wait for the others, whose disks may be slow.
-/// It does not follow the lag, for a recovery that needs those promises goes on waiting anyway.
+/// How long four promises wait for the others, whose disks may be slow. It need not grow with the latency, because a
+/// recovery that cannot do without those promises goes on waiting anyway.
 const STRAGGLERS: Duration = Duration::from_millis(300);
 
-impl<S: StateMachine> Inode<S> {
-    pub(super) fn begin_recovery(&mut self, cx: &mut Context) {
-        self.fetches.cancel();
-        self.drop_deferred();
-        let Some(term) = &mut self.term else { return };
-        let promised =
-            term.held().map(|(_, held)| held.replica_state.promised.max(held.replica_state.last.epoch));
-        let epoch = promised.fold(term.start.epoch, u64::max).saturating_add(1);
-        let mut asked = [None; SET_SIZE];
-        for (slot, held) in term.leased(cx).filter(|(_, held)| !held.replica_state.partial) {
-            asked[slot] = Some(held.id);
+pub(super) struct Recovery {
+    epoch: u64,
+    members: Members,
+    /// The promises so far. `None` once the recovery entry has been sent.
+    promises: Option<Box<Promises>>,
+    /// When the requests for promises, or else the recovery entry, went out.
+    sent_at: Instant,
+}
+
+impl Recovery {
+    /// Asks for promises, in an epoch above any that the grants show.
+    pub(super) fn begin(cx: &mut Context, inode: InodeId, grants: &Grants) -> Result<Self, Failed> {
+        assert_eq!(grants.mode(), Mode::Exclusive, "a recovery must fence readers too");
+        let epochs = grants.held().map(|(_, held)| held.state.promised.max(held.state.last.epoch));
+        let epoch = epochs.fold(grants.start().epoch, u64::max).saturating_add(1);
+        let mut members = [None; SET_SIZE];
+        for (slot, held) in grants.leased(cx).filter(|(_, held)| !held.state.partial) {
+            members[slot] = Some(held.id);
         }
-        if asked.iter().flatten().count() < READ_QUORUM {
-            for slot in (0..SET_SIZE).filter(|&slot| term.is_partial(slot)) {
-                cx.sessions.send_about(self.id, slot, InodeRequest::CatchUp);
+        if count(&members) < READ_QUORUM {
+            for (slot, _) in grants.held().filter(|(_, held)| held.state.partial) {
+                cx.sessions.send_about(inode, slot, InodeRequest::CatchUp);
             }
-            return self.give_up_try(cx);
+            return Err(Failed);
         }
-        for (slot, grant) in asked.iter().enumerate().filter_map(|(slot, grant)| Some((slot, (*grant)?))) {
-            cx.sessions.send_about(self.id, slot, InodeRequest::RequestPromise { grant, epoch });
+        for (slot, grant) in (0..SET_SIZE).filter_map(|slot| Some((slot, members[slot]?))) {
+            cx.sessions.send_about(inode, slot, InodeRequest::RequestPromise { grant, epoch });
         }
-        term.phase = Phase::Preparing { epoch, asked, promises: Box::default(), since: cx.now };
+        Ok(Self { epoch, members, promises: Some(Box::default()), sent_at: cx.now })
     }
 
-    pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
-        let Some(term) = &self.term else { return };
-        match &term.phase {
-            Phase::Preparing { epoch, asked, promises, since } => {
-                let awaited = |(slot, _): (usize, _)| asked[slot].is_some() && promises[slot].is_none();
-                let hopeful = term.answering(cx).any(awaited) && !cx.is_overdue(STALL_MAX, self.id, *since);
-                let all_in = promises.iter().flatten().count() == asked.iter().flatten().count();
-                if hopeful && !all_in && cx.now - *since < STRAGGLERS {
-                    return;
-                }
-                match recovery::decide(self.id, promises) {
-                    Some(verdict) if verdict.acceptors(promises) >= READ_QUORUM => {
-                        cx.stats.recoveries_on_four +=
-                            u64::from(promises.iter().flatten().count() == READ_QUORUM);
-                        self.send_recovery_entry(cx, *epoch, verdict);
-                    }
-                    _ if hopeful => {}
-                    // A recovery entry that cannot be decided would only fill the servers' supersedes.
-                    verdict => {
-                        cx.stats.recoveries_undecided += 1;
-                        if let Some(verdict) = verdict {
-                            self.send_to_all(cx, InodeRequest::Committed(verdict.base));
-                        }
-                        self.give_up_try(cx);
-                    }
-                }
-            }
-            Phase::Deciding { members, since } => {
-                // A server whose grant came later is no member, so it cannot stand in for one that has died.
-                let may_take_it =
-                    |(slot, held): &(usize, &Held)| members[*slot] == Some(held.id) || term.is_in_step(*slot);
-                if term.count_in_step() >= READ_QUORUM {
-                    self.begin_serving(false);
-                } else if term.answering(cx).filter(may_take_it).count() < READ_QUORUM
-                    || cx.is_overdue(STALL_MAX, self.id, *since)
-                {
-                    self.give_up_try(cx);
-                }
-            }
-            Phase::Asking { .. } | Phase::Serving => {}
+    pub(super) fn handle_promise(&mut self, slot: usize, grant: GrantId, promise: Promise) {
+        if let Some(promises) = self.promises.as_mut().filter(|_| self.members[slot] == Some(grant)) {
+            promises[slot] = Some(promise);
         }
     }
 
-    fn send_recovery_entry(&mut self, cx: &mut Context, epoch: u64, verdict: Verdict) {
-        let Some(term) = &mut self.term else { return };
+    pub(super) fn advance(&mut self, cx: &mut Context, inode: InodeId, grants: &Grants) -> Progress {
+        let is_stalled = cx.is_overdue(STALL_MAX, inode, self.sent_at);
+        let Some(promises) = &self.promises else {
+            let may_accept = (grants.answering(cx))
+                .filter(|(slot, held)| self.members[*slot] == Some(held.id) || grants.is_in_sync(*slot));
+            return match grants.count_in_sync() {
+                READ_QUORUM.. => Progress::Recovered,
+                _ if is_stalled || may_accept.count() < READ_QUORUM => Progress::Ended(Ending::Fail),
+                _ => Progress::Waiting,
+            };
+        };
+        let is_awaited = |(slot, _): (usize, _)| self.members[slot].is_some() && promises[slot].is_none();
+        let expects_more = !is_stalled && grants.answering(cx).any(is_awaited);
+        if expects_more && cx.now - self.sent_at < STRAGGLERS {
+            return Progress::Waiting;
+        }
+        match decide(inode, promises) {
+            // An entry that fewer than four can accept would never be decided, and only take up room on the servers.
+            Some(verdict) if verdict.acceptors(promises) >= READ_QUORUM => {
+                cx.stats.recoveries_on_four += u64::from(count(promises) == READ_QUORUM);
+                self.propose(cx, inode, grants, verdict)
+            }
+            _ if expects_more => Progress::Waiting,
+            verdict => {
+                cx.stats.recoveries_undecided += 1;
+                if let Some(verdict) = verdict {
+                    cx.sessions.send_to_all(inode, InodeRequest::Committed(verdict.base));
+                }
+                Progress::Ended(Ending::Fail)
+            }
+        }
+    }
+
+    /// Sends the recovery entry. Each share carries the whole data, so that any one copy can be adopted.
+    fn propose(&mut self, cx: &mut Context, inode: InodeId, grants: &Grants, verdict: Verdict) -> Progress {
         let Verdict { base, prev, tip, batch, adopted, drops } = verdict;
         cx.stats.recoveries += 1;
         cx.stats.recovery_entries_adopted += u64::from(adopted);
         cx.stats.tails_kept += u64::from(tip != base);
         cx.stats.tails_dropped += u64::from(drops);
-        tracing::debug!(inode = %self.id, ?base, ?tip, adopted, drops, "taking over");
+        tracing::debug!(%inode, ?base, ?tip, adopted, drops, "recovering");
 
-        let Phase::Preparing { asked, .. } = term.phase else { return };
-        term.phase = Phase::Deciding { members: asked, since: cx.now };
-        term.followers.iter_mut().for_each(|follower| follower.prompt_at = cx.now);
-        let version = Version { epoch, seq: tip.seq.max(base.seq).saturating_add(1), term: term.lock.term };
-        let whole = Redundancy::Whole(batch.runs.clone());
-        send_entry(cx, self.id, Shape { version, prev, members: asked, committed: base }, &batch, |_| {
-            whole.clone()
-        });
-        self.begin_from(version, batch.metadata);
+        (self.promises, self.sent_at) = (None, cx.now);
+        let seq = tip.seq.max(base.seq).saturating_add(1);
+        let version = Version { epoch: self.epoch, seq, term: grants.term() };
+        let header = Header { version, prev, members: self.members, committed: base };
+        send_entry(cx, inode, header, &batch, |_| Redundancy::Whole(batch.runs.clone()));
+        Progress::Proposed(version, batch.metadata)
+    }
+
+    pub(super) fn wait(&self, inode: InodeId, grants: &Grants) -> Wait {
+        match &self.promises {
+            Some(promises) => {
+                Wait::on("recovering, without promises from", inode, |slot| promises[slot].is_none())
+            }
+            None => Wait::on("recovering, not yet synced by", inode, |slot| !grants.is_in_sync(slot)),
+        }
     }
 }

@@ -1,0 +1,84 @@
+//! Runs waiting calls against the cache, and gathers their changes for one log entry.
+
+use sixfold_protocol::entry::Batch;
+use sixfold_protocol::message::{Forwarded, Want};
+use sixfold_protocol::{InodeId, LogError, Version};
+
+use super::Results;
+use super::queue::Queue;
+use crate::cache::Cache;
+use crate::engine::Context;
+use crate::reply_cache::{Caller, Tried, run_once};
+use crate::{Object, StateMachine};
+
+/// A batch takes no more calls once it has this many bytes, which bounds a log entry.
+pub(super) const BATCH_BYTES: usize = 2 << 20;
+
+/// Which calls a batch may take.
+pub(super) struct Limits {
+    pub(super) calls: usize,
+    /// Only calls with lower serials run.
+    pub(super) cutoff: u64,
+    pub(super) may_write: bool,
+}
+
+/// What a batch has done. None of its answers may be given before its changes, and all earlier ones, are committed.
+pub(super) struct Ran<S: StateMachine> {
+    pub(super) results: Results<S>,
+    /// The calls whose changes can wait for a later log entry.
+    pub(super) deferrable: Results<S>,
+    pub(super) changes: Option<Batch>,
+    /// Whether there is any change that cannot wait.
+    pub(super) is_urgent: bool,
+    /// What the calls that are still in the queue need to have fetched.
+    pub(super) wants: Vec<Want>,
+}
+
+/// Tries each call in `queue` once. `own` describes this client's own writes to the reply cache.
+pub(super) fn run<S: StateMachine>(
+    cx: &mut Context,
+    inode: InodeId,
+    queue: &mut Queue<S>,
+    cache: &mut Cache<S>,
+    committed: Version,
+    own: Caller,
+    limits: Limits,
+) -> Ran<S> {
+    let mut object = Object::new(inode, (cx.now, cx.wall), cx.sessions, committed.seq, cache);
+    let (mut results, mut deferrable, mut too_old) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut bytes, mut is_urgent) = (0, false);
+    queue.offer_each(|mut call| {
+        // Nothing can change a deleted inode, so a write to one needs no log entry.
+        let is_allowed = !call.is_write() || limits.may_write || object.is_deleted();
+        let has_room = results.len() + deferrable.len() < limits.calls && bytes < BATCH_BYTES;
+        if !(is_allowed && has_room && call.serial < limits.cutoff) {
+            return Some(call);
+        }
+        let remote = call.remote_caller().map(|remote| Caller { confirmed: remote.confirmed, clean: false });
+        if remote.is_none() {
+            call.note_seen(Some(committed.seq));
+        }
+        let answer = match run_once(&mut object, &mut call, remote.unwrap_or(own)) {
+            Tried::Waiting => return Some(call),
+            Tried::Done(answer) => answer,
+            Tried::Repeated(answer) => {
+                cx.stats.repeats_stopped += 1;
+                answer
+            }
+            Tried::BelowLowWaterMark if remote.is_some() && !call.in_doubt => {
+                too_old.push(call);
+                return None;
+            }
+            Tried::BelowLowWaterMark => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
+        };
+        let changed = object.take_changed();
+        assert!(call.is_write() || !changed, "a read has changed its inode");
+        bytes += call.bytes();
+        is_urgent |= changed && !call.properties.may_defer;
+        if call.properties.may_defer { &mut deferrable } else { &mut results }.push((call, answer));
+        None
+    });
+    let (changes, wants) = object.finish();
+    too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq)));
+    Ran { results, deferrable, changes, is_urgent, wants }
+}

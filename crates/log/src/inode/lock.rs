@@ -1,0 +1,416 @@
+//! One inode's lock as this client sees it, from asking to releasing. One such spell is a **lock term**.
+//!
+//! A term first gathers grants. If they agree on a version, the term serves from that version at once. If not, an
+//! earlier holder stopped in the middle of a log entry, and the term runs a [`Recovery`] first.
+//!
+//! The lock is readable only while four grants are under unexpired leases. Any writer needs five, so none can have
+//! committed anything since. Writes do not rest on leases: a server refuses an entry whose grant it has revoked.
+
+use std::time::Duration;
+
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::message::{self, Grant, InodeReply, InodeRequest, Mode, Needed};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
+
+use super::fetch::Offers;
+use super::grants::{Grants, Held, Quorum, count};
+use super::handoff::Handoff;
+use super::queue::Queue;
+use super::recovery::Recovery;
+use crate::engine::Context;
+use crate::recovery::{Agreed, agreed};
+use crate::session::QUORUMS;
+use crate::slow::Wait;
+use crate::{StateMachine, Timeout};
+
+/// How long grants that disagree wait for the rest, which usually make a recovery needless.
+const GRACE: Timeout = Timeout::new(50, 2);
+/// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
+const LEAD_MAX: Duration = Duration::from_secs(5);
+/// A client that has waited this long is in a queue of holders that each commit one log entry. An executor would
+/// commit all their calls in one, so the client leaves the queue even if it was told that the inode is quiet.
+const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
+
+pub(super) struct Lock {
+    inode: InodeId,
+    term: Option<Box<Term>>,
+    /// This client's place in the lock's queue. A term that ends before it has served leaves it to the next.
+    ticket: Option<Ticket>,
+    /// No log entry may be sent until a recovery has run.
+    needs_recovery: bool,
+}
+
+struct Term {
+    grants: Grants,
+    phase: Phase,
+    handoff: Handoff,
+}
+
+enum Phase {
+    Asking(Asking),
+    Recovering(Recovery),
+    Serving,
+}
+
+#[derive(Default)]
+struct Asking {
+    since: Instant,
+    /// The metadata at each version that a grant has shown.
+    metadata: Vec<(Version, Metadata)>,
+    offers: Offers,
+    /// Since when there have been enough grants, but grants that disagree.
+    disagreeing_since: Option<Instant>,
+}
+
+/// What [`Lock::advance`] has brought about.
+pub(super) enum Progress {
+    Waiting,
+    /// The grants agree on a version, and the term now serves from it.
+    Agreed {
+        version: Version,
+        metadata: Metadata,
+        offers: Offers,
+        is_committed: bool,
+        servers_know: bool,
+    },
+    /// The grants of a term in this mode call for a recovery.
+    Disagreed(Mode),
+    /// A recovery has sent its entry, which the term will build on.
+    Proposed(Version, Metadata),
+    /// That entry is decided, and the term now serves.
+    Recovered,
+    Ended(Ending),
+}
+
+/// Why a term must be released.
+pub(super) enum Ending {
+    /// The next term may begin at once.
+    Release,
+    /// The term is in other clients' way, and they should get their chance first.
+    BackOff,
+    /// The term has come to nothing, which counts as a failed attempt.
+    Fail,
+    /// The calls should go to an executor instead.
+    Hot,
+}
+
+/// An attempt has come to nothing.
+pub(super) struct Failed;
+
+impl Lock {
+    pub(super) fn new(inode: InodeId) -> Self {
+        Self { inode, term: None, ticket: None, needs_recovery: false }
+    }
+
+    /// Begins a term. Its request replaces any older one at each server, so an upgrade needs no release.
+    pub(super) fn begin(
+        &mut self,
+        cx: &mut Context,
+        mode: Mode,
+        prefers_forwarding: bool,
+        fragments: Option<Needed>,
+    ) {
+        cx.stats.terms += 1;
+        let ticket = *self.ticket.get_or_insert_with(|| cx.sessions.ticket(self.inode.set(), cx.now));
+        let mode = self.mode_for(mode);
+        let request = message::Lock { term: cx.ids.term(), ticket, mode, prefers_forwarding, fragments };
+        self.term = Some(Box::new(Term {
+            grants: Grants::new(self.inode, request),
+            phase: Phase::Asking(Asking { since: cx.now, ..Asking::default() }),
+            handoff: Handoff::default(),
+        }));
+    }
+
+    /// Asks the servers that have not been asked yet. `latest` is the last log entry of a term that is past asking.
+    pub(super) fn ask_missing_servers(&mut self, cx: &mut Context, latest: Version) {
+        match self.term.as_deref_mut() {
+            Some(Term { grants, phase: Phase::Asking(_), .. }) => {
+                grants.ask_missing_servers(cx, Version::ZERO)
+            }
+            Some(Term { grants, .. }) if !grants.is_recalled() => grants.ask_missing_servers(cx, latest),
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        slot: usize,
+        reply: InodeReply,
+    ) -> Option<Ending> {
+        let term = self.term.as_deref_mut()?;
+        let (is_asking, grants) = (matches!(term.phase, Phase::Asking(_)), &mut term.grants);
+        grants.drop_ended_sessions(cx);
+        match reply {
+            InodeReply::Granted(id, grant) if id == grants.term() && grants.has_asked(slot) => {
+                // A late grant joins only while four leases stand. Otherwise another holder may have come and gone.
+                if !is_asking && grants.leased(cx).count() < READ_QUORUM {
+                    return Some(Ending::Release);
+                }
+                term.note_grant(slot, *grant);
+            }
+            InodeReply::CaughtUp(grant) if grants.holds(slot, grant.id) => term.note_grant(slot, *grant),
+            InodeReply::Hot(id) if id == grants.term() && is_asking => return Some(Ending::Hot),
+            InodeReply::Hot(id) if id == grants.term() => grants.ask_again(slot, grants.ticket()),
+            InodeReply::TicketTooOld(id, clock) if id == grants.term() => {
+                cx.sessions.note_ticket_clock(self.inode.set().server(slot), clock, cx.now);
+                // Without a lead, a client whose requests are always slow to arrive would be refused for ever.
+                let ticket = clock + cx.session(self.inode, slot).latency().round_trip().min(LEAD_MAX);
+                if is_asking {
+                    // All six are asked again, so that their queues keep one order.
+                    self.ticket = Some(ticket);
+                    return Some(Ending::Release);
+                }
+                // A holder yields to nobody, so its place at one more server cannot split a vote.
+                grants.ask_again(slot, ticket);
+            }
+            InodeReply::Promised(id, promise) => {
+                if let Phase::Recovering(recovery) = &mut term.phase {
+                    recovery.handle_promise(slot, id, *promise);
+                }
+            }
+            reply => grants.handle_reply(slot, &reply),
+        }
+        None
+    }
+
+    /// Whether the term has lost its quorum, or is asking for a lock that is not `wanted` or with a stale ticket.
+    pub(super) fn is_useless(&mut self, cx: &Context, wanted: bool) -> bool {
+        let Some(Term { grants, phase, .. }) = self.term.as_deref_mut() else { return false };
+        grants.drop_ended_sessions(cx);
+        if !matches!(phase, Phase::Asking(_)) {
+            return grants.held().count() < READ_QUORUM;
+        }
+        // The ticket clock starts again if a whole set does. A ticket from before would stay last in the queue.
+        let outdated = cx.has_quorum(self.inode, Mode::Shared)
+            && grants.ticket() > cx.sessions.ticket(self.inode.set(), cx.now) + 2 * LEAD_MAX;
+        self.ticket.take_if(|_| outdated);
+        outdated || !wanted
+    }
+
+    /// Moves the term towards serving calls that need `mode`. Grants are judged only once the log `is_settled`, because
+    /// this client's own entries in flight may yet move the inode on, or come back to be run again.
+    pub(super) fn advance(&mut self, cx: &mut Context, mode: Mode, is_settled: bool) -> Progress {
+        let Some(term) = self.term.as_deref_mut() else { return Progress::Waiting };
+        let progress = match &mut term.phase {
+            Phase::Asking(_) if term.grants.leased(cx).count() < QUORUMS[mode as usize] => None,
+            Phase::Asking(asking) if is_settled => {
+                asking.judge(cx, self.inode, &term.grants, self.needs_recovery)
+            }
+            Phase::Recovering(recovery) => Some(recovery.advance(cx, self.inode, &term.grants)),
+            Phase::Asking(_) | Phase::Serving => Some(Progress::Waiting),
+        };
+        let Some(progress) = progress else {
+            term.grants.yield_to_older(cx);
+            let is_in_the_way =
+                term.handoff.has_held_part_too_long(cx, self.inode, term.grants.is_recalled());
+            return if is_in_the_way { Progress::Ended(Ending::BackOff) } else { Progress::Waiting };
+        };
+        if let Progress::Agreed { version, .. } | Progress::Proposed(version, _) = progress {
+            term.grants.start_from(version, cx.now);
+        }
+        if let Progress::Agreed { .. } | Progress::Recovered = progress {
+            term.phase = Phase::Serving;
+            term.grants.note_serving();
+            term.handoff.note_serving();
+            (self.ticket, self.needs_recovery) = (None, false);
+        }
+        progress
+    }
+
+    pub(super) fn begin_recovery(&mut self, cx: &mut Context) -> Result<(), Failed> {
+        let term = self.term.as_deref_mut().expect("only a lock term can call for a recovery");
+        term.phase = Phase::Recovering(Recovery::begin(cx, self.inode, &term.grants)?);
+        Ok(())
+    }
+
+    /// The version that a serving term started from, once five servers have it.
+    pub(super) fn committed_start(&self) -> Option<Version> {
+        self.serving().filter(|grants| grants.count_in_sync() >= WRITE_QUORUM).map(Grants::start)
+    }
+
+    pub(super) fn must_recover_to_write(&self, cx: &Context) -> bool {
+        let is_kept_out =
+            |grants: &Grants| count(&grants.members(cx)) < WRITE_QUORUM && grants.any_diverged(cx);
+        self.writing().is_some_and(|grants| self.needs_recovery || is_kept_out(grants))
+    }
+
+    /// Prompts the servers that lag, if a write cannot do without them. Returns whether any was prompted.
+    pub(super) fn prompt_laggards(&mut self, cx: &mut Context, committed: Version) -> bool {
+        let is_short = self.writing().is_some_and(|grants| count(&grants.members(cx)) < WRITE_QUORUM);
+        is_short && self.term.as_mut().is_some_and(|term| term.grants.prompt_laggards(cx, committed))
+    }
+
+    /// Whether the cache may be shown to a reader at this moment.
+    pub(super) fn is_readable(&self, cx: &Context) -> bool {
+        self.serving().is_some_and(|grants| grants.leased(cx).count() >= READ_QUORUM)
+    }
+
+    /// Whether the lock is readable for a new call. A recalled term runs only the calls that it has already.
+    pub(super) fn is_undisturbed(&mut self, cx: &Context) -> bool {
+        self.term.iter_mut().for_each(|term| term.grants.drop_ended_sessions(cx));
+        !self.is_recalled() && self.is_readable(cx)
+    }
+
+    /// The servers for the next log entry. Nothing is built on the term's start until that is `committed`.
+    pub(super) fn write_quorum(&self, cx: &Context, committed: Version) -> Option<Quorum> {
+        let grants = self.writing().filter(|grants| committed >= grants.start() && !self.needs_recovery)?;
+        let members = grants.members(cx);
+        (count(&members) >= WRITE_QUORUM).then_some(Quorum { term: grants.term(), members })
+    }
+
+    pub(super) fn fix_cutoff<S: StateMachine>(&mut self, cx: &mut Context, queue: &Queue<S>) {
+        self.term.iter_mut().for_each(|term| term.handoff.fix_cutoff(cx, term.grants.is_recalled(), queue));
+    }
+
+    /// The term runs only the calls whose serials are below this.
+    pub(super) fn cutoff(&self) -> u64 {
+        self.term.as_ref().map_or(u64::MAX, |term| term.handoff.cutoff())
+    }
+
+    /// Whether a recalled term must end now.
+    pub(super) fn hand_off<S: StateMachine>(
+        &mut self,
+        cx: &mut Context,
+        queue: &Queue<S>,
+        has_deferred: bool,
+        has_more: bool,
+    ) -> Option<Ending> {
+        let Term { grants, phase, handoff } = self.term.as_deref_mut()?;
+        if matches!(phase, Phase::Serving) && grants.is_recalled() {
+            let may_write = grants.answering(cx).count() >= WRITE_QUORUM;
+            let has_work = has_more || may_write && has_deferred || handoff.owes_any(queue, may_write);
+            if handoff.has_served_too_long(cx, self.inode) || !has_work {
+                cx.stats.handoffs += 1;
+                return Some(Ending::Release);
+            }
+        }
+        let ending = if matches!(phase, Phase::Recovering(_)) { Ending::Fail } else { Ending::Release };
+        handoff.risks_revocation(cx.now, grants.is_recalled()).then_some(ending)
+    }
+
+    pub(super) fn release(&mut self, cx: &mut Context, confirm: bool) {
+        if self.term.take().is_some() {
+            cx.sessions.send_to_all(self.inode, InodeRequest::Release { confirm });
+        }
+    }
+
+    pub(super) fn forget_ticket(&mut self) {
+        self.ticket = None;
+    }
+
+    pub(super) fn require_recovery(&mut self) {
+        self.needs_recovery = true;
+    }
+
+    pub(super) fn needs_recovery(&self) -> bool {
+        self.needs_recovery
+    }
+
+    pub(super) fn term(&self) -> Option<TermId> {
+        self.grants().map(Grants::term)
+    }
+
+    pub(super) fn grants(&self) -> Option<&Grants> {
+        self.term.as_ref().map(|term| &term.grants)
+    }
+
+    /// Whether there is a term that will do for calls that need `mode`.
+    pub(super) fn covers(&self, mode: Mode) -> bool {
+        self.grants().is_some_and(|grants| grants.mode() >= self.mode_for(mode))
+    }
+
+    pub(super) fn is_serving(&self) -> bool {
+        self.serving().is_some()
+    }
+
+    pub(super) fn is_recalled(&self) -> bool {
+        self.grants().is_some_and(Grants::is_recalled)
+    }
+
+    /// Whether there is a term that has yet to serve, or is about to end.
+    pub(super) fn is_in_transition(&self) -> bool {
+        self.term.is_some() && (!self.is_serving() || self.is_recalled())
+    }
+
+    pub(super) fn has_queued_too_long(&self, cx: &Context) -> bool {
+        matches!(self.term.as_deref(), Some(Term { phase: Phase::Asking(asking), .. })
+            if cx.is_overdue(QUEUE_FOR, self.inode, asking.since))
+    }
+
+    /// What keeps the lock from serving calls that need `mode`, if anything does.
+    pub(super) fn wait(&self, cx: &Context, mode: Mode) -> Option<Wait> {
+        let Term { grants, phase, .. } = self.term.as_deref()?;
+        let lacks_grant = |slot| grants.leased(cx).all(|(other, _)| other != slot);
+        let members = grants.members(cx);
+        match phase {
+            Phase::Recovering(recovery) => Some(recovery.wait(self.inode, grants)),
+            _ if grants.leased(cx).count() < QUORUMS[mode as usize] => {
+                Some(Wait::on("waiting for the lock from", self.inode, lacks_grant))
+            }
+            Phase::Serving if count(&members) < QUORUMS[mode as usize] => {
+                Some(Wait::on("waiting for catch-up by", self.inode, |slot| members[slot].is_none()))
+            }
+            _ => None,
+        }
+    }
+
+    fn mode_for(&self, calls: Mode) -> Mode {
+        if self.needs_recovery { Mode::Exclusive } else { calls }
+    }
+
+    fn serving(&self) -> Option<&Grants> {
+        self.term.as_ref().filter(|term| matches!(term.phase, Phase::Serving)).map(|term| &term.grants)
+    }
+
+    fn writing(&self) -> Option<&Grants> {
+        self.serving().filter(|grants| grants.mode() == Mode::Exclusive)
+    }
+}
+
+impl Term {
+    fn note_grant(&mut self, slot: usize, grant: Grant) {
+        let Grant { id, replica_state: state, metadata, waiter, fragments } = grant;
+        self.grants.insert(slot, Held { id, state, waiter });
+        if let (Phase::Asking(asking), false) = (&mut self.phase, state.partial) {
+            if asking.metadata.iter().all(|(version, _)| *version != state.last) {
+                asking.metadata.push((state.last, metadata));
+            }
+            asking.offers.add(slot, state.last, fragments);
+        }
+    }
+}
+
+impl Asking {
+    /// What a quorum of grants shows, or `None` if it is worth waiting for the rest.
+    fn judge(
+        &mut self,
+        cx: &Context,
+        inode: InodeId,
+        grants: &Grants,
+        needs_recovery: bool,
+    ) -> Option<Progress> {
+        let states: Vec<ReplicaState> = grants.leased(cx).map(|(_, held)| held.state).collect();
+        let agreed = self.tombstone(&states).or_else(|| agreed(&states)).filter(|_| !needs_recovery);
+        if let Some(Agreed { version, committed: is_committed }) = agreed
+            && let Some(index) = self.metadata.iter().position(|(other, _)| *other == version)
+        {
+            let reported = self.metadata.swap_remove(index).1;
+            let metadata = if version == Version::ZERO { Metadata::initial(inode) } else { reported };
+            let servers_know = grants.held().any(|(_, held)| held.state.committed == version);
+            let offers = std::mem::take(&mut self.offers);
+            return Some(Progress::Agreed { version, metadata, offers, is_committed, servers_know });
+        }
+        let all_in = grants.answering(cx).count() == SET_SIZE - cx.sessions.down(inode.set()).len();
+        (all_in || cx.is_overdue(GRACE, inode, *self.disagreeing_since.get_or_insert(cx.now)))
+            .then_some(Progress::Disagreed(grants.mode()))
+    }
+
+    /// Deletion is final, so one server that has seen it committed is proof enough.
+    fn tombstone(&self, states: &[ReplicaState]) -> Option<Agreed> {
+        let deletions = self.metadata.iter().filter(|(_, metadata)| metadata.life == Life::Gone);
+        let mut agreed = deletions.map(|&(version, _)| Agreed { version, committed: true });
+        agreed.find(|agreed| states.iter().any(|state| state.committed == agreed.version))
+    }
+}

@@ -1,0 +1,332 @@
+//! The log entries between the cache and their commit, and the calls that wait for them.
+//!
+//! A call is answered only when five servers have synced every entry that it changed or saw. Entries commit in order,
+//! and they may outlive their lock term. If one cannot commit, all are abandoned, and the next term decides their fate.
+//!
+//! A change that only records what is decided already is **deferred**: it stays in the cache for a moment, and goes out
+//! with the next entry instead of costing its own. Others may see it at once, because it can be done again if it is lost.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sixfold_protocol::entry::{Batch, LogEntry, Redundancy};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::message::{InodeReply, InodeRequest};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::runs::Fragments;
+use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, Version, WRITE_QUORUM, code};
+
+use super::Results;
+use super::grants::{Members, Quorum, count};
+use crate::cache::Cache;
+use crate::call::Call;
+use crate::engine::Context;
+use crate::slow::Wait;
+use crate::{Snapshot, StateMachine, Timeout};
+
+/// The most entries in flight at once. Calls that arrive meanwhile share the next one.
+const IN_FLIGHT_MAX: usize = 4;
+/// An entry with a run of more stripes than this is too large to send twice, and carries no redundant fragments.
+const REDUNDANT_RUN_MAX: u64 = 15;
+/// How long servers that answer pings may take to sync before the lock is taken afresh.
+pub(super) const STALL_MAX: Timeout = Timeout::new(3000, 4);
+/// How long a deferred change waits for an entry to carry it.
+const DEFER_MAX: Duration = Duration::from_millis(30);
+/// A read may be ordered before entries in flight only while they are younger than this. Later, their writer may have
+/// been told that they failed, and a failed write must not appear after a read that missed it.
+const OVERTAKE_MAX: Duration = Duration::from_millis(100);
+
+pub(super) struct Pipeline<S: StateMachine> {
+    inode: InodeId,
+    deferred: Option<Box<Deferred<S>>>,
+    in_flight: VecDeque<InFlight<S>>,
+    /// The newest version known to be committed.
+    committed: Version,
+    /// The servers have not been told of `committed`. The next entry, release or ping carries the news.
+    has_news: bool,
+    /// The metadata of the last entry that this client saw commit.
+    last_committed: Option<(Version, Metadata)>,
+}
+
+struct Deferred<S: StateMachine> {
+    batch: Batch,
+    results: Results<S>,
+    since: Instant,
+}
+
+struct InFlight<S: StateMachine> {
+    version: Version,
+    prev: Version,
+    sent_at: Instant,
+    metadata: Metadata,
+    /// The items that the entry changes, except for deferred changes, which stand even if the entry fails.
+    items: BTreeMap<Key, Option<Bytes>>,
+    shares: [Share; SET_SIZE],
+    results: Results<S>,
+}
+
+/// What has become of one server's share of an entry.
+#[derive(Clone, Copy, PartialEq)]
+enum Share {
+    Awaited {
+        grant: GrantId,
+        session: Option<u64>,
+    },
+    Synced,
+    /// The server is no member of the entry, or has revoked its grant.
+    Refused,
+}
+
+/// What all six shares of an entry have in common.
+pub(super) struct Header {
+    pub(super) version: Version,
+    pub(super) prev: Version,
+    pub(super) members: Members,
+    /// The news that goes with the entry.
+    pub(super) committed: Version,
+}
+
+impl<S: StateMachine> Pipeline<S> {
+    pub(super) fn new(inode: InodeId) -> Self {
+        let (in_flight, committed) = (VecDeque::new(), Version::ZERO);
+        Self { inode, deferred: None, in_flight, committed, has_news: false, last_committed: None }
+    }
+
+    /// Sends `changes` to a `quorum`, together with any deferred ones. Without a quorum, defers them too.
+    /// Returns the calls, from `deferrable` and from before, whose changes are not deferred.
+    pub(super) fn append(
+        &mut self,
+        cx: &mut Context,
+        cache: &mut Cache<S>,
+        changes: Option<Batch>,
+        mut deferrable: Results<S>,
+        quorum: Option<Quorum>,
+    ) -> Results<S> {
+        let (pending, decided) = match (self.deferred.take(), changes) {
+            (None, None) => return deferrable,
+            (None, Some(batch)) => (Deferred { batch, results: deferrable, since: cx.now }, None),
+            (Some(mut deferred), changes) => {
+                let decided = quorum.map(|_| deferred.batch.items.clone());
+                changes.into_iter().for_each(|changes| deferred.batch.absorb(changes));
+                deferred.results.append(&mut deferrable);
+                (*deferred, decided)
+            }
+        };
+        let Some(quorum) = quorum else {
+            self.deferred = Some(Box::new(pending));
+            return Vec::new();
+        };
+        let entry = self.send(cx, cache, pending.batch, quorum);
+        if let Some(decided) = decided {
+            entry.items.retain(|key, value| decided.get(key) != Some(value));
+        }
+        pending.results
+    }
+
+    /// Sends the deferred changes in an entry of their own.
+    pub(super) fn send_deferred(&mut self, cx: &mut Context, cache: &mut Cache<S>, quorum: Quorum) {
+        if let Some(deferred) = self.deferred.take() {
+            self.send(cx, cache, deferred.batch, quorum).results = deferred.results;
+        }
+    }
+
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        cache: &mut Cache<S>,
+        mut batch: Batch,
+        quorum: Quorum,
+    ) -> &mut InFlight<S> {
+        let (Quorum { term, members }, prev) = (quorum, cache.version);
+        assert!(count(&members) >= WRITE_QUORUM && self.has_room(), "an entry that could not commit");
+        let follows = |last: &InFlight<S>| last.version == prev && prev.term == term;
+        assert!(self.in_flight.back().is_none_or(follows), "the entries in flight are one term's chain");
+        cx.stats.entries += 1;
+        let version = Version { seq: prev.seq.saturating_add(1), term, ..prev };
+        (cache.version, batch.metadata) = (version, cache.metadata.clone());
+
+        let is_large = batch.runs.spans().any(|span| span.end - span.start > REDUNDANT_RUN_MAX);
+        let header = Header { version, prev, members, committed: self.committed };
+        send_entry(cx, self.inode, header, &batch, |neighbours| match is_large {
+            true => Redundancy::None,
+            false => Redundancy::Neighbour(neighbours.clone()),
+        });
+        self.has_news = false;
+
+        let shares = std::array::from_fn(|slot| {
+            let session = cx.session(self.inode, slot).serial();
+            members[slot].map_or(Share::Refused, |grant| Share::Awaited { grant, session })
+        });
+        let (Batch { metadata, items, .. }, results) = (batch, Vec::new());
+        self.in_flight.push_back(InFlight {
+            version,
+            prev,
+            sent_at: cx.now,
+            metadata,
+            items,
+            shares,
+            results,
+        });
+        self.in_flight.back_mut().expect("just pushed")
+    }
+
+    /// Keeps `results` until all entries that are now in flight have committed. Returns them if there is none.
+    pub(super) fn hold_until_committed(&mut self, mut results: Results<S>) -> Results<S> {
+        if let Some(last) = self.in_flight.back_mut() {
+            last.results.append(&mut results);
+        }
+        results
+    }
+
+    pub(super) fn handle_reply(&mut self, slot: usize, reply: &InodeReply) {
+        for entry in &mut self.in_flight {
+            match (reply, entry.shares[slot]) {
+                // A server accepts a term's entries in order, so one acknowledgement covers those before it.
+                (InodeReply::Accepted(version), _)
+                    if version.term == entry.version.term && *version >= entry.version =>
+                {
+                    entry.shares[slot] = Share::Synced
+                }
+                (InodeReply::Revoked(id), Share::Awaited { grant, .. }) if *id == grant => {
+                    entry.shares[slot] = Share::Refused
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The calls of the oldest entry, if that has committed.
+    pub(super) fn pop_committed(&mut self, cx: &mut Context) -> Option<Results<S>> {
+        let entry = self.in_flight.pop_front_if(|entry| entry.synced() >= WRITE_QUORUM)?;
+        self.note_committed(entry.version, false);
+        cx.stats.batches.add(entry.results.len() as u64);
+        // A server that was no member has only buffered the entry, so its news should not wait.
+        for slot in (0..SET_SIZE).filter(|&slot| self.is_empty() && entry.shares[slot] == Share::Refused) {
+            cx.sessions.send_about(self.inode, slot, InodeRequest::Committed(entry.version));
+        }
+        self.last_committed = Some((entry.version, entry.metadata));
+        Some(entry.results)
+    }
+
+    /// Gives up on all entries if the oldest cannot commit, and returns their calls.
+    pub(super) fn abandon_if_stalled(&mut self, cx: &mut Context) -> Option<Results<S>> {
+        let oldest = self.in_flight.front()?;
+        let may_yet_sync = |&slot: &usize| matches!(oldest.shares[slot], Share::Awaited { session, .. } if cx.may_answer(self.inode, slot, session));
+        let is_hopeless = oldest.synced() + (0..SET_SIZE).filter(may_yet_sync).count() < WRITE_QUORUM;
+        (is_hopeless || cx.is_overdue(STALL_MAX, self.inode, oldest.sent_at)).then(|| {
+            cx.stats.entries_failed += self.in_flight.len() as u64;
+            self.in_flight.drain(..).flat_map(|entry| entry.results).collect()
+        })
+    }
+
+    /// Forgets the deferred changes, and returns their calls.
+    pub(super) fn drop_deferred(&mut self) -> Option<Results<S>> {
+        self.deferred.take().map(|deferred| deferred.results)
+    }
+
+    pub(super) fn note_committed(&mut self, version: Version, servers_know: bool) {
+        if version > self.committed {
+            (self.committed, self.has_news) = (version, !servers_know);
+        }
+    }
+
+    pub(super) fn announce_committed(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.has_news) {
+            cx.sessions.send_to_all(self.inode, InodeRequest::Committed(self.committed));
+        }
+    }
+
+    /// Answers a read from `cache` if it depends on no entry in flight, or can be ordered before them all.
+    pub(super) fn read_past(&self, now: Instant, cache: &Cache<S>, op: &S::Op) -> Option<S::Output> {
+        let before_in_flight = self.in_flight.front().map(|oldest| {
+            let (version, metadata) = self.last_committed.as_ref()?;
+            (*version == oldest.prev && now - oldest.sent_at < OVERTAKE_MAX).then_some(metadata)
+        });
+        let is_in_flight = &|key: &Key| self.in_flight.iter().any(|entry| entry.items.contains_key(key));
+        let committed = self.committed.seq;
+        S::read_at_once(op, &Snapshot { id: self.inode, cache, committed, before_in_flight, is_in_flight })
+    }
+
+    /// Whether no entry is in flight.
+    pub(super) fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.in_flight.len() < IN_FLIGHT_MAX
+    }
+
+    pub(super) fn has_deferred(&self) -> bool {
+        self.deferred.is_some()
+    }
+
+    /// Whether the deferred changes have waited long enough, or are in the way of a handoff.
+    pub(super) fn is_deferred_due(&self, now: Instant, is_recalled: bool) -> bool {
+        self.deferred.as_ref().is_some_and(|deferred| is_recalled || now - deferred.since >= DEFER_MAX)
+    }
+
+    pub(super) fn is_deferred_stuck(&self, cx: &Context) -> bool {
+        self.deferred.as_ref().is_some_and(|deferred| cx.is_overdue(STALL_MAX, self.inode, deferred.since))
+    }
+
+    pub(super) fn committed(&self) -> Version {
+        self.committed
+    }
+
+    pub(super) fn has_news(&self) -> bool {
+        self.has_news
+    }
+
+    /// The calls that wait for entries in flight.
+    pub(super) fn calls(&self) -> impl Iterator<Item = &Call<S>> {
+        self.in_flight.iter().flat_map(|entry| entry.results.iter().map(|(call, _)| call))
+    }
+
+    /// Since when anything here has been waiting for the servers.
+    pub(super) fn waiting_since(&self) -> Option<Instant> {
+        self.calls()
+            .map(|call| call.arrived_at)
+            .chain(self.in_flight.front().map(|entry| entry.sent_at))
+            .min()
+    }
+
+    pub(super) fn wait(&self) -> Option<Wait> {
+        let oldest = self.in_flight.front()?;
+        Some(Wait::on("replicating, not yet synced by", self.inode, |slot| {
+            oldest.shares[slot] != Share::Synced
+        }))
+    }
+
+    pub(super) fn record_wait(&mut self, cx: &mut Context) {
+        let wait = self.wait().unwrap_or(Wait::Local("deferred"));
+        let deferred = self.deferred.iter_mut().flat_map(|deferred| &mut deferred.results);
+        let sent = self.in_flight.iter_mut().flat_map(|entry| &mut entry.results);
+        sent.chain(deferred).for_each(|(call, _)| call.record_wait(cx, wait));
+    }
+}
+
+impl<S: StateMachine> InFlight<S> {
+    fn synced(&self) -> usize {
+        self.shares.iter().filter(|share| **share == Share::Synced).count()
+    }
+}
+
+/// Encodes a batch, and sends each server its share. `redundancy` is given the fragments of that server's neighbour.
+pub(super) fn send_entry(
+    cx: &mut Context,
+    inode: InodeId,
+    header: Header,
+    batch: &Batch,
+    redundancy: impl Fn(&Fragments) -> Redundancy,
+) {
+    let Header { version, prev, members, committed } = header;
+    let fragments: [Fragments; SET_SIZE] = std::array::from_fn(|index| code::encode(&batch.runs, index));
+    for (index, slot) in inode.slots().into_iter().enumerate() {
+        let change = batch.with_runs(fragments[index].clone());
+        let redundancy = redundancy(&fragments[(index + 1) % SET_SIZE]);
+        let entry = Arc::new(LogEntry { version, prev, members, change, redundancy });
+        cx.sessions.send_about(inode, slot, InodeRequest::Append { entry, committed });
+    }
+}

@@ -1,0 +1,193 @@
+//! The calls that have not run yet or must run again, and the rules for when they fail.
+//!
+//! Waiting behind other work is no reason to fail. Every queue is fair, and a program that waits makes no more calls,
+//! so an overload only slows programs down. A call fails if its set is short of servers or disks, or if its inode meets
+//! one **failed attempt** after another: a log entry, recovery or fetch that got its turn and came to nothing.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use sixfold_protocol::message::{Forwarded, Mode};
+use sixfold_protocol::{InodeId, Instant, LogError};
+
+use super::{Results, START_WITHIN};
+use crate::StateMachine;
+use crate::call::Call;
+use crate::engine::Context;
+use crate::session::QUORUMS;
+use crate::slow::Wait;
+
+/// How long a call puts up with one failed attempt after another.
+const FAILED_ATTEMPTS_MAX: Duration = Duration::from_secs(20);
+/// Failed attempts that are further apart than this are unrelated. No single attempt takes as long.
+const FAILURE_STREAK_GAP: Duration = Duration::from_secs(7);
+/// The pause after an attempt that failed, in which other clients get their chance.
+const BACK_OFF: Duration = Duration::from_millis(40);
+
+pub(super) struct Queue<S: StateMachine> {
+    inode: InodeId,
+    calls: VecDeque<Call<S>>,
+    /// Until then, the lock is not asked for and no call is forwarded.
+    paused_until: Instant,
+    /// From the first to the last of the latest run of failed attempts.
+    failures: Option<Range<Instant>>,
+}
+
+impl<S: StateMachine> Queue<S> {
+    pub(super) fn new(inode: InodeId) -> Self {
+        Self { inode, calls: VecDeque::new(), paused_until: Instant(0), failures: None }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Call<S>> {
+        self.calls.iter()
+    }
+
+    pub(super) fn push(&mut self, call: Call<S>) {
+        if call.properties.jumps_queue { self.calls.push_front(call) } else { self.calls.push_back(call) }
+    }
+
+    pub(super) fn push_front(&mut self, call: Call<S>) {
+        self.calls.push_front(call);
+    }
+
+    pub(super) fn take(&mut self, count: usize) -> impl Iterator<Item = Call<S>> {
+        self.calls.drain(..count)
+    }
+
+    /// Offers each call to `take` in order. The calls that `take` gives back keep their order.
+    pub(super) fn offer_each(&mut self, mut take: impl FnMut(Call<S>) -> Option<Call<S>>) {
+        for _ in 0..self.calls.len() {
+            if let Some(call) = self.calls.pop_front().and_then(&mut take) {
+                self.calls.push_back(call);
+            }
+        }
+    }
+
+    /// Takes back calls that have run, but whose log entries may or may not commit. They go ahead of newer calls.
+    pub(super) fn retry(&mut self, results: Results<S>) {
+        for (mut call, _) in results.into_iter().rev() {
+            call.in_doubt |= call.is_write();
+            self.calls.push_front(call);
+        }
+        self.calls.iter_mut().for_each(|call| S::forget_uncommitted(&mut call.op));
+    }
+
+    /// A new lock term may show that what blocked a call has gone.
+    pub(super) fn unblock(&mut self) {
+        self.calls.iter_mut().for_each(|call| call.blocked_by = None);
+    }
+
+    pub(super) fn renew_deadlines(&mut self, now: Instant) {
+        self.calls.iter_mut().for_each(|call| call.renew_wait(now));
+    }
+
+    /// The lock that the calls need. Writes that could not commit anyway must not keep readers out.
+    pub(super) fn mode(&self, cx: &Context) -> Mode {
+        let writes = self.iter().any(Call::is_write) && cx.has_quorum(self.inode, Mode::Exclusive);
+        if writes { Mode::Exclusive } else { Mode::Shared }
+    }
+
+    pub(super) fn is_paused(&self, at: Instant) -> bool {
+        at < self.paused_until
+    }
+
+    pub(super) fn pause_until(&mut self, until: Instant) {
+        self.paused_until = until;
+    }
+
+    pub(super) fn back_off(&mut self, now: Instant) {
+        self.pause_until(now + BACK_OFF);
+    }
+
+    pub(super) fn note_failed_attempt(&mut self, now: Instant) {
+        self.failures = Some(self.recent_failures(now).map_or(now, |run| run.start)..now);
+    }
+
+    fn recent_failures(&self, now: Instant) -> Option<&Range<Instant>> {
+        self.failures.as_ref().filter(|run| now - run.end < FAILURE_STREAK_GAP)
+    }
+
+    /// When a call must end, as things stand.
+    pub(super) fn deadline(&self, call: &Call<S>, now: Instant) -> Instant {
+        let failing =
+            self.recent_failures(now).map(|run| run.start.max(call.arrived_at) + FAILED_ATTEMPTS_MAX);
+        failing.map_or(call.deadline, |deadline| deadline.min(call.deadline))
+    }
+
+    /// Hands back the remote callers' calls whose time is up, or for which this executor reaches too few servers.
+    /// Returns whether any was merely late, and so will be sent again.
+    pub(super) fn decline_remote_callers(&mut self, cx: &mut Context) -> bool {
+        let is_failing =
+            self.recent_failures(cx.now).is_some_and(|run| run.end - run.start >= START_WITHIN / 2);
+        let mut any_late = false;
+        self.calls.retain(|call| {
+            if call.remote_caller().is_none() {
+                return true;
+            }
+            let reply = match (cx.has_quorum(self.inode, call.mode()), cx.now >= call.deadline) {
+                (true, false) => return true,
+                (true, true) if !is_failing => Forwarded::Late { in_doubt: call.in_doubt },
+                _ => Forwarded::Declined,
+            };
+            any_late |= matches!(reply, Forwarded::Late { .. });
+            call.hand_back(cx, reply);
+            false
+        });
+        any_late
+    }
+
+    /// Fails this client's own calls that have waited too long, or for which the set has too few servers.
+    ///
+    /// A call does not fail while an executor may still start a copy of it. Otherwise a write could appear after
+    /// its caller had been told that it failed, and had read that it was absent.
+    pub(super) fn expire(&mut self, cx: &mut Context) {
+        let (inode, set) = (self.inode, self.inode.set());
+        let working = cx.sessions.working(set);
+        let lacks_servers = |call: &Call<S>| working < QUORUMS[call.mode() as usize];
+        // Servers that keep coming and going, or whose disks hang, never count as an outage. This ends such waits.
+        if self.iter().any(lacks_servers) {
+            self.note_failed_attempt(cx.now);
+        }
+        let outage = |cx: &Context, call: &Call<S>| cx.sessions.outage(set, call.mode(), cx.now);
+        while let Some(index) = self.calls.iter().position(|call| {
+            (cx.now >= self.deadline(call, cx.now) || outage(cx, call).is_some())
+                && cx.now >= call.forwarded_until
+        }) && let Some(call) = self.calls.remove(index)
+        {
+            let down = cx.sessions.down(set);
+            let disks_hang = cx.has_quorum(inode, call.mode()) && lacks_servers(&call);
+            let error = match outage(cx, &call) {
+                _ if call.in_doubt => LogError::Unknown { inode, down },
+                Some(error) => error,
+                None if disks_hang || cx.now >= call.deadline => LogError::Stalled(inode),
+                None => LogError::Undecided { inode, down },
+            };
+            call.answer(cx, Err(error.into()), None);
+        }
+    }
+
+    /// What keeps the calls from even being tried, if anything does.
+    pub(super) fn wait(&self, cx: &Context) -> Option<Wait> {
+        if self.iter().all(|call| cx.has_quorum(self.inode, call.mode())) {
+            return self.is_paused(cx.now).then_some(Wait::Local("pausing before a retry"));
+        }
+        Some(Wait::on("short of a quorum, without", self.inode, |slot| {
+            !cx.session(self.inode, slot).is_answering()
+        }))
+    }
+
+    pub(super) fn record_wait(&mut self, cx: &mut Context, wait: Wait) {
+        for call in &mut self.calls {
+            call.record_wait(cx, call.blocked_by.map_or(wait, Wait::Transaction));
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The inodes that a client knows: which of them have work to do, and which to forget.
+//!
+//! An inode advances after each call or reply that touches it, and at every tick while it is busy. The cache has a
+//! limit, and a smaller one while the client is idle. A forgotten inode gives up its lock, so a busy one is never forgotten.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::channel::oneshot::Receiver;
+use hashlink::LinkedHashMap;
+use rustc_hash::FxBuildHasher;
+use sixfold_protocol::message::InodeReply;
+use sixfold_protocol::{InodeId, Instant};
+
+use crate::call::Call;
+use crate::engine::Context;
+use crate::inode::Inode;
+use crate::per_op::PerOp;
+use crate::{Answer, Locking, StateMachine};
+
+/// How often busy inodes look at the time. No healthy operation waits for a tick.
+const TICK: Duration = Duration::from_millis(50);
+/// A client that has had no call for this long keeps only a part of its cache.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+const IDLE_CACHE_DIVISOR: usize = 8;
+/// One inode may take this fraction of the cache.
+const INODE_DIVISOR: usize = 4;
+/// An idle client with more inodes than this keeps none, because a scattered few would pin most of the allocator's pages.
+const IDLE_INODES_MAX: usize = 4096;
+/// It drops them in steps of this size, because the buffers that carry the releases never shrink.
+const EMPTYING_STEP_BYTES: usize = 2 << 20;
+/// A kept lock takes memory on six servers, so it must not outlast its use by much.
+const UNUSED_MAX: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+pub(crate) struct Inodes<S: StateMachine> {
+    /// The least recently used first.
+    entries: LinkedHashMap<InodeId, Box<Entry<S>>, FxBuildHasher>,
+    /// The inodes that have had a call or a reply since they last advanced.
+    touched: BTreeSet<InodeId>,
+    busy: BTreeSet<InodeId>,
+    /// The inodes that may owe the servers the news of a commit.
+    with_news: BTreeSet<InodeId>,
+    next_tick: Instant,
+    bytes: usize,
+    /// When the client will count as idle, unless it does already.
+    idle_at: Option<Instant>,
+    /// The client is idle, and is forgetting every inode.
+    is_emptying: bool,
+}
+
+struct Entry<S: StateMachine> {
+    inode: Inode<S>,
+    used_at: Instant,
+    /// What drives the inode under `--locking per-op`.
+    per_op: Option<Box<PerOp<S>>>,
+}
+
+impl<S: StateMachine> Inodes<S> {
+    /// An inode that is about to be given work.
+    pub(crate) fn touch(&mut self, cx: &mut Context, id: InodeId) -> &mut Inode<S> {
+        &mut self.touch_entry(cx, id).inode
+    }
+
+    /// Submits one of this client's own calls, and returns where its `answer` is to be awaited.
+    pub(crate) fn submit(
+        &mut self,
+        cx: &mut Context,
+        id: InodeId,
+        (mut call, mut answer): (Call<S>, Receiver<Answer<S>>),
+    ) -> Receiver<Answer<S>> {
+        let entry = self.touch_entry(cx, id);
+        if cx.config.locking == Locking::PerOp {
+            answer = entry.per_op.get_or_insert_default().intercept(&mut call, answer);
+        }
+        entry.inode.submit(cx, call);
+        answer
+    }
+
+    fn touch_entry(&mut self, cx: &mut Context, id: InodeId) -> &mut Entry<S> {
+        cx.sessions.need(id.set(), cx.now);
+        self.note_use(cx.now);
+        if self.entries.to_back(&id).is_none() {
+            let inode = Inode::new(id);
+            self.bytes += inode.bytes();
+            self.entries.insert(id, Box::new(Entry { inode, used_at: cx.now, per_op: None }));
+        }
+        self.touched.insert(id);
+        let entry = &mut self.entries[&id];
+        entry.used_at = cx.now;
+        entry
+    }
+
+    pub(crate) fn read_at_once(&mut self, cx: &Context, id: InodeId, op: &S::Op) -> Option<S::Output> {
+        let output =
+            self.visit(id, cx.now).filter(|_| cx.config.locking != Locking::PerOp)?.read_at_once(cx, op)?;
+        self.note_use(cx.now);
+        Some(output)
+    }
+
+    /// An inode that is known already, for a look that counts as a use but gives it no work.
+    pub(crate) fn visit(&mut self, id: InodeId, now: Instant) -> Option<&mut Inode<S>> {
+        let entry = self.entries.to_back(&id)?;
+        entry.used_at = now;
+        Some(&mut entry.inode)
+    }
+
+    pub(crate) fn get(&self, id: InodeId) -> Option<&Inode<S>> {
+        self.entries.get(&id).map(|entry| &entry.inode)
+    }
+
+    pub(crate) fn handle_reply(&mut self, cx: &mut Context, id: InodeId, slot: usize, reply: InodeReply) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        match (reply, &mut entry.per_op) {
+            (InodeReply::Released, Some(per_op)) => per_op.handle_released(),
+            (reply, _) => entry.inode.handle_reply(cx, slot, reply),
+        }
+        self.touched.insert(id);
+    }
+
+    pub(crate) fn announce_commits(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.with_news) {
+            self.entries.get_mut(&id).into_iter().for_each(|entry| entry.inode.announce_committed(cx));
+        }
+    }
+
+    /// Advances the inodes that were touched, and all busy ones if a tick is due or the `sessions_changed`.
+    pub(crate) fn advance(&mut self, cx: &mut Context, sessions_changed: bool) {
+        let is_tick = cx.now >= self.next_tick && !self.busy.is_empty();
+        if is_tick || sessions_changed {
+            self.touched.extend(&self.busy);
+        }
+        if is_tick || self.busy.is_empty() {
+            self.next_tick = cx.now + TICK;
+        }
+        let mut deleted = Vec::new();
+        while let Some(id) = self.touched.pop_first() {
+            let Some(Entry { inode, per_op, .. }) = self.entries.get_mut(&id).map(Box::as_mut) else {
+                continue;
+            };
+            self.bytes -= inode.bytes();
+            if is_tick && self.busy.contains(&id) {
+                inode.watch(cx);
+            }
+            match per_op {
+                None => inode.advance(cx),
+                Some(per_op) => per_op.advance(cx, id, inode),
+            }
+            inode.shed(cx, cx.config.cache_bytes / INODE_DIVISOR, false);
+            self.bytes += inode.bytes();
+            if inode.has_news() {
+                self.with_news.insert(id);
+            }
+            if inode.is_busy() || per_op.as_ref().is_some_and(|per_op| per_op.is_busy()) {
+                self.busy.insert(id);
+            } else {
+                self.busy.remove(&id);
+                deleted.extend(inode.is_deleted().then_some(id));
+            }
+        }
+        deleted.into_iter().for_each(|id| self.forget(cx, id));
+    }
+
+    /// Keeps the cache within its limits. Returns whether the client has just gone idle and freed memory.
+    pub(crate) fn trim(&mut self, cx: &mut Context) -> bool {
+        self.trim_to(cx, cx.config.cache_bytes);
+        if self.idle_at.take_if(|at| cx.now >= *at).is_none() {
+            return false;
+        }
+        let (limit, before) = (cx.config.cache_bytes / IDLE_CACHE_DIVISOR, self.bytes);
+        if self.is_emptying || self.entries.len() > IDLE_INODES_MAX {
+            self.trim_to(cx, before.saturating_sub(EMPTYING_STEP_BYTES));
+            self.is_emptying = self.bytes < before;
+            match self.is_emptying {
+                true => self.idle_at = Some(cx.now + TICK),
+                false => self.entries.shrink_to_fit(),
+            }
+            return !self.is_emptying;
+        }
+        if before > limit {
+            // The data of large inodes goes first, so that one of them does not push out many small ones.
+            self.entries.values_mut().for_each(|entry| entry.inode.shed(cx, limit / INODE_DIVISOR, true));
+            self.bytes = self.entries.values().map(|entry| entry.inode.bytes()).sum();
+            self.trim_to(cx, limit);
+        }
+        before > limit
+    }
+
+    /// Forgets the inodes that have gone unused for longest, until the rest are recent and fit.
+    fn trim_to(&mut self, cx: &mut Context, limit: usize) {
+        while let Some((&id, _)) = (self.entries.iter())
+            .take_while(|(_, entry)| self.bytes > limit || cx.now >= entry.used_at + UNUSED_MAX)
+            .find(|(id, _)| !self.busy.contains(id))
+        {
+            self.forget(cx, id);
+        }
+    }
+
+    fn forget(&mut self, cx: &mut Context, id: InodeId) {
+        let Some(mut entry) = self.entries.remove(&id) else { return };
+        assert!(!entry.inode.is_busy(), "the calls of a forgotten inode would never be answered");
+        self.bytes -= entry.inode.bytes();
+        entry.inode.evict(cx, false);
+    }
+
+    /// Gives up every lock, and drops every call.
+    pub(crate) fn clear(&mut self, cx: &mut Context) {
+        self.entries.drain().for_each(|(_, mut entry)| entry.inode.evict(cx, false));
+    }
+
+    /// When [`advance`](Self::advance) or [`trim`](Self::trim) is next due.
+    pub(crate) fn wake_at(&self) -> Option<Instant> {
+        (!self.busy.is_empty()).then_some(self.next_tick).into_iter().chain(self.idle_at).min()
+    }
+
+    fn note_use(&mut self, now: Instant) {
+        (self.idle_at, self.is_emptying) = (Some(now + IDLE_AFTER), false);
+    }
+}

@@ -18,11 +18,13 @@ use sixfold_protocol::{Clock, InodeId, Instant, LogError};
 pub use self::file::{Capacity, Open};
 pub use self::names::NewInode;
 pub use self::rename::Rename;
+use crate::create_ahead::CreateAhead;
 use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request};
 use crate::permission_leases::PermissionLeases;
+use crate::speculation::Speculation;
 use crate::transaction::{self, Coordinator};
 use crate::unlink_ahead::UnlinkAhead;
 use crate::{Conflict, Error, InodeState, Result, Stats};
@@ -49,6 +51,8 @@ struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
     permission_leases: PermissionLeases,
+    speculation: Speculation,
+    create_ahead: CreateAhead,
     unlink_ahead: UnlinkAhead,
     coordinator: Coordinator,
     stats: Mutex<Stats>,
@@ -70,9 +74,9 @@ impl Client {
         Stats { log: self.leader.stats(), ..self.shared.stats.lock().clone() }
     }
 
-    /// Makes the client give speculative intents once this many unlinks have gone as it foresaw. Tests lower it.
-    pub fn guess_after(&self, unlinks: usize) {
-        self.unlink_ahead().guess_after(unlinks);
+    /// Makes the client lay speculative intents once this many calls have gone as it foresaw. Tests lower it.
+    pub fn guess_after(&self, calls: usize) {
+        self.speculation().guess_after(calls);
     }
 
     /// Runs one operation on one inode. Servers and tools use this, and programs want the file system's calls.
@@ -142,8 +146,12 @@ impl Client {
         &self.shared.permission_leases
     }
 
-    pub(crate) fn unlink_ahead(&self) -> &UnlinkAhead {
-        &self.shared.unlink_ahead
+    pub(crate) fn numbers(&self) -> &InodeNumbers {
+        &self.shared.numbers
+    }
+
+    pub(crate) fn speculation(&self) -> &Speculation {
+        &self.shared.speculation
     }
 
     pub(crate) fn coordinator(&self) -> &Coordinator {

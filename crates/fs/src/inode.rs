@@ -126,6 +126,11 @@ pub struct Attrs {
 }
 
 impl Attrs {
+    /// The same new inode, made at another time.
+    pub(crate) fn created_at(self, time: WallTime) -> Self {
+        Self { atime: time, mtime: time, ctime: time, ..self }
+    }
+
     /// An empty file of root's with one name, born at `time`.
     pub fn new(kind: Kind, mode: u16, time: WallTime) -> Self {
         Self {

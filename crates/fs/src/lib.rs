@@ -9,6 +9,7 @@
 //!   Where a call changes several inodes, it uses a [`transaction`].
 
 mod client;
+mod create_ahead;
 mod error;
 mod file_locks;
 pub mod identity;
@@ -18,6 +19,7 @@ mod numbers;
 pub mod ops;
 mod permission;
 mod permission_leases;
+mod speculation;
 mod stats;
 pub mod transaction;
 mod unlink_ahead;

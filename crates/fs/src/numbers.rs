@@ -6,8 +6,8 @@ use futures::lock::Mutex;
 use sixfold_protocol::{InodeId, LogError, SetId};
 
 use crate::inode::Kind;
-use crate::ops::ReserveNumbers;
-use crate::{Client, Error, Result};
+use crate::ops::{Hold, ReserveNumbers};
+use crate::{Client, Error, Locking, Result};
 
 /// Inode numbers that a client reserves at a time.
 const BLOCK: u64 = 1 << 20;
@@ -19,8 +19,9 @@ const BLOCKS: u64 = (1 << 51) / BLOCK;
 pub(crate) struct InodeNumbers(Mutex<Range<u64>>);
 
 impl InodeNumbers {
-    /// An id that no inode has had.
-    pub(crate) async fn new_inode(&self, client: &Client, kind: Kind) -> Result<InodeId> {
+    /// An id that no inode has had. Also asks for the locks of the next files, `ahead` of them, so that their creates
+    /// need not wait.
+    pub(crate) async fn new_inode(&self, client: &Client, kind: Kind, ahead: usize) -> Result<InodeId> {
         let mut numbers = self.0.lock().await;
         if numbers.is_empty() {
             let block =
@@ -32,6 +33,10 @@ impl InodeNumbers {
         }
         let number = numbers.start;
         numbers.start += 1;
+        for next in numbers.clone().take(ahead).filter(|_| client.locking() != Locking::PerOp) {
+            let (task, next) = (client.clone(), place(client, next, Kind::File));
+            client.spawn(async move { _ = task.apply(next, Hold { recover: false }).await });
+        }
         Ok(place(client, number, kind))
     }
 }

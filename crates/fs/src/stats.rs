@@ -14,9 +14,11 @@ sixfold_log::counts! {
     votes,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,
-    /// Unlinks whose intent had been laid beforehand.
+    /// Unlinks and creates whose intent had been laid beforehand.
     speculative_intents_used,
-    /// Intents that were laid for an unlink that did not come.
+    /// The creates among those.
+    speculative_creates,
+    /// Intents that were laid for a call that did not come.
     speculative_intents_withdrawn,
     /// Reads that went by what the primaries said, because an intent could not be resolved.
     reads_past_intents,

@@ -16,7 +16,7 @@ mod vote;
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_protocol::{InodeId, OpId};
@@ -26,7 +26,7 @@ pub use self::abandoned::resolve_abandoned;
 pub(crate) use self::claim::Claim;
 use self::vote::{VoteSlots, Voters};
 use crate::inode::{Edit, Intent, Primary, TxRecord};
-use crate::ops::{CommitEdits, Forget, Intend, Resolve};
+use crate::ops::{CommitEdits, Forget, Intend, Resolve, SetCreationTime};
 use crate::{Client, Conflict, Error, Result};
 
 /// An abort watermark matters only to the next attempt, so forgetting them all costs a few transactions one more.
@@ -208,9 +208,21 @@ impl Transaction {
         }
         let Primary { inode: primary, seen } = attempt.primaries[0];
         let record = TxRecord { tx, others: others.clone() };
-        let result = client.apply(primary, CommitEdits { record, edits: last_edits, seen }).await;
+        let commit = client.apply(primary, CommitEdits { record, edits: last_edits, seen });
+        let result = join(commit, self.correct_creation_time(client)).await.0;
         client.coordinator().note_answer(primary, &result);
         result.map(|()| Ended::Committed)
+    }
+
+    /// Gives a new inode whose intent was speculative its true times. The commit alone decides, so if this fails the
+    /// file only looks a little older than it is.
+    async fn correct_creation_time(&self, client: &Client) {
+        if let Some(Attempt { tx, .. }) = self.speculative
+            && let Some((inode, [Edit::Birth { attrs, .. }])) = self.parts().next()
+        {
+            client.count(|stats| stats.speculative_creates += 1);
+            _ = client.apply(inode, SetCreationTime { tx, time: attrs.ctime }).await;
+        }
     }
 
     fn conclude_later(&self, client: &Client, voters: Option<Voters>, record: TxRecord, committed: bool) {

@@ -229,8 +229,9 @@ impl Call {
         from.dir != to.dir && moved.is_some() && arrived == moved && left_behind == leaves
     }
 
-    /// Makes the call on a real client.
-    pub(crate) async fn make(self, client: &Client) -> Result<Output> {
+    /// Makes the call on a real client. No two of our files have one owner, so no client could guess a create by
+    /// itself. If it is to `foresee` one, it is told.
+    pub(crate) async fn make(self, client: &Client, foresee: bool) -> Result<Output> {
         let inode = self.subject().inode;
         let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
         match self {
@@ -240,7 +241,7 @@ impl Call {
                     gid,
                     privileges: Privileges::Known(Default::default()),
                 });
-                return Box::pin(call.make(&user)).await;
+                return Box::pin(call.make(&user, foresee)).await;
             }
             Self::SetMode(_, mode) => {
                 client.set_attrs(inode, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await?;
@@ -266,6 +267,10 @@ impl Call {
             Self::Append(_, ink) => return client.append(inode, ink.to_bytes()).await.map(Output::Offset),
             Self::Create(at, uid, kind) => {
                 let new = NewInode { kind, mode: 0o755, uid, gid: 0, device: 0, target: Bytes::new() };
+                if foresee {
+                    client.expect_create(inode, &new).await;
+                    client.sleep(Duration::from_millis(1) * (uid % 4).pow(4)).await;
+                }
                 return client.create(inode, at.name(), new).await.map(found);
             }
             Self::Write(_, offset, ink) => client.write(inode, offset, ink.to_bytes()).await?,

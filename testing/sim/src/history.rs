@@ -77,7 +77,10 @@ impl History {
         self.running
             .insert(task, Running { caller, client: client.id(), call: call.clone(), start, paused_before });
         self.clients.insert(node, client.id());
-        client.clone().spawn(async move { drop(reporter.send((task, call.make(&client).await.into()))) });
+        let foresee = world.guesses_always(node);
+        client
+            .clone()
+            .spawn(async move { drop(reporter.send((task, call.make(&client, foresee).await.into()))) });
     }
 
     /// Excuses the calls of a client that a fault has struck.

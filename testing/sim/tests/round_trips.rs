@@ -357,7 +357,7 @@ fn orphan_collection_meant_for_an_unborn_file_spares_an_unlinked_one() {
 }
 
 #[test]
-fn clearing_a_directory_uses_head_starts_and_a_spared_file_keeps_its_link() {
+fn clearing_a_directory_uses_speculative_intents_and_a_spared_file_keeps_its_link() {
     let mut world = Lockstep::new(Locking::Forward);
     let dir = world.create_kind(InodeId::ROOT, "dir".into(), Kind::Directory);
     (0..40).for_each(|number| _ = world.create_kind(dir, format!("{number}").into(), Kind::File));
@@ -376,7 +376,25 @@ fn clearing_a_directory_uses_head_starts_and_a_spared_file_keeps_its_link() {
             world.call(1, async move |client, _| client.stat(line.entry.inode).await.unwrap().links).0;
         assert_eq!(links, u32::from(index >= 30));
     }
-    assert_eq!(world.clients[0].stats().speculative_intents_withdrawn, 10);
+    // One for each spared file, and one for a 41st that was never made.
+    assert_eq!(world.clients[0].stats().speculative_intents_withdrawn, 10 + 1);
+}
+
+#[test]
+fn filling_a_directory_uses_speculative_intents_and_each_file_has_its_own_time_and_mode() {
+    let mut world = Lockstep::new(Locking::Forward);
+    for number in 0..20 {
+        let mode = if number == 10 { 0o600 } else { 0o644 };
+        let new = NewInode { kind: Kind::File, mode, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+        let (name, began) = (Bytes::from(format!("{number}")), world.time.wall());
+        let create = async move |client: Client, _| client.create(InodeId::ROOT, name, new).await.unwrap();
+        let ((file, made), rounds) = world.call(0, create);
+        let trips = rounds.iter().filter(|round| round.contains(&"append")).count();
+        assert!(trips == 1 || matches!(number, ..3 | 10 | 11), "create {number} took {rounds:?}");
+        let seen = world.call(1, async move |client, _| client.stat(file).await.unwrap()).0;
+        assert_eq!((seen, seen.mode), (made, mode));
+        assert!(seen.mtime >= began);
+    }
 }
 
 #[test]

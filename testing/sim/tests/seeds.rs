@@ -28,6 +28,7 @@ const RARE_PATHS: &[&str] = &[
     "calls.unlocked_after_loss",
     "client.recovery_entries_adopted",
     "client.reservations",
+    "client.speculative_creates",
     "client.speculative_intents_used",
     "client.speculative_intents_withdrawn",
     "client.leased_stats",

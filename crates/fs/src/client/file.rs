@@ -46,7 +46,7 @@ impl Client {
 
     /// An inode's attributes.
     pub async fn stat(&self, inode: InodeId) -> Result<Attrs> {
-        match self.unlink_ahead().stat(self, inode).await {
+        match self.speculation().stat(self, inode).await {
             Some(result) => result,
             None => self.apply(inode, Stat).await,
         }

@@ -68,7 +68,7 @@ impl Client {
     pub async fn list(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
         let listed = self.apply(dir, List(after)).await.map_err(Error::not_found_if_gone)?;
         if after == 0 {
-            self.unlink_ahead().note_listing(self, dir);
+            self.shared.unlink_ahead.note_listing(self, dir);
         }
         Ok(listed)
     }
@@ -81,21 +81,35 @@ impl Client {
         }
         let (mut attrs, mut group) = self.new_attrs(dir, &new).await?;
         let NewInode { kind, ref target, .. } = new;
+        let (began, mut guessed) = (self.now(), self.shared.create_ahead.take(self, attrs).await);
         loop {
-            let mut transaction = Transaction::default();
-            let inode = self.shared.numbers.new_inode(self, kind).await?;
+            let (inode, speculative) = match guessed.take() {
+                Some((inode, attempt)) => (inode, Some(attempt)),
+                None => (self.numbers().new_inode(self, kind, 1).await?, None),
+            };
+            let mut transaction = Transaction::with_speculative(speculative);
             transaction.edit(inode, Edit::Birth { attrs, target: target.clone() });
             transaction
                 .edit(dir, Edit::Name { name: name.clone(), from: None, to: Some(DirEntry { inode, kind }) });
             transaction.edit(dir, Edit::RequireInheritedGroup(group));
             match transaction.run(self).await {
-                Ok(true) => return Ok((inode, attrs.shown())),
+                Ok(true) => {
+                    self.shared.create_ahead.note_created(attrs, began);
+                    return Ok((inode, attrs.shown()));
+                }
                 Ok(false) => return Err(Error::Exists),
                 // This client was so slow that garbage collection took the new inode for abandoned.
                 Err(Error::Gone(gone)) if gone == inode => {}
                 Err(Error::GroupChanged) => (attrs, group) = self.new_attrs(dir, &new).await?,
                 Err(error) => return Err(error.not_found_if_gone()),
             }
+        }
+    }
+
+    /// Readies a create that is likely to follow at once, whatever its name. If none does, nothing changes.
+    pub async fn expect_create(&self, dir: InodeId, new: &NewInode) {
+        if let Ok((attrs, _)) = self.new_attrs(dir, new).await {
+            self.shared.create_ahead.expect(self, attrs).await;
         }
     }
 
@@ -146,7 +160,7 @@ impl Client {
             let entry = self.existing(dir, &name).await?;
             check_kind(entry, directory)?;
             check_victim(Some(entry), victim)?;
-            let speculative = self.unlink_ahead().take(self, dir, &name, entry.inode).await;
+            let speculative = self.shared.unlink_ahead.take(self, dir, &name, entry.inode).await;
             let mut transaction = Transaction::with_speculative(speculative);
             transaction.edit(entry.inode, Edit::Unlink);
             transaction.edit(dir, Edit::Name { name: name.clone(), from: Some(entry), to: None });

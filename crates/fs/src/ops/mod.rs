@@ -102,7 +102,7 @@ operations! {
     TestFileLock, TakeFileLock, FreeFileLock, RevokeFileLocks,
     Lookup, List, Parent,
     Intend, CommitEdits, Resolve, Forget, Decide, HasCommitted, AwaitTurn,
-    ReserveNumbers, Hold, CollectOrphan, Prune,
+    ReserveNumbers, Hold, CollectOrphan, Prune, SetCreationTime,
 }
 
 macro_rules! outputs {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use sixfold_log::Properties;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::{Checked, METADATA_BYTES_MAX, Sender, count};
-use sixfold_protocol::{ClientId, FILE_BYTES_MAX, LogError, OpId, wire};
+use sixfold_protocol::{ClientId, FILE_BYTES_MAX, LogError, OpId, WallTime, wire};
 
 use super::directory::search;
 use super::view::{refuse, wait_for};
@@ -68,6 +68,32 @@ impl Operation for Intend {
         // A directory's times move now, so that a stat need not wait for every change of a name.
         touch_directory(inode, &intent.edits);
         inode.state_mut().intents.push(intent.clone());
+        Ok(())
+    }
+}
+
+/// Changes the times of the new inode in a transaction's intent, if that intent is still there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetCreationTime {
+    pub tx: OpId,
+    pub time: WallTime,
+}
+
+impl Operation for SetCreationTime {
+    type Output = ();
+    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+
+    fn validate(&self, sender: Sender) -> Checked {
+        let Self { tx, time: _ } = self;
+        sender.is("a transaction", tx.client)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<()> {
+        if let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx)
+            && let [Edit::Birth { attrs, .. }] = &mut inode.state_mut().intents[index].edits[..]
+        {
+            *attrs = attrs.created_at(self.time);
+        }
         Ok(())
     }
 }

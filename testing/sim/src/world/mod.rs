@@ -101,7 +101,7 @@ impl World {
     }
 
     /// The workload's calls come in no order, so its clients must give speculative intents without any evidence.
-    fn guesses_always(&self, node: NodeId) -> bool {
+    pub(crate) fn guesses_always(&self, node: NodeId) -> bool {
         self.plan.clears && node < self.servers() + self.plan.lockings.len()
     }
 

@@ -15,7 +15,7 @@ use sixfold_fs::{Client, Config, Error, Locking, LogError, NewInode, Rename};
 use sixfold_protocol::generation::{Greeting, Superblock};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
-use sixfold_protocol::message::{Forward, Hello, InodeRequest, Request};
+use sixfold_protocol::message::{Forward, Hello, InodeRequest, Mode, Request};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::time::{LEASE_MAX, ManualClock};
 use sixfold_protocol::{BootId, ClientId, Clock, InodeId, OpId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId};
@@ -43,6 +43,8 @@ struct Lockstep {
     file: InodeId,
     /// The servers are sent bytes that do not decode in place of every item of this family.
     spoiled: Option<u8>,
+    /// While there is a list, client 1's requests for exclusive locks wait in it.
+    delayed: Option<Vec<(ServerId, Request)>>,
 }
 
 impl Lockstep {
@@ -79,6 +81,7 @@ impl Lockstep {
             links,
             file: InodeId::ROOT,
             spoiled: None,
+            delayed: None,
         };
         world.pass(2 * LEASE_MAX);
         world.introduce_servers();
@@ -160,7 +163,10 @@ impl Lockstep {
                 let Action::Send(server, mut request) = action else { continue };
                 self.spoiled.into_iter().for_each(|family| spoil(&mut request, family));
                 round.extend(kind(&request));
-                if server.slot() < self.reachable {
+                let is_exclusive = matches!(&request, Request::Inode(_, InodeRequest::Lock(lock)) if lock.mode == Mode::Exclusive);
+                if let Some(delayed) = self.delayed.as_mut().filter(|_| is_exclusive && links[0].0 % 2 == 1) {
+                    delayed.push((server, request));
+                } else if server.slot() < self.reachable {
                     self.servers[server.slot()].handle(Event::Request(links[server.slot()], request));
                 }
             }
@@ -415,18 +421,24 @@ fn an_exchange_that_two_other_moves_have_overtaken_ends() {
     rename(&mut world, 0, (ROOT, "inner"), (outer, "inner"), Rename::Replace).unwrap();
     world.pass(LEASE_MAX);
 
-    // While no time passes, the exchange starts from what these lookups found.
-    world.round_takes = Duration::ZERO;
-    for (dir, name) in [(outer, "inner"), (ROOT, "other")] {
-        world.call(1, async move |client, _| client.lookup(dir, name.into()).await).0.unwrap();
-    }
+    // The exchange looks both names up, and is then held up before its first intent.
+    world.delayed = Some(Vec::new());
+    let (client, (answer, answered)) = (world.clients[1].clone(), mpsc::channel());
+    world.clients[1].spawn(async move {
+        answer
+            .send(client.rename(outer, "inner".into(), ROOT, "other".into(), Rename::Exchange).await)
+            .unwrap()
+    });
+    world.pass(20 * ROUND);
     rename(&mut world, 0, (outer, "inner"), (aside, "inner"), Rename::Replace).unwrap();
     rename(&mut world, 0, (ROOT, "outer"), (inner, "outer"), Rename::Replace).unwrap();
-    world.round_takes = ROUND;
-    assert_eq!(
-        rename(&mut world, 1, (outer, "inner"), (ROOT, "other"), Rename::Exchange),
-        Err(Error::NotFound)
-    );
+    let delayed = world.delayed.take().unwrap();
+    assert_eq!(delayed.len(), SET_SIZE);
+    for (server, request) in delayed {
+        world.servers[server.slot()].handle(Event::Request(world.links[1][server.slot()], request));
+    }
+    world.pass(1000 * ROUND);
+    assert_eq!(answered.try_recv(), Ok(Err(Error::NotFound)));
 }
 
 #[test]

@@ -18,6 +18,11 @@ pub type Fragments = Runs<FRAGMENT>;
 pub struct Runs<const UNIT: usize>(BTreeMap<u64, Bytes>);
 
 impl<const UNIT: usize> Runs<UNIT> {
+    /// Takes runs that came from a peer or a disk, unless they are not [well formed](Self::is_well_formed).
+    pub fn checked(runs: Vec<(u64, Bytes)>) -> Option<Self> {
+        Some(Self(runs.into_iter().collect())).filter(Self::is_well_formed)
+    }
+
     /// Sets the stripes from `first` on. `bytes` must be whole units.
     pub fn insert(&mut self, first: u64, bytes: Bytes) {
         assert!(bytes.len().is_multiple_of(UNIT));

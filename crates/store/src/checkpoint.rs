@@ -8,24 +8,27 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
-use serde::{Deserialize, Serialize};
+use sixfold_format::Form;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
-use sixfold_protocol::{InodeId, wire};
 
 use crate::disk::{BLOCK, Batch, FileName};
 use crate::error::Result;
 use crate::extent_store::Pack;
+use crate::format::{
+    self,
+    row::{self, Kind},
+};
 use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
-use crate::row::{self, Kind};
 use crate::span::{Dead, Place, Spans, not_empty};
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
 use crate::wal_batch::Start;
 
 /// What a restart needs to know of the last checkpoint. It is a row of that checkpoint's commit.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Mark {
     /// Where replay starts.
     pub start: Start,
@@ -100,7 +103,7 @@ impl Checkpoint {
         let mut mark = self.mark.clone();
         let freed = writes.count_dead(&mut mark.stranded_bytes)?;
         mark.freed.extend(freed.iter().cloned());
-        writes.set(row::mark(), Some(&mark));
+        writes.set::<format::Mark>(row::mark(), Some(&mark));
 
         writes.pack.write(storage)?;
         storage.commit(writes.batch)?;
@@ -126,13 +129,15 @@ struct Writes<'a> {
 }
 
 impl Writes<'_> {
-    fn set(&mut self, key: Vec<u8>, value: Option<impl Serialize>) {
-        self.batch.insert(key, value.map(|value| wire::encode(&value).into()));
+    fn set<F: Form>(&mut self, key: Vec<u8>, value: Option<&F::Live>) {
+        self.batch.insert(key, value.map(F::to_bytes));
     }
 
     fn change_queue(&mut self, QueueChange { removed, added, .. }: &QueueChange) {
         self.batch.extend(removed.clone().map(|number| (row::queued_tombstones(number), None)));
-        added.iter().for_each(|(number, inodes)| self.set(row::queued_tombstones(*number), Some(inodes)));
+        added.iter().for_each(|(number, inodes)| {
+            self.set::<Vec<format::InodeId>>(row::queued_tombstones(*number), Some(inodes))
+        });
     }
 
     fn add_inode(&mut self, inode: InodeId, Changed { state, old_rows, bucket_digest }: &Changed) {
@@ -142,7 +147,7 @@ impl Writes<'_> {
             (row::of(Kind::Tombstone, inode), old_rows.tombstone, rows.tombstone),
         ] {
             if had || has {
-                self.set(key, has.then(|| (inode, state.without_bulk_fragments())));
+                self.set::<format::InodeRow>(key, has.then(|| state.to_row(inode)).as_ref());
             }
         }
         for (kind, had, has) in [
@@ -151,10 +156,10 @@ impl Writes<'_> {
             (Kind::Quarantined, old_rows.quarantined, rows.quarantined),
         ] {
             if had != has {
-                self.set(row::of(kind, inode), has.then_some(inode));
+                self.set::<format::InodeId>(row::of(kind, inode), has.then_some(&inode));
             }
         }
-        self.set(row::digest(bucket_of(inode)), Some((bucket_of(inode), bucket_digest)));
+        self.set::<(u16, u64)>(row::digest(bucket_of(inode)), Some(&(bucket_of(inode), *bucket_digest)));
     }
 
     fn add_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
@@ -189,8 +194,7 @@ impl Writes<'_> {
             spans.cover(self.pack.add(inode, span), |hidden| self.dead.insert(hidden));
         }
         for span in spans.iter().filter(|span| span.place != Place::Hole) {
-            assert!(span.is_storable(), "inode {inode} has the span {span:?}");
-            self.set(row::span(inode, span.stripes.end), Some(&span));
+            self.set::<format::Span>(row::span(inode, span.stripes.end), Some(&span));
         }
         Ok(())
     }
@@ -209,7 +213,7 @@ impl Writes<'_> {
         for (block, bytes) in partly {
             *stranded_bytes += bytes;
             let bytes = bytes + self.storage.get::<u64>(&row::dead(block))?.unwrap_or(0);
-            self.set(row::dead(block), (bytes != BLOCK).then_some(bytes));
+            self.set::<u64>(row::dead(block), (bytes != BLOCK).then_some(&bytes));
             if bytes == BLOCK {
                 freed.insert(block * BLOCK..(block + 1) * BLOCK);
                 *stranded_bytes = stranded_bytes.saturating_sub(BLOCK);

@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use crate::Identity;
+use crate::format::{FORMAT, OLDEST_FORMAT};
 
 pub(crate) type Result<T> = std::result::Result<T, StoreError>;
 
@@ -27,8 +28,15 @@ pub enum StoreError {
         /// Who opened it.
         expected: Identity,
     },
-    /// The folder has this version of the format.
-    #[error("the data folder has format {0}, and this program knows only format {FORMAT}", FORMAT = crate::identity::FORMAT)]
+    /// The folder has this version of the format, which is too old to migrate or is newer than the program.
+    #[error(
+        "the data folder has format {0}, and has been left as it is; {advice}",
+        advice = if *.0 < OLDEST_FORMAT {
+            format!("formats before {OLDEST_FORMAT} cannot be migrated, so serve it with the program that wrote it, and copy its files to a new volume")
+        } else {
+            format!("this program knows formats up to {FORMAT}, so use a newer one")
+        }
+    )]
     Format(u32),
     /// The index cannot be trusted. Drop the store and open it again: it will then set its files aside
     /// and start empty, to be filled from the other servers.

@@ -10,9 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
-
-/// The version of all that a store writes, including the types of `sixfold_protocol` that it keeps.
-pub(crate) const FORMAT: u32 = 5;
+use crate::format::{FORMAT, Migration, OLDEST_FORMAT};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"sixfold\0");
 const SECTOR: usize = 512;
@@ -33,29 +31,37 @@ impl fmt::Display for Identity {
 }
 
 impl Identity {
+    /// The seed of the store's checksums. It leaves out the format's version, or a migration would void them all.
     pub(crate) fn seed(self) -> u64 {
-        xxh3_64(&self.label(FORMAT))
+        xxh3_64(&self.label(0))
     }
 
     pub(crate) fn write(self, disk: &dyn Disk) -> Result<()> {
         Ok(disk.write(FileName::Identity, 0, &self.block(FORMAT))?)
     }
 
-    /// Whether the disk has a label that can be read. It is an error if that is not ours.
-    pub(crate) fn is_on(self, disk: &dyn Disk) -> Result<bool> {
+    /// Returns whether the disk has a label that can be read, and if so brings the store up to the newest format.
+    /// A store of another server, or of a format that `migrations` do not cover, is an error and is not written to.
+    pub(crate) fn check_and_migrate(self, disk: &dyn Disk, migrations: &[Migration]) -> Result<bool> {
         let block = Blocks::read(disk, FileName::Identity, BLOCK)?;
-        match block.chunks_exact(SECTOR).find_map(Self::parse) {
-            None => Ok(false),
-            Some((format, _)) if format != FORMAT => Err(StoreError::Format(format)),
-            Some((_, found)) if found != self => Err(StoreError::Foreign { found, expected: self }),
-            Some(_) => {
-                if *block != *self.block(FORMAT) {
-                    tracing::error!("the store's identity is damaged; restoring it from a redundant copy");
-                    self.write(disk)?;
-                }
-                Ok(true)
-            }
+        let Some((format, found)) = block.chunks_exact(SECTOR).find_map(Self::parse) else {
+            return Ok(false);
+        };
+        let due = format.checked_sub(OLDEST_FORMAT).and_then(|done| migrations.get(done as usize..));
+        let due = due.ok_or(StoreError::Format(format))?;
+        if found != self {
+            return Err(StoreError::Foreign { found, expected: self });
         }
+        if *block != *self.block(format) {
+            tracing::error!("the store's identity is damaged; restoring it from a good copy");
+            disk.write(FileName::Identity, 0, &self.block(format))?;
+        }
+        for (migrate, format) in due.iter().zip(format + 1..) {
+            tracing::info!(format, "migrating the store to a newer format");
+            migrate(disk, self)?;
+            disk.write(FileName::Identity, 0, &self.block(format))?;
+        }
+        Ok(true)
     }
 
     fn label(self, format: u32) -> Vec<u8> {
@@ -83,13 +89,37 @@ mod tests {
     use super::*;
     use crate::{MemoryDisk, Options, Store};
 
+    const IDENTITY: Identity = Identity { volume: VolumeId(1), server: ServerId(2) };
+
+    fn disk_of(format: u32) -> MemoryDisk {
+        let disk = MemoryDisk::new();
+        disk.write(FileName::Identity, 0, &IDENTITY.block(format)).unwrap();
+        disk
+    }
+
+    fn has_format(disk: &MemoryDisk, format: u32) -> bool {
+        *Blocks::read(disk, FileName::Identity, BLOCK).unwrap() == *IDENTITY.block(format)
+    }
+
     #[test]
     fn another_format_is_refused_and_left_alone() {
-        let (disk, identity) = (MemoryDisk::new(), Identity { volume: VolumeId(1), server: ServerId(2) });
-        disk.write(FileName::Identity, 0, &identity.block(FORMAT + 1)).unwrap();
-        let opened = Store::open_or_format(disk.clone(), identity, Options::tiny(), crate::Format::New);
-        assert!(matches!(opened, Err(StoreError::Format(found)) if found == FORMAT + 1));
-        assert_eq!(disk.files().unwrap(), [FileName::Identity]);
-        assert_eq!(*Blocks::read(&disk, FileName::Identity, BLOCK).unwrap(), *identity.block(FORMAT + 1));
+        for format in [OLDEST_FORMAT - 1, FORMAT + 1] {
+            let disk = disk_of(format);
+            let opened = Store::open_or_format(disk.clone(), IDENTITY, Options::tiny(), crate::Format::New);
+            assert!(matches!(opened, Err(StoreError::Format(found)) if found == format));
+            assert_eq!(disk.files().unwrap(), [FileName::Identity]);
+            assert!(has_format(&disk, format));
+        }
+    }
+
+    #[test]
+    fn migrations_run_in_order_and_go_on_from_the_one_that_failed() {
+        let succeed: Migration = |_, _| Ok(());
+        let fail: Migration = |_, _| Err(std::io::Error::other("cut short").into());
+        let disk = disk_of(OLDEST_FORMAT);
+        assert!(IDENTITY.check_and_migrate(&disk, &[succeed, fail, succeed]).is_err());
+        assert!(has_format(&disk, OLDEST_FORMAT + 1));
+        assert!(IDENTITY.check_and_migrate(&disk, &[fail, succeed, succeed]).unwrap());
+        assert!(has_format(&disk, OLDEST_FORMAT + 3));
     }
 }

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use sixfold_protocol::entry::{FragmentRange, LogEntry, ReplicaState};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{Life, Metadata};
@@ -19,7 +18,7 @@ use crate::span::{Place, Span};
 ///
 /// A record that brings a version also raises the promise to that version's epoch. A record that moves the committed
 /// version drops the log entries that no longer follow on from it, but never a recovery entry with a later version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum WalRecord {
     /// Makes a log entry prepared. A recovery entry supersedes the entries that were prepared before it.
     Accept(Arc<LogEntry>),
@@ -44,7 +43,7 @@ pub enum WalRecord {
 }
 
 /// Part of an inode, copied from other servers.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Patch {
     /// Items that are set, or removed.
     pub items: BTreeMap<Key, Option<Bytes>>,
@@ -55,7 +54,7 @@ pub struct Patch {
 }
 
 /// This server's copy of an inode, but for its items and fragments.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Replica {
     /// Its versions and its promise.
     pub replica_state: ReplicaState,
@@ -109,7 +108,6 @@ pub(crate) fn last_recovery_entry(entries: &[Arc<LogEntry>]) -> usize {
 }
 
 /// A record as the WAL has it. Its bulk fragments are left out, and `bulk` says where they went.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct LoggedRecord {
     /// Counts the records since the store was opened.
     pub serial: u64,
@@ -119,20 +117,16 @@ pub(crate) struct LoggedRecord {
 }
 
 impl LoggedRecord {
-    /// A good checksum shows only that these bytes were written. This checks that replaying them is safe.
+    /// A good checksum shows only that these bytes were written. This checks that the bulk spans are safe to replay.
     pub(crate) fn is_sound(&self, extent_store_end_max: u64) -> bool {
         let is_placed = |span: &Span| {
-            let count = span.stripes.end.saturating_sub(span.stripes.start);
-            matches!(span.place, Place::ExtentStore { address, tail } if address < extent_store_end_max && usize::from(tail) <= FRAGMENT)
-                && (1..=(MESSAGE_BYTES_MAX / FRAGMENT) as u64).contains(&count)
-                && span.stripes.end <= u64::MAX / STRIPE as u64 + count
+            matches!(span.place, Place::ExtentStore { address, .. } if address < extent_store_end_max)
+                && span.count() <= (MESSAGE_BYTES_MAX / FRAGMENT) as u64
+                && span.stripes.start <= u64::MAX / STRIPE as u64
         };
-        let fragments = match &self.record {
-            WalRecord::Accept(entry) | WalRecord::Learn(entry) => &entry.change.runs,
-            WalRecord::Patch(patch) => &patch.fragment_range.fragments,
-            _ => return self.bulk.is_empty(),
-        };
-        fragments.is_well_formed() && self.bulk.iter().all(is_placed)
+        let has_fragments =
+            matches!(self.record, WalRecord::Accept(_) | WalRecord::Learn(_) | WalRecord::Patch(_));
+        self.bulk.iter().all(|span| has_fragments && is_placed(span))
     }
 }
 

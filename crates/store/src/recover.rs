@@ -17,6 +17,7 @@ use crate::checkpoint::Mark;
 use crate::disk::{Cache, Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::extent_store::{ExtentStore, SEGMENT};
+use crate::format::{self, MIGRATIONS, row};
 use crate::memtable::Memtables;
 use crate::record::LoggedRecord;
 use crate::replicas::Replicas;
@@ -25,7 +26,7 @@ use crate::storage::Storage;
 use crate::superblock::SuperblockFile;
 use crate::wal::Wal;
 use crate::wal_batch::WalFiles;
-use crate::{Identity, Options, read, row};
+use crate::{Identity, Options, read};
 
 /// How far beyond the extent store's files the WAL may point, as it does when the last of them have been lost.
 const LOST_EXTENT_STORE_BYTES_MAX: u64 = 1 << 36;
@@ -82,10 +83,11 @@ impl Recovered {
         options: &Options,
         blank: Option<Superblock>,
     ) -> Result<Self> {
+        let has_identity = identity.check_and_migrate(&*disk, MIGRATIONS)?;
         let files = disk.files()?;
         let is_new = files.iter().all(|&file| file == FileName::Identity);
         let damaged = |why: &str| Err(StoreError::Damaged(why.into()));
-        match identity.is_on(&*disk)? {
+        match has_identity {
             false if is_new && blank.is_none() => return Err(StoreError::Unformatted),
             false if is_new => identity.write(&*disk)?,
             false => return damaged("its identity cannot be read"),
@@ -93,7 +95,7 @@ impl Recovered {
             true => {}
         }
         let storage = Arc::new(Storage::open(disk, identity.seed())?);
-        let mark = match storage.get::<Mark>(&row::mark())? {
+        let mark = match storage.get::<format::Mark>(&row::mark())? {
             Some(mark) => mark,
             None if is_new => Mark::default(),
             None => return damaged("the index is empty, and the WAL is not"),
@@ -137,7 +139,7 @@ impl Recovered {
         let files_end = segment_ends.fold(self.mark.extent_store_end, u64::max);
         let mut placed = RangeSet::new();
         for bytes in records {
-            let logged: LoggedRecord = self.storage.decode(bytes)?;
+            let logged = self.storage.decode::<format::LoggedRecord>(bytes)?;
             if !logged.is_sound(files_end + LOST_EXTENT_STORE_BYTES_MAX) {
                 return Err(self.storage.damaged("a record in the WAL makes no sense".into()));
             }

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::metadata::Life;
@@ -15,8 +14,8 @@ use sixfold_protocol::query::{BUCKETS, bucket_of};
 
 use crate::checkpoint::Mark;
 use crate::error::Result;
-use crate::row;
-use crate::state::{Rows, State};
+use crate::format::{self, row};
+use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
 use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
 
@@ -42,7 +41,7 @@ pub(crate) struct Replicas {
 }
 
 /// How many inodes a store holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counts {
     /// All of which it has any trace.
     pub inodes: u64,
@@ -174,9 +173,10 @@ impl Replicas {
             state.is_listed().then(|| (state.replica().replica_state, state.digest(inode)))
         };
         let mut found = BTreeMap::new();
-        for row in self.storage.values::<(InodeId, State)>(row::bucket(bucket)) {
-            let (inode, state) = row?;
-            found.insert(inode, summary(inode, &state));
+        for row in self.storage.values::<format::InodeRow>(row::bucket(bucket)) {
+            let row = row?;
+            let inode = row.inode;
+            found.insert(inode, summary(inode, &state_in(row, inode, &self.storage)?));
         }
         for (&(_, inode), cached) in self.cache.range((bucket, InodeId(0))..=(bucket, InodeId(u64::MAX))) {
             found.insert(inode, summary(inode, &cached.state));
@@ -250,9 +250,14 @@ impl Replicas {
 
 /// The state of an inode that is not in memory, whose rows no checkpoint can be changing.
 fn read_state(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Option<State>> {
-    let mut row = storage.get::<(InodeId, State)>(&row::inode(inode))?;
+    let mut row = storage.get::<format::InodeRow>(&row::inode(inode))?;
     if row.is_none() && has_tombstones {
-        row = storage.get(&row::of(row::Kind::Tombstone, inode))?;
+        row = storage.get::<format::InodeRow>(&row::of(row::Kind::Tombstone, inode))?;
     }
-    Ok(row.map(|(_, state)| state))
+    row.map(|row| state_in(row, inode, storage)).transpose()
+}
+
+fn state_in(row: InodeRow, inode: InodeId, storage: &Storage) -> Result<State> {
+    let state = (row.inode == inode).then(|| State::from_row(row)).flatten();
+    state.ok_or_else(|| storage.damaged(format!("the row of inode {inode} contradicts itself")))
 }

@@ -20,10 +20,11 @@ use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
+use crate::format::{self, row};
 use crate::reclaim::ReadGuard;
 use crate::span::Span;
 use crate::storage::Storage;
-use crate::{Options, read, row};
+use crate::{Options, read};
 
 /// A step reads this much time's share of bytes.
 const STEP: Duration = Duration::from_millis(100);
@@ -181,7 +182,7 @@ impl Step {
             }
             bytes += (key.len() + value.len()) as u64;
             if let Some(inode) = row::span_owner(&key) {
-                let span: Span = storage.decode(&value)?;
+                let span = storage.decode::<format::Span>(&value)?;
                 if self.repacks
                     && !pins_dead_block(storage, &span)?
                     && !regions.is_fragmented(storage, &span)?

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
-use serde::{Deserialize, Serialize};
 use sixfold_protocol::FRAGMENT;
 
 /// In the extent store, a checksum of this size comes before each fragment.
@@ -16,14 +15,14 @@ pub(crate) const STRIDE: usize = CHECKSUM + FRAGMENT;
 pub(crate) type Dead = RangeSet<u64>;
 
 /// Neighbouring stripes of one version, whose fragments lie together.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Span {
     pub stripes: Range<u64>,
     pub version: u64,
     pub place: Place,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Place {
     /// The stripes have no data. This hides what older memtables and the index have for them.
     Hole,
@@ -49,16 +48,6 @@ impl Span {
 
     pub(crate) fn count(&self) -> u64 {
         self.stripes.end - self.stripes.start
-    }
-
-    /// Whether a checkpoint may write this span as a row. It is checked again when the row is read.
-    pub(crate) fn is_storable(&self) -> bool {
-        !self.stripes.is_empty()
-            && match self.place {
-                Place::Hole | Place::Memory(_) => false,
-                Place::Lost => true,
-                Place::ExtentStore { tail, .. } => usize::from(tail) <= FRAGMENT,
-            }
     }
 
     /// The bytes of the extent store that the span takes, if any.

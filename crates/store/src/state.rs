@@ -3,7 +3,6 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use sixfold_protocol::entry::{LogEntry, ReplicaState};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Fragments;
@@ -15,9 +14,8 @@ use crate::record::{entry_without, last_recovery_entry};
 use crate::span::{Dead, Span};
 use crate::{Replica, WalRecord};
 
-/// All that the store has of an inode but its items and committed fragments. It is one row of the index, and
-/// includes the prepared entries, so that those outlive the WAL.
-#[derive(Clone, Serialize, Deserialize)]
+/// All that the store has of an inode but its items and committed fragments.
+#[derive(Clone)]
 pub(crate) struct State {
     replica: Replica,
     /// For each superseded entry and then each prepared one, where its bulk fragments are.
@@ -26,7 +24,15 @@ pub(crate) struct State {
     exists: bool,
 }
 
-/// Which [kinds of row](crate::row::Kind) an inode has in the index.
+/// A [`State`] as the index has it. The prepared entries are there too, so that they outlive the WAL, but without
+/// their bulk fragments.
+pub(crate) struct InodeRow {
+    pub inode: InodeId,
+    pub replica: Replica,
+    pub bulk: Vec<Vec<Span>>,
+}
+
+/// Which [kinds of row](crate::format::row::Kind) an inode has in the index.
 #[derive(Clone, Copy)]
 pub(crate) struct Rows {
     pub inode: bool,
@@ -129,13 +135,30 @@ impl State {
         false
     }
 
-    /// The state as the index has it.
-    pub(crate) fn without_bulk_fragments(&self) -> Self {
-        let mut state = self.clone();
-        for (entry, bulk) in state.replica.entries_mut().zip(&self.bulk) {
+    pub(crate) fn to_row(&self, inode: InodeId) -> InodeRow {
+        assert!(
+            self.exists && self.is_consistent(),
+            "inode {inode} would be stored as {:?}",
+            self.replica.replica_state
+        );
+        let mut replica = self.replica.clone();
+        for (entry, bulk) in replica.entries_mut().zip(&self.bulk) {
             *entry = entry_without(entry, bulk);
         }
-        state
+        InodeRow { inode, replica, bulk: self.bulk.clone() }
+    }
+
+    /// Returns `None` for a row that [`to_row`](Self::to_row) cannot have made.
+    pub(crate) fn from_row(InodeRow { replica, bulk, .. }: InodeRow) -> Option<Self> {
+        Some(Self { replica, bulk, exists: true }).filter(Self::is_consistent)
+    }
+
+    /// Whether what [`derive_replica_state`](Self::derive_replica_state) derives agrees with the log entries.
+    fn is_consistent(&self) -> bool {
+        let Replica { replica_state, prepared, superseded, .. } = &self.replica;
+        self.bulk.len() == superseded.len() + prepared.len()
+            && replica_state.last == prepared.last().map_or(replica_state.committed, |entry| entry.version)
+            && replica_state.promised >= replica_state.last.epoch
     }
 
     pub(crate) fn replica(&self) -> &Replica {

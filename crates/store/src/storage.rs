@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-use sixfold_protocol::{InodeId, wire};
+use sixfold_format::Form;
+use sixfold_protocol::InodeId;
 
 use crate::disk::{Batch, Disk, FileName, Index};
 use crate::error::{Result, StoreError};
-use crate::row;
+use crate::format::{self, row};
 use crate::span::Span;
 
 /// Bad fragments that find no room among the reports are found again by the next read or scrub.
@@ -54,9 +54,9 @@ impl Storage {
         self.seed
     }
 
-    pub(crate) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+    pub(crate) fn get<F: Form>(&self, key: &[u8]) -> Result<Option<F::Live>> {
         check_key(key.len())?;
-        self.checked(self.index.get(key))?.map(|value| self.decode(&value)).transpose()
+        self.checked(self.index.get(key))?.map(|value| self.decode::<F>(&value)).transpose()
     }
 
     pub(crate) fn scan(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Result<(Bytes, Bytes)>> {
@@ -65,21 +65,18 @@ impl Storage {
         refusal.map(Err).into_iter().chain(rows.into_iter().flatten().map(|row| self.checked(row)))
     }
 
-    pub(crate) fn values<T: DeserializeOwned>(
-        &self,
-        keys: Range<Vec<u8>>,
-    ) -> impl Iterator<Item = Result<T>> {
-        self.scan(keys).map(|row| self.decode(&row?.1))
+    pub(crate) fn values<F: Form>(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Result<F::Live>> {
+        self.scan(keys).map(|row| self.decode::<F>(&row?.1))
     }
 
     /// The inodes from `from` on that have a row of a kind whose value is the inode itself.
     pub(crate) fn inodes(&self, kind: row::Kind, from: InodeId) -> impl Iterator<Item = Result<InodeId>> {
-        self.values(row::of(kind, from)..row::all(kind).end)
+        self.values::<format::InodeId>(row::of(kind, from)..row::all(kind).end)
     }
 
     /// The whole of each span in the index that has any of `stripes`.
     pub(crate) fn spans(&self, inode: InodeId, stripes: Range<u64>) -> impl Iterator<Item = Result<Span>> {
-        let spans = self.values::<Span>(row::spans_from(inode, stripes.start));
+        let spans = self.values::<format::Span>(row::spans_from(inode, stripes.start));
         spans.take_while(move |span| !matches!(span, Ok(span) if span.stripes.start >= stripes.end))
     }
 
@@ -92,8 +89,8 @@ impl Storage {
         self.checked(self.index.compact())
     }
 
-    pub(crate) fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
-        wire::decode(bytes).map_err(|error| self.damaged(format!("a row of the index is a {error}")))
+    pub(crate) fn decode<F: Form>(&self, bytes: &[u8]) -> Result<F::Live> {
+        F::parse(bytes).map_err(|error| self.damaged(format!("a stored value cannot be decoded: {error}")))
     }
 
     /// Leaves a note that makes the next [`Store::open`](crate::Store::open) start afresh.

@@ -15,6 +15,7 @@ use crate::checkpoint::{Checkpoint, Mark};
 use crate::disk::Disk;
 use crate::error::Result;
 use crate::extent_store::ExtentStore;
+use crate::format::row;
 use crate::job::{Done, Job, Work};
 use crate::memtable::Memtables;
 use crate::reclaim::Reclaimer;
@@ -28,7 +29,7 @@ use crate::superblock::SuperblockFile;
 use crate::view::View;
 use crate::wal::Wal;
 use crate::{
-    Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord, read, row,
+    Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord, read,
 };
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.

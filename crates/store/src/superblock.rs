@@ -1,15 +1,19 @@
 //! The [`Superblock`] on disk: two blocks that are written in turn, so that a torn write leaves the one before.
 
+use sixfold_format::Form;
 use sixfold_protocol::generation::Superblock;
-use sixfold_protocol::wire;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::{BLOCK, Blocks, FileName};
 use crate::error::Result;
+use crate::format;
 use crate::storage::Storage;
 
 /// A block begins with a checksum of the rest.
 const CHECKSUM: usize = size_of::<u64>();
+
+/// A length of two bytes follows the checksum, and then the number and the superblock in this form.
+type Body = (u64, format::Superblock);
 
 /// The superblock as it is on disk. One write is under way at a time, so a torn write can harm only one block.
 pub(crate) struct SuperblockFile {
@@ -31,7 +35,7 @@ impl SuperblockFile {
             let (checksum, rest) = block.split_first_chunk::<CHECKSUM>()?;
             (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, storage.seed())).then_some(())?;
             let (length, rest) = rest.split_first_chunk()?;
-            let (number, superblock) = wire::decode(rest.get(..u16::from_le_bytes(*length).into())?).ok()?;
+            let (number, superblock) = Body::parse(rest.get(..u16::from_le_bytes(*length).into())?).ok()?;
             Some(NumberedSuperblock { number, superblock })
         };
         let newest = blocks.chunks_exact(BLOCK as usize).filter_map(parse).max_by_key(|found| found.number);
@@ -65,7 +69,7 @@ impl SuperblockFile {
 
 impl NumberedSuperblock {
     pub(crate) fn write(&self, storage: &Storage) -> Result<()> {
-        let bytes = wire::encode(&(self.number, &self.superblock));
+        let bytes = Body::to_bytes(&(self.number, self.superblock.clone()));
         let body = [&(bytes.len() as u16).to_le_bytes()[..], &bytes].concat();
         let mut block = Blocks::zeros(BLOCK);
         let (checksum, rest) = block.split_at_mut(CHECKSUM);
@@ -87,6 +91,8 @@ mod tests {
         let largest = Generation { rebuilds: u64::MAX, boot: BootId(u32::MAX), number: u64::MAX };
         let history = History { runs: vec![largest; History::RUNS_MAX], unlisted_through: u64::MAX };
         let superblock = Superblock { loss: Some(Loss::Old), history, peers: [Some(largest); SET_SIZE] };
-        assert!(CHECKSUM + size_of::<u16>() + wire::encode(&(u64::MAX, superblock)).len() <= BLOCK as usize);
+        assert!(
+            CHECKSUM + size_of::<u16>() + Body::to_bytes(&(u64::MAX, superblock)).len() <= BLOCK as usize
+        );
     }
 }

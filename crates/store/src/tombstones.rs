@@ -10,7 +10,7 @@ use std::ops::Range;
 use sixfold_protocol::InodeId;
 
 use crate::error::Result;
-use crate::row;
+use crate::format::{self, row};
 use crate::storage::Storage;
 
 /// The most ids in one row.
@@ -60,7 +60,7 @@ impl TombstoneQueue {
     pub(crate) fn oldest(&self, storage: &Storage, about: usize) -> Result<TombstoneBatch> {
         let mut batch = TombstoneBatch { inodes: Vec::new(), end: self.waiting.start };
         for number in self.waiting.clone().take(BATCH_ROWS_MAX) {
-            let ids = storage.get::<Vec<InodeId>>(&row::queued_tombstones(number))?;
+            let ids = storage.get::<Vec<format::InodeId>>(&row::queued_tombstones(number))?;
             batch.inodes.extend(ids.ok_or_else(|| storage.damaged("a row of tombstones is missing".into()))?);
             batch.end = number + 1;
             if batch.inodes.len() >= about {

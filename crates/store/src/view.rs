@@ -13,8 +13,8 @@ use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::item::{Key, Page};
 
 use crate::error::Result;
+use crate::format::row;
 use crate::memtable::{Delta, Memtables, Older};
-use crate::row;
 use crate::span::{Dead, Place, Span, Spans};
 use crate::storage::Storage;
 

@@ -6,11 +6,13 @@
 
 use std::io;
 
-use serde::{Deserialize, Serialize};
+use sixfold_format::Form;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::{BLOCK, Blocks, Disk, FileName};
 use crate::error::{Result, StoreError};
+use crate::format;
+use crate::record::LoggedRecord;
 use crate::storage::Storage;
 
 /// Four words: the store's seed, a checksum of all that follows it, the batch's number, and its records' length.
@@ -18,7 +20,7 @@ const HEADER: usize = 32;
 const CHECKED_FROM: usize = 16;
 
 /// The first WAL batch of one of the two files.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Start {
     pub file: bool,
     pub number: u64,
@@ -40,12 +42,12 @@ pub(crate) fn size(records: &[u8]) -> u64 {
 }
 
 /// Appends a record to the records of a batch.
-pub(crate) fn push(record: &impl Serialize, records: &mut Vec<u8>) {
+pub(crate) fn push(record: &LoggedRecord, records: &mut Vec<u8>) {
     let start = records.len();
     // Growing from nothing would take a small write's record through nine sizes.
     records.reserve(BLOCK as usize);
     records.extend([0; 4]);
-    sixfold_protocol::wire::encode_into(record, records);
+    format::LoggedRecord::append(record, records);
     let length = (records.len() - start - 4) as u32;
     records[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }

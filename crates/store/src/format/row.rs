@@ -6,32 +6,32 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
 
-/// A key's first byte. Each comment gives the rest of the key, then the value.
+/// A key's first byte. Each comment gives the rest of the key, then the value. The numbers are on disk.
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Kind {
-    /// Nothing: the [`Mark`](crate::checkpoint::Mark) of the last checkpoint.
+    /// Nothing: the [`Mark`](super::Mark) of the last checkpoint.
     Mark = 1,
     /// A bucket: the bucket and its digest.
-    Digest,
+    Digest = 2,
     /// An inode that is unsettled: the inode.
-    Unsettled,
+    Unsettled = 3,
     /// A block of the extent store that is partly dead: how many of its bytes are.
-    Dead,
-    /// A bucket and an inode: the inode and its [`State`](crate::state::State).
-    Inode,
+    Dead = 4,
+    /// A bucket and an inode: an [`InodeRow`](super::InodeRow).
+    Inode = 5,
     /// An inode and an item's key: the item.
-    Item,
-    /// An inode and the stripe at which a span ends: the [`Span`](crate::span::Span).
-    Span,
+    Item = 6,
+    /// An inode and the stripe at which a span ends: the [`Span`](super::Span).
+    Span = 7,
     /// An inode whose prepared entries have bulk fragments, which a restart must check: the inode.
-    Bulk,
+    Bulk = 8,
     /// A deleted inode: as for `Inode`. These are apart so that listing a bucket does not read them.
-    Tombstone,
+    Tombstone = 9,
     /// A place in the [queue of tombstones](crate::tombstones): some inodes.
-    QueuedTombstones,
+    QueuedTombstones = 10,
     /// An inode in quarantine: the inode.
-    Quarantined,
+    Quarantined = 11,
 }
 
 /// The bytes before an item's key or a span's end.

@@ -1,0 +1,151 @@
+//! The disk format: its version, its migrations, and the form of every value that reaches the disk.
+//!
+//! Any change to what is stored raises the version by adding a migration, even a new field with a default.
+//! `docs/STORAGE.md` has the steps. The keys of the index are in [`row`].
+
+pub(crate) mod row;
+
+use std::ops::Range;
+
+use minicbor::{Decode, Encode};
+use sixfold_format::{Blob, Form, Malformed, Map, Shared, forms};
+use sixfold_protocol::{FRAGMENT, STRIPE, entry, generation, id, item, metadata, runs};
+
+use crate::disk::Disk;
+use crate::error::Result;
+use crate::span::Place;
+use crate::{Identity, checkpoint, record, replicas, span, state, wal_batch};
+
+/// Brings a store from one version to the next, before anything else reads it. The new version is recorded only
+/// afterwards, so after a crash a migration runs again, and must cope with what it has done already.
+pub(crate) type Migration = fn(&dyn Disk, Identity) -> Result<()>;
+
+/// The first version that can be read.
+pub(crate) const OLDEST_FORMAT: u32 = 5;
+/// One migration for each version after [`OLDEST_FORMAT`], in order.
+pub(crate) const MIGRATIONS: &[Migration] = &[];
+/// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.
+pub const FORMAT: u32 = OLDEST_FORMAT + MIGRATIONS.len() as u32;
+
+forms! {
+    pub(crate) struct InodeId(u64) for id::InodeId;
+    struct ClientId(u64) for id::ClientId;
+    struct TermId(u64) for id::TermId;
+    struct BootId(u32) for id::BootId;
+    struct Key(Blob) for item::Key;
+    struct Version for id::Version { 0 epoch: u64, 1 seq: u64, 2 term: TermId }
+    struct GrantId for id::GrantId { 0 boot: BootId, 1 serial: u64 }
+
+    struct Metadata for metadata::Metadata {
+        0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
+        6 locks: Vec<AdvisoryLockId>, 7 state: Blob,
+    }
+    enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
+    struct AdvisoryLockId for metadata::AdvisoryLockId { 0 client: ClientId, 1 serial: u64 }
+
+    struct LogEntry for entry::LogEntry {
+        0 version: Version, 1 prev: Version, 2 members: [Option<GrantId>; 6], 3 change: Change, 4 redundancy: Redundancy,
+    }
+    struct Change for entry::Change<FRAGMENT> {
+        0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
+    }
+    enum Redundancy for entry::Redundancy { 0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>) }
+
+    /// A record in the WAL.
+    pub(crate) struct LoggedRecord for record::LoggedRecord {
+        0 serial: u64, 1 inode: InodeId, 2 record: WalRecord, 3 bulk: Vec<Span>,
+    }
+    enum WalRecord for record::WalRecord {
+        0 Accept(0 entry: Shared<LogEntry>), 1 Committed(0 version: Version), 2 Learn(0 entry: Shared<LogEntry>),
+        3 Promise(0 epoch: u64), 4 Partial, 5 Patch(0 patch: Patch), 6 Whole(0 version: Version, 1 metadata: Metadata),
+        7 Quarantine, 8 Restore, 9 Erase,
+    }
+    struct Patch for record::Patch {
+        0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
+    }
+    struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
+    struct Extent for entry::Extent { 0 stripes: Range<u64>, 1 version: u64 }
+
+    /// The row of an inode or of a tombstone.
+    pub(crate) struct InodeRow for state::InodeRow { 0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>> }
+    struct Replica for record::Replica {
+        0 replica_state: ReplicaState, 1 metadata: Metadata, 2 prepared: Vec<Shared<LogEntry>>,
+        3 superseded: Vec<Shared<LogEntry>>, 4 quarantined: Option<ReplicaState>,
+    }
+    struct ReplicaState for entry::ReplicaState {
+        0 committed: Version, 1 last: Version, 2 recovery_entry: bool, 3 promised: u64, 4 partial: bool,
+    }
+
+    /// The row that the last checkpoint left for a restart.
+    pub(crate) struct Mark for checkpoint::Mark {
+        0 start: Start, 1 serial: u64, 2 extent_store_end: u64, 3 freed: Vec<Range<u64>>, 4 stranded_bytes: u64,
+        5 counts: Counts, 6 queued_tombstones: Range<u64>, 7 scrub_cursor: Vec<u8>,
+    }
+    struct Start for wal_batch::Start { 0 file: bool, 1 number: u64 }
+    struct Counts for replicas::Counts {
+        0 inodes: u64, 1 files: u64, 2 tombstones: u64, 3 quarantined: u64, 4 unsettled_bytes: u64,
+    }
+
+    pub(crate) struct Superblock for generation::Superblock {
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [Option<Generation>; 6],
+    }
+    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged }
+    struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
+    struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64 }
+}
+
+/// A span in a row or a WAL record. It is never a hole or in memory, and has no place if its fragments are lost.
+#[derive(Encode, Decode)]
+pub(crate) struct Span {
+    #[n(0)]
+    stripes: Range<u64>,
+    #[n(1)]
+    version: u64,
+    #[n(2)]
+    address_and_tail: Option<(u64, u16)>,
+}
+
+impl Form for Span {
+    type Live = span::Span;
+
+    fn of(span: &span::Span) -> Self {
+        assert!(!span.stripes.is_empty(), "an empty span would replace the row of the span before it");
+        let address_and_tail = match span.place {
+            Place::ExtentStore { address, tail } => Some((address, tail)),
+            Place::Lost => None,
+            Place::Hole | Place::Memory(_) => panic!("stripes {:?} have no place on disk", span.stripes),
+        };
+        Self { stripes: span.stripes.clone(), version: span.version, address_and_tail }
+    }
+
+    fn into_live(self) -> std::result::Result<span::Span, Malformed> {
+        let Self { stripes, version, address_and_tail } = self;
+        if stripes.is_empty() || address_and_tail.is_some_and(|(_, tail)| usize::from(tail) > FRAGMENT) {
+            return Err(Malformed("a span is empty, or its last fragment is too long".into()));
+        }
+        let place =
+            address_and_tail.map_or(Place::Lost, |(address, tail)| Place::ExtentStore { address, tail });
+        Ok(span::Span { stripes, version, place })
+    }
+}
+
+/// Runs of stripes or of fragments, each with its first stripe.
+#[derive(Encode, Decode)]
+#[cbor(transparent)]
+struct Runs<const UNIT: usize>(#[n(0)] Vec<(u64, Blob)>);
+
+impl<const UNIT: usize> Form for Runs<UNIT> {
+    type Live = runs::Runs<UNIT>;
+
+    fn of(runs: &Self::Live) -> Self {
+        Self(runs.iter().map(|(first, bytes)| (first, Blob::of(bytes))).collect())
+    }
+
+    fn into_live(self) -> std::result::Result<Self::Live, Malformed> {
+        runs::Runs::checked(self.0.into_live()?)
+            .ok_or_else(|| Malformed("runs overlap, or are not whole".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,186 @@
+//! The bytes of one value of every form, against those that were recorded for this version of the format.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sixfold_format::Form;
+use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy, ReplicaState};
+use sixfold_protocol::generation::{Generation, History, Loss, Superblock};
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::{AdvisoryLockId, Life, Metadata};
+use sixfold_protocol::runs::Runs;
+use sixfold_protocol::{BootId, ClientId, GrantId, InodeId, ServerId, TermId, Version, VolumeId};
+
+use super::row::{self, Kind};
+use crate::checkpoint::Mark;
+use crate::record::LoggedRecord;
+use crate::span::{Place, Span};
+use crate::state::{InodeRow, State};
+use crate::wal_batch::Start;
+use crate::{Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
+
+const INODE: InodeId = InodeId(0x1234_5678);
+
+/// One line for each sample: its name, then its bytes.
+#[derive(Default)]
+struct Listing(String);
+
+impl Listing {
+    /// Shortens each long run of one byte, as in `07*1024`.
+    fn bytes(&mut self, name: &str, bytes: &[u8]) {
+        let hex = |run: &[u8]| match run.len() {
+            ..16 => format!("{:02x}", run[0]).repeat(run.len()),
+            length => format!(" {:02x}*{length} ", run[0]),
+        };
+        writeln!(self.0, "{name}: {}", bytes.chunk_by(u8::eq).map(hex).collect::<String>().trim_end())
+            .unwrap();
+    }
+
+    fn value<F: Form>(&mut self, name: &str, value: &F::Live) {
+        let bytes = F::to_bytes(value);
+        assert_eq!(F::to_bytes(&F::parse(&bytes).unwrap()), bytes, "{name}");
+        self.bytes(name, &bytes);
+    }
+}
+
+fn version(seq: u64) -> Version {
+    Version { epoch: 1, seq, term: TermId(3) }
+}
+
+fn runs<const UNIT: usize>() -> Runs<UNIT> {
+    [(4, Bytes::from(vec![7; UNIT]))].into_iter().collect()
+}
+
+/// The samples name every field, so that a new field cannot be left out of them, and no two neighbours are equal.
+fn metadata(life: Life) -> Metadata {
+    let (locks, state) = (vec![AdvisoryLockId { client: ClientId(8), serial: 9 }], "state".into());
+    Metadata {
+        life,
+        length: 5,
+        stripes: 6,
+        low_water_mark: 7,
+        is_settled: true,
+        is_dying: false,
+        locks,
+        state,
+    }
+}
+
+fn entry(redundancy: Redundancy) -> Arc<LogEntry> {
+    let items = [(Key("set".into()), Some("value".into())), (Key("removed".into()), None)].into();
+    let change = Change { metadata: metadata(Life::Alive), items, holes: vec![1..2, 3..4], runs: runs() };
+    let members =
+        std::array::from_fn(|slot| (slot > 0).then_some(GrantId { boot: BootId(9), serial: slot as u64 }));
+    Arc::new(LogEntry { version: version(5), prev: version(4), members, change, redundancy })
+}
+
+fn span() -> Span {
+    Span { stripes: 10..50, version: 8, place: Place::ExtentStore { address: 4096, tail: 100 } }
+}
+
+fn list_wal_records(listing: &mut Listing) {
+    let fragment_range =
+        FragmentRange { extents: vec![Extent { stripes: 4..6, version: 7 }], fragments: runs() };
+    let patch = Patch { items: [(Key("key".into()), None)].into(), holes: vec![1..2, 8..9], fragment_range };
+    for (name, record) in [
+        ("accept", WalRecord::Accept(entry(Redundancy::Neighbour(runs())))),
+        ("committed", WalRecord::Committed(version(2))),
+        ("learn", WalRecord::Learn(entry(Redundancy::None))),
+        ("promise", WalRecord::Promise(4)),
+        ("partial", WalRecord::Partial),
+        ("patch", WalRecord::Patch(patch)),
+        ("whole", WalRecord::Whole(version(2), metadata(Life::Gone))),
+        ("quarantine", WalRecord::Quarantine),
+        ("restore", WalRecord::Restore),
+        ("erase", WalRecord::Erase),
+    ] {
+        listing.value::<format::LoggedRecord>(
+            name,
+            &LoggedRecord { serial: 1, inode: INODE, record, bulk: vec![span()] },
+        );
+    }
+}
+
+fn inode_row() -> InodeRow {
+    let replica_state = ReplicaState {
+        committed: version(4),
+        last: version(5),
+        recovery_entry: true,
+        promised: 2,
+        partial: false,
+    };
+    let replica = Replica {
+        replica_state,
+        metadata: metadata(Life::Unborn),
+        prepared: vec![entry(Redundancy::Whole(runs()))],
+        superseded: vec![entry(Redundancy::None)],
+        quarantined: Some(ReplicaState { promised: 3, ..replica_state }),
+    };
+    InodeRow { inode: INODE, replica, bulk: vec![vec![span()], Vec::new()] }
+}
+
+fn list_rows(listing: &mut Listing) {
+    let mark = Mark {
+        start: Start { file: true, number: 1 },
+        serial: 2,
+        extent_store_end: 3,
+        freed: vec![4..5, 6..7],
+        stranded_bytes: 8,
+        counts: Counts { inodes: 9, files: 10, tombstones: 11, quarantined: 12, unsettled_bytes: 13 },
+        queued_tombstones: 14..15,
+        scrub_cursor: vec![16],
+    };
+    listing.value::<format::Mark>("mark", &mark);
+    listing.value::<format::InodeRow>("inode", &inode_row());
+    listing.value::<format::Span>("span", &span());
+    listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
+    let by_inode =
+        [Kind::Unsettled, Kind::Bulk, Kind::Tombstone, Kind::Quarantined].map(|kind| row::of(kind, INODE));
+    let others = [row::mark(), row::digest(1), row::dead(2), row::inode(INODE), row::queued_tombstones(3)];
+    for key in
+        by_inode.into_iter().chain(others).chain([row::item(INODE, &Key("key".into())), row::span(INODE, 4)])
+    {
+        listing.bytes("key", &key);
+    }
+}
+
+fn list_superblocks_and_checksums(listing: &mut Listing) {
+    let generation = |number| Generation { rebuilds: 1, boot: BootId(2), number };
+    for loss in [Loss::Empty, Loss::Old, Loss::Damaged] {
+        let history = History { runs: vec![generation(3)], unlisted_through: 4 };
+        let peers = [None, Some(generation(5)), None, None, None, None];
+        listing.value::<format::Superblock>("superblock", &Superblock { loss: Some(loss), history, peers });
+    }
+    let seed = Identity { volume: VolumeId(1), server: ServerId(2) }.seed();
+    listing.bytes("fragment checksum", &extent_store::checksum(seed, INODE, 3, 4, b"fragment"));
+    let mut row = inode_row();
+    row.replica.quarantined = None;
+    listing.bytes("digest", &State::from_row(row).unwrap().digest(INODE).to_le_bytes());
+}
+
+#[test]
+fn no_encoding_changes_without_a_new_version_of_the_format() {
+    let mut listing = Listing::default();
+    list_wal_records(&mut listing);
+    list_rows(&mut listing);
+    list_superblocks_and_checksums(&mut listing);
+    let path = format!("{}/tests/encodings/{FORMAT}.txt", env!("CARGO_MANIFEST_DIR"));
+    let Ok(recorded) = std::fs::read_to_string(&path) else {
+        std::fs::write(&path, &listing.0).unwrap();
+        panic!("format {FORMAT} is new, so its encodings have been recorded in {path}; commit that file");
+    };
+    let changed: Vec<_> =
+        listing.0.lines().filter(|line| !recorded.lines().any(|old| old == *line)).collect();
+    assert!(
+        listing.0 == recorded,
+        "add a migration, as docs/STORAGE.md says; these have changed: {changed:#?}"
+    );
+}
+
+#[test]
+fn a_row_that_contradicts_itself_is_refused() {
+    assert!(State::from_row(InodeRow { bulk: Vec::new(), ..inode_row() }).is_none());
+    let too_long = Span { place: Place::ExtentStore { address: 0, tail: 2000 }, ..span() };
+    assert!(format::Span::parse(&format::Span::to_bytes(&too_long)).is_err());
+}

@@ -13,6 +13,7 @@ mod buffer;
 mod rules;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,8 +97,9 @@ impl Acceptor {
             return Ok(());
         }
         locks.count_unaccepted(inode, grant, 1);
+        let now = cx.now;
         self.add_to_buffer(cx, locks, inode, |buffer| {
-            buffer.insert(entry);
+            buffer.insert(entry, now);
             buffer.note_committed(committed);
         })
     }
@@ -400,25 +402,25 @@ impl Acceptor {
                 "unsettled inodes take too much memory, so writes wait until some are settled"
             );
         }
-        let is_news = |buffer: &mut Buffer| is_slow(buffer.stuck_for(now)) && buffer.mark_reported();
-        let stuck =
-            Vec::from_iter(self.buffers.iter_mut().filter_map(|(&inode, it)| is_news(it).then_some(inode)));
-        for inode in stuck {
-            let buffer = &self.buffers[&inode];
-            if let Some((link, entry, Some(obstacle))) = self.next_entry(cx, locks, inode, buffer)? {
-                stalls.report(Wait::Entry, now, || {
-                    let (version, client, waited) = (entry.version, cx.sessions.name(link), buffer.stuck_for(now));
-                    format!("slow log entry: {version:?} of inode {inode}, from {client}, has waited {waited:.1?} for {obstacle}")
-                });
+        let slow = self.buffers.iter_mut().filter_map(|(&inode, it)| Some((inode, it.poll_slow_wait(now)?)));
+        for (inode, waited) in Vec::from_iter(slow) {
+            if let Some((link, entry, Some(obstacle))) =
+                self.next_entry(cx, locks, inode, &self.buffers[&inode])?
+            {
+                let what = format_args!("log entry {:?}", entry.version);
+                stalls.report(Wait::Entry, now, || explain(cx, link, inode, what, waited, obstacle));
             }
         }
-        for (inode, unsynced) in &mut self.unsynced {
-            if let Some(Unsynced { reply: Some((link, _)), since, .. }) = unsynced.front_mut()
+        for (&inode, unsynced) in &mut self.unsynced {
+            if let Some(Unsynced { reply: Some((link, reply)), since, .. }) = unsynced.front_mut()
                 && let Some(since) = since.take_if(|since| is_slow(now - *since))
             {
+                let what = match reply {
+                    InodeReply::Accepted(version) => format!("log entry {version:?}"),
+                    _ => "promise".into(),
+                };
                 stalls.report(Wait::Entry, now, || {
-                    let (client, waited) = (cx.sessions.name(*link), now - since);
-                    format!("slow log entry: the reply about inode {inode}, to {client}, has waited {waited:.1?} for the disk to sync")
+                    explain(cx, *link, inode, what, now - since, Obstacle::Sync)
                 });
             }
         }
@@ -429,4 +431,15 @@ impl Acceptor {
 /// The grant under which this server may accept a log entry. It has none if the entry's writer left it out.
 fn grant_of(cx: &Context, entry: &LogEntry) -> Option<GrantId> {
     entry.members[cx.peering.id().slot()]
+}
+
+fn explain(
+    cx: &Context,
+    link: LinkId,
+    inode: InodeId,
+    what: impl Display,
+    waited: Duration,
+    obstacle: Obstacle,
+) -> String {
+    format!("slow {what}: {} has waited {waited:.1?} on inode {inode} for {obstacle}", cx.sessions.name(link))
 }

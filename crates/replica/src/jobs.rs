@@ -100,9 +100,7 @@ impl DiskJobs {
                 let took = cx.now - asked_at;
                 self.disk_time.note(took, cx.now);
                 if is_slow(took) {
-                    let explain =
-                        || format!("slow read: {}, waited {took:.1?} for the disk", reader.describe(cx));
-                    stalls.report(Wait::Read, cx.now, explain);
+                    stalls.report(Wait::Read, cx.now, || reader.explain_wait(cx, took));
                 }
                 reads.finish(cx, reader, data);
                 Ok(())

@@ -8,6 +8,7 @@
 //! synced. So an inode that is written without a pause delays it by only a sync or two.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sixfold_protocol::access::CredentialPrefix;
@@ -48,8 +49,9 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn describe(&self, cx: &Context) -> String {
-        format!("inode {}, for {}", self.inode, cx.sessions.name(self.link))
+    pub(crate) fn explain_wait(&self, cx: &Context, waited: Duration) -> String {
+        let (client, inode) = (cx.sessions.name(self.link), self.inode);
+        format!("slow read: {client} has waited {waited:.1?} on inode {inode} for the disk")
     }
 }
 

@@ -12,6 +12,8 @@ use std::time::Duration;
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::{Instant, Version};
 
+use crate::stalls::is_slow;
+
 /// Roughly what an empty buffer and one committed version take in memory.
 const INODE_BYTES: usize = 512;
 const VERSION_BYTES: usize = 64;
@@ -22,8 +24,8 @@ pub(crate) struct Buffer {
     committed: BTreeSet<Version>,
     /// When the copy last moved on, or else when the buffer was made.
     since: Instant,
-    /// Whether the wait since then has been reported as a stall.
-    is_reported: bool,
+    /// Since when an entry has been waiting, unless that has been reported as a stall.
+    waiting_since: Option<Instant>,
     entry_bytes: usize,
 }
 
@@ -33,22 +35,22 @@ impl Buffer {
             entries: BTreeMap::new(),
             committed: BTreeSet::new(),
             since: now,
-            is_reported: false,
+            waiting_since: None,
             entry_bytes: 0,
         }
     }
 
     pub(super) fn note_progress(&mut self, now: Instant) {
-        (self.since, self.is_reported) = (now, false);
+        (self.since, self.waiting_since) = (now, self.waiting_since.and(Some(now)));
     }
 
     pub(super) fn stuck_for(&self, now: Instant) -> Duration {
         now - self.since
     }
 
-    /// Returns false if this wait has been reported before.
-    pub(super) fn mark_reported(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_reported, true)
+    /// How long an entry has waited, if that is long and has not been returned before.
+    pub(super) fn poll_slow_wait(&mut self, now: Instant) -> Option<Duration> {
+        self.waiting_since.take_if(|since| is_slow(now - *since)).map(|since| now - since)
     }
 
     /// Roughly the memory that it takes.
@@ -61,7 +63,8 @@ impl Buffer {
     }
 
     /// A recovery entry shows that the version on which it builds is committed.
-    pub(super) fn insert(&mut self, entry: Arc<LogEntry>) {
+    pub(super) fn insert(&mut self, entry: Arc<LogEntry>, now: Instant) {
+        self.waiting_since.get_or_insert(now);
         if entry.is_recovery_entry() || self.committed.contains(&entry.version) {
             self.note_committed(entry.prev);
         }

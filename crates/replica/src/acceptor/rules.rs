@@ -25,7 +25,7 @@ const BUFFERED_SHOWN_MAX: usize = 8;
 pub(super) enum Obstacle {
     #[error("this server's copy to be repaired, or confirmed by its peers")]
     Partial,
-    #[error("nothing: a recovery in epoch {0} has fenced it")]
+    #[error("the outcome of a recovery in epoch {0}, which has fenced the entry")]
     Fenced(u64),
     #[error("its predecessor {prev:?}; this server's copy ends at {last:?}")]
     Predecessor { prev: Version, last: Version },
@@ -35,6 +35,8 @@ pub(super) enum Obstacle {
     TooMuchUnsettled,
     #[error("room, because the disk is full or its checkpoints lag")]
     NoRoom,
+    #[error("the disk to sync")]
+    Sync,
 }
 
 /// Whether a log entry whose grant stands may join the prepared entries of `copy`, which clients see at `state`.

@@ -4,9 +4,10 @@ use std::cell::RefCell;
 use std::io;
 use std::time::Duration;
 
-use sixfold_protocol::Version;
-use sixfold_protocol::message::{InodeRequest, Lease, Request};
+use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::message::{InodeRequest, Lease, Request, Want};
 use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::{FRAGMENT, Version};
 
 use crate::rig::{INODE, Rig, entry, granted, lock};
 
@@ -45,7 +46,7 @@ fn assert_one_line_with(parts: &[&str]) {
     assert!(lines.len() == 1 && parts.iter().all(|part| lines[0].contains(part)), "{lines:#?}");
 }
 
-fn append(rig: &mut Rig, link: u64, entry: sixfold_protocol::entry::LogEntry) {
+fn append(rig: &mut Rig, link: u64, entry: LogEntry) {
     rig.send(
         link,
         Request::Inode(INODE, InodeRequest::Append { entry: entry.into(), committed: Version::ZERO }),
@@ -84,7 +85,7 @@ fn a_stuck_disk_explains_the_entry_the_lock_behind_it_and_the_sync() {
     rig.send(1, Request::Inode(INODE, InodeRequest::Release { confirm: false }));
     rig.sync_while(|rig| {
         rig.pass(SLOW);
-        assert_one_line_with(&["slow log entry", r#""mount 1""#, "600.0ms for the disk to sync"]);
+        assert_one_line_with(&["slow log entry", r#""mount 1""#, "waited 600.0ms", "for the disk to sync"]);
         rig.send(2, lock(2));
         rig.pass(SLOW);
         assert_one_line_with(&[r#"slow lock: "mount 2""#, "not synced yet"]);
@@ -105,6 +106,23 @@ fn an_entry_that_came_early_says_that_it_waits_for_its_predecessor() {
         r#""mount 1""#,
         &format!("its predecessor {:?}", first.version),
     ]);
+}
+
+#[test]
+fn a_slow_read_names_its_reader() {
+    let mut rig = logging_rig();
+    rig.hello(1, 1);
+    let mut large = entry(Version::ZERO, granted(&rig.send(1, lock(1))));
+    large.change.runs.insert(0, vec![7; 256 * FRAGMENT].into());
+    let at = large.version;
+    append(&mut rig, 1, large);
+    rig.send(1, Request::Inode(INODE, InodeRequest::Committed(at)));
+    (0..4).for_each(|_| _ = rig.sync());
+    assert_eq!(slow_lines(), [""; 0]);
+
+    rig.send(1, Request::Inode(INODE, InodeRequest::Fetch { serial: 1, at, want: Want::Fragments(0..256) }));
+    rig.sync_while(|rig| _ = rig.pass(SLOW));
+    assert_one_line_with(&["slow read", r#""mount 1""#, "600.0ms"]);
 }
 
 #[test]

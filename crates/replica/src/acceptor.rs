@@ -1,6 +1,6 @@
 //! The way of a log entry through a server, from its arrival to its acknowledgement.
 //!
-//! 1. [`Acceptor::append`] puts the entry in its inode's [`Buffer`].
+//! 1. [`Acceptor::append`] checks who sent the entry, and puts it in its inode's [`Buffer`].
 //! 2. [`Acceptor::take_buffered`] applies what is known to be committed, and accepts each entry that the [`rules`]
 //!    allow. So one path serves an entry that is in order, one that came early, and one that repair has caught up with.
 //! 3. [`Acceptor::log_before_reply`] appends the entry to the write-ahead log, and holds its acknowledgement back.
@@ -42,6 +42,7 @@ const BUFFERED_MAX: Duration = Duration::from_secs(4);
 /// An honest holder waits for a promise before it asks for another, and has only a few log entries in flight.
 const UNSYNCED_MAX: usize = 2 * PREPARED_MAX;
 
+#[derive(Default)]
 pub(crate) struct Acceptor {
     limits: Limits,
     buffers: BTreeMap<InodeId, Buffer>,
@@ -68,17 +69,7 @@ type Candidate = (LinkId, Arc<LogEntry>, Option<Obstacle>);
 
 impl Acceptor {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (buffers, starved, unsynced, bare_promises) = Default::default();
-        let (newly_buffered_bytes, has_warned_of_unsettled) = (0, false);
-        Self {
-            limits,
-            buffers,
-            newly_buffered_bytes,
-            starved,
-            unsynced,
-            bare_promises,
-            has_warned_of_unsettled,
-        }
+        Self { limits, ..Self::default() }
     }
 
     /// Takes a log entry, and with it the news that an earlier version is `committed`.
@@ -97,32 +88,22 @@ impl Acceptor {
             return Ok(());
         }
         locks.count_unaccepted(inode, grant, 1);
-        let now = cx.now;
-        self.add_to_buffer(cx, locks, inode, |buffer| {
-            buffer.insert(entry, now);
-            buffer.note_committed(committed);
-        })
+        self.receive(cx, locks, inode, Some(entry), committed)
     }
 
-    pub(crate) fn note_committed(
+    /// Buffers the news that a version is `committed`, and any entry that came with it. Then takes what can be taken.
+    pub(crate) fn receive(
         &mut self,
         cx: &mut Context,
         locks: &mut LockTable,
         inode: InodeId,
-        version: Version,
-    ) -> Result<()> {
-        self.add_to_buffer(cx, locks, inode, |buffer| buffer.note_committed(version))
-    }
-
-    fn add_to_buffer(
-        &mut self,
-        cx: &mut Context,
-        locks: &mut LockTable,
-        inode: InodeId,
-        add: impl FnOnce(&mut Buffer),
+        entry: Option<Arc<LogEntry>>,
+        committed: Version,
     ) -> Result<()> {
         let before = self.buffer(inode).map_or(0, Buffer::bytes);
-        add(self.buffers.entry(inode).or_insert_with(|| Buffer::new(cx.now)));
+        let buffer = self.buffers.entry(inode).or_insert_with(|| Buffer::new(cx.now));
+        entry.into_iter().for_each(|entry| buffer.insert(entry, cx.now));
+        buffer.note_committed(committed);
         self.take_buffered(cx, locks, inode)?;
         self.newly_buffered_bytes += self.buffer(inode).map_or(0, Buffer::bytes).saturating_sub(before);
         Ok(())

@@ -236,7 +236,7 @@ impl Node {
     }
 
     fn handle_committed(&mut self, inode: InodeId, version: Version) -> Result<()> {
-        self.acceptor.note_committed(&mut context!(self), &mut self.locks, inode, version)?;
+        self.acceptor.receive(&mut context!(self), &mut self.locks, inode, None, version)?;
         self.trim_buffers_if_grown();
         Ok(())
     }

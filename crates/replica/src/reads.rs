@@ -25,6 +25,7 @@ use crate::{Limits, Result, invariants};
 /// Bounds the memory that answers take while the disk is stuck.
 const HELD_ANSWERS_MAX: usize = 512;
 
+#[derive(Default)]
 pub(crate) struct Reads {
     limits: Limits,
     /// By credential, the reads that wait for the disk. They count even after their sessions have ended.
@@ -63,8 +64,7 @@ struct HeldAnswer {
 
 impl Reads {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (on_disk, answer_bytes, queued, held) = Default::default();
-        Self { limits, on_disk, answer_bytes, queued, held }
+        Self { limits, ..Self::default() }
     }
 
     /// Reads for a client, at the version that it names.

@@ -10,6 +10,7 @@ mod executor;
 mod gc;
 mod service;
 
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,11 +20,11 @@ use sixfold_fs::{Client, Locking};
 use sixfold_log::Timeout;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Reply;
-use sixfold_protocol::query::{Answer, Health, Query};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{BootId, ClientId, Clock, Instant, ServerId, SetId};
 pub use sixfold_replica::{Done, Footprint, Job, Limits};
 use sixfold_replica::{Peers, ReplicaServer};
-use sixfold_store::{Store, StoreError};
+use sixfold_store::Store;
 
 pub use crate::executor::Executor;
 use crate::gc::GarbageCollector;
@@ -52,7 +53,7 @@ pub struct Stats {
     pub client: sixfold_fs::Stats,
 }
 
-/// One server.
+/// One server. Its disk jobs, its health and any failure of its disk are those of its [`ReplicaServer`].
 pub struct Server {
     replica: ReplicaServer,
     healing_client: Client,
@@ -81,26 +82,6 @@ impl Server {
         (Self { replica, healing_client, executor_client }, executor)
     }
 
-    /// The next piece of disk work. Take all there is after every run.
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.replica.poll_job()
-    }
-
-    /// Takes a finished job. Run the server afterwards.
-    pub fn handle_done(&mut self, done: Done) {
-        self.replica.handle_done(done);
-    }
-
-    /// Gets ready to stop, and says whether it is. Stopping sooner is safe, but may cost recoveries at the next start.
-    pub fn drain(&mut self) -> bool {
-        self.replica.drain()
-    }
-
-    /// What went wrong with the disk. From then on the server answers nobody.
-    pub fn failure(&self) -> Option<&StoreError> {
-        self.replica.failure()
-    }
-
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
         Stats {
@@ -108,15 +89,19 @@ impl Server {
             client: self.healing_client.stats() + self.executor_client.stats(),
         }
     }
+}
 
-    /// Its state, as `sixfold status` shows it.
-    pub fn health(&self) -> Health {
-        self.replica.health()
+impl Deref for Server {
+    type Target = ReplicaServer;
+
+    fn deref(&self) -> &ReplicaServer {
+        &self.replica
     }
+}
 
-    /// What it keeps for its clients.
-    pub fn footprint(&self) -> Footprint {
-        self.replica.footprint()
+impl DerefMut for Server {
+    fn deref_mut(&mut self) -> &mut ReplicaServer {
+        &mut self.replica
     }
 }
 

@@ -18,6 +18,7 @@ use crate::stalls::is_slow;
 const INODE_BYTES: usize = 512;
 const VERSION_BYTES: usize = 64;
 
+#[derive(Default)]
 pub(crate) struct Buffer {
     entries: BTreeMap<Version, Arc<LogEntry>>,
     /// Committed versions that the server has not reached.
@@ -31,13 +32,7 @@ pub(crate) struct Buffer {
 
 impl Buffer {
     pub(super) fn new(now: Instant) -> Self {
-        Self {
-            entries: BTreeMap::new(),
-            committed: BTreeSet::new(),
-            since: now,
-            waiting_since: None,
-            entry_bytes: 0,
-        }
+        Self { since: now, ..Self::default() }
     }
 
     pub(super) fn note_progress(&mut self, now: Instant) {

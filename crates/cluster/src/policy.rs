@@ -1,13 +1,12 @@
 //! What the transport is told about a volume: who may connect, what a frame holds, and which requests get through.
 
-use serde::{Deserialize, Serialize};
 use sixfold_fs::InodeState;
 use sixfold_protocol::ServerId;
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::machine::Sixfold;
 use sixfold_protocol::message::{Reply, Request};
 use sixfold_protocol::validate::{Validator, Verdict};
-use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX, Malformed, READ_ONLY_BYTES_MAX};
+use sixfold_protocol::wire::{self, Encoded, MESSAGE_BYTES_MAX, Malformed, READ_ONLY_BYTES_MAX};
 use sixfold_transport::{Caller, Endpoint, FRAME_BYTES_MAX, Fault, Incoming, Outgoing, Policy};
 
 use crate::credential::principal_named;
@@ -15,8 +14,11 @@ use crate::{Access, Volume};
 
 const _: () = assert!(MESSAGE_BYTES_MAX == FRAME_BYTES_MAX);
 
+/// The first byte of a frame says which kind of [`Packet`] the rest of it encodes.
+const MESSAGE: u8 = 0;
+const VOLUME: u8 = 1;
+
 /// What one frame holds.
-#[derive(Serialize, Deserialize)]
 pub(crate) enum Packet<M> {
     /// A message for the machine at the other end.
     Message(M),
@@ -24,14 +26,21 @@ pub(crate) enum Packet<M> {
     Volume(Volume),
 }
 
-impl Packet<Reply> {
-    pub(crate) fn from_server(frame: &[u8]) -> Result<Self, Fault> {
-        wire::decode(frame).map_err(malformed)
+impl<M> Packet<M> {
+    fn decode(frame: &[u8], decode_message: fn(&[u8]) -> Result<M, Malformed>) -> Result<Self, Fault> {
+        let packet = match frame {
+            [MESSAGE, message @ ..] => decode_message(message).map(Self::Message),
+            [VOLUME, volume @ ..] => Volume::decode(volume).map(Self::Volume),
+            _ => Err(Malformed("the kind of packet is unknown".into())),
+        };
+        packet.map_err(|error| Fault::Malformed(format!("malformed message: {error}")))
     }
 }
 
-fn malformed(error: Malformed) -> Fault {
-    Fault::Malformed(error.to_string())
+impl Packet<Reply> {
+    pub(crate) fn from_server(frame: &[u8]) -> Result<Self, Fault> {
+        Self::decode(frame, wire::decode)
+    }
 }
 
 /// Only administrators and servers are believed about the volume. Anybody else could redirect or revoke a server.
@@ -77,11 +86,12 @@ impl Policy for Access {
     }
 
     fn encode(&self, message: Outgoing<Sixfold>, buffer: &mut Vec<u8>) {
+        buffer.push(if let Outgoing::Membership = message { VOLUME } else { MESSAGE });
         match message {
-            Outgoing::Request(request) => wire::encode_into(&Packet::Message(request), buffer),
-            Outgoing::Reply(reply) => wire::encode_into(&Packet::Message(reply), buffer),
-            Outgoing::Refusal(reason) => self.encode(Outgoing::Reply(Reply::Rejected(reason)), buffer),
-            Outgoing::Membership => wire::encode_into(&Packet::<()>::Volume(self.volume().clone()), buffer),
+            Outgoing::Request(request) => request.append(buffer),
+            Outgoing::Reply(reply) => reply.append(buffer),
+            Outgoing::Refusal(reason) => Reply::Rejected(reason).append(buffer),
+            Outgoing::Membership => self.volume().encode_into(buffer),
         }
     }
 
@@ -98,7 +108,7 @@ impl Policy for Access {
         (peer, validator): &mut Self::Validator,
         frame: &[u8],
     ) -> Result<Incoming<Request, Self>, Fault> {
-        match wire::decode_bounded(frame).map_err(malformed)? {
+        match Packet::decode(frame, wire::decode_bounded)? {
             Packet::Volume(volume) if may_describe_volume(*peer) => {
                 Ok(Incoming::Membership(self.with_volume(volume)))
             }

@@ -16,12 +16,12 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use sixfold_protocol::wire::{self, Form, Malformed};
 use sixfold_protocol::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_transport::random;
 
 /// One version of a volume's description.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Text", into = "Text")]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Volume {
     id: VolumeId,
     version: u64,
@@ -66,7 +66,24 @@ struct Text {
     insecure: bool,
 }
 
+sixfold_format::forms! {
+    struct TextForm for Text {
+        0 id: String, 1 version: u64, 2 sets: Vec<Vec<String>>, 3 waiting_sets: usize, 4 revoked: Vec<String>, 5 insecure: bool,
+    }
+}
+
 impl Volume {
+    /// Appends the description's form on the wire.
+    pub(crate) fn encode_into(&self, buffer: &mut Vec<u8>) {
+        TextForm::append(&self.clone().into(), buffer);
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        TextForm::parse(wire::bounded(bytes)?)?
+            .try_into()
+            .map_err(|error: VolumeError| Malformed(error.to_string()))
+    }
+
     /// A volume on servers at these addresses. Each is `HOST:PORT`, and each six in a row are a set.
     pub fn new(id: VolumeId, addresses: &[String]) -> Result<Self, VolumeError> {
         Self::from_sets(id, &in_sets(addresses))
@@ -101,7 +118,7 @@ impl Volume {
 
     /// Writes a volume file, and syncs it.
     pub fn save(&self, path: &Path) -> Result<(), VolumeError> {
-        let text = toml::to_string_pretty(self).expect("strings and numbers encode");
+        let text = toml::to_string_pretty(&Text::from(self.clone())).expect("strings and numbers encode");
         replace_file(path, &text, 0o644).map_err(|cause| VolumeError::from(cause).in_file(path))
     }
 

@@ -6,7 +6,8 @@
 //!
 //! A form is a CBOR array with each field at the index of its number. The decoder skips fields that it does not
 //! know, and gives a missing field its default if the form says `#[cbor(default)]` or the field is an `Option`. Any
-//! other missing field, and an unknown variant, is an error. A number must never be given to a second field.
+//! other missing field is an error. So is an unknown variant, except that one inside an optional field makes that
+//! field `None`, so a new variant always needs a new version. A number must never be given to a second field.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -179,7 +180,8 @@ form!([] String => String, |live| live.clone(), |form| Ok(form));
 form!([F: Form] Box<F> => Box<F::Live>, |live| Box::new(F::of(live)), |form| (*form).into_live().map(Box::new));
 form!([T: Form, E: Form] Result<T, E> => Result<T::Live, E::Live>, |live| live.as_ref().map(T::of).map_err(E::of),
     |form| form.map_or_else(|error| error.into_live().map(Err), |value| value.into_live().map(Ok)));
-form!([] BTreeSet<u64> => BTreeSet<u64>, |live| live.clone(), |form| Ok(form));
+form!([F: Form<Live: Ord>] Set<F> => BTreeSet<F::Live>, |live| Self(live.iter().map(F::of).collect()),
+    |form| form.0.into_iter().map(F::into_live).collect());
 form!([F: Form] Option<F> => Option<F::Live>, |live| live.as_ref().map(F::of), |form| form.map(F::into_live).transpose());
 form!([F: Form] Vec<F> => Vec<F::Live>, |live| live.iter().map(F::of).collect(),
     |form| form.into_iter().map(F::into_live).collect());
@@ -201,6 +203,11 @@ form!([] Blob => Bytes, |live| Self(live.clone()), |form| Ok(form.0));
 #[derive(Encode, Decode)]
 #[cbor(transparent)]
 pub struct Map<K, V>(#[n(0)] Vec<(K, V)>);
+
+/// The form of a `BTreeSet`: its elements, in order.
+#[derive(Encode, Decode)]
+#[cbor(transparent)]
+pub struct Set<F>(#[n(0)] Vec<F>);
 
 /// The form of an `Arc`, which is encoded as its contents.
 #[derive(Encode, Decode)]

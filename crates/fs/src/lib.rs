@@ -12,6 +12,7 @@ mod client;
 mod create_ahead;
 mod error;
 mod file_locks;
+mod forms;
 pub mod identity;
 pub mod inode;
 pub mod item;

@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Mode, Want};
@@ -157,7 +156,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
 
     /// Decodes an item's value. A value that does not decode is an error: to take it for absent could run a write
     /// twice, or abort a committed transaction.
-    pub fn decode<T: DeserializeOwned>(&self, key: &Key, value: &[u8]) -> Result<T, S::Error> {
+    pub fn decode<T: wire::Encoded>(&self, key: &Key, value: &[u8]) -> Result<T, S::Error> {
         wire::decode(value).map_err(|_| self.damaged(key))
     }
 

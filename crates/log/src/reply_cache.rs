@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use sixfold_format::{Blob, forms};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::{ClientId, LogError, wire};
 
@@ -43,7 +43,7 @@ pub(crate) enum Tried<S: StateMachine> {
 }
 
 /// One client's item.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 struct Replies {
     /// The `seq` of the log entry that last wrote the item.
     written: u64,
@@ -51,6 +51,12 @@ struct Replies {
     /// The encoded answers, by the counters of their operations.
     answers: Vec<(u64, Bytes)>,
 }
+
+// This reaches the disk, so to change it is to change the store's format.
+forms! {
+    struct RepliesForm for Replies { 0 written: u64, 1 confirmed: u64, 2 answers: Vec<(u64, Blob)> }
+}
+sixfold_protocol::encoded!(Replies => RepliesForm);
 
 fn key_of(client: ClientId) -> Key {
     Key::new(Key::REPLY_CACHE, &client.0.to_be_bytes())

@@ -1,13 +1,22 @@
-//! How values become bytes, on the wire and on disk.
+//! How messages, and a state machine's values inside them, become bytes.
 //!
-//! No type that is encoded may contain itself, or a peer could nest it until the decoder's stack overflows.
+//! Each is encoded through a [form](sixfold_format) of its own, so a change to a live type changes no byte by itself.
+//!
+//! - A form may gain a field that is an `Option` or has a default, if a peer that ignores the field still acts rightly.
+//!   Old and new releases then go on talking to each other.
+//! - Any other change, such as a new variant or a new meaning for a field, raises [`VERSION`].
+//! - No form may contain itself, or a peer could nest it until the decoder's stack overflows.
 
-use postcard::de_flavors::{Flavor, Slice};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+pub mod forms;
+
+use std::convert::Infallible;
+
+use minicbor::Decoder;
+use minicbor::data::Type;
+pub use sixfold_format::{Form, Malformed};
 
 /// The version of the messages. Both ends of a connection state it first, and must agree.
-pub const VERSION: u32 = 10;
+pub const VERSION: u32 = 11;
 
 /// The most bytes in one message. A recovery entry or a promise can carry several large log entries.
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
@@ -15,94 +24,99 @@ pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
 /// The most bytes in a request from a read-only client. The largest is a forwarded request with 65,536 groups.
 pub const READ_ONLY_BYTES_MAX: usize = 512 << 10;
 
-/// The most bytes of numbers, tags and lengths in one request. The largest metadata and the most items need less.
-pub const STRUCTURE_BYTES_MAX: usize = 4 << 20;
+/// The most numbers, strings and lists in one request. The largest log entry needs fewer.
+pub const TOKENS_MAX: usize = 4 << 20;
 
-/// Bytes that are not a value of the expected type.
-#[derive(Debug, thiserror::Error)]
-#[error("malformed message: {0}")]
-pub struct Malformed(postcard::Error);
+/// A type that has a form. [`encoded!`](crate::encoded) says which.
+pub trait Encoded: Sized {
+    /// Appends the encoding to `buffer`.
+    fn append(&self, buffer: &mut Vec<u8>);
+    /// The length of the encoding.
+    fn size(&self) -> usize;
+    /// The value whose encoding is exactly `bytes`.
+    fn parse(bytes: &[u8]) -> Result<Self, Malformed>;
+}
 
-/// Appends `value` to `buffer`.
-pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("our types always encode");
+/// Implements [`Encoded`](crate::wire::Encoded) for each `Type => ItsForm`.
+#[macro_export]
+macro_rules! encoded {
+    ($($live:ty => $form:ty),* $(,)?) => {$(
+        impl $crate::wire::Encoded for $live {
+            fn append(&self, buffer: &mut Vec<u8>) {
+                <$form as $crate::wire::Form>::append(self, buffer);
+            }
+
+            fn size(&self) -> usize {
+                $crate::wire::size_of_form::<$form>(self)
+            }
+
+            fn parse(bytes: &[u8]) -> ::std::result::Result<Self, $crate::wire::Malformed> {
+                <$form as $crate::wire::Form>::parse(bytes)
+            }
+        }
+    )*};
 }
 
 /// `value` as bytes.
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
+pub fn encode(value: &impl Encoded) -> Vec<u8> {
     let mut buffer = Vec::new();
-    encode_into(value, &mut buffer);
+    value.append(&mut buffer);
     buffer
 }
 
 /// How many bytes `value` encodes to.
-pub fn size(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .expect("our types always encode")
+pub fn size(value: &impl Encoded) -> usize {
+    value.size()
+}
+
+/// How many bytes `live` encodes to in the form `F`. Bulk data is counted, and not copied.
+pub fn size_of_form<F: Form>(live: &F::Live) -> usize {
+    struct Counter(usize);
+
+    impl minicbor::encode::Write for Counter {
+        type Error = Infallible;
+
+        fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+            self.0 += bytes.len();
+            Ok(())
+        }
+    }
+
+    let mut counter = Counter(0);
+    minicbor::encode(F::of(live), &mut counter).expect("counting cannot fail");
+    counter.0
+}
+
+/// The value whose encoding is exactly `bytes`.
+pub fn decode<T: Encoded>(bytes: &[u8]) -> Result<T, Malformed> {
+    T::parse(bytes)
 }
 
 /// Like [`decode`], for bytes from a peer that is not trusted with our memory.
+pub fn decode_bounded<T: Encoded>(bytes: &[u8]) -> Result<T, Malformed> {
+    T::parse(bounded(bytes)?)
+}
+
+/// Returns `bytes` if they hold at most [`TOKENS_MAX`] tokens.
 ///
-/// File data and values take as much memory as they take bytes, but one byte can stand for an element of a list
-/// that takes a hundred. So this gives up after [`STRUCTURE_BYTES_MAX`] bytes that are not such data.
-pub fn decode_bounded<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    let input = Bounded { input: Slice::new(bytes), left: STRUCTURE_BYTES_MAX };
-    let mut decoder = postcard::Deserializer::from_flavor(input);
-    let value = T::deserialize(&mut decoder).map_err(Malformed)?;
-    match decoder.finalize().map_err(Malformed)? {
-        [] => Ok(value),
-        _ => Err(Malformed(postcard::Error::DeserializeBadEncoding)),
+/// File data takes as much memory as it takes bytes, but one byte can stand for an element of a list that takes a
+/// hundred. A token takes at least a byte, so only a very large message has to be counted.
+pub fn bounded(bytes: &[u8]) -> Result<&[u8], Malformed> {
+    let (mut decoder, mut tokens) = (Decoder::new(bytes), 0);
+    while tokens + (bytes.len() - decoder.position()) > TOKENS_MAX {
+        if tokens >= TOKENS_MAX {
+            return Err(Malformed("the message has too many parts".into()));
+        }
+        // Forms are made of arrays, so any other token is either a leaf or is skipped by their decoders too.
+        let read = match decoder.datatype() {
+            Ok(Type::Array | Type::ArrayIndef) => decoder.array().map(drop),
+            _ => decoder.skip(),
+        };
+        read.map_err(|error| Malformed(error.to_string()))?;
+        tokens += 1;
     }
-}
-
-/// Counts the bytes that are read one at a time, as numbers, tags and lengths are.
-struct Bounded<'a> {
-    input: Slice<'a>,
-    left: usize,
-}
-
-impl<'a> Flavor<'a> for Bounded<'a> {
-    type Remainder = &'a [u8];
-    type Source = &'a [u8];
-
-    fn pop(&mut self) -> postcard::Result<u8> {
-        self.left = self.left.checked_sub(1).ok_or(postcard::Error::DeserializeBadEncoding)?;
-        self.input.pop()
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        self.input.size_hint()
-    }
-
-    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
-        self.input.try_take_n(count)
-    }
-
-    fn finalize(self) -> postcard::Result<&'a [u8]> {
-        self.input.finalize()
-    }
-}
-
-/// The value that is exactly these bytes.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    match postcard::take_from_bytes(bytes).map_err(Malformed)? {
-        (value, []) => Ok(value),
-        _ => Err(Malformed(postcard::Error::DeserializeBadEncoding)),
-    }
+    Ok(bytes)
 }
 
 #[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-
-    use super::*;
-
-    #[test]
-    fn a_long_list_is_refused_and_long_data_is_not() {
-        let data = Bytes::from(vec![7; 2 * STRUCTURE_BYTES_MAX]);
-        assert_eq!(decode_bounded::<Bytes>(&encode(&data)).unwrap(), data);
-        let mut list = encode(&STRUCTURE_BYTES_MAX);
-        list.extend(encode(&None::<u64>).repeat(STRUCTURE_BYTES_MAX));
-        assert!(decode_bounded::<Vec<Option<u64>>>(&list).is_err());
-    }
-}
+mod tests;

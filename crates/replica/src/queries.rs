@@ -1,6 +1,5 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
-use serde::Serialize;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
@@ -83,7 +82,7 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
 }
 
 /// The start of a list, as far as it fits in half a message. A larger message would end the asker's connection.
-pub(crate) fn as_many_as_fit<T: Serialize>(all: impl Iterator<Item = T>) -> Vec<T> {
+pub(crate) fn as_many_as_fit<T: wire::Encoded>(all: impl Iterator<Item = T>) -> Vec<T> {
     let mut bytes = 0;
     all.take_while(|next| {
         bytes += wire::size(next);

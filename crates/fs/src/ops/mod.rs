@@ -1,7 +1,7 @@
 //! The operations on one inode. The leader of the inode's log runs each atomically, and at most once.
 //!
-//! To add one, write a type that implements [`Operation`], and name it in the list below. [`Client::apply`] then takes
-//! it, locally or through an executor, and gives back its [`Output`](Operation::Output).
+//! To add one, write a type that implements [`Operation`], name it in the list below, and give it a form in `forms.rs`.
+//! [`Client::apply`] then takes it, locally or through an executor, and gives back its [`Output`](Operation::Output).
 //!
 //! [`Client::apply`]: crate::Client::apply
 
@@ -62,11 +62,15 @@ pub trait Operation: Clone + Into<Op> {
 }
 
 macro_rules! operations {
-    ($($name:ident,)*) => {
+    ($($number:literal $name:ident,)*) => {
         /// Any [`Operation`].
         #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
         pub enum Op {
             $($name($name),)*
+        }
+
+        sixfold_format::forms! {
+            enum OpForm for Op { $($number $name(0 op: crate::forms::$name),)* }
         }
 
         $(impl From<$name> for Op {
@@ -95,14 +99,14 @@ macro_rules! operations {
     };
 }
 
-// An operation's place in this list is its number on the wire, so a new one goes at the end.
+// Each operation has a number on the wire, which is never given to another.
 operations! {
-    Stat, StatBefore, Read, Write, SetAttrs, Allocate, ReadLink, CountLease,
-    GetXattr, ListXattrs, SetXattr,
-    TestFileLock, TakeFileLock, FreeFileLock, RevokeFileLocks,
-    Lookup, List, Parent,
-    Intend, CommitEdits, Resolve, Forget, Decide, HasCommitted, AwaitTurn,
-    ReserveNumbers, Hold, CollectOrphan, Prune, SetCreationTime,
+    0 Stat, 1 StatBefore, 2 Read, 3 Write, 4 SetAttrs, 5 Allocate, 6 ReadLink, 7 CountLease,
+    8 GetXattr, 9 ListXattrs, 10 SetXattr,
+    11 TestFileLock, 12 TakeFileLock, 13 FreeFileLock, 14 RevokeFileLocks,
+    15 Lookup, 16 List, 17 Parent,
+    18 Intend, 19 CommitEdits, 20 Resolve, 21 Forget, 22 Decide, 23 HasCommitted, 24 AwaitTurn,
+    25 ReserveNumbers, 26 Hold, 27 CollectOrphan, 28 Prune, 29 SetCreationTime,
 }
 
 macro_rules! outputs {
@@ -129,7 +133,6 @@ macro_rules! outputs {
     };
 }
 
-// The reply cache stores these, so a new one goes at the end too.
 outputs! {
     Done(()),
     Flag(bool),

@@ -11,12 +11,12 @@ use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
 use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
-use super::{Op, Operation, Output, Prune, Resolve, Step, View};
+use super::{Op, OpForm, Operation, Output, Prune, Resolve, Step, View};
 use crate::identity::Identity;
 use crate::inode::{FileLockOwner, InodeState, Intent};
 use crate::item::Family;
 use crate::validate::{self, NAMED_MAX};
-use crate::{Conflict, Error, Result};
+use crate::{Conflict, Error, Result, forms};
 
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
@@ -40,6 +40,14 @@ pub struct Request {
     #[serde(skip)]
     blocker: Option<(OpId, Instant)>,
 }
+
+sixfold_format::forms! {
+    struct RequestForm for Request {
+        0 op: OpForm, 1 identity: forms::Identity, 2 lock_owners: Vec<forms::FileLockOwner>,
+        3 verdicts: Vec<(wire::forms::OpId, bool)>; without earlier, blocker
+    }
+}
+sixfold_protocol::encoded!(Request => RequestForm);
 
 impl Request {
     /// A request with no conditions.
@@ -170,11 +178,11 @@ impl StateMachine for InodeState {
     }
 
     fn encode_answer(answer: &Result<Output>) -> Bytes {
-        wire::encode(answer).into()
+        forms::encode_answer(answer)
     }
 
     fn decode_answer(bytes: &[u8]) -> std::result::Result<Result<Output>, Invalid> {
-        let answer = wire::decode_bounded(bytes)?;
+        let answer = forms::decode_answer(bytes)?;
         validate::answer(&answer).map(|()| answer)
     }
 }

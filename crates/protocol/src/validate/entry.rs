@@ -15,7 +15,7 @@ use crate::wire::{self, MESSAGE_BYTES_MAX};
 /// Leaves room for a log entry to come back in a promise, beside metadata.
 const ENTRY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 2 * METADATA_BYTES_MAX;
 
-/// So many items, holes and runs keep a log entry within [`wire::STRUCTURE_BYTES_MAX`], beside the largest
+/// So many items, holes and runs keep a log entry within [`wire::TOKENS_MAX`], beside the largest
 /// metadata.
 const PARTS_MAX: usize = 120_000;
 

@@ -87,9 +87,9 @@ pub(super) fn as_many_as_fit_in_promise<'a>(
     buffered: impl Iterator<Item = &'a Arc<LogEntry>>,
     prepared: &[Arc<LogEntry>],
 ) -> Vec<Arc<LogEntry>> {
-    let mut bytes = wire::size(&prepared);
+    let mut bytes = prepared.iter().map(wire::size).sum::<usize>();
     let fits = |entry: &&Arc<LogEntry>| {
-        bytes += wire::size(entry);
+        bytes += wire::size(*entry);
         bytes <= PREPARED_BYTES_MAX
     };
     buffered.take(BUFFERED_SHOWN_MAX).take_while(fits).cloned().collect()

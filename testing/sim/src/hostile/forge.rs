@@ -3,9 +3,9 @@
 //! So a new field or variant is attacked as soon as it exists. Most numbers and lengths are ordinary, or few
 //! messages would get past the first check. The rest lie at the edges of their types and of our limits.
 
+use serde::Deserialize;
 use serde::de::value::Error;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};
-use serde::{Deserialize, Serialize};
 use sixfold_fs::InodeState;
 use sixfold_fs::ops::{Output, Request};
 use sixfold_log::StateMachine;
@@ -56,9 +56,9 @@ impl<'a> Forge<'a> {
     }
 
     /// Any value of the same variant as `model`, which must be of an enum.
-    pub fn like<T: DeserializeOwned + Serialize>(&mut self, model: &T) -> T {
-        // An encoding begins with the number of its variant.
-        self.variant = Some(wire::encode(model)[0].into());
+    pub fn like<T: DeserializeOwned + wire::Encoded>(&mut self, model: &T) -> T {
+        // An enum is encoded as a pair that begins with the variant's number. The forms number variants in order.
+        self.variant = Some(wire::encode(model)[1].into());
         self.any()
     }
 

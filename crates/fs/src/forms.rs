@@ -1,0 +1,118 @@
+//! The form of every value that the file system encodes. [`wire`] has the rules for changing one.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_format::{Blob, Form, Malformed, Set, Shared, forms};
+use sixfold_protocol::wire::forms::{AdvisoryLockId, ClientId, InodeId, LogError, OpId, WallTime};
+use sixfold_protocol::{encoded, wire};
+
+use crate::{error, identity, inode, item, ops};
+
+encoded!(inode::InodeState => InodeState, inode::TxRecord => TxRecord, item::DirEntry => DirEntry);
+
+pub(crate) fn encode_answer(answer: &crate::Result<ops::Output>) -> Bytes {
+    Result::<Output, Error>::to_bytes(answer)
+}
+
+pub(crate) fn decode_answer(bytes: &[u8]) -> Result<crate::Result<ops::Output>, Malformed> {
+    Result::<Output, Error>::parse(wire::bounded(bytes)?)
+}
+
+// These reach the disk, as an inode's state, as its items, or as answers in its reply cache. So to change one is also
+// to change the store's format.
+forms! {
+    struct InodeState for inode::InodeState {
+        0 life: Life, 1 abort_watermark: u64, 2 intents: Vec<Intent>, 3 tx_records: Vec<TxRecord>,
+        4 file_locks: Vec<FileLock>, 5 leases_given: u64; without permissions_changed_after
+    }
+    enum Life for inode::Life { 0 Unborn, 1 Alive(0 attrs: Attrs), 2 Gone }
+    struct Attrs for inode::Attrs {
+        0 kind: Kind, 1 mode: u16, 2 uid: u32, 3 gid: u32, 4 links: u32, 5 size: u64, 6 stripes: u64,
+        7 device: u32, 8 parent: InodeId, 9 atime: WallTime, 10 mtime: WallTime, 11 ctime: WallTime,
+    }
+    enum Kind for inode::Kind { 0 File, 1 Directory, 2 Symlink, 3 Fifo, 4 Socket, 5 CharDevice, 6 BlockDevice }
+    enum Edit for inode::Edit {
+        0 Name { 0 name: Blob, 1 from: Option<DirEntry>, 2 to: Option<DirEntry> },
+        1 Birth { 0 attrs: Attrs, 1 target: Blob }, 2 Link, 3 Unlink, 4 Parent(0 inode: InodeId), 5 RequireOwner,
+        6 OwnerRequired, 7 RequireInheritedGroup(0 group: Option<u32>), 8 PauseNames, 9 Reservation(0 name: Blob),
+        10 HeedReservations(0 name: Blob), 11 Vote { 0 slot: u32, 1 record: TxRecord },
+    }
+    struct Intent for inode::Intent { 0 tx: OpId, 1 primaries: Vec<Primary>, 2 edits: Vec<Edit>, 3 time: WallTime }
+    struct Primary for inode::Primary { 0 inode: InodeId, 1 seen: u64 }
+    struct TxRecord for inode::TxRecord { 0 tx: OpId, 1 others: Vec<InodeId> }
+    struct FileLock for inode::FileLock {
+        0 owner: FileLockOwner, 1 bytes: Range<u64>, 2 exclusive: bool, 3 pid: u32, 4 serial: u64,
+    }
+    pub(crate) struct FileLockOwner for inode::FileLockOwner { 0 client: ClientId, 1 token: u64, 2 flock: bool }
+    struct DirEntry for item::DirEntry { 0 inode: InodeId, 1 kind: Kind }
+
+    enum Output for ops::Output {
+        0 Done(0 nothing: ()), 1 Flag(0 flag: bool), 2 Number(0 number: u64), 3 Bytes(0 bytes: Blob),
+        4 Names(0 names: Vec<Blob>), 5 Attrs(0 attrs: Attrs), 6 Inode(0 inode: Option<InodeId>),
+        7 DirEntry(0 entry: Option<DirEntry>), 8 Listing(0 listing: Vec<Listed>), 9 FileLock(0 lock: Option<FileLock>),
+    }
+    struct Listed for ops::Listed { 0 position: u64, 1 name: Blob, 2 entry: DirEntry }
+    enum Error for error::Error {
+        0 NotFound, 1 Exists, 2 NotDirectory, 3 IsDirectory, 4 NotEmpty, 5 NameTooLong, 6 Invalid, 7 NotPermitted,
+        8 Denied, 9 Undetermined(0 permissions: Permissions), 10 Sticky(0 inode: InodeId), 11 GroupChanged,
+        12 TooManyLinks, 13 FileTooLarge, 14 ValueTooLarge, 15 NoXattr, 16 Gone(0 inode: InodeId),
+        17 FileLockLost(0 inode: InodeId), 18 TooManyFileLocks, 19 Conflict(0 conflict: Conflict),
+        20 Log(0 error: LogError),
+    }
+    enum Conflict for error::Conflict {
+        0 Outdated, 1 BelowAbortWatermark(0 mark: u64), 2 Busy, 3 PermissionLeases(0 count: u64),
+        4 Blocked(0 intent: Box<Intent>), 5 FileLock(0 file_lock: Box<FileLock>),
+    }
+    struct Permissions for identity::Permissions { 0 inode: InodeId, 1 mode: u16, 2 uid: u32, 3 gid: u32 }
+}
+
+// These are only forwarded. Each operation has a form of its own name here, and its number in the list in `ops`.
+forms! {
+    pub(crate) struct Stat for ops::Stat {}
+    pub(crate) struct StatBefore(OpId) for ops::StatBefore;
+    pub(crate) struct Read(Range<u64>) for ops::Read;
+    pub(crate) struct Write for ops::Write { 0 offset: Option<u64>, 1 data: Blob, 2 drop_set_id: bool }
+    pub(crate) struct SetAttrs for ops::SetAttrs {
+        0 mode: Option<u16>, 1 uid: Option<u32>, 2 gid: Option<u32>, 3 size: Option<u64>, 4 atime: Option<SetTime>,
+        5 mtime: Option<SetTime>, 6 drop_set_id: bool, 7 is_through_open_file: bool, 8 leases_ended: u64,
+    }
+    enum SetTime for ops::SetTime { 0 Now, 1 To(0 time: WallTime) }
+    pub(crate) struct Allocate for ops::Allocate { 0 bytes: Range<u64>, 1 zero: bool, 2 keep_size: bool }
+    pub(crate) struct ReadLink for ops::ReadLink {}
+    pub(crate) struct CountLease for ops::CountLease {}
+    pub(crate) struct GetXattr(Blob) for ops::GetXattr;
+    pub(crate) struct ListXattrs for ops::ListXattrs {}
+    pub(crate) struct SetXattr for ops::SetXattr { 0 name: Blob, 1 value: Option<Blob>, 2 exists: Option<bool> }
+    pub(crate) struct TestFileLock(FileLock) for ops::TestFileLock;
+    pub(crate) struct TakeFileLock(FileLock) for ops::TakeFileLock;
+    pub(crate) struct FreeFileLock for ops::FreeFileLock {
+        0 owner: FileLockOwner, 1 bytes: Range<u64>, 2 serial: u64,
+    }
+    pub(crate) struct RevokeFileLocks(Set<AdvisoryLockId>) for ops::RevokeFileLocks;
+    pub(crate) struct Lookup(Blob) for ops::Lookup;
+    pub(crate) struct List(u64) for ops::List;
+    pub(crate) struct Parent for ops::Parent {}
+    pub(crate) struct Intend(Intent) for ops::Intend;
+    pub(crate) struct CommitEdits for ops::CommitEdits { 0 record: TxRecord, 1 edits: Vec<Edit>, 2 seen: u64 }
+    pub(crate) struct SetCreationTime for ops::SetCreationTime { 0 tx: OpId, 1 time: WallTime }
+    pub(crate) struct Resolve for ops::Resolve { 0 tx: OpId, 1 committed: bool }
+    pub(crate) struct Forget(Vec<OpId>) for ops::Forget;
+    pub(crate) struct Decide for ops::Decide { 0 tx: OpId, 1 seen: u64 }
+    pub(crate) struct HasCommitted(OpId) for ops::HasCommitted;
+    pub(crate) struct AwaitTurn(OpId) for ops::AwaitTurn;
+    pub(crate) struct ReserveNumbers for ops::ReserveNumbers {}
+    pub(crate) struct Hold for ops::Hold { 0 recover: bool }
+    pub(crate) struct CollectOrphan for ops::CollectOrphan { 0 was_born: bool }
+    pub(crate) struct Prune for ops::Prune { 0 before: u64, 1 keep: usize }
+
+    pub(crate) struct Identity for identity::Identity { 0 uid: u32, 1 gid: u32, 2 privileges: Privileges }
+    enum Privileges for identity::Privileges {
+        0 All, 1 Unread, 2 Known(0 known: Shared<KnownPrivileges>),
+        3 Vouched(0 permissions: Vec<Permissions>),
+    }
+    struct KnownPrivileges for identity::KnownPrivileges {
+        0 groups: Vec<u32>, 1 capabilities: u64, 2 namespace: Option<Namespace>,
+    }
+    struct Namespace for identity::Namespace { 0 uids: Vec<Range<u32>>, 1 gids: Vec<Range<u32>> }
+}

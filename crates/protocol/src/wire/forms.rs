@@ -1,0 +1,207 @@
+//! The form of every message on the wire. [`wire`](super) has the rules for changing one.
+
+#![allow(missing_docs, reason = "a form is documented by the type that it stands for")]
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use sixfold_format::{Blob, Form, Malformed, Map, Set, Shared, Wide, forms};
+
+use crate::{
+    FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, item, message, metadata, query,
+    runs, time,
+};
+
+crate::encoded! {
+    message::Request => Request, message::Reply => Reply,
+    // These parts of a message are measured, to keep the message within its limits.
+    message::Forward => Forward, message::Data => Data, message::InodeReply => InodeReply, query::Answer => Answer,
+    query::Inspected => Inspected, activity::Caller => Caller,
+    metadata::Metadata => Metadata, entry::LogEntry => LogEntry, Arc<entry::LogEntry> => Shared<LogEntry>,
+}
+
+forms! {
+    enum Request for message::Request {
+        0 Hello(0 hello: Hello), 1 Ping(0 lease: Lease), 2 Goodbye,
+        3 OpenRef { 0 add: Vec<InodeId>, 1 remove: Vec<InodeId> },
+        4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
+        6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks),
+    }
+    struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
+    struct Hello for message::Hello {
+        0 volume: VolumeId, 1 server: ServerId, 2 client: ClientId, 3 serial: u64, 4 host: Option<ServerId>,
+        5 name: String,
+    }
+    struct Lease for message::Lease { 0 from: Instant, 1 lasts: Duration }
+    enum InodeRequest for message::InodeRequest {
+        0 Lock(0 lock: Lock), 1 Yield(0 grant: GrantId), 2 Release { 0 confirm: bool },
+        3 RequestPromise { 0 grant: GrantId, 1 epoch: u64 },
+        4 Append { 0 entry: Shared<LogEntry>, 1 committed: Version }, 5 Committed(0 version: Version), 6 CatchUp,
+        7 Forward(0 forward: Box<Forward>), 8 Fetch { 0 serial: u64, 1 at: Version, 2 want: Want },
+    }
+    struct Lock for message::Lock {
+        0 term: TermId, 1 ticket: Ticket, 2 mode: Mode, 3 prefers_forwarding: bool, 4 fragments: Option<Needed>,
+    }
+    enum Needed for message::Needed { 0 Stripes(0 stripes: Range<u64>), 1 Tail }
+    struct Forward for message::Forward {
+        0 serial: u64, 1 id: OpId, 2 op: Blob, 3 in_doubt: bool, 4 confirmed: u64, 5 seen: Option<u64>,
+        6 start_by: Instant,
+    }
+    enum Forwarded for message::Forwarded {
+        0 Done { 0 result: Blob, 1 quiet: bool, 2 seen: Option<u64> }, 1 BelowLowWaterMark(0 mark: u64),
+        2 Late { 0 in_doubt: bool }, 3 Declined,
+    }
+    enum Mode for message::Mode { 0 Shared, 1 Exclusive }
+    enum Want for message::Want {
+        0 Items(0 keys: Range<Key>), 1 Fragments(0 stripes: Range<u64>), 2 Extents(0 from: u64),
+    }
+    enum Data for message::Data {
+        0 Items(0 page: Page), 1 Fragments(0 range: FragmentRange),
+        2 Extents(0 extents: Vec<Extent>, 1 end: u64),
+    }
+    enum Reply for message::Reply {
+        0 Welcome, 1 Rejected(0 reason: String), 2 Evicted,
+        3 Pong { 0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration },
+        4 Space(0 space: Space), 5 Participation(0 participation: Participation),
+        6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
+    }
+    enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
+    struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool }
+    enum InodeReply for message::InodeReply {
+        0 Granted(0 term: TermId, 1 grant: Box<Grant>), 1 Hot(0 term: TermId),
+        2 TicketTooOld(0 term: TermId, 1 ticket: Ticket), 3 Forwarded(0 serial: u64, 1 forwarded: Forwarded),
+        4 CaughtUp(0 grant: Box<Grant>), 5 Recall(0 grant: GrantId, 1 waiter: Waiter), 6 Revoked(0 grant: GrantId),
+        7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>), 9 Accepted(0 version: Version),
+        10 Fetched(0 serial: u64, 1 data: Option<Data>),
+    }
+    enum Waiter for message::Waiter { 0 Older, 1 Younger }
+    struct Grant for message::Grant {
+        0 id: GrantId, 1 replica_state: ReplicaState, 2 metadata: Metadata, 3 waiter: Option<Waiter>,
+        4 fragments: Option<(Range<u64>, FragmentRange)>,
+    }
+    struct Promise for message::Promise {
+        0 boot: BootId, 1 committed: Version, 2 metadata: Metadata, 3 prepared: Vec<Shared<LogEntry>>,
+        4 buffered: Vec<Shared<LogEntry>>,
+    }
+
+    enum Query for query::Query {
+        0 Health, 1 Greet(0 greeting: Box<Greeting>), 2 Salvage(0 salvage: Salvage), 3 AntiEntropy,
+        4 Compare(0 digests: Vec<u64>), 5 Inventory(0 buckets: Vec<u16>), 6 Inspect(0 inodes: Vec<InodeId>),
+        7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
+        9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
+    }
+    enum Salvage for query::Salvage { 0 Prepare, 1 Run }
+    enum Answer for query::Answer {
+        0 Health(0 health: Health), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
+        3 Buckets(0 buckets: Vec<u16>), 4 Inventory(0 inodes: Vec<(InodeId, ReplicaState)>),
+        5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
+        7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
+        9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,
+    }
+    struct Inspected for query::Inspected {
+        0 replica_state: ReplicaState, 1 voter: Option<BootId>, 2 metadata: Metadata,
+        3 recovery_entry_metadata: Option<Metadata>, 4 referenced: bool, 5 absent: Vec<ClientId>,
+        6 given_up: Vec<AdvisoryLockId>,
+    }
+    struct Health for query::Health {
+        0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,
+        4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
+        9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space,
+    }
+
+    struct VolumeId(u64) for id::VolumeId;
+    struct TermId(u64) for id::TermId;
+    struct BootId(u32) for id::BootId;
+    struct Instant(u64) for time::Instant;
+    struct GrantId for id::GrantId { 0 boot: BootId, 1 serial: u64 }
+    struct Version for id::Version { 0 epoch: u64, 1 seq: u64, 2 term: TermId }
+    struct Ticket(u64) for time::Ticket;
+
+    struct Key(Blob) for item::Key;
+    struct Page for item::Page { 0 items: Vec<(Key, Blob)>, 1 end: Key }
+    struct Metadata for metadata::Metadata {
+        0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
+        6 locks: Vec<AdvisoryLockId>, 7 state: Blob,
+    }
+    enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
+    struct Change for entry::Change<FRAGMENT> {
+        0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
+    }
+    struct LogEntry for entry::LogEntry {
+        0 version: Version, 1 prev: Version, 2 members: [Option<GrantId>; 6], 3 change: Change,
+        4 redundancy: Redundancy,
+    }
+    enum Redundancy for entry::Redundancy {
+        0 None, 1 Neighbour(0 fragments: Runs<FRAGMENT>), 2 Whole(0 stripes: Runs<STRIPE>),
+    }
+    struct ReplicaState for entry::ReplicaState {
+        0 committed: Version, 1 last: Version, 2 recovery_entry: bool, 3 promised: u64, 4 partial: bool,
+    }
+    struct Extent for entry::Extent { 0 stripes: Range<u64>, 1 version: u64 }
+    struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
+
+    struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64 }
+    struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
+    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged }
+    struct Superblock for generation::Superblock {
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [Option<Generation>; 6],
+    }
+    struct Greeting for generation::Greeting { 0 boot: BootId, 1 votes: bool, 2 superblock: Superblock }
+
+    struct Activity for activity::Activity {
+        0 health: Health, 1 entries: u64, 2 recalls: u64, 3 flushes: Histogram, 4 waiters: u64,
+        5 longest_wait: Duration, 6 callers: Vec<Caller>,
+    }
+    struct Caller for activity::Caller {
+        0 client: ClientId, 1 name: String, 2 host: Option<ServerId>, 3 silent: Duration,
+        4 usage: Option<Box<Usage>>,
+    }
+    struct Usage for activity::Usage {
+        0 span: Duration, 1 latency: Histogram, 2 failures: u64, 3 read_bytes: u64, 4 written_bytes: u64,
+        5 files: Vec<FileUsage>, 6 waits: Vec<FileLockWait>,
+    }
+    struct FileUsage for activity::FileUsage { 0 inode: InodeId, 1 path: String, 2 requests: u64, 3 time: Duration }
+    struct FileLockWait for activity::FileLockWait { 0 inode: InodeId, 1 pid: u32, 2 time: Duration }
+    struct Claim for activity::Claim { 0 client: ClientId, 1 mode: Mode, 2 held: bool, 3 time: Duration }
+    struct Histogram for histogram::Histogram { 0 buckets: [u64; 26], 1 sum: u64 }
+}
+
+// A state machine may put these in its own values, which reach the disk. So to change one is to change the disk format.
+forms! {
+    pub struct InodeId(u64) for id::InodeId;
+    pub struct ClientId(u64) for id::ClientId;
+    pub struct WallTime(Wide) for time::WallTime;
+    pub struct OpId for id::OpId { 0 client: ClientId, 1 counter: u64 }
+    pub struct AdvisoryLockId for metadata::AdvisoryLockId { 0 client: ClientId, 1 serial: u64 }
+    pub struct SetId(u16) for id::SetId;
+    pub struct ServerId(u16) for id::ServerId;
+    pub enum LogError for error::LogError {
+        0 Gone(0 inode: InodeId), 1 Full(0 set: SetId), 2 Reclaiming(0 set: SetId),
+        3 ReadOnly { 0 set: SetId, 1 down: Vec<ServerId> }, 4 Unreachable { 0 set: SetId, 1 down: Vec<ServerId> },
+        5 LostData { 0 set: SetId, 1 servers: Vec<ServerId>, 2 is_readable: bool },
+        6 Undecided { 0 inode: InodeId, 1 down: Vec<ServerId> }, 7 Stalled(0 inode: InodeId),
+        8 Unknown { 0 inode: InodeId, 1 down: Vec<ServerId> },
+        9 Interrupted { 0 inode: InodeId, 1 down: Vec<ServerId> }, 10 Damaged(0 inode: InodeId),
+        11 Silent(0 server: ServerId), 12 Rejected { 0 server: ServerId, 1 reason: String },
+    }
+}
+
+/// Runs of stripes or of fragments, each with its first stripe.
+#[derive(Encode, Decode)]
+#[cbor(transparent)]
+struct Runs<const UNIT: usize>(#[n(0)] Vec<(u64, Blob)>);
+
+impl<const UNIT: usize> Form for Runs<UNIT> {
+    type Live = runs::Runs<UNIT>;
+
+    fn of(runs: &Self::Live) -> Self {
+        Self(runs.iter().map(|(first, bytes)| (first, Blob::of(bytes))).collect())
+    }
+
+    fn into_live(self) -> Result<Self::Live, Malformed> {
+        runs::Runs::checked(self.0.into_live()?)
+            .ok_or_else(|| Malformed("runs overlap, or are not whole".into()))
+    }
+}

@@ -1,0 +1,53 @@
+use std::sync::Arc;
+
+use super::*;
+use crate::entry::{Change, LogEntry, Redundancy};
+use crate::message::{Hello, InodeReply, InodeRequest, Reply, Request};
+use crate::{ClientId, FRAGMENT, InodeId, ServerId, TermId, Version, VolumeId};
+
+const AT: Version = Version { epoch: 1, seq: 2, term: TermId(3) };
+
+fn hello() -> Request {
+    let (volume, server, client) = (VolumeId(1), ServerId(2), ClientId(3));
+    Request::Hello(Hello { volume, server, client, serial: 4, host: None, name: "a".into() })
+}
+
+fn append(bytes: usize) -> Request {
+    let mut change = Change::default();
+    change.runs.insert(5, vec![7; bytes].into());
+    let entry = LogEntry { version: AT, prev: AT, members: [None; 6], change, redundancy: Redundancy::None };
+    Request::Inode(InodeId(8), InodeRequest::Append { entry: Arc::new(entry), committed: AT })
+}
+
+fn hex(value: &impl Encoded) -> String {
+    encode(value).iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// If this fails, releases of one version can no longer understand each other.
+#[test]
+fn messages_keep_their_bytes_within_a_version() {
+    assert_eq!(VERSION, 11);
+    assert_eq!(hex(&hello()), "8200818601020304f66161");
+    assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT))), "8206820882098183010203");
+    assert_eq!(
+        hex(&append(FRAGMENT)).replace(&"07".repeat(FRAGMENT), "_"),
+        "8204820882048285830102038301020386f6f6f6f6f6f68488820080000000f4f480408080818205590400_82008083010203"
+    );
+}
+
+#[test]
+fn a_field_from_a_later_release_is_skipped() {
+    let mut bytes = encode(&hello());
+    bytes[3] += 1; // This is the number of the hello's fields.
+    bytes.extend([0x82, 1, 2]);
+    assert_eq!(decode_bounded::<Request>(&bytes).unwrap(), hello());
+}
+
+#[test]
+fn a_long_list_is_refused_and_long_data_is_not() {
+    let data = append(2 * TOKENS_MAX);
+    assert_eq!(decode_bounded::<Request>(&encode(&data)).unwrap(), data);
+    assert_eq!(size(&data), encode(&data).len());
+    let list = encode(&Request::OpenRef { add: vec![InodeId(0); TOKENS_MAX], remove: Vec::new() });
+    assert!(decode::<Request>(&list).is_ok() && decode_bounded::<Request>(&list).is_err());
+}

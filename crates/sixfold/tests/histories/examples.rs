@@ -195,6 +195,20 @@ fn rmdir_may_give_estale_only_for_an_open_directory_during_a_rename_elsewhere() 
 }
 
 #[test]
+fn only_a_move_of_that_directory_during_the_call_excuses_estale() {
+    let made = History::new().then(THERE, Call::Mkdir(path("c"), 0o777), Done);
+    let held = made.then(NEIGHBOUR, open("c"), Opened(FILE + 1)).then(THERE, rename("c", "b"), Done);
+    for call in [Call::Rmdir(path("b")), open("b"), rename("a", "b")] {
+        let during =
+            |other| held.clone().then(THERE, other, Done).during(1, HERE, call.clone(), Failed(ESTALE));
+        during(rename("b", "c")).is_accepted();
+        during(Call::Rename(path("a"), path("b"), Renaming::Exchange)).is_accepted();
+        during(rename("a", "c")).is_rejected();
+        during(rename("b", "b")).is_rejected();
+    }
+}
+
+#[test]
 fn a_sticky_directory_keeps_the_files_of_others() {
     History::new().next_gives(USER, Call::Unlink(path("a")), Done, Failed(EPERM));
     let sticky = History::new().then(THERE, Call::Chmod(Path::of(TOP), 0o1777), Done);

@@ -93,6 +93,7 @@ impl<'a> Search<'a> {
         let linking = those(|it| {
             matches!(it.call, Call::Link(..) | Call::Unlink(_) | Call::Rename(..)) && !it.is_look()
         });
+        let stale = those(|it| it.outcome == Outcome::Failed(libc::ESTALE));
         let silences = those(|it| it.call == Call::LoseLocks);
         let entries = history.iter().zip(1..).map(|(&record, id)| {
             let overlaps = |other: &Record| other.start <= record.end && record.start <= other.end;
@@ -102,7 +103,8 @@ impl<'a> Search<'a> {
                 number_known: record.numbers().last().map_or(0, |number| known[&number].0),
                 races_with_links: matches!(record.outcome, Outcome::Attributes(_))
                     && linking.iter().any(|other| overlaps(other)),
-                open_during_move: model::open_during_move(record, history),
+                open_if_stale: model::open_if_stale(record, history),
+                races_with_stale: stale.iter().any(|other| overlaps(other)),
                 is_cut_short: record.outcome == Outcome::Failed(libc::EIO)
                     && silences.iter().any(|it| it.caller.mount == record.caller.mount && overlaps(it)),
             }

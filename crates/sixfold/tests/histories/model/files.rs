@@ -19,7 +19,9 @@ impl Step<'_> {
             return self.opened(id);
         }
         let (inode, truncates) = (self.reached(0), opening == Opening::Truncate);
-        self.excuse_moved_directory(Some(inode).filter(|_| opening == Opening::Existing))?;
+        if opening == Opening::Existing && self.await_move(Some(inode)) {
+            return Ok(());
+        }
         if truncates && self.progress.stage == 1 {
             self.truncate(inode, 0)?;
             return self.opened(inode.id);

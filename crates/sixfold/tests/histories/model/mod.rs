@@ -18,6 +18,7 @@ use libc::{EIO, ESTALE};
 use self::locks::Lock;
 use self::walk::Walk;
 use crate::call::{Attributes, Call, Contents, Kind, NAMES, Name, Outcome, Record, Time, User};
+use crate::plan::MOUNTS;
 
 /// The model's name for an inode: the index of the call that made it, plus one.
 pub(crate) type Id = u32;
@@ -41,6 +42,8 @@ struct Inode {
     target: Name,
     /// A bit for each mount that may have lost a lock on this file, and has held one ever since.
     fenced: u8,
+    /// For each mount, the latest return of a rename on any other mount that has moved or replaced this directory.
+    moved_until: [Option<Time>; MOUNTS as usize],
 }
 
 impl Inode {
@@ -94,6 +97,7 @@ impl Tree {
             entries: [None; NAMES.len()],
             target: 0,
             fenced: 0,
+            moved_until: [None; MOUNTS as usize],
         }
     }
 
@@ -153,11 +157,14 @@ pub(crate) struct Progress {
     stage: u8,
     /// The inodes that an earlier step found under the call's last names.
     found: [Option<Id>; 2],
+    /// The open directory that the call has found, and that another mount must move to explain an `ESTALE`.
+    awaits_move: Option<Id>,
 }
 
 impl Progress {
     pub(crate) fn refers_to(&self, id: Id) -> bool {
         self.walk.is_some_and(|walk| walk.at == id)
+            || self.awaits_move == Some(id)
             || [self.reached, self.found].as_flattened().contains(&Some(id))
     }
 }
@@ -171,8 +178,10 @@ pub(crate) struct Entry<'a> {
     pub(crate) number_known: Time,
     /// Whether a call that adds or removes a link ran at the same time.
     pub(crate) races_with_links: bool,
-    /// What `open_during_move` gives.
-    pub(crate) open_during_move: Vec<u64>,
+    /// What `open_if_stale` gives.
+    pub(crate) open_if_stale: Vec<u64>,
+    /// Whether a call that failed with `ESTALE` ran at the same time.
+    pub(crate) races_with_stale: bool,
     /// Whether it failed with `EIO` across a long pause of its mount. Such a call is whole or absent.
     pub(crate) is_cut_short: bool,
 }
@@ -197,16 +206,10 @@ pub(crate) fn earliest_step(record: &Record, history: &[&Record]) -> Time {
     earlier.filter(|other| has_fetched(other)).map(|other| other.start).max().unwrap_or(record.start)
 }
 
-/// If a call failed with `ESTALE` while another mount renamed something, the inodes that its own mount had open.
-pub(crate) fn open_during_move(record: &Record, history: &[&Record]) -> Vec<u64> {
+/// If a call failed with `ESTALE`, the inodes that its mount had open.
+pub(crate) fn open_if_stale(record: &Record, history: &[&Record]) -> Vec<u64> {
     let is_here = |other: &Record| other.caller.mount == record.caller.mount;
-    let is_remote_move = |other: &&Record| {
-        matches!((&other.call, &other.outcome), (Call::Rename(..), Outcome::Done))
-            && !is_here(other)
-            && other.start <= record.end
-            && record.start <= other.end
-    };
-    if record.outcome != Outcome::Failed(ESTALE) || !history.iter().any(is_remote_move) {
+    if record.outcome != Outcome::Failed(ESTALE) {
         return Vec::new();
     }
     let opens = history.iter().filter(|other| is_here(other) && other.start <= record.end);
@@ -250,6 +253,9 @@ impl Step<'_> {
     fn take(&mut self) -> Flow {
         use Call::*;
         self.excuse_stale_descriptor()?;
+        if let Some(directory) = self.progress.awaits_move {
+            return self.excuse_moved_directory(directory);
+        }
         if self.walk()? {
             return Ok(());
         }
@@ -358,11 +364,29 @@ impl Step<'_> {
     }
 
     /// The kernel repeats a call only once, and would mark a live directory as dead if the mount removed another in
-    /// its place. So a call may refuse to remove, replace or open a directory that is open here and is being moved.
-    fn excuse_moved_directory(&self, inode: Option<Inode>) -> Flow {
-        let number = inode.filter(Inode::is_directory).and_then(|directory| directory.number);
-        let is_excused = number.is_some_and(|number| self.entry.open_during_move.contains(&number));
-        if is_excused { Err(Stop::Returned) } else { Ok(()) }
+    /// its place. So a call may refuse to remove, replace or open a directory that is open here, if another mount
+    /// moves or replaces that very directory during the call. Says whether the call now rests on such a move.
+    fn await_move(&mut self, found: Option<Inode>) -> bool {
+        let is_open = |inode: &Inode| inode.number.is_some_and(|it| self.entry.open_if_stale.contains(&it));
+        self.progress.awaits_move = found.filter(Inode::is_directory).filter(is_open).map(|it| it.id);
+        self.progress.awaits_move.is_some()
+    }
+
+    fn excuse_moved_directory(&self, directory: Id) -> Flow {
+        let moved_until = self.tree.get(directory).moved_until[usize::from(self.record.caller.mount)];
+        Err(if moved_until >= Some(self.record.start) { Stop::Returned } else { Stop::Disagrees })
+    }
+
+    /// Notes that this rename has moved or replaced an inode. Moves that can excuse nothing are left out, since they
+    /// would only give the search more states to tell apart.
+    fn note_move(&mut self, inode: Inode) {
+        if inode.is_directory() && self.entry.races_with_stale {
+            for (mount, until) in (0..).zip(&mut self.tree.edit(inode.id).moved_until) {
+                if mount != self.record.caller.mount {
+                    *until = Some(self.record.end).max(*until);
+                }
+            }
+        }
     }
 
     /// A mount that may have lost a lock on a file may refuse to change that file.

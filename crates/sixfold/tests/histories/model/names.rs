@@ -93,7 +93,9 @@ impl Step<'_> {
         let directory = self.reached(0);
         let victim = self.tree.child(directory.id, last_name(path));
         let is_first = self.progress.stage == 0;
-        self.excuse_moved_directory(victim.filter(|_| is_rmdir))?;
+        if is_rmdir && self.await_move(victim) {
+            return Ok(());
+        }
         victim.into_iter().try_for_each(|victim| self.excuse_fenced(victim))?;
         self.refuse(&[
             (victim.is_none(), ENOENT),
@@ -119,7 +121,9 @@ impl Step<'_> {
             [0, 1].map(|side| self.tree.child(directories[side].id, last_name(paths[side])));
         let (is_exchange, is_first) = (how == Renaming::Exchange, self.progress.stage == 0);
         children.into_iter().flatten().try_for_each(|child| self.excuse_fenced(child))?;
-        self.excuse_moved_directory(target.filter(|_| how == Renaming::Replace))?;
+        if how == Renaming::Replace && self.await_move(target) {
+            return Ok(());
+        }
         let holds_other_side = |side: usize| {
             children[side].is_some_and(|child| self.tree.is_within(directories[1 - side].id, child))
         };
@@ -155,6 +159,7 @@ impl Step<'_> {
             return Ok(());
         }
         children.into_iter().flatten().try_for_each(|child| self.check_fence(child))?;
+        children.into_iter().flatten().for_each(|child| self.note_move(child));
         self.tree.set_entry(directories[1].id, paths[1], source.map(|source| source.id));
         self.tree.set_entry(
             directories[0].id,

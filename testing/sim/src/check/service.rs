@@ -5,7 +5,8 @@ use std::time::Duration;
 use sixfold_fs::{Error, LogError};
 use sixfold_protocol::WRITE_QUORUM;
 
-use crate::call::{Call, Ending, Observed};
+use crate::call::{Call, Ending, Observed, Output};
+use crate::file_lock::Verb;
 
 /// What a caller is owed.
 #[derive(Clone, Copy, Debug)]
@@ -57,10 +58,13 @@ impl Service {
 
 /// Checks an acknowledgement against when anyone last heard from each server of the subject's set.
 pub(crate) fn quorum_answered(observed: &Observed, heard: &[Duration]) -> Result<(), String> {
-    // A prune may find nothing to do, and so may an unlock, a lock that is in somebody's way, or a rename between two
-    // names of one file.
-    let changed = !observed.call.is_read()
-        && !matches!(observed.call.bare(), Call::Prune(_) | Call::FileLock(..) | Call::Rename(..));
+    let changed = match observed.call.bare() {
+        // An unlock may find nothing to free, and a request that meets a conflict takes nothing.
+        Call::FileLock(_, lock) => lock.verb == Verb::Take && observed.ending == Ending::Ok(Output::Done),
+        // A prune may find nothing to do, and so may a rename between two names of one file.
+        Call::Prune(_) | Call::Rename(..) => false,
+        _ => !observed.call.is_read(),
+    };
     let answered = heard.iter().filter(|time| **time > observed.start).count();
     if changed && matches!(observed.ending, Ending::Ok(_)) && answered < WRITE_QUORUM {
         return Err(format!("acknowledged with only {answered} servers: {observed}"));
@@ -85,7 +89,8 @@ mod tests {
     use sixfold_protocol::SetId;
 
     use super::*;
-    use crate::call::{Handle, Output};
+    use crate::call::Handle;
+    use crate::file_lock::LockCall;
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -127,5 +132,16 @@ mod tests {
         let done = write_op(Ending::Ok(Output::Done), 2);
         assert!(quorum_answered(&done, &[2, 2, 2, 2, 2, 0].map(Duration::from_secs)).is_ok());
         assert!(quorum_answered(&done, &[2, 2, 2, 2, 0, 0].map(Duration::from_secs)).is_err());
+    }
+
+    #[test]
+    fn a_file_lock_granted_by_four_is_caught() {
+        let by_four = |verb| {
+            let call = Call::FileLock(Handle::ROOT, LockCall::on_all_bytes(verb, 0));
+            let done = Observed { call, ..write_op(Ending::Ok(Output::Done), 2) };
+            quorum_answered(&done, &[2, 2, 2, 2, 0, 0].map(Duration::from_secs))
+        };
+        assert!(by_four(Verb::Take).is_err());
+        assert!(by_four(Verb::Test).is_ok() && by_four(Verb::Free).is_ok());
     }
 }

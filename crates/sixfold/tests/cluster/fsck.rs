@@ -16,10 +16,10 @@ use sixfold_protocol::{InodeId, OpId, SetId, WallTime};
 use crate::support::{Cluster, Node};
 
 /// Makes halves of transactions, as no honest client would.
-struct Vandal(Connection);
+pub(crate) struct Vandal(Connection);
 
 impl Vandal {
-    fn new(cluster: &Cluster) -> Self {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
         Self(Connection::open(&cluster.access(Role::Admin), Options::default()).unwrap())
     }
 
@@ -28,7 +28,7 @@ impl Vandal {
         OpId { client: self.0.client().id(), counter: 1 }
     }
 
-    fn intend_to_link(&self, inode: InodeId, primary: InodeId) {
+    pub(crate) fn intend_to_link(&self, inode: InodeId, primary: InodeId) {
         let primaries = vec![Primary { inode: primary, seen: 0 }];
         let intent = Intent { tx: self.tx(), primaries, edits: vec![Edit::Link], time: WallTime(0) };
         self.apply(inode, Intend(intent));

@@ -7,6 +7,7 @@ mod credentials;
 mod disks;
 mod errors;
 mod faults;
+mod formats;
 mod fsck;
 mod hostile;
 mod interruptions;

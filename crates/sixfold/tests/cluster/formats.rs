@@ -1,0 +1,206 @@
+//! Volumes that earlier programs wrote still open. `tests/volumes` has one for each version of the disk format.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rustix::fs::{CWD, FileType, Mode, XattrFlags, getxattr, mknodat, setxattr};
+use sixfold_cluster::{Authority, Volume, replace_file};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{FRAGMENT, InodeId, SET_SIZE, ServerId, SetId, Version};
+use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, Store, WalRecord};
+
+use crate::fsck::Vandal;
+use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, sixfold};
+
+/// The first format from which every later one must migrate.
+const OLDEST_FORMAT: u32 = 5;
+/// One tree was checkpointed, and the other was only in the WAL when the servers were killed.
+const TREES: [&str; 2] = ["checkpointed", "logged"];
+const FAR: u64 = 1 << 33;
+const MTIME: Duration = Duration::new(1_700_000_000, 123_456_789);
+
+fn archive(format: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/volumes/{format}.tar.xz"))
+}
+
+/// Bytes that compress well, yet differ from stripe to stripe and from fragment to fragment.
+fn pattern(length: usize) -> Vec<u8> {
+    (0..length).map(|at| (at % 251) as u8).collect()
+}
+
+/// Makes one of everything. Stored volumes never change, so [`check_tree`] may check what is added here only for
+/// the formats that have it.
+fn make_tree(top: &Path) {
+    fs::create_dir_all(top.join("a/b")).unwrap();
+    fs::write(top.join("bulk"), pattern(200_000)).unwrap();
+    File::options().write(true).open(top.join("bulk")).unwrap().write_all_at(b"patch", 70_000).unwrap();
+    File::create(top.join("sparse")).unwrap().write_all_at(b"end", FAR).unwrap();
+    fs::write(top.join("draft"), "small").unwrap();
+    fs::rename(top.join("draft"), top.join("a/b/small")).unwrap();
+    fs::hard_link(top.join("a/b/small"), top.join("link")).unwrap();
+    symlink("a/b/small", top.join("symlink")).unwrap();
+    mknodat(CWD, top.join("fifo"), FileType::Fifo, Mode::RUSR, 0).unwrap();
+    setxattr(top.join("link"), "user.take", b"12", XattrFlags::CREATE).unwrap();
+    fs::set_permissions(top.join("link"), PermissionsExt::from_mode(0o604)).unwrap();
+    File::open(top.join("link")).unwrap().set_modified(SystemTime::UNIX_EPOCH + MTIME).unwrap();
+    fs::write(top.join("deleted"), pattern(5000)).unwrap();
+    fs::remove_file(top.join("deleted")).unwrap();
+}
+
+fn check_tree(top: &Path) {
+    let names: BTreeSet<_> = fs::read_dir(top).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    assert_eq!(Vec::from_iter(names), ["a", "bulk", "fifo", "link", "sparse", "symlink"]);
+    let mut bulk = pattern(200_000);
+    bulk[70_000..][..5].copy_from_slice(b"patch");
+    assert!(fs::read(top.join("bulk")).unwrap() == bulk);
+    let mut end = [1; 8];
+    assert_eq!(File::open(top.join("sparse")).unwrap().read_at(&mut end, FAR - 2).unwrap(), 5);
+    assert_eq!(&end[..5], b"\0\0end");
+    assert_eq!(fs::read_link(top.join("symlink")).unwrap(), Path::new("a/b/small"));
+    assert_eq!(fs::read(top.join("symlink")).unwrap(), b"small");
+    let [small, link, fifo] = ["a/b/small", "link", "fifo"].map(|name| top.join(name).metadata().unwrap());
+    assert_eq!((link.ino(), link.nlink(), link.mode() & 0o7777), (small.ino(), 2, 0o604));
+    assert_eq!(link.modified().unwrap(), SystemTime::UNIX_EPOCH + MTIME);
+    assert!(fifo.file_type().is_fifo());
+    let mut value = [0; 2];
+    assert_eq!((getxattr(top.join("link"), "user.take", &mut value), &value), (Ok(2), b"12"));
+}
+
+/// Unpacks a stored volume, and issues credentials for it, since no key is stored.
+fn unpack(format: u32) -> Cluster {
+    let cluster = Cluster::planned();
+    Ran::new(Command::new("tar").arg("-xoJf").arg(archive(format)).arg("-C").arg(&cluster.dir)).succeeded();
+    let volume = Volume::load(&cluster.volume_file()).unwrap();
+    let authority = Authority::generate(volume.id());
+    fs::create_dir(cluster.dir.join("credentials")).unwrap();
+    for role in
+        [Role::Admin, Role::Client, Role::ReadOnly].into_iter().chain(volume.servers().map(Role::Server))
+    {
+        replace_file(&cluster.credential(&role.to_string()), &authority.issue(role), 0o600).unwrap();
+    }
+    cluster
+}
+
+fn open_store(cluster: &Cluster, server: u16) -> Store {
+    let identity =
+        Identity { volume: Volume::load(&cluster.volume_file()).unwrap().id(), server: ServerId(server) };
+    Store::open(FolderDisk::open(cluster.data(server.into())).unwrap(), identity, Options::default()).unwrap()
+}
+
+/// The first byte of each key in a server's index, which says what kind of row it is.
+fn row_kinds(cluster: &Cluster, server: usize) -> Vec<u8> {
+    let index = FolderDisk::open(cluster.data(server)).unwrap().open_index().unwrap();
+    index.scan(vec![0]..vec![u8::MAX]).map(|row| row.unwrap().0[0]).collect()
+}
+
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| match path.is_dir() {
+        true => contents(&path).into_iter().chain([(path, Vec::new())]).collect(),
+        false => vec![(path.clone(), fs::read(path).unwrap())],
+    };
+    paths.flat_map(read).collect()
+}
+
+#[test]
+fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
+    for format in OLDEST_FORMAT..=FORMAT {
+        assert!(archive(format).exists(), "store a volume of format {format}, as docs/STORAGE.md says");
+        let cluster = unpack(format);
+        // A store that took an old encoding for damage would start empty, and its peers would hide that.
+        for server in 0..SET_SIZE as u16 {
+            assert_eq!(
+                open_store(&cluster, server).superblock().loss,
+                None,
+                "format {format}, server {server}"
+            );
+        }
+        cluster.dev(&format!("up --host {} --base-port {BASE_PORT} --mounts 1", cluster.host)).succeeded();
+        TREES.iter().for_each(|tree| check_tree(&cluster.path(0, tree)));
+        let locked = File::open(cluster.path(0, "locked")).unwrap();
+        eventually("the dead client's lock is freed", || locked.try_lock().is_ok());
+        drop(locked);
+        make_tree(&cluster.path(0, "new"));
+        check_tree(&cluster.path(0, "new"));
+        cluster.tool("heal --wait 120").succeeded();
+        cluster.tool("fsck").succeeded();
+
+        // With two servers gone, the parity fragments are decoded too.
+        cluster.kill([1, 2].map(Node::Server));
+        cluster.crash_and_remount(0);
+        TREES.iter().for_each(|tree| check_tree(&cluster.path(0, tree)));
+    }
+}
+
+#[test]
+fn a_folder_of_format_4_is_refused_clearly_and_left_alone() {
+    let cluster = unpack(4);
+    let before = contents(&cluster.data(0));
+    for flag in ["", "--format", "--format=new"] {
+        let line =
+            format!("server --id 0 --listen {}:{BASE_PORT} --volume {{}} --data {{}} {flag}", cluster.host);
+        let ran = sixfold(&line, &[&cluster.volume_file(), &cluster.data(0)]);
+        ran.failed_with(&["has format 4", "left as it is", "copy its files to a new volume"]);
+        assert!(contents(&cluster.data(0)) == before, "with {flag:?}");
+    }
+}
+
+#[test]
+#[ignore = "run once for each new format, as docs/STORAGE.md says"]
+fn store_a_volume_of_this_format() {
+    assert!(!archive(FORMAT).exists(), "a stored volume is never replaced");
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    make_tree(&cluster.path(0, TREES[0]));
+    cluster.dev("down").succeeded();
+    cluster.dev("up --mounts 1").succeeded();
+    make_tree(&cluster.path(0, TREES[1]));
+    // A lock and an intent that their clients will never finish with.
+    let locked = File::create(cluster.path(0, "locked")).unwrap();
+    locked.lock().unwrap();
+    let vandal = Vandal::new(&cluster);
+    vandal.intend_to_link(InodeId(locked.metadata().unwrap().ino()), InodeId::ROOT);
+    cluster.kill((0..SET_SIZE).map(Node::Server).chain([Node::Client(0)]));
+
+    add_rare_rows(&mut open_store(&cluster, 0));
+    drop(open_store(&cluster, 0));
+    assert_eq!(BTreeSet::from_iter(row_kinds(&cluster, 0)), (1..=11).collect(), "every kind of row");
+    let mut tar = Command::new("tar");
+    tar.args(["--owner=0", "--group=0", "--numeric-owner", "-cJf"])
+        .arg(archive(FORMAT))
+        .arg("-C")
+        .arg(&cluster.dir);
+    Ran::new(tar.arg("volume.toml").args((0..SET_SIZE).map(|server| format!("server/{server}/data"))))
+        .succeeded();
+
+    let rows_before_replay = row_kinds(&cluster, 5).len();
+    drop(open_store(&cluster, 5));
+    assert!(row_kinds(&cluster, 5).len() > rows_before_replay, "the WAL had nothing to replay");
+}
+
+/// Logs a tombstone, a copy in quarantine and a prepared entry with bulk fragments, on inodes that nobody uses.
+fn add_rare_rows(store: &mut Store) {
+    let [gone, quarantined, prepared] =
+        [1, 2, 3].map(|number| InodeId::new((1 << 40) + number, SetId(0), false));
+    let version = Version { seq: 1, ..Version::ZERO };
+    let change =
+        Change { runs: [(0, pattern(32 * FRAGMENT).into())].into_iter().collect(), ..Change::default() };
+    let entry =
+        LogEntry { version, prev: Version::ZERO, members: [None; 6], change, redundancy: Redundancy::None };
+    for (inode, record) in [
+        (gone, WalRecord::Whole(version, Metadata { life: Life::Gone, ..Metadata::default() })),
+        (quarantined, WalRecord::Quarantine),
+        (prepared, WalRecord::Accept(Arc::new(entry))),
+    ] {
+        store.log(inode, record).unwrap();
+    }
+    while let Some(job) = store.poll_job() {
+        store.handle_done(job.run()).unwrap();
+    }
+}

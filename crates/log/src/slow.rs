@@ -146,3 +146,59 @@ impl SlowLog {
         tracing::warn!(%inode, %op, %client, skipped, "slow request, {outcome} after {took:.2} s: {trace}");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(50);
+
+    /// Samples one wait at each tick.
+    fn trace(log: &mut SlowLog, waits: impl IntoIterator<Item = Wait>) -> Trace {
+        let mut trace = Trace::new(InodeId::ROOT, "write", ClientId(1), Instant(0));
+        waits.into_iter().for_each(|wait| trace.sample(log, wait, trace.recorded_to + TICK));
+        trace
+    }
+
+    fn fetching_from(slot: usize) -> Wait {
+        Wait::on("fetching from", InodeId::ROOT, |other| other == slot)
+    }
+
+    #[test]
+    fn a_trace_adds_up_the_waits_that_come_again() {
+        let (log, blocked) =
+            (&mut SlowLog::default(), Wait::Transaction(OpId { client: ClientId(7), counter: 1 }));
+        let mut trace = trace(log, [fetching_from(2), fetching_from(2), blocked, fetching_from(2)]);
+        trace.sample(log, blocked, trace.recorded_to + Duration::from_secs(3));
+        let expected = "0.15 s fetching from servers [2] (2 times); \
+            0.05 s blocked by a transaction of client 0000000000000007; 3.00 s this process was not running";
+        assert_eq!(trace.to_string(), expected);
+    }
+
+    #[test]
+    fn a_trace_is_bounded() {
+        let waits = (0..100).map(|counter| Wait::Transaction(OpId { client: ClientId(7), counter }));
+        assert!(trace(&mut SlowLog::default(), waits).to_string().ends_with("; 4.60 s other waits"));
+    }
+
+    #[test]
+    fn a_call_is_logged_only_if_it_is_slow_or_stuck() {
+        for (ticks, lines_before_the_end, lines) in [(19, 0, 0), (20, 0, 1), (201, 1, 2)] {
+            let log = &mut SlowLog::default();
+            let trace = trace(log, vec![fetching_from(0); ticks]);
+            assert_eq!(log.lines, lines_before_the_end);
+            trace.end(log, "done", trace.recorded_to);
+            assert_eq!(log.lines, lines);
+        }
+    }
+
+    #[test]
+    fn an_outage_does_not_flood_the_log() {
+        let log = &mut SlowLog::default();
+        let trace = trace(log, vec![fetching_from(0); 20]);
+        (0..100).for_each(|_| trace.end(log, "failed", trace.recorded_to));
+        assert_eq!((log.lines, log.skipped), (LINES_MAX, 90));
+        trace.end(log, "failed", trace.recorded_to + LINES_PERIOD);
+        assert_eq!((log.lines, log.skipped), (1, 0));
+    }
+}

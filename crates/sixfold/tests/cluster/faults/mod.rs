@@ -10,6 +10,7 @@ mod healing;
 mod history;
 mod load;
 mod servers;
+mod slow_calls;
 mod subject;
 
 use crate::support::Cluster;

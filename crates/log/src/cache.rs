@@ -1,7 +1,7 @@
 //! What a client knows of one version of an inode. It may be trusted only under the inode's lock.
 //!
-//! Write operations are written through it. Fetched data only fills gaps, so an answer that was overtaken by
-//! a write operation cannot undo that write operation.
+//! Every write goes through the cache. Fetched data only fills gaps, so a fetch that was sent before a write and
+//! answered after it cannot undo the write.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,7 +24,7 @@ pub(crate) struct Cache<S> {
     /// The version that all of this belongs to.
     pub(crate) version: Version,
     pub(crate) metadata: Metadata,
-    /// The state in `metadata`, decoded. While a batch runs it is ahead of `metadata`.
+    /// The state in `metadata`, decoded. While a batch runs, `state` is ahead of `metadata`.
     pub(crate) state: S,
     stripes: Stripes,
     /// Stripes that are known. Those without bytes in `stripes` are holes.
@@ -53,7 +53,7 @@ impl<S: StateMachine> Cache<S> {
         let end = stripes_of(0..size).end;
         cache.known_stripes.insert(end..u64::MAX);
         cache.set_allocated(end..u64::MAX, false);
-        // The count tells all about a file that has no holes, or nothing else.
+        // If there are no holes, or only holes, the count of stripes shows which are allocated.
         if allocated == end || allocated == 0 {
             cache.set_allocated(0..end, allocated > 0);
         }
@@ -66,7 +66,7 @@ impl<S: StateMachine> Cache<S> {
         cache
     }
 
-    /// Whether the inode has no log entry at all: it is about to be born, or was deleted long ago.
+    /// Whether the inode has no log entry at all: it is about to be created, or was deleted long ago.
     pub(crate) fn is_blank(&self) -> bool {
         self.version == Version::ZERO && self.metadata == Metadata::default()
     }
@@ -91,8 +91,9 @@ impl<S: StateMachine> Cache<S> {
         if stripes.is_empty() { Vec::new() } else { self.known_stripes.gaps(&stripes).collect() }
     }
 
-    /// These bytes of the file, which must have no gaps.
+    /// These bytes of the data. They must all be known, because an unknown stripe would read as a hole.
     pub(crate) fn read(&self, bytes: Range<u64>) -> Bytes {
+        assert!(self.gaps(stripes_of(bytes.clone())).is_empty(), "a read of stripes that were not fetched");
         let length = (bytes.end - bytes.start) as usize;
         let mut out = Vec::new();
         for (first, run) in self.stripes.within(stripes_of(bytes.clone())) {

@@ -12,8 +12,7 @@ use crate::inode::START_WITHIN;
 use crate::slow::{TRACE_AFTER, Trace, Wait};
 use crate::{Answer, Properties, StateMachine};
 
-/// How long a call may wait with no sign that its queue moves. It ends a wait
-/// that nothing explains.
+/// How long a call may wait with no sign that its queue moves. This is the last resort against a wait that never ends.
 const WAIT_MAX: Duration = Duration::from_secs(100);
 
 /// A call is owned by one part of its inode at a time: the queue, the pipeline, or the forwarded requests.
@@ -22,17 +21,18 @@ pub(crate) struct Call<S: StateMachine> {
     pub(crate) id: OpId,
     pub(crate) op: S::Op,
     pub(crate) properties: Properties,
-    /// Its place in the order of arrival.
+    /// The call's place in the order of arrival.
     pub(crate) serial: u64,
     pub(crate) arrived_at: Instant,
     pub(crate) deadline: Instant,
     /// An earlier try may have taken effect, so only its cached reply can tell.
     pub(crate) in_doubt: bool,
-    /// See [`Forward::seen`]. It must not move while the call is in doubt.
+    /// See [`Forward::seen`]. It must not move while the call is in doubt, or a retry whose cached reply has been
+    /// pruned would pass for a first try, and run twice.
     pub(crate) seen: Option<u64>,
     /// The transaction that has blocked the call in this lock term.
     pub(crate) blocked_by: Option<OpId>,
-    /// Until this time an executor may still start it, so it must not be reported as failed.
+    /// Until this time an executor may still start a copy, so the call must not be reported as failed.
     pub(crate) forwarded_until: Instant,
     pub(crate) way: Way,
     origin: Origin<S>,
@@ -123,7 +123,7 @@ impl<S: StateMachine> Call<S> {
         }
     }
 
-    /// Whether trying it can change its inode.
+    /// Whether a try can change the inode. A write that names no log entry is always handed back.
     pub(crate) fn may_take_effect(&self) -> bool {
         self.is_write() && self.seen.is_some()
     }
@@ -140,7 +140,7 @@ impl<S: StateMachine> Call<S> {
         if self.is_write() { Mode::Exclusive } else { Mode::Shared }
     }
 
-    /// Roughly how many bytes it moves.
+    /// Roughly how many bytes the call moves.
     pub(crate) fn bytes(&self) -> usize {
         self.properties.bytes.max(sixfold_protocol::STRIPE)
     }

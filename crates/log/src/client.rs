@@ -19,10 +19,11 @@ use crate::engine::Engine;
 use crate::tasks::Tasks;
 use crate::{Answer, Config, HeldLocks, Locking, StateMachine, Stats, Timeout, Way};
 
-/// How often a call that is held back looks whether the overload has passed.
+/// How often a call under backpressure checks whether the overload has passed.
 const BACKPRESSURE_STEP: Duration = Duration::from_millis(100);
 
-/// How much of its pause is left after each such step at least. If all came back in the first lull, they would end it.
+/// A call's pause shrinks by no more than this factor at each check. Otherwise all calls would come back in the first
+/// lull, and overload the servers again.
 const BACKPRESSURE_EASING: f32 = 0.99;
 
 /// One client of a volume's servers. It leads the logs of the objects whose locks it holds. Clones share everything.
@@ -152,7 +153,7 @@ impl<S: StateMachine> Leader<S> {
         self.engine().now()
     }
 
-    /// What it has done so far.
+    /// What this client has done so far.
     pub fn stats(&self) -> Stats {
         self.engine().context().stats.clone()
     }

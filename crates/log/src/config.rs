@@ -5,10 +5,10 @@ use std::str::FromStr;
 
 use sixfold_protocol::{ClientId, ServerId, VolumeId};
 
-/// How a client uses locks. Every way keeps every promise, and clients may differ.
+/// How a client uses locks. All three keep every promise, and the clients of one volume may differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Locking {
-    /// Lock, mark, write, update and unlock for every operation. The yardstick.
+    /// Lock, mark, write, update and unlock for every operation. It exists only to be compared with.
     PerOp,
     /// Keep each lock until somebody else asks for it.
     Eager,
@@ -45,15 +45,15 @@ pub struct Config {
     pub volume: VolumeId,
     /// How many of its sets take new inodes.
     pub sets: usize,
-    /// Must be new at every start.
+    /// It must be new at every start, or a new operation could match an old one in a reply cache.
     pub id: ClientId,
-    /// What operators see this client called.
+    /// The name that operators see.
     pub name: String,
     /// How to use locks.
     pub locking: Locking,
     /// The server that this client runs in, if it does.
     pub host: Option<ServerId>,
-    /// The servers would take no change from it, so it tries none, and leaves recoveries to them.
+    /// The servers refuse writes from this client, so it leaves recoveries to their executors.
     pub read_only: bool,
     /// The most memory for cached stripes and items, and for kept locks.
     pub cache_bytes: usize,

@@ -1,8 +1,8 @@
-//! Which of its file locks this client still stands by.
+//! Which advisory locks this client still claims to hold.
 //!
 //! An unlock is committed like any other change, which takes five servers. A client that reaches fewer can still
-//! tell those few that it has given the lock up, and they then commit the unlock for it. Nothing is sent
-//! until that first happens.
+//! tell those few that it has given the lock up, and they then commit the unlock for it. The list is not sent
+//! until a lock is first given up in that way.
 
 use sixfold_protocol::ServerId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Request};
@@ -25,7 +25,8 @@ impl HeldLocks {
         self.list.serials.len() < HeldAdvisoryLocks::MAX / 2
     }
 
-    /// A serial for a lock or an unlock. It is on the list before any server can see it in metadata.
+    /// A serial for a lock or an unlock. The serial is listed before it reaches any metadata, or a server could
+    /// revoke the new lock as given up.
     pub fn issue(&mut self) -> u64 {
         self.list.issued += 1;
         self.list.serials.insert(self.list.issued);

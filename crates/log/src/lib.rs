@@ -4,6 +4,9 @@
 //! whoever holds its lock leads that log. A [`Leader`] runs each operation atomically and at most once: it takes the
 //! lock and keeps it, lets a [`StateMachine`] apply the operation to an [`Object`], and answers when five servers
 //! have the log entry. It recovers what a dead leader left, and forwards operations on a contended object to a server.
+//!
+//! A write goes from [`Leader::call`] through `engine.rs` to its object's leader in `inode/mod.rs`, which is the
+//! place to start reading.
 
 mod cache;
 mod call;

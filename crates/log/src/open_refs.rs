@@ -1,7 +1,7 @@
 //! Which inodes this client has open.
 //!
 //! An open costs no round trip. The servers hear of it with the next ping, and they wait longer than
-//! that before they delete a file that has lost its last name.
+//! that before they delete an inode that has lost its last name.
 
 use std::collections::{BTreeMap, BTreeSet};
 

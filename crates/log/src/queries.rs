@@ -19,7 +19,7 @@ pub(crate) struct Queries {
 
 struct Waiting {
     server: ServerId,
-    /// Until it has been sent.
+    /// `None` once the query has been sent, in `session`.
     query: Option<Query>,
     session: Option<u64>,
     deadline: Instant,

@@ -38,7 +38,7 @@ counts! {
     batches: Histogram;
     /// Operations on single inodes.
     calls,
-    /// Those of them that waited in this client first, because their servers were overloaded.
+    /// Operations that backpressure delayed.
     throttled,
     /// Requests for a lock.
     terms,
@@ -46,9 +46,9 @@ counts! {
     handoffs,
     /// Operations handed to an executor.
     forwarded,
-    /// Those of them that had to be tried again elsewhere.
+    /// Forwarded operations that had to be tried again elsewhere.
     forwards_failed,
-    /// Those that had to be sent again, because the executor was too busy to start them in time.
+    /// Forwarded operations that had to be sent again, because the executor was too busy to start them in time.
     forwards_late,
     /// Operations taken on for other clients.
     executed,

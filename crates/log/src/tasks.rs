@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 #[derive(Default)]
 pub(crate) struct Tasks {
     running: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
-    /// Apart from `running`, so that a task can spawn another.
+    /// Kept apart from `running`, so that a task can spawn another.
     spawned: Mutex<Vec<BoxFuture<'static, ()>>>,
     woken: Arc<Woken>,
 }

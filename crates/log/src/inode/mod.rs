@@ -211,7 +211,7 @@ impl<S: StateMachine> Inode<S> {
     }
 
     fn begin_term(&mut self, cx: &mut Context, mode: Mode) {
-        self.fetches.cancel();
+        self.drop_work_of_term();
         let needed = self.queue.iter().next().and_then(|call| fetch::needed(&call.properties.data));
         self.lock.begin(cx, mode, self.prefers_forwarding(cx), needed);
     }

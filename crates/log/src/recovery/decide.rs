@@ -7,8 +7,8 @@ use sixfold_protocol::message::Promise;
 use sixfold_protocol::runs::{Fragments, Stripes};
 use sixfold_protocol::{FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM, code};
 
-/// A reader who saw four servers without a log entry has shown it to be absent. It is then on two at
-/// most, for ever, so a log entry on three has never been shown absent.
+/// A log entry is kept only if this many servers hold it. A reader that was served without the entry had fenced four
+/// servers that lack it, so at most two ever hold it. Keeping an entry on three thus brings back nothing reported absent.
 const KEEP_QUORUM: usize = SET_SIZE - READ_QUORUM + 1;
 
 /// By slot, what each server that answered told the recovery.
@@ -21,18 +21,18 @@ pub struct Verdict {
     pub base: Version,
     /// The committed version that the recovery entry builds on. Older than `base` only if it repeats another.
     pub prev: Version,
-    /// The last log entry that it stands in for.
+    /// The last log entry that the recovery entry replaces.
     pub tip: Version,
     /// All that the kept entries do.
     pub batch: Batch,
-    /// It repeats the recovery entry of an earlier recovery.
+    /// The recovery entry repeats that of an earlier recovery.
     pub adopted: bool,
-    /// It drops a log entry.
+    /// A prepared log entry is dropped.
     pub drops: bool,
 }
 
 impl Verdict {
-    /// How many of those who answered have the version that the recovery entry builds on.
+    /// How many of the servers that answered have the version that the recovery entry builds on.
     pub(crate) fn acceptors(&self, promises: &Promises) -> usize {
         let ready = |promise: &&Promise| {
             promise.committed >= self.prev || promise.prepared.iter().any(|entry| entry.version == self.prev)
@@ -49,7 +49,8 @@ pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
         answers().max_by_key(|promise| promise.committed).filter(|_| answers().count() >= READ_QUORUM)?;
     let base = newest.committed;
 
-    // An earlier recovery may have decided already. If it has, its recovery entry is the latest in sight.
+    // An earlier recovery may have decided already. If so, any four servers include one with its entry, and no
+    // later recovery entry can differ from that one.
     let recovery_entry =
         prepared().filter(|entry| entry.version.epoch > base.epoch).max_by_key(|entry| entry.version);
     if let Some(entry) = recovery_entry

@@ -15,7 +15,7 @@ pub use self::decide::{Promises, Verdict, decide};
 pub struct Agreed {
     /// The version.
     pub version: Version,
-    /// It is on five servers. If not, it is a recovery entry on four, which can be read but not built on.
+    /// Whether it is on five servers. If not, it is a recovery entry on four, which can be read but not built on.
     pub committed: bool,
 }
 

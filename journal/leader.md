@@ -6,7 +6,7 @@ statements, so several entries in this journal end with "we do not know why". Th
 
 ## Parts that return what happened
 
-What tied the files together was releasing the lock. Eight of them could do it, and a release touches the term, the pipeline, the
+What tied the files together was releasing the lock. Nine of them could do it, and a release touches the term, the pipeline, the
 deferred changes, the cache, the fetches and the queue. So any part that could release had to see everything.
 
 Now a part never releases. It returns an `Ending` (release, back off, fail, or hot), and one function of the owner carries that out.

@@ -65,7 +65,7 @@ async fn create(client: &Client, dir: InodeId, name: Bytes, kind: Kind) -> Resul
 
 impl Crowd {
     /// One set, and clients that each have a program for each of `routines`.
-    fn new(clients: usize, gc_tasks: &[Routine]) -> Self {
+    fn new(clients: usize, routines: &[Routine]) -> Self {
         let mut rng = Rng::with_seed(1);
         let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
         let (network_micros, disk_micros, clears) = (400, 1000, false);
@@ -75,7 +75,7 @@ impl Crowd {
         let programs = nodes
             .iter()
             .flat_map(|&node| {
-                gc_tasks.iter().map(move |&routine| Program { node, routine, done: 0, under_way: None })
+                routines.iter().map(move |&routine| Program { node, routine, done: 0, under_way: None })
             })
             .collect();
         let (log, dirs) = (InodeId::ROOT, [InodeId::ROOT; 2]);

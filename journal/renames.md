@@ -36,7 +36,7 @@ We left steps out without caring for safety, to see which were worth building. T
 
 ## Chosen: votes and pegs
 
-Both directories get their intents at once, and the rename has committed when both are saved. [PROTOCOL.md](../docs/PROTOCOL.md#names)
+Both directories get their intents at once, and the rename has committed when both are saved. [PROTOCOL.md](../docs/PROTOCOL.md#transactions)
 has the rules. The price is that *each* directory must remember its vote until the other has resolved, which in the old way would be two
 forgets instead of one. Where to keep that memory was the real decision.
 

@@ -166,6 +166,31 @@ impl Attacker {
         }
     }
 
+    /// Greets a server, and says anything at all, about its peers too. That may rightly stop the set.
+    pub fn slander(&mut self, choose: Choose) {
+        let inodes = Self::inodes();
+        let forge = &mut Forge::new(choose, &inodes, self.client);
+        let greeting = Request::Query(forge.any(), Query::Greet(forge.any()));
+        self.send_as_is(ServerId(forge.below(SET_SIZE) as u16), greeting);
+    }
+
+    /// Forwards an operation on an inode that nobody has used, to a server that may take as long as it likes.
+    #[cfg(test)]
+    pub(crate) fn forward_to_new_inode(&mut self, server: ServerId, op: Op) {
+        self.serial += 1;
+        let forward = Forward {
+            serial: self.serial,
+            id: OpId { client: self.client, counter: self.serial },
+            op: ops::Request::new(op, Default::default()).encode(),
+            in_doubt: false,
+            confirmed: 0,
+            seen: None,
+            start_by: Instant(u64::MAX),
+        };
+        let inode = InodeId::new(2 * FIRST_NUMBER + self.serial, SetId(0), false);
+        self.send(server, Request::Inode(inode, InodeRequest::Forward(Box::new(forward))));
+    }
+
     /// Ends its sessions.
     pub fn leave(&mut self) {
         SetId(0).servers().for_each(|server| self.actions.push(Action::Send(server, Request::Goodbye)));
@@ -334,10 +359,14 @@ impl Attacker {
 
     fn send(&mut self, server: ServerId, mut request: Request) {
         // One server's word that the others are old must stop a set, or five old folders would outvote the sixth.
-        // So the attacker lies only about the server that it poses as.
+        // So only `slander`, whose run expects no service, lies about other servers.
         if let Request::Query(_, Query::Greet(greeting)) = &mut request {
             greeting.superblock.peers = Default::default();
         }
+        self.send_as_is(server, request);
+    }
+
+    fn send_as_is(&mut self, server: ServerId, request: Request) {
         if !std::mem::replace(&mut self.is_connected[server.slot()], true) {
             self.connect(server, self.client);
         }

@@ -7,6 +7,8 @@
 mod brief_cut;
 mod bursts;
 mod contest;
+#[cfg(test)]
+mod flood;
 mod overtaken_rename;
 mod recovery;
 mod wrong_folders;

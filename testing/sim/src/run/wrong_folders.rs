@@ -160,6 +160,33 @@ impl Run {
         self.check_durability()
     }
 
+    /// All the folders are right, but somebody with a server's credential lies about them under load. The set may
+    /// stop. No server may crash, no answer may be wrong, and a salvage must find that nothing has been destroyed.
+    #[cfg(test)]
+    fn play_slander(&mut self) -> Verdict {
+        use sixfold_protocol::ServerId;
+        use sixfold_protocol::access::Role;
+
+        self.make_history()?;
+        let role = Role::Server(ServerId(self.rng.u16(..SET_SIZE as u16)));
+        for _ in 0..self.rng.scale(1..40) {
+            self.hand_out_calls();
+            let wait = self.rng.micros(10..500_000);
+            self.pass(wait)?;
+            self.world.attack_with(role, crate::hostile::Attacker::slander);
+        }
+        self.run_bursts()?;
+        // Whatever a server has noted of the lies, it must be able to start on.
+        if self.rng.bool() {
+            (0..SET_SIZE).for_each(|server| self.world.stop(server, Stop::PowerCut));
+            (0..SET_SIZE).for_each(|server| self.world.start(server));
+        }
+        self.salvage_if_needed()?;
+        self.check_progress()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
     /// Runs the workload twice, and returns a copy of each folder from between.
     fn make_history(&mut self) -> Result<Vec<Snapshot>, String> {
         (self.plan.scenario, self.plan.bursts) = (Scenario::WrongFolders, 4);
@@ -249,6 +276,11 @@ mod tests {
     #[test]
     fn wrong_folders_give_no_wrong_answer_and_the_right_ones_bring_everything_back() {
         check_calm_runs(60, Run::play_swap_under_load);
+    }
+
+    #[test]
+    fn lies_about_peers_crash_no_server_and_destroy_nothing() {
+        check_calm_runs(60, Run::play_slander);
     }
 
     #[test]

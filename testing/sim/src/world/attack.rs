@@ -10,7 +10,7 @@ use sixfold_server::{Footprint, Limits};
 use super::network::SocketId;
 use super::node::Process;
 use super::{NodeId, World};
-use crate::hostile::Attacker;
+use crate::hostile::{Attacker, Choose};
 
 /// Stands for the attacker in the network.
 pub(super) const ATTACKER: NodeId = NodeId::MAX;
@@ -18,9 +18,14 @@ pub(super) const ATTACKER: NodeId = NodeId::MAX;
 impl World {
     /// Has the attacker make a move, with a credential of this role if it is the first.
     pub(crate) fn attack(&mut self, role: Role) {
+        self.attack_with(role, Attacker::strike);
+    }
+
+    /// Like `attack`, with a move of the caller's choice.
+    pub(crate) fn attack_with(&mut self, role: Role, make_move: impl FnOnce(&mut Attacker, Choose)) {
         let principal = Principal { volume: VolumeId(1), credential: CredentialId(0xbad << 52), role };
         let attacker = self.attacker.get_or_insert_with(|| Attacker::new(principal, Limits::tiny()));
-        attacker.strike(&mut |end| self.rng.usize(..end));
+        make_move(attacker, &mut |end| self.rng.usize(..end));
         self.send_attacks();
     }
 

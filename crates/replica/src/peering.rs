@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sixfold_protocol::generation::{Greeting, History, Loss, Superblock};
+use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Superblock};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Salvage;
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
@@ -29,6 +29,12 @@ const GREET_EVERY: Duration = Duration::from_secs(2);
 const GREET_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// Beyond this many, confirmations that no lock depends on are forgotten.
 const CONFIRMED_MAX: usize = 1 << 16;
+
+/// As much of a `claimed` count of rebuilds as one greeting can prove. A store is rebuilt by passing every count that
+/// its peers remember, so one false greeting with the largest count would otherwise keep the store old for ever.
+fn believable(claimed: u64, known: u64) -> u64 {
+    claimed.min(known.saturating_add(1 << 24))
+}
 
 pub(crate) struct Peering {
     id: ServerId,
@@ -173,7 +179,9 @@ impl Peering {
         let Superblock { history, peers, .. } = &greeting.superblock;
         let remembered = &mut self.superblock.peers[peer.slot()];
         if greeting.votes && remembered.is_none_or(|it| history.includes(it)) {
-            *remembered = history.latest();
+            let known = remembered.map_or(0, |it| it.rebuilds);
+            *remembered =
+                history.latest().map(|it| Generation { rebuilds: believable(it.rebuilds, known), ..it });
         }
         let known = &mut self.peers[peer.slot()];
         let was_intact = known.greeting.is_none() || known.is_intact();
@@ -185,7 +193,7 @@ impl Peering {
 
         let lacking = peers[self.id.slot()].filter(|it| !self.superblock.history.includes(*it));
         let Some(lacking) = lacking else { return false };
-        self.rebuilds = self.rebuilds.max(lacking.rebuilds.saturating_add(1));
+        self.rebuilds = self.rebuilds.max(believable(lacking.rebuilds, self.rebuilds).saturating_add(1));
         let is_news = self.loss().is_none();
         if is_news {
             tracing::error!(%peer, "this store is older than a peer remembers; it counts for nothing until it has caught up");

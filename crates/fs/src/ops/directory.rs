@@ -82,10 +82,7 @@ pub struct Listed {
 impl Operation for List {
     type Output = Vec<Listed>;
     const PROPERTIES: Properties = Properties { reply_bytes: LISTED_MAX * 256, ..Properties::READ };
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<Vec<Listed>> {
         inode.wait_for_intents(|edit| matches!(edit, Edit::Name { .. }))?;
@@ -106,10 +103,7 @@ pub struct Parent;
 impl Operation for Parent {
     type Output = Option<InodeId>;
     const PROPERTIES: Properties = Properties::READ;
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Option<InodeId>> {
         let attrs = inode.directory()?;

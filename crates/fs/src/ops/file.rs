@@ -27,10 +27,7 @@ pub struct Stat;
 impl Operation for Stat {
     type Output = Attrs;
     const PROPERTIES: Properties = Properties::READ;
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         inode.wait_for_intents(Edit::changes_stat)?;
@@ -50,10 +47,7 @@ pub struct StatBefore(pub OpId);
 impl Operation for StatBefore {
     type Output = Attrs;
     const PROPERTIES: Properties = Properties::READ;
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         let mut others = inode.state().intents.iter().filter(|intent| intent.tx != self.0);
@@ -158,22 +152,8 @@ pub enum SetTime {
 impl Operation for SetAttrs {
     type Output = Attrs;
     const PROPERTIES: Properties = Properties::WRITE;
-
-    /// The leader masks the mode, and the mount clamps a time to what the kernel can hold.
-    fn validate(&self, _: Sender) -> Checked {
-        let Self {
-            mode: _,
-            uid: _,
-            gid: _,
-            size: _,
-            atime: _,
-            mtime: _,
-            drop_set_id: _,
-            is_through_open_file: _,
-            leases_ended: _,
-        } = self;
-        Ok(())
-    }
+    // The leader masks the mode, and the mount clamps a time to what the kernel can hold.
+    no_limits!(mode, uid, gid, size, atime, mtime, drop_set_id, is_through_open_file, leases_ended);
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         // The check comes first, so that a stranger can neither end permission leases nor pause a directory.
@@ -264,10 +244,7 @@ pub struct ReadLink;
 impl Operation for ReadLink {
     type Output = Bytes;
     const PROPERTIES: Properties = Properties::READ;
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
         inode.attrs()?;
@@ -283,10 +260,7 @@ impl Operation for CountLease {
     type Output = Attrs;
     /// Permission leases are asked for because a directory is hot, so they must not keep it hot.
     const PROPERTIES: Properties = Properties { keeps_hot: false, ..Properties::IDEMPOTENT_WRITE };
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
         let attrs = inode.attrs()?;

@@ -7,6 +7,17 @@
 
 #![allow(missing_docs, reason = "an operation's documentation covers its fields")]
 
+/// Declares that any sender may give an operation's fields any values. As with a check that is written out, a new
+/// field does not compile until it is named.
+macro_rules! no_limits {
+    ($($field:tt),*) => {
+        fn validate(&self, _: sixfold_protocol::validate::Sender) -> sixfold_protocol::validate::Checked {
+            let Self { $($field: _),* } = self;
+            Ok(())
+        }
+    };
+}
+
 mod directory;
 mod file;
 mod file_lock;

@@ -139,11 +139,7 @@ pub struct Resolve {
 impl Operation for Resolve {
     type Output = ();
     const PROPERTIES: Properties = Properties { jumps_queue: true, may_defer: true, ..ENDING };
-
-    fn validate(&self, _: Sender) -> Checked {
-        let Self { tx: _, committed: _ } = self;
-        Ok(())
-    }
+    no_limits!(tx, committed);
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         if let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx) {
@@ -189,11 +185,7 @@ pub struct Decide {
 impl Operation for Decide {
     type Output = bool;
     const PROPERTIES: Properties = ENDING;
-
-    fn validate(&self, _: Sender) -> Checked {
-        let Self { tx: _, seen: _ } = self;
-        Ok(())
-    }
+    no_limits!(tx, seen);
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
         let committed = HasCommitted(self.tx).apply(inode)?;
@@ -216,10 +208,7 @@ pub struct HasCommitted(pub OpId);
 impl Operation for HasCommitted {
     type Output = bool;
     const PROPERTIES: Properties = Properties::READ;
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
         let (Self(tx), state) = (*self, inode.state());
@@ -239,10 +228,7 @@ pub struct AwaitTurn(pub OpId);
 impl Operation for AwaitTurn {
     type Output = ();
     const PROPERTIES: Properties = Properties::READ;
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         inode.attrs()?;

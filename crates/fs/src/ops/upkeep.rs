@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use sixfold_log::{ExpiredReplies, Properties};
 use sixfold_protocol::FILE_BYTES_MAX;
-use sixfold_protocol::validate::{Checked, Sender};
 
 use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
@@ -16,10 +15,7 @@ pub struct ReserveNumbers;
 impl Operation for ReserveNumbers {
     type Output = u64;
     const PROPERTIES: Properties = Properties::WRITE;
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<u64> {
         let attrs = inode.attrs()?;
@@ -41,11 +37,7 @@ impl Operation for Hold {
     fn properties(&self) -> Properties {
         Properties { needs_recovery: self.recover, may_forward: !self.recover, ..Self::PROPERTIES }
     }
-
-    fn validate(&self, _: Sender) -> Checked {
-        let Self { recover: _ } = self;
-        Ok(())
-    }
+    no_limits!(recover);
 
     fn apply(&self, _: &mut View) -> Step<()> {
         Ok(())
@@ -62,11 +54,7 @@ pub struct CollectOrphan {
 impl Operation for CollectOrphan {
     type Output = ();
     const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
-
-    fn validate(&self, _: Sender) -> Checked {
-        let Self { was_born: _ } = self;
-        Ok(())
-    }
+    no_limits!(was_born);
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let is_abandoned = match inode.state().life {
@@ -94,11 +82,7 @@ pub struct Prune {
 impl Operation for Prune {
     type Output = ();
     const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
-
-    fn validate(&self, _: Sender) -> Checked {
-        let Self { before: _, keep: _ } = self;
-        Ok(())
-    }
+    no_limits!(before, keep);
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let expired = ExpiredReplies::find(inode, self.before, self.keep)?;

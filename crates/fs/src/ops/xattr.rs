@@ -37,10 +37,7 @@ pub struct ListXattrs;
 impl Operation for ListXattrs {
     type Output = Vec<Name>;
     const PROPERTIES: Properties = Properties { reply_bytes: XATTR_BYTES_MAX, ..Properties::READ };
-
-    fn validate(&self, _: Sender) -> Checked {
-        Ok(())
-    }
+    no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Vec<Name>> {
         inode.attrs()?;

@@ -8,7 +8,7 @@
 use crate::search::{Model, Next, Promise, require};
 
 /// However many copies are run.
-pub const AT_MOST_ONCE: Promise = "a write operation is applied at most once";
+pub const AT_MOST_ONCE: Promise = "any write is applied at most once";
 /// Done means applied, and refused means never applied.
 pub const ANSWER_IS_TRUE: Promise = "an answer stays true";
 /// A read that follows the answer, or the failure, shows how the write operation ends.

@@ -15,7 +15,7 @@ untyped outcome apart with a macro.
   in the store and the server.
 - **The log** is generic over `StateMachine`. All that it knows of an operation is one `Properties` value.
 - **The file system** has one type for each operation, with its output, properties, limits and effect together. A list of their
-  names makes the enum that travels. A new operation needs its type, its name in that list, and a method on `Client`.
+  names makes the enum that travels. A new operation needs its type, its name in that list, its form on the wire, and a method on `Client`.
 
 ## What was weighed
 

@@ -116,3 +116,6 @@ forms! {
     }
     struct Namespace for identity::Namespace { 0 uids: Vec<Range<u32>>, 1 gids: Vec<Range<u32>> }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,127 @@
+//! The encodings that reach the disk, against those of the store's newest format.
+
+use sixfold_protocol::{ClientId, InodeId, LogError, OpId, SetId, WallTime, wire};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::encode_answer;
+use crate::identity::Permissions;
+use crate::inode::{Attrs, Edit, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, Primary, TxRecord};
+use crate::item::DirEntry;
+use crate::ops::{Listed, Output};
+use crate::{Conflict, Error};
+
+// The samples name every field, so that a new field cannot be left out of them, and no two neighbours are equal.
+const TX: OpId = OpId { client: ClientId(1), counter: 2 };
+const INODE: InodeId = InodeId(3);
+const ENTRY: DirEntry = DirEntry { inode: INODE, kind: Kind::Symlink };
+const LOCK: FileLock = FileLock {
+    owner: FileLockOwner { client: ClientId(1), token: 2, flock: true },
+    bytes: 3..4,
+    exclusive: false,
+    pid: 5,
+    serial: 6,
+};
+
+fn attrs(kind: Kind) -> Attrs {
+    let [atime, mtime, ctime] = [-8, 9, 10].map(WallTime);
+    Attrs {
+        kind,
+        mode: 1,
+        uid: 2,
+        gid: 3,
+        links: 4,
+        size: 5,
+        stripes: 6,
+        device: 7,
+        parent: INODE,
+        atime,
+        mtime,
+        ctime,
+    }
+}
+
+fn intent() -> Intent {
+    let edits = vec![
+        Edit::Name { name: "name".into(), from: None, to: Some(ENTRY) },
+        Edit::Birth { attrs: attrs(Kind::File), target: "target".into() },
+        Edit::Link,
+        Edit::Unlink,
+        Edit::Parent(INODE),
+        Edit::RequireOwner,
+        Edit::OwnerRequired,
+        Edit::RequireInheritedGroup(Some(4)),
+        Edit::PauseNames,
+        Edit::Reservation("a".into()),
+        Edit::HeedReservations("b".into()),
+        Edit::Vote { slot: 5, record: TxRecord { tx: TX, others: Vec::new() } },
+    ];
+    Intent { tx: TX, primaries: vec![Primary { inode: INODE, seen: 6 }], edits, time: WallTime(7) }
+}
+
+fn states() -> Vec<u8> {
+    use Kind::{BlockDevice, CharDevice, Directory, Fifo, File, Socket, Symlink};
+    let alive = [File, Directory, Symlink, Fifo, Socket, CharDevice, BlockDevice]
+        .map(|kind| Life::Alive(attrs(kind)));
+    let state = |life| InodeState {
+        life,
+        abort_watermark: 1,
+        intents: vec![intent()],
+        tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
+        file_locks: vec![LOCK],
+        leases_given: 2,
+        permissions_changed_after: Some(3),
+    };
+    alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
+}
+
+fn answers() -> Vec<u8> {
+    let outputs = [
+        Output::Done(()),
+        Output::Flag(true),
+        Output::Number(1),
+        Output::Bytes("bytes".into()),
+        Output::Names(vec!["name".into()]),
+        Output::Attrs(attrs(Kind::File)),
+        Output::Inode(Some(INODE)),
+        Output::DirEntry(Some(ENTRY)),
+        Output::Listing(vec![Listed { position: 2, name: "name".into(), entry: ENTRY }]),
+        Output::FileLock(Some(LOCK)),
+    ];
+    let errors = {
+        use Error::*;
+        let undetermined = Undetermined(Permissions { inode: INODE, mode: 4, uid: 5, gid: 6 });
+        let plain = [
+            NotFound,
+            Exists,
+            NotDirectory,
+            IsDirectory,
+            NotEmpty,
+            NameTooLong,
+            Invalid,
+            NotPermitted,
+            Denied,
+        ];
+        let more = [GroupChanged, TooManyLinks, FileTooLarge, ValueTooLarge, NoXattr, TooManyFileLocks];
+        let with_fields =
+            [undetermined, Sticky(INODE), Gone(INODE), FileLockLost(INODE), Log(LogError::Full(SetId(7)))];
+        plain.into_iter().chain(more).chain(with_fields)
+    };
+    let conflicts = [
+        Conflict::Outdated,
+        Conflict::BelowAbortWatermark(1),
+        Conflict::Busy,
+        Conflict::PermissionLeases(2),
+        Conflict::Blocked(Box::new(intent())),
+        Conflict::FileLock(Box::new(LOCK)),
+    ];
+    let answers = outputs.map(Ok).into_iter().chain(errors.chain(conflicts.map(Error::Conflict)).map(Err));
+    answers.flat_map(|answer| encode_answer(&answer)).collect()
+}
+
+#[test]
+fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
+    let digests =
+        [&states()[..], &wire::encode(&ENTRY), &answers()].map(|bytes| format!("{:016x}", xxh3_64(bytes)));
+    let format_5 = ["4c51969ca1555553", "5689ef221919da36", "7c3053c55dc9bd3f"];
+    assert_eq!(digests, format_5, "add a migration, as docs/STORAGE.md says, before changing these digests");
+}

@@ -2,7 +2,6 @@
 
 mod folder;
 mod lsm;
-mod memory;
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};
@@ -12,11 +11,10 @@ use bytes::Bytes;
 use sixfold_protocol::message::Space;
 
 pub use self::folder::FolderDisk;
-pub use self::memory::{MemoryDisk, Snapshot};
 use crate::error::Result;
 
 /// Reads, writes and punches are of whole blocks.
-pub(crate) const BLOCK: u64 = 4096;
+pub const BLOCK: u64 = 4096;
 
 /// A store's files. One that does not exist behaves as an empty one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -87,26 +87,32 @@ impl Identity {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{MemoryDisk, Options, Store};
+    use crate::{FolderDisk, Options, Store};
 
     const IDENTITY: Identity = Identity { volume: VolumeId(1), server: ServerId(2) };
 
-    fn disk_of(format: u32) -> MemoryDisk {
-        let disk = MemoryDisk::new();
+    fn disk_of(folder: &tempfile::TempDir, format: u32) -> FolderDisk {
+        let disk = FolderDisk::open(folder).unwrap();
         disk.write(FileName::Identity, 0, &IDENTITY.block(format)).unwrap();
         disk
     }
 
-    fn has_format(disk: &MemoryDisk, format: u32) -> bool {
+    fn has_format(disk: &FolderDisk, format: u32) -> bool {
         *Blocks::read(disk, FileName::Identity, BLOCK).unwrap() == *IDENTITY.block(format)
     }
 
     #[test]
     fn another_format_is_refused_and_left_alone() {
         for format in [OLDEST_FORMAT - 1, FORMAT + 1] {
-            let disk = disk_of(format);
-            let opened = Store::open_or_format(disk.clone(), IDENTITY, Options::tiny(), crate::Format::New);
+            let folder = tempfile::tempdir().unwrap();
+            let opened = Store::open_or_format(
+                disk_of(&folder, format),
+                IDENTITY,
+                Options::tiny(),
+                crate::Format::New,
+            );
             assert!(matches!(opened, Err(StoreError::Format(found)) if found == format));
+            let disk = FolderDisk::open(&folder).unwrap();
             assert_eq!(disk.files().unwrap(), [FileName::Identity]);
             assert!(has_format(&disk, format));
         }
@@ -116,7 +122,8 @@ mod tests {
     fn migrations_run_in_order_and_go_on_from_the_one_that_failed() {
         let succeed: Migration = |_, _| Ok(());
         let fail: Migration = |_, _| Err(std::io::Error::other("cut short").into());
-        let disk = disk_of(OLDEST_FORMAT);
+        let folder = tempfile::tempdir().unwrap();
+        let disk = disk_of(&folder, OLDEST_FORMAT);
         assert!(IDENTITY.check_and_migrate(&disk, &[succeed, fail, succeed]).is_err());
         assert!(has_format(&disk, OLDEST_FORMAT + 1));
         assert!(IDENTITY.check_and_migrate(&disk, &[fail, succeed, succeed]).unwrap());

@@ -5,7 +5,7 @@
 //! holds the fragments, and to the **index**, which holds everything else. That part of the WAL is then reused.
 //!
 //! The [`Store`] has no threads or clocks, and hands out each write as a [`Job`]. So the same code runs on a
-//! [`FolderDisk`] in production and on a [`MemoryDisk`] in the simulator.
+//! [`FolderDisk`] in production and on a [`Disk`] in memory in the simulator.
 
 mod capacity;
 mod checkpoint;
@@ -34,7 +34,7 @@ mod view;
 mod wal;
 mod wal_batch;
 
-pub use disk::{Batch, Cache, Disk, FileName, FolderDisk, Index, MemoryDisk, Scan, Snapshot};
+pub use disk::{BLOCK, Batch, Cache, Disk, FileName, FolderDisk, Index, Scan};
 pub use error::StoreError;
 pub use format::FORMAT;
 pub use identity::Identity;

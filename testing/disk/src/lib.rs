@@ -9,9 +9,9 @@ use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use sixfold_protocol::message::Space;
+use sixfold_store::{BLOCK, Batch, Cache, Disk, FileName, Index, Scan, StoreError};
 
-use super::{BLOCK, Batch, Cache, Disk, FileName, Index, Scan};
-use crate::error::{Result, StoreError};
+type Result<T> = std::result::Result<T, StoreError>;
 
 const SECTOR: usize = 512;
 

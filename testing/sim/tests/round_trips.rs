@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
+use sixfold_disk::MemoryDisk;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::item::Family;
 use sixfold_fs::ops::{self, CollectOrphan, Decide, Prune, RevokeFileLocks, Write};
@@ -20,7 +21,7 @@ use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::time::{LEASE_MAX, ManualClock};
 use sixfold_protocol::{BootId, ClientId, Clock, InodeId, OpId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId};
 use sixfold_server::Server;
-use sixfold_store::{Identity, MemoryDisk, Options, Store};
+use sixfold_store::{Identity, Options, Store};
 
 const VOLUME: VolumeId = VolumeId(1);
 const ROUND: Duration = Duration::from_millis(1);

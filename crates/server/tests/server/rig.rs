@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sixfold_disk::MemoryDisk;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::generation::{Greeting, Superblock};
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
@@ -14,7 +15,7 @@ use sixfold_protocol::{
     BootId, ClientId, GrantId, InodeId, SET_SIZE, ServerId, TermId, Ticket, Version, VolumeId,
 };
 use sixfold_server::{Config, Limits, Server};
-use sixfold_store::{Identity, MemoryDisk, Options, Store};
+use sixfold_store::{Identity, Options, Store};
 
 const SERVER: Identity = Identity { volume: VolumeId(1), server: ServerId(0) };
 /// What every test is about.

@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use sixfold_disk::MemoryDisk;
 use sixfold_protocol::entry::{Change, FragmentRange};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::Space;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
-use sixfold_store::{Disk, FileName, Job, MemoryDisk, Options, Patch, Store, StoreError, WalRecord};
+use sixfold_store::{Disk, FileName, Job, Options, Patch, Store, StoreError, WalRecord};
 
 use crate::model::stripes_of;
 use crate::support::*;

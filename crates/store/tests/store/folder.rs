@@ -5,10 +5,11 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use sixfold_disk::MemoryDisk;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
-use sixfold_store::{FolderDisk, Identity, MemoryDisk, Options, Store, StoreError, WalRecord};
+use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError, WalRecord};
 use tempfile::{TempDir, tempdir};
 
 use crate::support::*;

@@ -8,12 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use sixfold_disk::MemoryDisk;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, Instant};
-use sixfold_store::{
-    Done, FolderDisk, Job, MemoryDisk, Options, Position, Read, Store, StoreError, WalRecord,
-};
+use sixfold_store::{Done, FolderDisk, Job, Options, Position, Read, Store, StoreError, WalRecord};
 
 use crate::model::{Model, Stripes, stripes_of};
 use crate::support::{IDENTITY, is_extent_store, rest, run_jobs};

@@ -6,11 +6,12 @@
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
+use sixfold_disk::Snapshot;
 use sixfold_fs::Locking;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Query, Salvage};
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, SetId};
-use sixfold_store::{Cache, Disk, FileName, Snapshot};
+use sixfold_store::{Cache, Disk, FileName};
 
 use super::Run;
 use crate::Verdict;

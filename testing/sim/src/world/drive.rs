@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use sixfold_disk::{MemoryDisk, Snapshot};
 use sixfold_server::{Done, Job};
-use sixfold_store::{Format, MemoryDisk, Snapshot};
+use sixfold_store::Format;
 
 use super::Stop;
 use crate::agenda::Agenda;

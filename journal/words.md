@@ -16,7 +16,7 @@ Journal entries from before this one stay as they were written. This table trans
 | fragment | fragment range | guest | remote caller |
 | record | log entry | polite request | lock request that prefers forwarding |
 | draft | batch | portion | slow start |
-| stamp | version | lag | queueing delay |
+| stamp | version | lag | latency |
 | head | metadata | hold back | backpressure |
 | saved | committed | setback; trouble | failed attempt; failure streak |
 | pending | prepared | doubt | suspect a connection |
@@ -32,15 +32,16 @@ Journal entries from before this one stay as they were written. This table trans
 | barrier | recovery entry | sweep | anti-entropy pass |
 | spare | redundant fragment | chores, tidying | garbage collection |
 | receipt | cached reply; reply cache | mend | repair fragments |
-| floor (of receipts) | low-water mark | partial | rebuilding |
+| floor (of receipts) | low-water mark | ghost | a stale replica of a deleted inode |
 | look; update | read operation; write operation | the store's log | write-ahead log (WAL) |
 | relay | forward; forwarded request | entry; frame (in the store) | WAL record; WAL batch |
 | door | acceptor | heap | extent store |
 | lane | I/O thread | table; layer | index; memtable |
 | errand | queued task | badge; office | principal; admin directory |
 | station | a server's I/O | mourner | fd keeper |
+| raiser; trail | size notifier; a thread's history | filling; redate | creating ahead; `SetCreationTime` |
 
-Loans, hints, guesses, filling, redates, rushes, visits, sights, waves and gathering have no new names, because those mechanisms are gone.
+Loans, hints, guesses, rushes, visits, sights, waves and gathering have no new names, because those mechanisms are gone.
 The load generator's "floor", the least that a durable write can cost, keeps its name.
 
 ## How we renamed
@@ -61,11 +62,14 @@ compared their fingerprints, which cover the time, sender and receiver of every 
 - **"Prepared" forced a second rename.** Our first phase of Paxos was a message called `Prepare`, which prepares no entry. It is now `RequestPromise`.
 - **"Lock term", and not "term".** Raft's term is closer to our epoch. The epoch rises only in a recovery, while a lock term begins whenever the lock moves.
 - **"Principal", and not "identity",** for what a certificate says. `Identity` was already the user behind an operation.
+- **"Partial" stays.** We had meant to call such a replica "rebuilding", but `status` uses that word for a whole store that has lost data, and a replica in
+  quarantine is partial without being rebuilt.
 - **"Committed" now has two uses,** for a log entry and for a transaction. A transaction has committed when one particular log entry has, so we accepted that.
 
 ## What went wrong
 
-The compiler checks identifiers, and nothing checks prose. The script turned "its live heap was level" into "its live extent store was in
+The compiler checks only that identifiers agree: it did not mind when the first step of a salvage, also called `Prepare`, became `RequestPromise`. Nothing
+checks prose. The script turned "its live heap was level" into "its live extent store was in
 sync", and a test that "records each call" into one that "log entries each call". Where it was right it was often clumsy: "a server supersedes the log
 entries that a recovery entry supersedes". We found these only by reading, so some may remain.
 

@@ -184,11 +184,11 @@ fn a_dead_connection_is_replaced_and_one_to_a_silent_server_is_kept() {
     let calls = forward(listener, address);
     let client = Node::client(&detour);
     let (first, socket) = (server.next_caller(), calls.recv().unwrap());
-    // Doubts it for a second, unless it is lost before.
+    // Suspects it for a second, unless it is lost before.
     let is_lost = |may_end| {
         client.act([Action::Send(SERVER, Request::Goodbye)]);
         (0..50).any(|_| {
-            client.act([Action::Doubt { server: SERVER, may_end }]);
+            client.act([Action::Suspect { server: SERVER, may_end }]);
             client.events.recv_timeout(Duration::from_millis(20)).is_ok()
         })
     };

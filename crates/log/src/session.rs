@@ -460,7 +460,7 @@ impl Sessions {
             Some(at) if now < at => self.wake_at = self.wake_at.min(at),
             Some(_) if server.set().servers().filter(is_heard).count() < WRITE_QUORUM => {
                 let may_end = self.get(server).liveness.note_check(now);
-                self.actions.push(Action::Doubt { server, may_end });
+                self.actions.push(Action::Suspect { server, may_end });
                 self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
             }
             _ => {}

@@ -51,7 +51,7 @@ pub enum Action<M: Messages> {
     /// Drop the connection to a server, with whatever is unsent. No more events come from that connection.
     Disconnect(M::ServerId),
     /// A server is silent. If the connection is dead and a new one would work, have one ready for the next `Connect`.
-    Doubt {
+    Suspect {
         /// The silent server.
         server: M::ServerId,
         /// Whether to report the dead connection as lost once the new one is ready.

@@ -172,7 +172,7 @@ impl<P: Policy> Links<P> {
                     None => dial(id, server, &self.policy).unwrap_or_else(|fault| self.fail(id, &fault)),
                 }
             }
-            Action::Doubt { server, may_end } => self.doubt(server, may_end, dial),
+            Action::Suspect { server, may_end } => self.suspect(server, may_end, dial),
             Action::Send(server, request) => {
                 if let Some(&id) = self.servers.get(&server) {
                     self.push(id, Outgoing::Request(request));
@@ -308,7 +308,7 @@ impl<P: Policy> Links<P> {
         }
     }
 
-    fn doubt(&mut self, server: ServerId<P>, may_end: bool, dial: Dial<P>) {
+    fn suspect(&mut self, server: ServerId<P>, may_end: bool, dial: Dial<P>) {
         let is_stuck = |id: &&LinkId| self.links.get(id).is_some_and(|link| link.pipe.is_retransmitting());
         let Some(&link) = self.servers.get(&server).filter(is_stuck) else { return };
         let id = self.new_id();

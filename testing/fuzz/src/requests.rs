@@ -182,7 +182,7 @@ impl Set {
                 let validator = Validator::new(principal, SetId(0));
                 self.links.insert(self.last_link, Link { caller: machine, server, validator });
             }
-            Action::Connect(_) | Action::Doubt { .. } => {}
+            Action::Connect(_) | Action::Suspect { .. } => {}
             Action::Send(server, request) => {
                 let Some(&id) = self.calls.get(&(machine, server)) else { return };
                 let Some(link) = self.links.get_mut(&id) else { return };

@@ -93,7 +93,7 @@ pub(crate) enum Call {
     Truncate(Handle, u64),
     Punch(Handle, Range<u64>),
     /// Gives only the group, which may come from a permission lease.
-    Glance(Handle),
+    LeasedStat(Handle),
     SetGroup(Handle, u32),
     Xattr(Handle),
     SetXattr(Handle, Ink),
@@ -150,7 +150,9 @@ impl Call {
         match self {
             Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
             Self::As(_, call) => call.subject(),
-            Self::Glance(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) | Self::FileLock(it, _) => *it,
+            Self::LeasedStat(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) | Self::FileLock(it, _) => {
+                *it
+            }
             Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
             Self::Prune(it) | Self::Punch(it, _) | Self::SetXattr(it, _) | Self::Link(it, _) => *it,
             Self::Lookup(at) | Self::Create(at, ..) | Self::Unlink(at) | Self::Rmdir(at) => at.dir,
@@ -175,7 +177,7 @@ impl Call {
         matches!(
             self.bare(),
             Self::Stat(_)
-                | Self::Glance(_)
+                | Self::LeasedStat(_)
                 | Self::Read(..)
                 | Self::Xattr(_)
                 | Self::Lookup(_)
@@ -255,7 +257,7 @@ impl Call {
                 return client.read(inode, bytes.start, length).await.map(Output::Bytes);
             }
             Self::FileLock(_, call) => return call.make(client, inode).await,
-            Self::Glance(_) => return Ok(Output::Group(client.leased_stat(inode).await?.gid)),
+            Self::LeasedStat(_) => return Ok(Output::Group(client.leased_stat(inode).await?.gid)),
             Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
             Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
             Self::List(_) => {

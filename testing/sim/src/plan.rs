@@ -94,7 +94,7 @@ impl Plan {
             let others = plan.moves.len();
             plan.moves.extend(
                 [
-                    (Move::Glance, 2 * others),
+                    (Move::LeasedStat, 2 * others),
                     (Move::Create, others / 2),
                     (Move::Rename(Rename::Replace), others),
                     (Move::SetGroup, 1),

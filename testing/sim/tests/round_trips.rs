@@ -518,7 +518,7 @@ fn abandon_a_move(world: &mut Lockstep) -> [InodeId; 2] {
 }
 
 #[test]
-fn a_prune_clears_only_old_pegs_and_keeps_their_votes() {
+fn a_prune_clears_only_old_vote_slots_and_keeps_their_votes() {
     let mut world = Lockstep::new(Locking::Eager);
     let [from, to] = abandon_a_move(&mut world);
     let prune_and_count_commits = |keep| {

@@ -156,9 +156,9 @@ impl<S: StateMachine> Inode<S> {
         let is_free = self.lock.term().is_none() && !self.queue.is_empty() && !self.queue.is_paused(cx.now);
         let is_wanted =
             is_free && (self.forwards.is_forced() || self.is_hot() && self.prefers_forwarding(cx));
-        if let Some(portion) = self.forwards.admit(cx, if is_wanted { self.queue.len() } else { 0 }) {
+        if let Some(window) = self.forwards.admit(cx, if is_wanted { self.queue.len() } else { 0 }) {
             let (confirmed, seen) = (self.own_caller().confirmed, self.seen());
-            self.forwards.send(cx, &mut self.queue, portion, confirmed, seen);
+            self.forwards.send(cx, &mut self.queue, window, confirmed, seen);
         }
     }
 
@@ -309,7 +309,8 @@ impl<S: StateMachine> Inode<S> {
         let ran =
             batch::run(cx, self.id, &mut self.queue, &mut self.cache, self.pipeline.committed(), own, limits);
         let (count, mut results) = (ran.results.len() + ran.deferrable.len(), ran.results);
-        let mut riders = self.append(cx, ran.changes, ran.deferrable, quorum.filter(|_| ran.is_urgent));
+        let mut no_longer_deferred =
+            self.append(cx, ran.changes, ran.deferrable, quorum.filter(|_| ran.is_urgent));
 
         let grants = self.lock.grants().expect("a readable lock has grants");
         let first_waiting = self.queue.iter().next().filter(|_| !ran.wants.is_empty());
@@ -318,7 +319,7 @@ impl<S: StateMachine> Inode<S> {
             self.fetches.read_ahead(cx, grants, &self.cache, &call.properties.data);
         }
 
-        results.append(&mut riders);
+        results.append(&mut no_longer_deferred);
         let ready = self.pipeline.hold_until_committed(results);
         self.answer(cx, ready);
         count
@@ -333,11 +334,11 @@ impl<S: StateMachine> Inode<S> {
         deferrable: Results<S>,
         quorum: Option<Quorum>,
     ) -> Results<S> {
-        let riders = self.pipeline.append(cx, &mut self.cache, changes, deferrable, quorum);
+        let no_longer_deferred = self.pipeline.append(cx, &mut self.cache, changes, deferrable, quorum);
         if quorum.is_some() {
             self.prune_if_due(cx);
         }
-        riders
+        no_longer_deferred
     }
 
     /// Sends a log entry that changes nothing, and returns whether that was possible. An inode with no log gets none,

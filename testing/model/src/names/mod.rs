@@ -82,7 +82,7 @@ struct Transaction {
     ayes: Set,
     /// The truth, which no rule may look at.
     committed: bool,
-    /// Whether its primaries still have the commit: in metadata, or as votes and then on pegs.
+    /// Whether its primaries still have the commit: in metadata, or as votes and then in vote slots.
     remembered: bool,
     /// The inodes that have its intents.
     intents: Set,

@@ -159,7 +159,7 @@ impl Reference {
             (Call::Stat(_), Output::Stat { size, links }) => {
                 (*directory || *size == contents.size) && *links == self.links(tag)
             }
-            (Call::Glance(_), Output::Group(seen)) => seen == group,
+            (Call::LeasedStat(_), Output::Group(seen)) => seen == group,
             (Call::Read(_, bytes), Output::Bytes(seen)) => contents.gives(bytes, seen),
             (Call::Xattr(_), Output::Bytes(seen)) => xattr.is_some_and(|ink| ink.as_slice() == seen),
             (Call::Append(..), Output::Offset(offset)) => *offset == contents.size,
@@ -200,7 +200,7 @@ impl Reference {
                 }
             }
             Call::Stat(_) | Call::Read(..) | Call::Xattr(_) | Call::Lookup(_) | Call::List(_) => {}
-            Call::Glance(_) | Call::Prune(_) | Call::FileLock(..) => {}
+            Call::LeasedStat(_) | Call::Prune(_) | Call::FileLock(..) => {}
         }
         self
     }

@@ -87,7 +87,7 @@ impl World {
         for (what, kept, limit) in [
             ("sessions", sessions, limits.sessions),
             ("locks", locks, limits.locks),
-            ("pins", open_refs, limits.open_refs),
+            ("open references", open_refs, limits.open_refs),
             ("buffered bytes", buffered_bytes, limits.buffered_bytes),
             ("wanted repairs", wanted_repairs, limits.wanted_repairs),
             ("evictions", evictions, limits.evictions),

@@ -340,14 +340,14 @@ impl World {
             self.watch(id, &action);
             match action {
                 // An attacker can name inodes of a set that does not exist.
-                Action::Connect(server) | Action::Doubt { server, .. }
+                Action::Connect(server) | Action::Suspect { server, .. }
                     if node_of(server) >= self.servers() => {}
                 Action::Connect(server) => {
                     let Node { process, stop, .. } = &self.nodes[node_of(server)];
                     let refusal = process.is_none().then(|| stop.notice());
                     self.network.connect(id, self.nodes[id].principal(), server, refusal);
                 }
-                Action::Doubt { server, may_end } => {
+                Action::Suspect { server, may_end } => {
                     let Node { process, paused_since, .. } = &self.nodes[node_of(server)];
                     if may_end && process.is_some() && paused_since.is_none() {
                         self.network.end_if_dead(id, server);

@@ -101,10 +101,10 @@ impl Network {
         }
     }
 
-    /// Carries out any action but a connect or a doubt.
+    /// Carries out any action but `Connect` and `Suspect`.
     pub(super) fn perform(&mut self, from: NodeId, action: Action) {
         match action {
-            Action::Connect(_) | Action::Doubt { .. } => {
+            Action::Connect(_) | Action::Suspect { .. } => {
                 unreachable!("only the world knows who is listening")
             }
             Action::Send(server, request) => {

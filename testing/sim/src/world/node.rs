@@ -62,7 +62,7 @@ impl Process {
                     if let Action::Connect(called)
                     | Action::Send(called, _)
                     | Action::Disconnect(called)
-                    | Action::Doubt { server: called, .. } = action
+                    | Action::Suspect { server: called, .. } = action
                     {
                         called.0 |= BY_EXECUTOR;
                     }

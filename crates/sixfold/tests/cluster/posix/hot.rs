@@ -66,7 +66,7 @@ fn a_stat_of_a_hot_inode_is_never_stale() {
             let (size, time) = (look(0, "dir/log").len(), look(0, "dir").modified().unwrap());
             assert!(look(1, "dir/log").len() >= size);
             assert!(look(1, "dir").modified().unwrap() >= time);
-            // This is what earns the permits.
+            // This is what earns the permission leases.
             append(&cluster.path(1, "dir/log"));
         }
     });

@@ -4,7 +4,7 @@ mod file;
 mod names;
 mod rename;
 
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use sixfold_log::{Config, Leader, Way};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
+use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
 use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError};
 
@@ -28,10 +29,6 @@ use crate::speculation::Speculation;
 use crate::transaction::{self, Coordinator};
 use crate::unlink_ahead::UnlinkAhead;
 use crate::{Conflict, Error, InodeState, Result, Stats};
-
-/// The pauses between the tries of a call that waits for the servers to free space, and how long it waits in all.
-const ROOM_POLL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(200);
-const ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// A client of one volume. Clones share its locks and its cache.
 ///

@@ -6,11 +6,11 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sixfold_protocol::timing::SPECULATION_MAX;
 use sixfold_protocol::{InodeId, Instant};
 
 use crate::Client;
 use crate::inode::{Attrs, Edit, Kind};
-use crate::speculation::UNUSED_MAX;
 use crate::transaction::Attempt;
 
 /// However long a program has been predictable, a few surprises in a row end the guessing.
@@ -39,7 +39,7 @@ impl CreateAhead {
         let (evidence, guess) = {
             let (now, state) = (client.now(), &mut *self.0.lock());
             // Creates that overlap or are slow are no evidence, so guesses never make an overload worse.
-            state.evidence = match state.last.take().filter(|(_, began)| now - *began < UNUSED_MAX) {
+            state.evidence = match state.last.take().filter(|(_, began)| now - *began < SPECULATION_MAX) {
                 None => 0,
                 Some((last, _)) if are_alike(last, attrs) => EVIDENCE_MAX.min(state.evidence + 1),
                 Some(_) => state.evidence.saturating_sub(1),

@@ -19,16 +19,13 @@ use futures::lock::OwnedMutexGuard;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
-use sixfold_log::{HeldLocks, Timeout, Way};
+use sixfold_log::{HeldLocks, Way};
+use sixfold_protocol::timing::UNLOCK_WITHIN;
 use sixfold_protocol::{InodeId, LogError};
 
 use crate::inode::{FileLock, FileLockOwner};
 use crate::ops::{FreeFileLock, Hold, Operation, RevokeFileLocks, TakeFileLock, TestFileLock};
 use crate::{Client, Conflict, Error, Result};
-
-/// An unlock that has not been committed after this long is left to the servers. The call itself may go on
-/// trying for much longer than other machines may be kept out.
-const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 
 /// What came of an unlock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,10 +13,9 @@
 //! Files get no permission leases. The kernel goes by whichever size it was given last, so it must never get an old
 //! one.
 
-use std::time::Duration;
-
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use sixfold_protocol::timing::PERMISSION_LEASE_EVERY;
 use sixfold_protocol::{InodeId, Instant, TermId};
 
 use crate::inode::Attrs;
@@ -24,8 +23,6 @@ use crate::{Client, Result, ops};
 
 /// A permission lease costs about as much as this many round trips to an executor.
 const MISSES_MIN: u32 = 4;
-/// A client asks no more often than this, so that a change of permissions soon finds the count unchanged.
-const ASK_EVERY: Duration = Duration::from_secs(5);
 const LEASES_MAX: usize = 4096;
 
 /// This client's permission leases, by directory.
@@ -58,7 +55,7 @@ impl PermissionLeases {
         let lease = permission_leases.entry(dir).or_default();
         lease.misses += 1;
         if lease.misses >= MISSES_MIN && now >= lease.ask_at {
-            (lease.misses, lease.ask_at) = (0, now + ASK_EVERY);
+            (lease.misses, lease.ask_at) = (0, now + PERMISSION_LEASE_EVERY);
             client.spawn(ask(client.clone(), dir));
         }
     }

@@ -5,11 +5,11 @@
 //! deadlock. `unlink_ahead` guesses unlinks, and `create_ahead` guesses creates.
 
 use std::collections::hash_map::Entry;
-use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use sixfold_protocol::timing::SPECULATION_MAX;
 use sixfold_protocol::{InodeId, OpId};
 
 use crate::inode::{Attrs, Edit, TxRecord};
@@ -17,8 +17,6 @@ use crate::ops::StatBefore;
 use crate::transaction::{Attempt, conclude};
 use crate::{Client, Locking, Result};
 
-/// How long an intent waits for its call, and so how long it can hold up another machine's `stat`.
-pub(crate) const UNUSED_MAX: Duration = Duration::from_millis(100);
 const GUESS_AFTER: usize = 2;
 
 #[derive(Default)]
@@ -86,7 +84,7 @@ impl Speculation {
             let is_laid = client.apply_under_file_locks(file, intend).await.is_ok();
             if let Some(say_laid) = is_laid.then_some(say_laid) {
                 _ = say_laid.send(());
-                client.sleep(UNUSED_MAX).await;
+                client.sleep(SPECULATION_MAX).await;
             }
             let speculation = client.speculation();
             let is_unused = speculation.untaken(file) == Some(tx) && speculation.take(dir, file).is_some();

@@ -5,10 +5,10 @@
 //! [speculative intents](crate::speculation), all together.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::timing::UNLINK_RATE_OVER;
 use sixfold_protocol::{InodeId, Instant, wire};
 
 use crate::Client;
@@ -16,8 +16,6 @@ use crate::inode::Edit;
 use crate::item::{DirEntry, Family, entries_after, entry_key};
 use crate::transaction::Attempt;
 
-/// Twice as many files get a speculative intent as have gone in this time, so that none waits too long.
-const PACE_OVER: Duration = Duration::from_millis(25);
 const AHEAD_MIN: usize = 4;
 const AHEAD_MAX: usize = 32;
 /// A program that descends leaves one expectation behind at each level.
@@ -37,7 +35,7 @@ struct State {
 impl State {
     /// How many files have lately gone as expected, if `inode` is expected too.
     fn pace(&mut self, inode: InodeId, now: Instant) -> usize {
-        self.met.retain(|at| now - *at < PACE_OVER);
+        self.met.retain(|at| now - *at < UNLINK_RATE_OVER);
         if self.expected.contains(&inode) { self.met.len() } else { 0 }
     }
 

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::SLOW_REQUEST;
 
 use crate::handles::Handles;
 use crate::meter::{Meter, may_wait_for_programs};
@@ -19,8 +20,6 @@ use crate::ops::Place;
 use crate::quirks::KernelTree;
 use crate::reply::Reply;
 use crate::{failure, paths};
-
-const SLOW_REQUEST: Duration = Duration::from_secs(1);
 
 pub(crate) struct Dispatcher {
     connection: Connection,

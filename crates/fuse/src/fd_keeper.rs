@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::process::{Child, Command, Stdio};
 
-use sixfold_fs::FORWARD_OVER_AFTER;
+use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
 /// The wait begins when this is dropped, or when the mount dies.
 pub(crate) struct FdKeeper(Child);

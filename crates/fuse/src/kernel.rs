@@ -1,13 +1,9 @@
 //! What the kernel may cache, and what it is asked to do differently from its defaults.
 
 use std::io;
-use std::time::Duration;
 
 use fuser::{FopenFlags, InitFlags, KernelConfig};
 use sixfold_protocol::IO_BYTES_MAX;
-
-/// How long the kernel may trust a name or an attribute. Another machine may change either at any moment.
-pub(crate) const TIMEOUT: Duration = Duration::ZERO;
 
 /// Reads and writes bypass the page cache, which nothing expires and which splits writes at page edges.
 /// Mapped files and `sendfile` do use it. Each open empties the page cache, and so does a reply with a new mtime.

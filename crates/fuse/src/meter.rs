@@ -10,6 +10,7 @@ use sixfold_fs::Client;
 use sixfold_protocol::activity::{FileLockWait, FileUsage, Usage};
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;
+use sixfold_protocol::timing::ACTIVITY_REPORT_EVERY;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::handles::Handles;
@@ -84,7 +85,7 @@ impl Meter {
         // Every client talks to the root's set anyway.
         let (mut slot, mut since) = ((client.id().0 % SET_SIZE as u64) as usize, Instant::now());
         loop {
-            client.sleep(Usage::EVERY).await;
+            client.sleep(ACTIVITY_REPORT_EVERY).await;
             let usage = self.take_usage(std::mem::replace(&mut since, Instant::now()).elapsed(), &handles);
             if usage.files.is_empty() && usage.waits.is_empty() {
                 continue;

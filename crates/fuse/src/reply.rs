@@ -13,10 +13,11 @@ use sixfold_fs::Capacity;
 use sixfold_fs::inode::FileLock;
 use sixfold_fs::item::NAME_BYTES_MAX;
 use sixfold_fs::ops::Listed;
+use sixfold_protocol::timing::KERNEL_CACHE_FOR;
 use sixfold_protocol::{FILE_BYTES_MAX, STRIPE};
 
 use crate::attrs::file_type;
-use crate::kernel::{OPEN_FLAGS, TIMEOUT};
+use crate::kernel::OPEN_FLAGS;
 use crate::ops::XattrReply;
 
 /// Inode ids are never used twice, so they need no generations to tell them apart.
@@ -51,12 +52,12 @@ reply!(ReplyEmpty, |reply, _: ()| reply.ok());
 reply!(ReplyData, |reply, data: Bytes| reply.data(&data));
 reply!(ReplyWrite, |reply, length: u32| reply.written(length));
 reply!(ReplyCopyFileRange, |reply, length: u32| reply.copied(length.into()));
-reply!(ReplyAttr, |reply, attr: FileAttr| reply.attr(&TIMEOUT, &attr));
-reply!(ReplyEntry, |reply, attr: FileAttr| reply.entry(&TIMEOUT, &attr, GENERATION));
+reply!(ReplyAttr, |reply, attr: FileAttr| reply.attr(&KERNEL_CACHE_FOR, &attr));
+reply!(ReplyEntry, |reply, attr: FileAttr| reply.entry(&KERNEL_CACHE_FOR, &attr, GENERATION));
 reply!(ReplyOpen, |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags));
 
 reply!(ReplyCreate, |reply, (attr, handle): (FileAttr, FileHandle)| {
-    reply.created(&TIMEOUT, &attr, GENERATION, handle, OPEN_FLAGS)
+    reply.created(&KERNEL_CACHE_FOR, &attr, GENERATION, handle, OPEN_FLAGS)
 });
 
 reply!(ReplyXattr, |reply, answer: XattrReply| match answer {

@@ -5,15 +5,12 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, Mode, Reply};
+use sixfold_protocol::timing::{START_WITHIN, TRACE_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, Instant, OpId};
 
 use crate::engine::Context;
-use crate::inode::START_WITHIN;
-use crate::slow::{TRACE_AFTER, Trace, Wait};
+use crate::slow::{Trace, Wait};
 use crate::{Answer, Properties, StateMachine};
-
-/// How long a call may wait with no sign that its queue moves. This is the last resort against a wait that never ends.
-const WAIT_MAX: Duration = Duration::from_secs(100);
 
 /// A call is owned by one part of its inode at a time: the queue, the pipeline, or the forwarded requests.
 pub(crate) struct Call<S: StateMachine> {

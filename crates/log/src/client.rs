@@ -11,16 +11,14 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Mode};
 use sixfold_protocol::query::{self, Query};
+use sixfold_protocol::timing::{BACKPRESSURE_STEP, Timeout};
 use sixfold_protocol::{
     ClientId, Clock, InodeId, Instant, LogError, OpId, ServerId, SetId, TermId, WallTime,
 };
 
 use crate::engine::Engine;
 use crate::tasks::Tasks;
-use crate::{Answer, Config, HeldLocks, Locking, StateMachine, Stats, Timeout, Way};
-
-/// How often a call under backpressure checks whether the overload has passed.
-const BACKPRESSURE_STEP: Duration = Duration::from_millis(100);
+use crate::{Answer, Config, HeldLocks, Locking, StateMachine, Stats, Way};
 
 /// A call's pause shrinks by no more than this factor at each check. Otherwise all calls would come back in the first
 /// lull, and overload the servers again.

@@ -8,6 +8,7 @@ use futures::channel::oneshot::{self, Receiver};
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Forward, Mode, Reply, Request};
 use sixfold_protocol::query::{self, Query};
+use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError, ServerId, WallTime, validate};
 
 use crate::call::{Call, Way};
@@ -19,7 +20,7 @@ use crate::open_refs::OpenRefs;
 use crate::queries::Queries;
 use crate::session::{Session, Sessions};
 use crate::slow::SlowLog;
-use crate::{Answer, Config, StateMachine, Stats, Timeout};
+use crate::{Answer, Config, StateMachine, Stats};
 
 pub(crate) struct Engine<S: StateMachine> {
     shared: Shared,

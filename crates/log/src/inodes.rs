@@ -4,12 +4,12 @@
 //! limit, and a smaller one while the client is idle. A forgotten inode gives up its lock, so a busy one is never forgotten.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::channel::oneshot::Receiver;
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 use sixfold_protocol::message::InodeReply;
+use sixfold_protocol::timing::{IDLE_AFTER, LEADER_TICK, UNUSED_LOCK_MAX};
 use sixfold_protocol::{InodeId, Instant};
 
 use crate::call::Call;
@@ -18,10 +18,6 @@ use crate::inode::Inode;
 use crate::per_op::PerOp;
 use crate::{Answer, Locking, StateMachine};
 
-/// How often busy inodes look at the time. No healthy operation waits for a tick.
-const TICK: Duration = Duration::from_millis(50);
-/// A client that has had no call for this long keeps only a part of its cache.
-const IDLE_AFTER: Duration = Duration::from_secs(5);
 const IDLE_CACHE_DIVISOR: usize = 8;
 /// One inode may take this fraction of the cache.
 const INODE_DIVISOR: usize = 4;
@@ -29,8 +25,6 @@ const INODE_DIVISOR: usize = 4;
 const IDLE_INODES_MAX: usize = 4096;
 /// It drops them in steps of this size, because the buffers that carry the releases never shrink.
 const EMPTYING_STEP_BYTES: usize = 2 << 20;
-/// A kept lock takes memory on six servers, so it must not outlast its use by much.
-const UNUSED_MAX: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(crate) struct Inodes<S: StateMachine> {
@@ -131,7 +125,7 @@ impl<S: StateMachine> Inodes<S> {
             self.touched.extend(&self.busy);
         }
         if is_tick || self.busy.is_empty() {
-            self.next_tick = cx.now + TICK;
+            self.next_tick = cx.now + LEADER_TICK;
         }
         let mut deleted = Vec::new();
         while let Some(id) = self.touched.pop_first() {
@@ -172,7 +166,7 @@ impl<S: StateMachine> Inodes<S> {
             self.trim_to(cx, before.saturating_sub(EMPTYING_STEP_BYTES));
             self.is_emptying = self.bytes < before;
             match self.is_emptying {
-                true => self.idle_at = Some(cx.now + TICK),
+                true => self.idle_at = Some(cx.now + LEADER_TICK),
                 false => self.entries.shrink_to_fit(),
             }
             return !self.is_emptying;
@@ -189,7 +183,7 @@ impl<S: StateMachine> Inodes<S> {
     /// Forgets the inodes that have gone unused for longest, until the rest are recent and fit.
     fn trim_to(&mut self, cx: &mut Context, limit: usize) {
         while let Some((&id, _)) = (self.entries.iter())
-            .take_while(|(_, entry)| self.bytes > limit || cx.now >= entry.used_at + UNUSED_MAX)
+            .take_while(|(_, entry)| self.bytes > limit || cx.now >= entry.used_at + UNUSED_LOCK_MAX)
             .find(|(id, _)| !self.busy.contains(id))
         {
             self.forget(cx, id);

@@ -12,11 +12,12 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Mode, Want};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::timing::Timeout;
 use sixfold_protocol::{InodeId, Instant, LogError, STRIPE, SetId, Version, WallTime, wire};
 
 use crate::cache::Cache;
 use crate::session::Sessions;
-use crate::{StateMachine, Stop, Timeout};
+use crate::{StateMachine, Stop};
 
 type Step<T, S> = Result<T, Stop<<S as StateMachine>::Error>>;
 

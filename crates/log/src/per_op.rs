@@ -4,18 +4,14 @@
 //! entry that marks the inode as being changed, the write, an entry that updates version and size, and unlock. The
 //! answer is kept from the caller until then, and nothing is cached from one operation to the next.
 
-use std::time::Duration;
-
 use futures::channel::oneshot::{self, Receiver, Sender};
+use sixfold_protocol::timing::PER_OP_UNLOCK_MAX;
 use sixfold_protocol::{InodeId, Instant, SET_SIZE, TermId, WRITE_QUORUM};
 
 use crate::call::Call;
 use crate::engine::Context;
 use crate::inode::Inode;
 use crate::{Answer, Data, StateMachine};
-
-/// The result is committed already, so a slow unlock is not worth a long wait.
-const UNLOCK_MAX: Duration = Duration::from_millis(300);
 
 /// Where the inode answers a call, and where the caller listens.
 type Intercepted<T> = (Receiver<T>, Sender<T>);
@@ -105,7 +101,7 @@ impl<S: StateMachine> PerOp<S> {
     /// A lock that was lost between two steps needs no unlock.
     fn answer_if_unlocked(&mut self, now: Instant, inode: &Inode<S>) {
         match self.next {
-            Step::Confirm { awaited, since } if awaited > 0 && now - since < UNLOCK_MAX => return,
+            Step::Confirm { awaited, since } if awaited > 0 && now - since < PER_OP_UNLOCK_MAX => return,
             Step::Update | Step::Unlock if inode.term() == self.term => return,
             // An answer at this step is the failure of a call that never ran.
             Step::Write if inode.term() == self.term => {}

@@ -11,31 +11,18 @@ use std::time::Duration;
 
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Hello, InodeRequest, Lease, Mode, Participation, Reply, Request, Space};
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::{
+    CLOSE_AFTER, CUT_OFF_AFTER, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE, PROBE_AFTER,
+    REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, Timeout, WITNESS_AFTER,
+};
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
     InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
 };
 
-pub use self::latency::Timeout;
 use self::latency::{Latency, SetLatency};
-use self::liveness::{CLOSE_AFTER, Liveness, RECHECK_AFTER, SILENT_AFTER, WITNESS_AFTER};
+use self::liveness::Liveness;
 use crate::Config;
-
-/// Losing a server may hold other clients up for a second at most, so a client inside a server has a short lease.
-const HOSTED_LEASE: Timeout = Timeout::new(450, 3);
-/// A client that hears no server at all for this long is cut off, or has nothing to wait for.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
-/// A server that has said nothing for this long is pinged early if a call is held up.
-const PROBE_AFTER: Timeout = Timeout::new(100, 1);
-/// A disk that has spent this long on one sync is treated as hung, not as busy.
-const HANGS_AFTER: Duration = Duration::from_secs(5);
-const RECONNECT_AFTER: Duration = Duration::from_millis(200);
-/// The pause after two rejections in a row, so that a farm with a revoked credential does not keep the servers busy.
-const REAPPLY_AFTER: Duration = Duration::from_secs(5);
-/// Calls wait this long for a set that is short of servers, which rides out a restart. After that,
-/// calls are refused at once.
-const OUTAGE_GRACE: Duration = Duration::from_secs(5);
 
 /// The servers needed for each [`Mode`].
 pub(crate) const QUORUMS: [usize; 2] = [READ_QUORUM, WRITE_QUORUM];

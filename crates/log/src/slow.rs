@@ -7,20 +7,13 @@
 use std::fmt;
 use std::time::Duration;
 
-use sixfold_protocol::timing::SLOW_REQUEST;
+use sixfold_protocol::timing::{SLOW_LINES_PERIOD, SLOW_REQUEST, STUCK_AFTER, TICK_GAP_MAX};
 use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, ServerId};
 
-/// A call gets a trace once it is this old.
-pub(crate) const TRACE_AFTER: Duration = Duration::from_millis(50);
-/// A call that has not ended is logged when it is this old, and again whenever its age has doubled.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
-/// Ticks that are further apart than this show that the process itself was stopped or starved.
-const TICK_GAP_MAX: Duration = Duration::from_millis(500);
 /// A trace tells this many waits apart, and adds up the rest.
 const WAITS_MAX: usize = 8;
 /// An outage makes every call slow, so only this many are logged in each period.
 const LINES_MAX: u32 = 10;
-const LINES_PERIOD: Duration = Duration::from_secs(10);
 
 /// What a call is waiting for.
 #[derive(Clone, Copy, PartialEq)]
@@ -135,7 +128,7 @@ pub(crate) struct SlowLog {
 impl SlowLog {
     fn write(&mut self, trace: &Trace, outcome: &str, now: Instant) {
         if now >= self.period_ends_at {
-            (self.period_ends_at, self.lines) = (now + LINES_PERIOD, 0);
+            (self.period_ends_at, self.lines) = (now + SLOW_LINES_PERIOD, 0);
         }
         if self.lines == LINES_MAX {
             return self.skipped += 1;
@@ -198,7 +191,7 @@ mod tests {
         let trace = trace(log, vec![fetching_from(0); 20]);
         (0..100).for_each(|_| trace.end(log, "failed", trace.recorded_to));
         assert_eq!((log.lines, log.skipped), (LINES_MAX, 90));
-        trace.end(log, "failed", trace.recorded_to + LINES_PERIOD);
+        trace.end(log, "failed", trace.recorded_to + SLOW_LINES_PERIOD);
         assert_eq!((log.lines, log.skipped), (1, 0));
     }
 }

@@ -90,8 +90,6 @@ pub struct FileLockWait {
 }
 
 impl Usage {
-    /// How often a busy mount reports.
-    pub const EVERY: Duration = Duration::from_secs(1);
     /// The most files in a report, and the most waits.
     pub const LISTED_MAX: usize = 16;
     /// The most bytes in a path.

@@ -84,7 +84,7 @@ pub struct Hello {
 pub struct Lease {
     /// When the client asked for the lease, by its own clock.
     pub from: Instant,
-    /// How long the lease lasts, which is never more than [`LEASE_MAX`](crate::time::LEASE_MAX).
+    /// How long the lease lasts, which is never more than [`LEASE_MAX`](crate::timing::LEASE_MAX).
     pub lasts: Duration,
 }
 

@@ -5,17 +5,9 @@ use std::ops::Add;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use crate::timing::PEAK_FADES_IN;
 use serde::{Deserialize, Serialize};
 pub use sixfold_machine::{Clock, Instant, WallTime};
-
-/// The longest that a client may trust its locks after asking a server whether they still stand.
-pub const LEASE_MAX: Duration = Duration::from_secs(2);
-
-/// A holder that has kept pinging but ignored a recall for this long loses its session.
-pub const DEAF_MAX: Duration = Duration::from_secs(7);
-
-/// How long a silent client keeps its unlinked files and its file locks.
-pub const OPEN_REF_LEASE: Duration = Duration::from_secs(6);
 
 /// A place in a lock's queue: the time of asking, in nanoseconds on the **ticket clock** of the inode's set.
 ///
@@ -40,8 +32,6 @@ pub struct Peak {
 }
 
 impl Peak {
-    const FADES_IN: Duration = Duration::from_secs(4);
-
     /// Takes note of one more time.
     pub fn note(&mut self, took: Duration, now: Instant) {
         if took >= self.at(now) {
@@ -51,8 +41,8 @@ impl Peak {
 
     /// What is left of it.
     pub fn at(&self, now: Instant) -> Duration {
-        let left = Self::FADES_IN.saturating_sub(now - self.noted_at);
-        (self.took / Self::FADES_IN.as_millis() as u32) * left.as_millis() as u32
+        let left = PEAK_FADES_IN.saturating_sub(now - self.noted_at);
+        (self.took / PEAK_FADES_IN.as_millis() as u32) * left.as_millis() as u32
     }
 }
 

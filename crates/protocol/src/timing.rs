@@ -1,6 +1,357 @@
-//! Durations that more than one crate relies on.
+//! How long everything waits, and how those times depend on each other.
+//!
+//! The relations are at the end, where the compiler checks them. Only three kinds of time are set elsewhere: the
+//! transport's, which cannot see this crate; the store's `Options`, which tests vary; and the patience of the commands.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use crate::SET_SIZE;
+
+/// A wait for servers that may be busy. It grows with their latency, so that work that is only queued is not repeated.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeout {
+    least: Duration,
+    latencies: u32,
+}
+
+impl Timeout {
+    /// A timeout of `least_millis`, or of `latencies` times the set's latency if that is longer.
+    const fn new(least_millis: u64, latencies: u32) -> Self {
+        Self { least: millis(least_millis), latencies }
+    }
+
+    /// How long it lasts in an idle set.
+    pub const fn least(self) -> Duration {
+        self.least
+    }
+
+    /// How long it lasts in a set with this latency.
+    pub fn under(self, latency: Duration) -> Duration {
+        self.least.max(latency.min(LATENCY_MAX) * self.latencies)
+    }
+}
+
+/// How long one machine must wait to be sure that `time` has passed on another, whose clock may run 3% slower.
+pub const fn outlasting(time: Duration) -> Duration {
+    time.saturating_add(time.checked_div(32).unwrap())
+}
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+// Leases.
+
+/// Losing a server may hold other clients up for a second at most, so a client inside a server has a short lease.
+pub const HOSTED_LEASE: Timeout = Timeout::new(450, 3);
+/// The longest that a client may trust its locks after asking a server whether they still stand.
+pub const LEASE_MAX: Duration = secs(2);
+/// A holder that has kept pinging but ignored a recall for this long loses its session.
+pub const DEAF_MAX: Duration = secs(7);
+/// How long a silent client keeps its unlinked files and its file locks.
+pub const OPEN_REF_LEASE: Duration = secs(6);
+
+// Sessions and the failure detector.
+
+/// How long a client that is leaving waits for the kernel to take its goodbye messages.
+pub const GOODBYE_PATIENCE: Duration = secs(1);
+/// How often a call under backpressure checks whether the overload has passed.
+pub const BACKPRESSURE_STEP: Duration = millis(100);
+/// How long a query waits for its server.
+pub const QUERY_MAX: Duration = secs(10);
+/// A client that hears no server at all for this long is cut off, or has nothing to wait for.
+pub const CUT_OFF_AFTER: Duration = secs(1);
+/// A server that has said nothing for this long is pinged early if a call is held up.
+pub const PROBE_AFTER: Timeout = Timeout::new(100, 1);
+/// A disk that has spent this long on one sync is treated as hung, not as busy.
+pub const HANGS_AFTER: Duration = secs(5);
+/// The pause before a lost server is called again.
+pub const RECONNECT_AFTER: Duration = millis(200);
+/// The pause after two rejections in a row, so that a farm with a revoked credential does not keep the servers busy.
+pub const REAPPLY_AFTER: Duration = secs(5);
+/// Calls wait this long for a set that is short of servers, which rides out a restart. After that, calls are refused at
+/// once.
+pub const OUTAGE_GRACE: Duration = secs(5);
+/// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its
+/// grants.
+pub const LATENCY_MAX: Duration = millis(1500);
+/// A shorter round trip never counts as a spike.
+pub const SPIKE_MIN: Duration = millis(100);
+/// A server is overloaded while its queueing delay stays above this.
+pub const QUEUE_MAX: Duration = millis(250);
+/// The longest that backpressure delays a new call.
+pub const BACKPRESSURE_MAX: Duration = secs(30);
+/// A server is silent once a ping has been unanswered this long.
+pub const SILENT_AFTER: Timeout = Timeout::new(100, 1);
+/// The ping timeout when the rest of the set answers, and another server has been heard since the ping.
+pub const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
+/// The ping timeout when another server of the set is down already, or when no server at all is answering. Giving up
+/// gains nothing in either case. A write needs five servers, so dropping a second only aborts the writes in flight. And
+/// if all are silent, this client is probably the slow one.
+pub const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
+/// The connection to a suspect server is closed once a ping has been unanswered this long.
+pub const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
+/// A message from another server shows that this client is not deaf if it comes this long after the unanswered ping.
+pub const WITNESS_AFTER: Duration = millis(200);
+/// How often a verdict that depends on the other servers is reconsidered.
+pub const RECHECK_AFTER: Duration = millis(20);
+/// A connection under check has this long to come back, because a new session costs the client its grants.
+pub const CHECK_GRACE: Duration = millis(400);
+/// How often a busy mount reports.
+pub const ACTIVITY_REPORT_EVERY: Duration = secs(1);
+/// How long a [`Peak`](crate::time::Peak) is remembered.
+pub const PEAK_FADES_IN: Duration = secs(4);
+/// A connection that has been silent this long is closed.
+pub const SILENCE_MAX: Duration = secs(30);
+
+// Forwarding.
+
+/// An inode is quiet once it has had only one caller, or no write, for this long.
+pub const QUIET_AFTER: Timeout = Timeout::new(1000, 6);
+/// How long an executor may take to start a call.
+pub const START_WITHIN: Duration = millis(2400);
+/// A forwarded request can no longer start this long after it was sent, even if the executor's clock runs slow.
+pub const FORWARD_OVER_AFTER: Duration = millis(3000);
+/// An executor that answers pings but not this call is given up on.
+pub const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
+/// A call that has waited this long is a sign of overload. It stays with a silent executor until their session ends,
+/// and then pauses for up to as long again, so that the clients do not all reach the next executor together.
+pub const CROWDED_AFTER: Duration = secs(1);
+/// A limit on that pause. In a set with low latency, the call has more likely waited for a dead holder.
+pub const DISPERSE_FOR: Timeout = Timeout::new(1000, 100);
+/// The limit on that pause at any latency.
+pub const DISPERSE_MAX: Duration = secs(10);
+/// How long an executor that has declined a call is passed over.
+pub const SHUN_FOR: Duration = secs(2);
+/// A server that answers a ping in this time can take more.
+pub const QUICK_PING: Duration = millis(100);
+
+// The leader of a log.
+
+/// How long a call may wait with no sign that its queue moves. This is the last resort against a wait that never ends.
+pub const WAIT_MAX: Duration = secs(100);
+/// How long the first servers asked may take before the others are asked too.
+pub const HEDGE_AFTER: Timeout = Timeout::new(50, 2);
+/// A server that lags is told so again and again, because it may have been busy repairing to an older version.
+pub const PROMPT_EVERY: Timeout = Timeout::new(100, 1);
+/// How long a client may keep some grants from others while it cannot get enough. A writer that reaches only four
+/// servers would otherwise keep readers out.
+pub const PARTIAL_LOCK_MAX: Timeout = Timeout::new(200, 3);
+/// The longest that a recalled holder waits for what its calls need.
+pub const TURN_MAX: Timeout = Timeout::new(300, 3);
+/// The limit on all phases of a recalled term together. Under high latency their own timeouts add up to more than the
+/// servers allow.
+pub const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(secs(1));
+/// How long grants that disagree wait for the rest, which usually make a recovery needless.
+pub const GRANTS_GRACE: Timeout = Timeout::new(50, 2);
+/// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
+pub const TICKET_LEAD_MAX: Duration = secs(5);
+/// A client that has waited this long is in a queue of holders that each commit one log entry. An executor would commit
+/// all their calls in one, so the client leaves the queue even if it was told that the inode is quiet.
+pub const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
+/// A call that has taken this long may be waiting for a server that has stopped.
+pub const HELD_UP: Duration = millis(100);
+/// How long servers that answer pings may take to sync before the lock is taken afresh.
+pub const STALL_MAX: Timeout = Timeout::new(3000, 4);
+/// How long a deferred change waits for an entry to carry it.
+pub const DEFER_MAX: Duration = millis(30);
+/// A read may be ordered before entries in flight only while they are younger than this. Later, their writer may have
+/// been told that they failed, and a failed write must not appear after a read that missed it.
+pub const OVERTAKE_MAX: Duration = millis(100);
+/// How long a call puts up with one failed attempt after another.
+pub const FAILED_ATTEMPTS_MAX: Duration = secs(20);
+/// Failed attempts that are further apart than this are unrelated. No single attempt takes as long.
+pub const FAILURE_STREAK_GAP: Duration = secs(7);
+/// The pause after an attempt that failed, in which other clients get their chance.
+pub const BACK_OFF: Duration = millis(40);
+/// How long four promises wait for the others, whose disks may be slow. It need not grow with the latency, because a
+/// recovery that cannot do without those promises goes on waiting anyway.
+pub const PROMISES_GRACE: Duration = millis(300);
+/// How often busy inodes look at the time. No healthy operation waits for a tick.
+pub const LEADER_TICK: Duration = millis(50);
+/// A client that has had no call for this long keeps only a part of its cache.
+pub const IDLE_AFTER: Duration = secs(5);
+/// A kept lock takes memory on six servers, so it must not outlast its use by much.
+pub const UNUSED_LOCK_MAX: Duration = secs(300);
+/// The result is committed already, so a slow unlock is not worth a long wait.
+pub const PER_OP_UNLOCK_MAX: Duration = millis(300);
+
+// The replica.
+
+/// A gap in the log that has not closed by itself in this time needs repair.
+pub const LOG_GAP_MAX: Duration = millis(50);
+/// A buffer is dropped when its copy has not moved on for this long, unless a repair may still use it.
+pub const BUFFERED_MAX: Duration = secs(4);
+/// Conflicts over a lock that are further apart than this do not make it hot.
+pub const COOL_AFTER: Duration = secs(1);
+/// A request may overtake a waiter whose ticket is younger than this, because the request may only have been slower on
+/// the network. This is also the most that a false ticket can delay anybody.
+pub const OVERTAKE_FOR: Duration = millis(100);
+/// A new holder may still be gathering its grants from the other servers for this long. A client that takes longer, and
+/// is recalled, releases the lock.
+pub const GATHER_FOR: Duration = millis(250);
+/// How often leases, buffered entries and the disk are checked.
+pub const REPLICA_TICK: Duration = millis(25);
+/// The tick while no lock is contended and no log entry is buffered.
+pub const REPLICA_IDLE_TICK: Duration = millis(100);
+/// How often a busy store's generation advances. A snapshot that is older than about twice this is recognised as old.
+pub const ADVANCE_EVERY: Duration = millis(250);
+/// How often a server greets each peer.
+pub const GREET_EVERY: Duration = secs(2);
+/// The pause after a greeting that failed.
+pub const GREET_AGAIN_AFTER: Duration = millis(100);
+/// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
+/// committed to arrive. From then on the store itself knows that it has something to free.
+pub const FREED_WITHIN: Duration = secs(6);
+/// How often a server that is stopping checks whether its disk has caught up.
+pub const DRAIN_POLL: Duration = millis(1);
+/// How often a server offers its description of the volume to another.
+pub const GOSSIP_EVERY: Duration = secs(5);
+
+// Healing, garbage collection and the store.
+
+/// The rest between two passes of anti-entropy, while nothing is amiss.
+pub const ANTI_ENTROPY_EVERY: Duration = secs(10);
+/// How often anti-entropy checks whether it may go on.
+pub const ANTI_ENTROPY_POLL: Duration = millis(100);
+/// How often the healer checks whether what it has logged is synced.
+pub const SYNC_POLL: Duration = millis(1);
+/// How often quarantined copies are checked.
+pub const QUARANTINE_POLL: Duration = secs(1);
+/// The pause after a repair that failed.
+pub const REPAIR_RETRY_AFTER: Duration = millis(100);
+/// The pause after each batch of tombstones, which leaves the servers time for their clients.
+pub const TOMBSTONE_PAUSE: Duration = millis(100);
+/// The pause if none of them could be erased, as when a peer is still catching up.
+pub const TOMBSTONE_LONG_PAUSE: Duration = secs(2);
+/// How often to check whether there are tombstones, and whether all peers are back.
+pub const TOMBSTONE_POLL: Duration = millis(500);
+/// The pause between two rounds of garbage collection.
+pub const GC_ROUND: Duration = millis(250);
+/// Each of the six servers waits this much longer than the one before it, so that usually only one does the work.
+pub const GC_STAGGER: Duration = millis(400);
+/// How often garbage collection checks whether its workers have taken up the last batch.
+pub const GC_BATCH_POLL: Duration = millis(5);
+/// How long garbage collection leaves an unsettled inode to its client.
+pub const GC_GRACE: Timeout = Timeout::new(2500, 16);
+/// How long a job that found the disk full waits before it is tried again.
+pub const DISK_FULL_RETRY_AFTER: Duration = secs(1);
+/// A step of the scrub reads this much time's share of bytes.
+pub const SCRUB_STEP: Duration = millis(100);
+
+// The file system.
+
+/// The pauses between the tries of a call that waits for the servers to free space.
+pub const ROOM_POLL: Range<Duration> = millis(5)..millis(200);
+/// How long such a call waits in all.
+pub const ROOM_WAIT_MAX: Duration = secs(30);
+/// An unlock that has not been committed after this long is left to the servers. The call itself may go on trying for
+/// much longer than other machines may be kept out.
+pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
+/// How long an intent may hold an operation up before its transaction is taken for dead.
+pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
+/// A client asks no more often than this, so that a change of permissions soon finds the count unchanged.
+pub const PERMISSION_LEASE_EVERY: Duration = secs(5);
+/// How long an intent waits for its call, and so how long it can hold up another machine's `stat`.
+pub const SPECULATION_MAX: Duration = millis(100);
+/// Two renames that both withdrew pause for different times, up to this much for each try so far.
+pub const MOVE_PAUSE_STEP: Duration = millis(4);
+/// Twice as many files get a speculative intent as have gone in this time, so that none waits too long.
+pub const UNLINK_RATE_OVER: Duration = millis(25);
+
+// The mount.
+
+/// How long the kernel may trust a name or an attribute. Another machine may change either at any moment.
+pub const KERNEL_CACHE_FOR: Duration = Duration::ZERO;
+/// The first pause of a program that waits for a file lock. Each further pause is twice as long.
+pub const FILE_LOCK_POLL_MIN: Duration = millis(1);
+/// The longest such pause.
+pub const FILE_LOCK_POLL_MAX: Duration = millis(32);
+/// A refresh of permissions may need a kernel lock that the waiting caller holds. Such a caller keeps writers out
+/// itself, so the reply is safe to send after this long.
+pub const PERMISSION_REFRESH_MAX: Duration = secs(1);
+/// A refresh of the size needs no lock that the caller holds. This limit is for a pool full of refreshes that do.
+pub const SIZE_REFRESH_MAX: Duration = secs(10);
+/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing shows
+/// when the repeat has ended, so it is assumed to last this long.
+pub const ESTALE_REPEAT_MAX: Duration = secs(5);
+/// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
+/// or a raise that such a caller may be holding up.
+pub const THREAD_WAIT_MAX: Duration = millis(400);
+/// How often to check on a thread that is only waiting for a processor.
+pub const THREAD_POLL: Duration = millis(1);
+
+// Explaining stalls.
+
+/// A call gets a trace once it is this old.
+pub const TRACE_AFTER: Duration = millis(50);
+/// A call that has not ended is logged when it is this old, and again whenever its age has doubled.
+pub const STUCK_AFTER: Duration = secs(10);
+/// Ticks that are further apart than this show that the process itself was stopped or starved.
+pub const TICK_GAP_MAX: Duration = millis(500);
+/// A client logs a limited number of slow calls in this time.
+pub const SLOW_LINES_PERIOD: Duration = secs(10);
 /// A request that takes longer than this is logged, with its steps and whom it waited for.
-pub const SLOW_REQUEST: Duration = Duration::from_secs(1);
+pub const SLOW_REQUEST: Duration = secs(1);
+/// A server explains a wait once it has lasted this long. That is less than a slow request, which can wait in several
+/// places.
+pub const SLOW_WAIT: Duration = millis(500);
+/// A server logs a limited number of slow waits of each kind in this time.
+pub const SLOW_WAITS_PERIOD: Duration = secs(10);
+
+const _: () = {
+    const fn ms(time: Duration) -> u128 {
+        time.as_millis()
+    }
+    /// The longest that a timeout lasts, at any latency.
+    const fn most(timeout: Timeout) -> u128 {
+        ms(LATENCY_MAX) * timeout.latencies as u128
+    }
+
+    // A forwarded write can wait out a dead holder's lease, and still lands within the promised 2.5 s.
+    assert!(ms(outlasting(LEASE_MAX)) < ms(START_WITHIN));
+    assert!(ms(START_WITHIN) + ms(OVERTAKE_MAX) <= 2500);
+    // A forwarded write that has been reported as failed can no longer start.
+    assert!(ms(outlasting(START_WITHIN)) < ms(FORWARD_OVER_AFTER));
+    // An executor hands a late call back before its client gives the executor up.
+    assert!(ms(FORWARD_OVER_AFTER) < ms(ANSWER_WITHIN.least));
+    // A recalled holder releases its lock before the servers end its session.
+    assert!(
+        ms(IN_THE_WAY_MAX) < ms(DEAF_MAX)
+            && most(TURN_MAX) < ms(DEAF_MAX)
+            && most(PARTIAL_LOCK_MAX) < ms(DEAF_MAX)
+    );
+    // Losing a server holds clients up for less than the promised second: they notice, and its executor's lease ends.
+    assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
+    // The stages of the failure detector come in order, and a witness can speak before a server becomes suspect.
+    assert!(ms(SILENT_AFTER.least) < ms(WITNESS_AFTER) && ms(WITNESS_AFTER) < ms(SUSPECT_AFTER.least));
+    assert!(
+        ms(SUSPECT_AFTER.least) < ms(SUSPECT_MORE_AFTER.least)
+            && ms(SUSPECT_MORE_AFTER.least) < ms(CLOSE_AFTER.least)
+    );
+    // A silent client loses its locks first, then its open files, and its connection last.
+    assert!(
+        ms(outlasting(LEASE_MAX)) < ms(OPEN_REF_LEASE) && ms(outlasting(OPEN_REF_LEASE)) < ms(SILENCE_MAX)
+    );
+    // A run of failed attempts ends a call before the limit on unexplained waits does.
+    assert!(ms(STALL_MAX.least) < ms(FAILURE_STREAK_GAP) && ms(FAILED_ATTEMPTS_MAX) < ms(WAIT_MAX));
+    // Nobody aborts a live client's transaction merely because its intent is speculative or its resolve is deferred.
+    assert!(ms(SPECULATION_MAX) + ms(DEFER_MAX) < ms(INTENT_PATIENCE.least));
+    // Garbage collection leaves an inode alone for longer than a lease, and a full set waits for that collection.
+    assert!(ms(outlasting(LEASE_MAX)) < ms(GC_GRACE.least));
+    assert!(ms(GC_GRACE.least) + (SET_SIZE as u128 - 1) * ms(GC_STAGGER) < ms(FREED_WITHIN));
+    assert!(ms(FREED_WITHIN) < ms(ROOM_WAIT_MAX));
+    // A call is traced from its first tick, and an ordinary tick is not taken for a stopped process.
+    assert!(ms(TRACE_AFTER) <= ms(LEADER_TICK) && ms(LEADER_TICK) < ms(TICK_GAP_MAX));
+    // A server explains a wait for a lock before the client leaves the queue, and before the call counts as slow.
+    assert!(
+        ms(SLOW_WAIT) < ms(QUEUE_FOR.least)
+            && ms(SLOW_WAIT) < ms(SLOW_REQUEST)
+            && ms(SLOW_REQUEST) < ms(STUCK_AFTER)
+    );
+};

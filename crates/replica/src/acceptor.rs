@@ -22,6 +22,7 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::entry::{LogEntry, ReplicaState};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Promise};
+use sixfold_protocol::timing::{BUFFERED_MAX, LOG_GAP_MAX};
 use sixfold_protocol::validate::STEP_MAX;
 use sixfold_protocol::{GrantId, InodeId, Instant, Version};
 use sixfold_store::{Position, Replica, Store, WalRecord};
@@ -35,10 +36,6 @@ use crate::room::frees_space;
 use crate::stalls::{Stalls, Wait, is_slow};
 use crate::{Limits, Result, invariants};
 
-/// A gap in the log that has not closed by itself in this time needs repair.
-const GAP_MAX: Duration = Duration::from_millis(50);
-/// A buffer is dropped when its copy has not moved on for this long, unless a repair may still use it.
-const BUFFERED_MAX: Duration = Duration::from_secs(4);
 /// An honest holder waits for a promise before it asks for another, and has only a few log entries in flight.
 const UNSYNCED_MAX: usize = 2 * PREPARED_MAX;
 
@@ -361,7 +358,7 @@ impl Acceptor {
         self.buffers.retain(|&inode, buffer| {
             buffer.shrink_to(share);
             let stuck_for = buffer.stuck_for(cx.now);
-            if buffer.committed().next().is_some() && stuck_for >= GAP_MAX {
+            if buffer.committed().next().is_some() && stuck_for >= LOG_GAP_MAX {
                 backlog.want_if_room(inode, locks.is_in_use(inode));
             }
             !buffer.is_empty() && (stuck_for < BUFFERED_MAX || backlog.is_repairing(inode))

@@ -21,13 +21,13 @@ macro_rules! context {
 mod local;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request};
 use sixfold_protocol::query::{Answer, Health, Query};
+use sixfold_protocol::timing::{REPLICA_IDLE_TICK, REPLICA_TICK};
 use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Ticket, Version};
 use sixfold_store::{Store, StoreError};
 
@@ -45,10 +45,6 @@ use crate::sessions::{OpenSessions, Sessions};
 use crate::stalls::Stalls;
 use crate::{Config, Result, Stats, operator, queries};
 
-/// How often leases, buffered entries and the disk are checked.
-const TICK: Duration = Duration::from_millis(25);
-/// The tick while no lock is contended and no log entry is buffered.
-const IDLE_TICK: Duration = Duration::from_millis(100);
 const NOT_OPEN: &str = "the session is not open";
 
 pub(crate) struct Node {
@@ -232,7 +228,7 @@ impl Node {
 
     fn next_tick(&self) -> Instant {
         let is_busy = self.locks.has_waiters() || self.acceptor.buffered_inodes() > 0;
-        self.ticked_at + if is_busy { TICK } else { IDLE_TICK }
+        self.ticked_at + if is_busy { REPLICA_TICK } else { REPLICA_IDLE_TICK }
     }
 
     fn handle_committed(&mut self, inode: InodeId, version: Version) -> Result<()> {

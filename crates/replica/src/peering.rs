@@ -11,11 +11,11 @@
 //!   folders can then be put back, and will have missed nothing.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Superblock};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Salvage;
+use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY};
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
 use sixfold_store::Store;
 
@@ -23,10 +23,6 @@ use sixfold_store::Store;
 pub(crate) const WITNESSES_MIN: usize = 3;
 const _: () = assert!(WITNESSES_MIN + (READ_QUORUM - 1) > SET_SIZE - 1);
 
-/// How often a busy store's generation advances. A snapshot that is older than about twice this is recognised as old.
-const ADVANCE_EVERY: Duration = Duration::from_millis(250);
-const GREET_EVERY: Duration = Duration::from_secs(2);
-const GREET_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// Beyond this many, confirmations that no lock depends on are forgotten.
 const CONFIRMED_MAX: usize = 1 << 16;
 

@@ -3,20 +3,15 @@
 //! The space of deleted data comes back seconds after the call that deleted it has returned. A program that deletes
 //! one file to make room for the next must not be refused in between.
 
-use std::time::Duration;
-
 use sixfold_protocol::Instant;
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::message::{Reply, Space};
 use sixfold_protocol::metadata::Life;
+use sixfold_protocol::timing::FREED_WITHIN;
 use sixfold_store::Store;
 
 use crate::context::Outbox;
 use crate::sessions::Sessions;
-
-/// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
-/// committed to arrive. From then on the store itself knows that it has something to free.
-const FREED_WITHIN: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub(crate) struct Room {

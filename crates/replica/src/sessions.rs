@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,16 +16,8 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::time::{LEASE_MAX, OPEN_REF_LEASE};
+use sixfold_protocol::timing::{ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, SILENCE_MAX, outlasting};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
-
-/// A connection that has been silent this long is closed.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
-
-/// How long a server waits to outlast a client's lease, even if their clocks run 3% apart.
-fn outlasting(lease: Duration) -> Duration {
-    lease + lease / 32
-}
 
 /// The client of each open session. The server's executor reads this from its own thread.
 #[derive(Clone, Default)]
@@ -346,7 +337,7 @@ impl Sessions {
             silent: now - *pinged_at,
             usage: usage
                 .as_ref()
-                .filter(|(at, _)| now - *at < Usage::EVERY * 3 / 2)
+                .filter(|(at, _)| now - *at < ACTIVITY_REPORT_EVERY * 3 / 2)
                 .map(|(_, it)| it.clone()),
         })
     }

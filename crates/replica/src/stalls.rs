@@ -6,12 +6,8 @@
 use std::time::Duration;
 
 use sixfold_protocol::Instant;
+use sixfold_protocol::timing::{SLOW_WAIT, SLOW_WAITS_PERIOD};
 
-/// A wait is explained once it has lasted this long. That is half of what makes a whole call slow, because a call can wait
-/// in several places, and because a client that has queued for a second leaves the queue.
-const SLOW_WAIT: Duration = Duration::from_millis(500);
-/// Each kind of wait gets at most [`LINES_MAX`] lines in this time.
-const WINDOW: Duration = Duration::from_secs(10);
 const LINES_MAX: u64 = 10;
 
 /// What has waited. Each kind has its own allowance, because one stuck sync delays thousands of requests, and their
@@ -47,7 +43,7 @@ impl Stalls {
     pub(crate) fn report(&mut self, wait: Wait, now: Instant, explain: impl FnOnce() -> String) {
         let allowance = &mut self.allowances[wait as usize];
         if now >= allowance.ends_at {
-            (allowance.ends_at, allowance.lines) = (now + WINDOW, 0);
+            (allowance.ends_at, allowance.lines) = (now + SLOW_WAITS_PERIOD, 0);
         }
         allowance.lines += 1;
         if allowance.lines > LINES_MAX {

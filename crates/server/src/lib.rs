@@ -17,10 +17,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sixfold_fs::{Client, Locking};
-use sixfold_log::Timeout;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::Reply;
 use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::timing::GC_GRACE;
 use sixfold_protocol::{BootId, ClientId, Clock, Instant, ServerId, SetId};
 pub use sixfold_replica::{Done, Footprint, Job, Limits};
 use sixfold_replica::{Peers, ReplicaServer};
@@ -29,9 +29,6 @@ use sixfold_store::Store;
 pub use crate::executor::Executor;
 use crate::gc::GarbageCollector;
 pub use crate::service::{Probe, ServeError, serve, with_kept_volume};
-
-/// Longer than a lease, and than a client takes to report an open file or to finish a transaction.
-const GRACE_PERIOD: Timeout = Timeout::new(2500, 16);
 
 /// A server's settings.
 #[derive(Clone, Debug)]
@@ -160,6 +157,6 @@ impl Peers for OwnSet {
     }
 
     fn grace_period(&self) -> Duration {
-        self.client.allow(GRACE_PERIOD, self.set)
+        self.client.allow(GC_GRACE, self.set)
     }
 }

@@ -9,11 +9,11 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
-use std::time::Duration;
 
 use sixfold_cluster::{Access, Runtime, Volume, client_config};
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::query::Health;
+use sixfold_protocol::timing::{DRAIN_POLL, GOSSIP_EVERY};
 use sixfold_protocol::{BootId, Instant, ServerId};
 use sixfold_store::{FolderDisk, Format, Identity, Options, Store, StoreError};
 use sixfold_transport::{Pool, ServerIo, SystemClock, random};
@@ -24,8 +24,6 @@ const DISK_THREADS_MAX: usize = 32;
 /// A write may have to wait behind every large read that is under way: at the disk, and again for the
 /// server while the reads' replies are sent. So there are only enough threads to keep the disk and the server busy.
 const STREAM_THREADS_MAX: usize = 4;
-const DRAIN_POLL: Duration = Duration::from_millis(1);
-const GOSSIP_EVERY: Duration = Duration::from_secs(5);
 const KEPT_VOLUME: &str = "sixfold-volume.toml";
 
 /// Why a server cannot start, or cannot go on.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use sixfold_protocol::activity::Caller;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId};
 
 use crate::callers::Callers;

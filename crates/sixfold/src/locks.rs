@@ -11,7 +11,7 @@ use sixfold_fs::inode::FileLock;
 use sixfold_protocol::activity::Claim;
 use sixfold_protocol::message::Mode;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, InodeId, ServerId};
 
 use crate::callers::Callers;

@@ -8,7 +8,7 @@ use serde::Serialize;
 use sixfold_cluster::Volume;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, ServerId, SetId, WRITE_QUORUM};
 
 use crate::access::Inquiry;

@@ -12,7 +12,7 @@ use sixfold_fs::LogError;
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{SET_SIZE, ServerId, SetId};
 
 /// How often to ask again while waiting for servers to change.

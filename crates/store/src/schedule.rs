@@ -5,15 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_protocol::Instant;
+use sixfold_protocol::timing::DISK_FULL_RETRY_AFTER;
 
 use crate::Options;
 use crate::checkpoint::Checkpoint;
 use crate::extent_store::ExtentStore;
 use crate::job::Work;
 use crate::memtable::Memtable;
-
-/// How long a job that found the disk full waits before it is tried again.
-const RETRY: Duration = Duration::from_secs(1);
 
 /// Says when the active memtable has been idle, or has held changes, for long enough to be checkpointed.
 #[derive(Default)]
@@ -94,7 +92,7 @@ impl JobQueue {
 
     /// Keeps a job that found the disk full until a tick finds room.
     pub(crate) fn stall(&mut self, work: Work) {
-        self.retry_at = self.now + RETRY;
+        self.retry_at = self.now + DISK_FULL_RETRY_AFTER;
         self.stalled.push(work);
     }
 

@@ -11,11 +11,11 @@
 //! been overwritten with no memtable left to show it, so nothing from that step is moved.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::runs::Fragments;
+use sixfold_protocol::timing::SCRUB_STEP;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 
 use crate::disk::{BLOCK, Cache};
@@ -26,8 +26,6 @@ use crate::span::Span;
 use crate::storage::Storage;
 use crate::{Options, read};
 
-/// A step reads this much time's share of bytes.
-const STEP: Duration = Duration::from_millis(100);
 /// The scrub moves no fewer spans than this, since a few would only leave another block partly dead.
 const MOVED_SPANS_MIN: usize = 8;
 /// A store repacks only for the sake of one part in this many of its disk.
@@ -85,11 +83,11 @@ impl Scrubber {
     }
 
     pub(crate) fn poll_step(&mut self, now: Instant, guard: ReadGuard, options: &Options) -> Option<Step> {
-        let budget_bytes = (options.scrub_bytes_per_second as f64 * STEP.as_secs_f64()) as u64;
+        let budget_bytes = (options.scrub_bytes_per_second as f64 * SCRUB_STEP.as_secs_f64()) as u64;
         if self.running || now < self.next || budget_bytes == 0 {
             return None;
         }
-        (self.running, self.overtaken, self.next) = (true, false, now + STEP);
+        (self.running, self.overtaken, self.next) = (true, false, now + SCRUB_STEP);
         Some(Step {
             repacks: false,
             cursor: self.cursor.clone(),

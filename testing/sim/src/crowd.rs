@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Error, Locking, LogError, NewInode, Rename, Result};
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::plan::{Plan, Scenario};

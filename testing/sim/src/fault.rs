@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_protocol::SET_SIZE;
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 
 use crate::dice::Dice;
 use crate::world::{Damage, NodeId, Stop, World};

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Locking, NewInode, Open};
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::time::OPEN_REF_LEASE;
+use sixfold_protocol::timing::OPEN_REF_LEASE;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
 use sixfold_store::{FileName, Identity, Options, Store, WalRecord};
 

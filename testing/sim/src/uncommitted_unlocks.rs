@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Locking, NewInode, Open, Result};
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::fault::some_of_set;

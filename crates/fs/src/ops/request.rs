@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sixfold_log::{Object, Properties, Snapshot, StateMachine, Stop, Timeout};
+use sixfold_log::{Object, Properties, Snapshot, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
 use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
@@ -17,9 +18,6 @@ use crate::inode::{FileLockOwner, InodeState, Intent};
 use crate::item::Family;
 use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error, Result, forms};
-
-/// How long an intent may hold an operation up before its transaction is taken for dead.
-const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
 
 /// What the log queues, forwards and runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

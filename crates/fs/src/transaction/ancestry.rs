@@ -6,15 +6,12 @@
 //! tries again later. It never waits while it has an intent, because that wait would be out of order, and could
 //! deadlock.
 
-use std::time::Duration;
-
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::MOVE_PAUSE_STEP;
 
 use crate::ops::Parent;
 use crate::{Client, Error, Result};
 
-/// Two renames that both withdrew pause for different times, up to this much for each try so far.
-const PAUSE_STEP: Duration = Duration::from_millis(4);
 const PAUSE_STEPS_MAX: u32 = 50;
 
 enum Ancestry {
@@ -46,7 +43,7 @@ pub(super) async fn give_way(client: &Client, ancestor: InodeId, tries: u32) -> 
         Ok(_) | Err(Error::Gone(_)) => {}
         Err(error) => return Err(error),
     }
-    client.sleep((PAUSE_STEP * tries.min(PAUSE_STEPS_MAX)).mul_f32(client.jitter())).await;
+    client.sleep((MOVE_PAUSE_STEP * tries.min(PAUSE_STEPS_MAX)).mul_f32(client.jitter())).await;
     Ok(())
 }
 

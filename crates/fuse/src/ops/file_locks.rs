@@ -7,7 +7,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
 use futures::future::join_all;
@@ -16,16 +15,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Unlocked};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::{FILE_LOCK_POLL_MAX, FILE_LOCK_POLL_MIN};
 
 use crate::failure::Result;
 use crate::handles::Handles;
 use crate::meter::Meter;
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
-
-/// A waiter tests the lock again after a pause that doubles from the first of these to the second.
-const PAUSE_MIN: Duration = Duration::from_millis(1);
-const PAUSE_MAX: Duration = Duration::from_millis(32);
 
 pub(crate) struct FileLocks {
     client: Client,
@@ -156,7 +152,7 @@ impl FileLocks {
 
     /// Only tests the lock, which costs no round trip while the file is quiet.
     async fn wait_until_free(&self, inode: InodeId, lock: &FileLock, wait: RequestId) -> Result<()> {
-        let mut pause = PAUSE_MIN;
+        let mut pause = FILE_LOCK_POLL_MIN;
         loop {
             self.client.sleep(pause).await;
             if self.local.lock().waits.get(&wait) == Some(&true) {
@@ -165,7 +161,7 @@ impl FileLocks {
             if self.client.test_file_lock(inode, lock.clone()).await?.is_none() {
                 return Ok(());
             }
-            pause = PAUSE_MAX.min(2 * pause);
+            pause = FILE_LOCK_POLL_MAX.min(2 * pause);
         }
     }
 

@@ -10,7 +10,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use fuser::{FileAttr, INodeNo, Notifier};
 use futures::future::{Either, select};
@@ -19,6 +19,7 @@ use sixfold_fs::Client;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::{PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
 
 use super::KernelTree;
 use super::permissions::{KernelPermissions, ReplyKind};
@@ -29,12 +30,6 @@ use super::syscall::Syscall;
 use crate::attrs::file_attr;
 use crate::failure::Result;
 use crate::handles::Handles;
-
-/// A refresh of permissions may need a kernel lock that the waiting caller holds. Such a caller keeps writers out
-/// itself, so the reply is safe to send after this long.
-const PERMISSION_REFRESH_MAX: Duration = Duration::from_secs(1);
-/// A refresh of the size needs no lock that the caller holds. This limit is for a pool full of refreshes that do.
-const SIZE_REFRESH_MAX: Duration = Duration::from_secs(10);
 
 /// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
 pub(crate) struct KernelAttrs {

@@ -9,13 +9,14 @@
 //! directories first, and then looks up the source and the target with no request in between.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::ESTALE_REPEAT_MAX;
 
 use crate::ops::Place;
 
@@ -25,9 +26,6 @@ const HIDDEN: u32 = 0;
 /// A rename has two names. All hidden threads share one history, which therefore keeps more lookups.
 const LOOKUPS_MAX: usize = 2;
 const HIDDEN_LOOKUPS_MAX: usize = 64;
-/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing
-/// shows when the repeat has ended, so it is assumed to last this long.
-const REPEAT_MAX: Duration = Duration::from_secs(5);
 /// Threads that have ended are cleared out when there are this many histories, or twice as many as last time.
 const PRUNE_AT_MIN: usize = 1024;
 
@@ -147,7 +145,7 @@ impl RequestHistory {
 
 impl ThreadHistory {
     fn may_be_repeating(&self) -> bool {
-        self.repeated_at.is_some_and(|at| at.elapsed() < REPEAT_MAX)
+        self.repeated_at.is_some_and(|at| at.elapsed() < ESTALE_REPEAT_MAX)
     }
 }
 

@@ -13,21 +13,18 @@
 
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use fuser::INodeNo;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sixfold_fs::Client;
+use sixfold_protocol::timing::{THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::size_notifier::SizeNotifier;
-use super::syscall::{POLL_EVERY, Progress, Waking};
-
-/// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
-/// or a raise that such a caller may be holding up.
-const THREAD_WAIT_MAX: Duration = Duration::from_millis(400);
+use super::syscall::{Progress, Waking};
 
 pub(super) struct Sizes {
     client: Client,
@@ -189,7 +186,7 @@ impl Sizes {
     /// Waits until the kernel has taken the size from a truncation on this machine, if one is under way.
     pub(super) async fn wait_for_truncation(&self, node: INodeNo) {
         while self.with(node, |told| told.is_being_set) == Some(true) {
-            self.client.sleep(POLL_EVERY).await;
+            self.client.sleep(THREAD_POLL).await;
         }
         if self.with(node, |told| told.setter_lowers) == Some(true) {
             self.wait_for_setter(node).await;
@@ -205,7 +202,7 @@ impl Sizes {
                 Progress::Runnable => {}
                 Progress::Unknown | Progress::Finished => return self.note_next_request(node),
             }
-            self.client.sleep(POLL_EVERY).await;
+            self.client.sleep(THREAD_POLL).await;
         }
     }
 

@@ -6,16 +6,14 @@
 
 use std::io::Read;
 use std::sync::LazyLock;
-use std::time::Duration;
 use std::{fs, process, thread};
 
 use libc::c_long;
 use sixfold_fs::Client;
+use sixfold_protocol::timing::THREAD_POLL;
 
 use crate::kernel;
 
-/// How often to check on a thread that is only waiting for a processor.
-pub(super) const POLL_EVERY: Duration = Duration::from_millis(1);
 const POLLS_MAX: usize = 1000;
 /// A caller that we have overtaken needs a moment to fall asleep.
 const YIELDS_MAX: usize = 3;
@@ -66,7 +64,7 @@ impl Syscall {
     pub(super) async fn of(thread: u32, client: &Client) -> Option<Self> {
         for _ in 0..POLLS_MAX {
             match Self::read_soon(thread) {
-                Err(Unseen::Running) => client.sleep(POLL_EVERY).await,
+                Err(Unseen::Running) => client.sleep(THREAD_POLL).await,
                 seen => return seen.ok(),
             }
         }

@@ -1,15 +1,13 @@
 //! What an executor knows of who has been using an inode, so that it can tell callers when the inode is quiet again.
 
+use sixfold_protocol::timing::{QUIET_AFTER, START_WITHIN};
 use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
 
-use super::START_WITHIN;
 use crate::cache::Cache;
 use crate::call::Call;
 use crate::engine::Context;
-use crate::{Data, StateMachine, Timeout};
+use crate::{Data, StateMachine};
 
-/// An inode is quiet once it has had only one caller, or no write, for this long.
-const QUIET_AFTER: Timeout = Timeout::new(1000, 6);
 /// Of data that remote callers append to, an executor keeps this fraction of its cache's size. Readers follow the end.
 const TAIL_DIVISOR: usize = 64;
 

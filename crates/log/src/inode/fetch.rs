@@ -12,6 +12,7 @@ use rangemap::RangeSet;
 use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::message::{self, InodeRequest, Needed, Want};
 use sixfold_protocol::runs::stripes_of;
+use sixfold_protocol::timing::HEDGE_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FILE_BYTES_MAX, FRAGMENT, InodeId, Instant, SET_SIZE, STRIPE, Version, code,
 };
@@ -21,10 +22,8 @@ use super::lock::Failed;
 use crate::cache::Cache;
 use crate::engine::Context;
 use crate::slow::Wait;
-use crate::{Data, StateMachine, Timeout};
+use crate::{Data, StateMachine};
 
-/// How long the first servers asked may take before the others are asked too.
-const HEDGE_AFTER: Timeout = Timeout::new(50, 2);
 const FETCH_STRIPES: u64 = 256;
 /// How far ahead of a sequential reader the cache is filled, at most.
 const READ_AHEAD_MAX: u64 = 8 << 20;

@@ -7,9 +7,11 @@
 //! that comes back without an answer may have run, so it is marked as in doubt, and its next try consults the reply cache.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use sixfold_protocol::message::{Forward, Forwarded, InodeRequest, Mode};
+use sixfold_protocol::timing::{
+    ANSWER_WITHIN, CROWDED_AFTER, DISPERSE_FOR, DISPERSE_MAX, FORWARD_OVER_AFTER, SHUN_FOR, START_WITHIN,
+};
 use sixfold_protocol::{InodeId, Instant, SET_SIZE};
 
 use super::pace::Pace;
@@ -17,25 +19,10 @@ use super::queue::Queue;
 use crate::call::{Call, Way};
 use crate::engine::Context;
 use crate::slow::Wait;
-use crate::{Locking, StateMachine, Timeout};
+use crate::{Locking, StateMachine};
 
 /// Larger calls are worth a lock of their own, rather than a second trip through the network.
 const FORWARD_BYTES_MAX: usize = 256 << 10;
-/// How long an executor may take to start a call. It outlasts a dead holder's lease. Together with `OVERTAKE_MAX` it
-/// makes the 2.5 s by which a dead client's write may land late.
-pub(crate) const START_WITHIN: Duration = Duration::from_millis(2400);
-/// A forwarded request can no longer start this long after it was sent, even if the executor's clock runs slow.
-pub const FORWARD_OVER_AFTER: Duration = Duration::from_millis(3000);
-/// An executor that answers pings but not this call is given up on.
-const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
-/// A call that has waited this long is a sign of overload. It stays with a silent executor until their session ends,
-/// and then pauses for up to as long again, so that the clients do not all reach the next executor together.
-const CROWDED_AFTER: Duration = Duration::from_secs(1);
-/// The limits on that pause. In a set with low latency, the call has more likely waited for a dead holder.
-const DISPERSE_FOR: Timeout = Timeout::new(1000, 100);
-const DISPERSE_MAX: Duration = Duration::from_secs(10);
-/// How long an executor that has declined a call is passed over.
-const SHUN_FOR: Duration = Duration::from_secs(2);
 
 pub(super) struct Forwards<S: StateMachine> {
     inode: InodeId,

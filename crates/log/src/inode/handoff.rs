@@ -4,23 +4,13 @@
 //! their log entry. It does not wait for the entry to commit. Each server passes the lock on as it acknowledges the
 //! entry, so a handoff costs no round trip of its own.
 
-use std::time::Duration;
-
-use sixfold_protocol::time::DEAF_MAX;
+use sixfold_protocol::timing::{IN_THE_WAY_MAX, PARTIAL_LOCK_MAX, TURN_MAX};
 use sixfold_protocol::{InodeId, Instant};
 
 use super::batch::BATCH_BYTES;
 use super::queue::Queue;
+use crate::StateMachine;
 use crate::engine::Context;
-use crate::{StateMachine, Timeout};
-
-/// How long a client may keep some grants from others while it cannot get enough. A writer that reaches only four
-/// servers would otherwise keep readers out.
-const PARTIAL_MAX: Timeout = Timeout::new(200, 3);
-/// The longest that a recalled holder waits for what its calls need.
-const TURN_MAX: Timeout = Timeout::new(300, 3);
-/// The limit on all phases together. Under high latency their own timeouts add up to more than the servers allow.
-const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(Duration::from_secs(1));
 
 #[derive(Default)]
 pub(super) struct Handoff {
@@ -34,7 +24,7 @@ pub(super) struct Handoff {
 impl Handoff {
     pub(super) fn has_held_part_too_long(&mut self, cx: &Context, inode: InodeId, is_recalled: bool) -> bool {
         self.recalled_at = is_recalled.then(|| self.recalled_at.unwrap_or(cx.now));
-        self.recalled_at.is_some_and(|since| cx.is_overdue(PARTIAL_MAX, inode, since))
+        self.recalled_at.is_some_and(|since| cx.is_overdue(PARTIAL_LOCK_MAX, inode, since))
     }
 
     pub(super) fn note_serving(&mut self) {

@@ -6,11 +6,10 @@
 //! The lock is readable only while four grants are under unexpired leases. Any writer needs five, so none can have
 //! committed anything since. Writes do not rest on leases: a server refuses an entry whose grant it has revoked.
 
-use std::time::Duration;
-
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{self, Grant, InodeReply, InodeRequest, Mode, Needed};
 use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::timing::{GRANTS_GRACE, QUEUE_FOR, TICKET_LEAD_MAX};
 use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
 use super::fetch::Offers;
@@ -18,19 +17,11 @@ use super::grants::{Grants, Held, Quorum, count};
 use super::handoff::Handoff;
 use super::queue::Queue;
 use super::recovery::Recovery;
+use crate::StateMachine;
 use crate::engine::Context;
 use crate::recovery::{Agreed, agreed};
 use crate::session::QUORUMS;
 use crate::slow::Wait;
-use crate::{StateMachine, Timeout};
-
-/// How long grants that disagree wait for the rest, which usually make a recovery needless.
-const GRACE: Timeout = Timeout::new(50, 2);
-/// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
-const LEAD_MAX: Duration = Duration::from_secs(5);
-/// A client that has waited this long is in a queue of holders that each commit one log entry. An executor would
-/// commit all their calls in one, so the client leaves the queue even if it was told that the inode is quiet.
-const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
 
 pub(super) struct Lock {
     inode: InodeId,
@@ -156,7 +147,7 @@ impl Lock {
             InodeReply::TicketTooOld(id, clock) if id == grants.term() => {
                 cx.sessions.note_ticket_clock(self.inode.set().server(slot), clock, cx.now);
                 // Without a lead, a client whose requests are always slow to arrive would be refused for ever.
-                let ticket = clock + cx.session(self.inode, slot).latency().round_trip().min(LEAD_MAX);
+                let ticket = clock + cx.session(self.inode, slot).latency().round_trip().min(TICKET_LEAD_MAX);
                 if is_asking {
                     // All six are asked again, so that their queues keep one order.
                     self.ticket = Some(ticket);
@@ -184,7 +175,7 @@ impl Lock {
         }
         // The ticket clock starts again if a whole set does. A ticket from before would stay last in the queue.
         let outdated = cx.has_quorum(self.inode, Mode::Shared)
-            && grants.ticket() > cx.sessions.ticket(self.inode.set(), cx.now) + 2 * LEAD_MAX;
+            && grants.ticket() > cx.sessions.ticket(self.inode.set(), cx.now) + 2 * TICKET_LEAD_MAX;
         self.ticket.take_if(|_| outdated);
         outdated || !wanted
     }
@@ -403,7 +394,7 @@ impl Asking {
             return Some(Progress::Agreed { version, metadata, offers, is_committed, servers_know });
         }
         let all_in = grants.answering(cx).count() == SET_SIZE - cx.sessions.down(inode.set()).len();
-        (all_in || cx.is_overdue(GRACE, inode, *self.disagreeing_since.get_or_insert(cx.now)))
+        (all_in || cx.is_overdue(GRANTS_GRACE, inode, *self.disagreeing_since.get_or_insert(cx.now)))
             .then_some(Progress::Disagreed(grants.mode()))
     }
 

@@ -25,7 +25,6 @@ mod queue;
 mod recovery;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::Batch;
@@ -33,13 +32,12 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Forward, InodeReply, Mode};
 use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::timing::HELD_UP;
 use sixfold_protocol::{InodeId, TermId, Version};
 
 use self::contention::Contention;
 use self::fetch::Fetches;
-pub use self::forward::FORWARD_OVER_AFTER;
 use self::forward::Forwards;
-pub(crate) use self::forward::START_WITHIN;
 use self::grants::Quorum;
 use self::lock::{Ending, Lock, Progress};
 use self::pipeline::Pipeline;
@@ -51,8 +49,6 @@ use crate::reply_cache::Caller;
 use crate::slow::Wait;
 use crate::{Answer, Properties, StateMachine};
 
-/// A call that has taken this long may be waiting for a server that has stopped.
-const HELD_UP: Duration = Duration::from_millis(100);
 /// The reply cache is pruned once in this many log entries.
 const PRUNE_EVERY: u64 = 8192;
 /// The cached replies of this many clients are never pruned. That is more than a large farm has mounts, so that a

@@ -4,16 +4,13 @@
 //! the next, two servers would be silent, which is an outage. So the calls go in windows, each with a ping behind it.
 //! The next window leaves when the executor has been heard, and is larger only if the ping was quick.
 
-use std::time::Duration;
-
+use sixfold_protocol::timing::QUICK_PING;
 use sixfold_protocol::{Instant, ServerId};
 
 use crate::engine::Context;
 
 /// One would cost a ping for each call. Four from each of a hundred clients can still silence a slow server.
 const WINDOW_MIN: usize = 2;
-/// A server that answers a ping in this time can take more.
-const QUICK: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) enum Pace {
@@ -36,7 +33,7 @@ impl Pace {
                 if !session.has_spoken_since(sent_at) {
                     return 0;
                 }
-                if session.latency().round_trip() < QUICK { 2 * window } else { WINDOW_MIN }
+                if session.latency().round_trip() < QUICK_PING { 2 * window } else { WINDOW_MIN }
             }
             _ => WINDOW_MIN,
         };

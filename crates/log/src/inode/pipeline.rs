@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::{Batch, LogEntry, Redundancy};
@@ -16,6 +15,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{InodeReply, InodeRequest};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::runs::Fragments;
+use sixfold_protocol::timing::{DEFER_MAX, OVERTAKE_MAX, STALL_MAX};
 use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, Version, WRITE_QUORUM, code};
 
 use super::Results;
@@ -24,19 +24,12 @@ use crate::cache::Cache;
 use crate::call::Call;
 use crate::engine::Context;
 use crate::slow::Wait;
-use crate::{Snapshot, StateMachine, Timeout};
+use crate::{Snapshot, StateMachine};
 
 /// The most entries in flight at once. Calls that arrive meanwhile share the next one.
 const IN_FLIGHT_MAX: usize = 4;
 /// An entry with a run of more stripes than this is too large to send twice, and carries no redundant fragments.
 const REDUNDANT_RUN_MAX: u64 = 15;
-/// How long servers that answer pings may take to sync before the lock is taken afresh.
-pub(super) const STALL_MAX: Timeout = Timeout::new(3000, 4);
-/// How long a deferred change waits for an entry to carry it.
-const DEFER_MAX: Duration = Duration::from_millis(30);
-/// A read may be ordered before entries in flight only while they are younger than this. Later, their writer may have
-/// been told that they failed, and a failed write must not appear after a read that missed it.
-const OVERTAKE_MAX: Duration = Duration::from_millis(100);
 
 pub(super) struct Pipeline<S: StateMachine> {
     inode: InodeId,

@@ -6,24 +6,17 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use sixfold_protocol::message::{Forwarded, Mode};
+use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN};
 use sixfold_protocol::{InodeId, Instant, LogError};
 
-use super::{Results, START_WITHIN};
+use super::Results;
 use crate::StateMachine;
 use crate::call::Call;
 use crate::engine::Context;
 use crate::session::QUORUMS;
 use crate::slow::Wait;
-
-/// How long a call puts up with one failed attempt after another.
-const FAILED_ATTEMPTS_MAX: Duration = Duration::from_secs(20);
-/// Failed attempts that are further apart than this are unrelated. No single attempt takes as long.
-const FAILURE_STREAK_GAP: Duration = Duration::from_secs(7);
-/// The pause after an attempt that failed, in which other clients get their chance.
-const BACK_OFF: Duration = Duration::from_millis(40);
 
 pub(super) struct Queue<S: StateMachine> {
     inode: InodeId,

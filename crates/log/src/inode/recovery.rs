@@ -5,22 +5,17 @@
 //!
 //! Only the grants that stood at the start take part. A grant that arrives later may have had another holder in between.
 
-use std::time::Duration;
-
 use sixfold_protocol::entry::Redundancy;
 use sixfold_protocol::message::{InodeRequest, Mode, Promise};
+use sixfold_protocol::timing::{PROMISES_GRACE, STALL_MAX};
 use sixfold_protocol::{GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version};
 
 use super::grants::{Grants, Members, count};
 use super::lock::{Ending, Failed, Progress};
-use super::pipeline::{Header, STALL_MAX, send_entry};
+use super::pipeline::{Header, send_entry};
 use crate::engine::Context;
 use crate::recovery::{Promises, Verdict, decide};
 use crate::slow::Wait;
-
-/// How long four promises wait for the others, whose disks may be slow. It need not grow with the latency, because a
-/// recovery that cannot do without those promises goes on waiting anyway.
-const STRAGGLERS: Duration = Duration::from_millis(300);
 
 pub(super) struct Recovery {
     epoch: u64,
@@ -72,7 +67,7 @@ impl Recovery {
         };
         let is_awaited = |(slot, _): (usize, _)| self.members[slot].is_some() && promises[slot].is_none();
         let expects_more = !is_stalled && grants.answering(cx).any(is_awaited);
-        if expects_more && cx.now - self.sent_at < STRAGGLERS {
+        if expects_more && cx.now - self.sent_at < PROMISES_GRACE {
             return Progress::Waiting;
         }
         match decide(inode, promises) {

@@ -10,44 +10,16 @@
 use std::time::Duration;
 
 use sixfold_protocol::time::Peak;
+use sixfold_protocol::timing::{BACKPRESSURE_MAX, QUEUE_MAX, SPIKE_MIN, Timeout};
 use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 
-/// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its grants.
-const LATENCY_MAX: Duration = Duration::from_millis(1500);
 /// In a busy set, the executor of the hottest inode may have a queue this many times as long as the other servers'.
 /// A server that is further behind than that is treated as faulty.
 const SKEW_MAX: u32 = 4;
 /// A spike in latency begins when pings become this many times slower, and ends when they become as much quicker.
 const SPIKE_TIMES: u32 = 8;
-const SPIKE_MIN: Duration = Duration::from_millis(100);
-/// A server is overloaded while its queueing delay stays above this.
-const QUEUE_MAX: Duration = Duration::from_millis(250);
 /// New calls are then delayed by up to this many times the excess.
 const BACKPRESSURE_TIMES: u32 = 32;
-const BACKPRESSURE_MAX: Duration = Duration::from_secs(30);
-
-/// A wait for servers that may be busy.
-#[derive(Clone, Copy, Debug)]
-pub struct Timeout {
-    least: Duration,
-    latencies: u32,
-}
-
-impl Timeout {
-    /// A timeout of `millis`, or of `latencies` times the set's latency if that is longer.
-    pub const fn new(millis: u64, latencies: u32) -> Self {
-        Self { least: Duration::from_millis(millis), latencies }
-    }
-
-    /// How long it lasts in an idle set.
-    pub(super) fn least(self) -> Duration {
-        self.least
-    }
-
-    fn under(self, latency: Duration) -> Duration {
-        self.least.max(latency.min(LATENCY_MAX) * self.latencies)
-    }
-}
 
 /// What one server's pongs have shown.
 #[derive(Default)]

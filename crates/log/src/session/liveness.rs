@@ -7,27 +7,8 @@
 //! 2. It is **suspect**, and no quorum counts on it.
 //! 3. Its connection is closed, which drops all that was queued for it.
 
-use std::time::Duration;
-
 use sixfold_protocol::Instant;
-
-use super::Timeout;
-
-pub(super) const SILENT_AFTER: Timeout = Timeout::new(100, 1);
-/// The ping timeout when the rest of the set answers, and another server has been heard since the ping.
-const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
-/// The ping timeout when another server of the set is down already, or when no server at all is answering.
-///
-/// Giving up gains nothing in either case. A write needs five servers, so dropping a second only aborts the writes in
-/// flight. And if all are silent, this client is probably the slow one.
-const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
-pub(super) const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
-/// A message from another server shows that this client is not deaf if it comes this long after the unanswered ping.
-pub(super) const WITNESS_AFTER: Duration = Duration::from_millis(200);
-/// How often a verdict that depends on the other servers is reconsidered.
-pub(super) const RECHECK_AFTER: Duration = Duration::from_millis(20);
-/// A connection under check has this long to come back, because a new session costs the client its grants.
-const CHECK_GRACE: Duration = Duration::from_millis(400);
+use sixfold_protocol::timing::{CHECK_GRACE, RECHECK_AFTER, SUSPECT_AFTER, SUSPECT_MORE_AFTER, Timeout};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Liveness {

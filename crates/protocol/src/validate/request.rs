@@ -11,7 +11,7 @@ use crate::message::{
     Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
 use crate::query::{BUCKETS, INSPECT_MAX, Query};
-use crate::time::LEASE_MAX;
+use crate::timing::LEASE_MAX;
 use crate::{ClientId, SetId};
 
 /// What to do with a request.

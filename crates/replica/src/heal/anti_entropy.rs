@@ -7,11 +7,11 @@
 //! A pass relies on intact peers only, except in a salvage, which needs all five peers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::{Answer, Query, Salvage};
+use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL};
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
@@ -20,8 +20,6 @@ use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
 
-const ANTI_ENTROPY_EVERY: Duration = Duration::from_secs(10);
-const POLL: Duration = Duration::from_millis(100);
 /// Inventories are asked for in pieces of about this many inodes.
 const PIECE: usize = 2000;
 /// How many polls a prepared entry may take to be committed or dropped. That outlasts a dead holder.
@@ -51,9 +49,9 @@ impl Healer {
             let result = self.pass(occasion).await;
             self.end_pass(occasion, &result);
             let may_rest = matches!(result, Ok(()) | Err(RetryReason::Disputed));
-            let rest = if may_rest { ANTI_ENTROPY_EVERY } else { 5 * POLL };
-            for _ in 0..rest.div_duration_f32(POLL) as u32 {
-                self.peers.sleep(POLL).await;
+            let rest = if may_rest { ANTI_ENTROPY_EVERY } else { 5 * ANTI_ENTROPY_POLL };
+            for _ in 0..rest.div_duration_f32(ANTI_ENTROPY_POLL) as u32 {
+                self.peers.sleep(ANTI_ENTROPY_POLL).await;
                 let local = &mut self.local();
                 if local.backlog().is_pass_requested() || Occasion::of(local.peering()) != occasion {
                     break;
@@ -91,7 +89,7 @@ impl Healer {
         // write is on its way are equal a moment later.
         let mut differing = self.compare(self.others(), occasion).await?;
         if differing.values().any(|buckets| !buckets.is_empty()) {
-            self.peers.sleep(POLL).await;
+            self.peers.sleep(ANTI_ENTROPY_POLL).await;
             let again = self.compare(differing.keys().copied().collect(), occasion).await?;
             differing.retain(|peer, _| again.contains_key(peer));
             for (peer, buckets) in &mut differing {
@@ -206,14 +204,14 @@ impl Healer {
         }
         for _ in 0..SETTLE_POLLS {
             while !self.local().backlog().claim(inode) {
-                self.peers.sleep(POLL).await;
+                self.peers.sleep(ANTI_ENTROPY_POLL).await;
             }
             let found = self.repair(inode).await;
             self.local().backlog().unclaim(inode);
             if found? == Found::Deleted || reached()? {
                 return Ok(());
             }
-            self.peers.sleep(POLL).await;
+            self.peers.sleep(ANTI_ENTROPY_POLL).await;
         }
         Err(RetryReason::Moved)
     }

@@ -22,14 +22,13 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::timing::SYNC_POLL;
 use sixfold_protocol::{InodeId, ServerId};
 
 pub(crate) use self::backlog::Backlog;
 pub use self::unsettled::{Abandoned, Collector};
 use crate::node::{Local, Node};
 use crate::sync_point::SyncPoint;
-
-const SYNC_POLL: Duration = Duration::from_millis(1);
 
 /// What another server knows of an inode.
 pub type View = (ServerId, Inspected);

@@ -6,10 +6,9 @@
 //! Repair restores it if the peers turn out to have the inode after all, and so does a salvage. It is erased only
 //! after a day, or when the disk is full, and only while all five peers are there and intact.
 
-use std::time::Duration;
-
 use sixfold_protocol::InodeId;
 use sixfold_protocol::query::{INSPECT_MAX, Salvage};
+use sixfold_protocol::timing::QUARANTINE_POLL;
 use sixfold_store::WalRecord;
 
 use super::repair::{has_no_trace, is_forgotten};
@@ -20,7 +19,6 @@ use crate::node::Local;
 /// entry that arrived late. Beyond this many in one run, the peers are more likely to be wrong than the store is,
 /// so it keeps its copies.
 const QUARANTINES_MAX: u64 = 1000;
-const POLL: Duration = Duration::from_secs(1);
 
 /// Puts a copy in quarantine. Returns false if it has to stay as it is.
 pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<bool> {
@@ -61,7 +59,7 @@ fn may_erase_quarantined(local: &mut Local) -> bool {
 impl Healer {
     pub(super) async fn end_quarantines_for_ever(self) {
         while self.end_quarantines().await.is_ok() {
-            self.peers.sleep(POLL).await;
+            self.peers.sleep(QUARANTINE_POLL).await;
         }
     }
 

@@ -5,11 +5,11 @@
 //! whole, because a log entry only ever sets values. Until then the copy is marked partial, and counts for nothing.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::query::{Answer, Query, Salvage};
+use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, WRITE_QUORUM, code,
 };
@@ -24,7 +24,6 @@ use crate::sync_point::SyncPoint;
 
 /// How often a repair chases an inode that keeps changing, before it gives other inodes a turn.
 const TRIES_MAX: usize = 8;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Only this many servers can lack a committed inode: one that it missed, and one that lost its disk.
 const LACKING_MAX: usize = SET_SIZE - WRITE_QUORUM + FORGETFUL_MAX;
@@ -72,7 +71,7 @@ impl Healer {
         };
         if let Err(reason) = &result {
             tracing::debug!(%inode, %reason, "a repair must wait");
-            self.peers.sleep(RETRY_AFTER).await;
+            self.peers.sleep(REPAIR_RETRY_AFTER).await;
         }
         self.local().backlog().unclaim(inode);
     }

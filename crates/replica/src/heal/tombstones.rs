@@ -4,10 +4,9 @@
 //! the inode. Until then a peer may hold a live copy, and needs the tombstone to learn of the deletion. So while a
 //! peer is down this task does nothing at all, and the tombstones wait in the store's queue, on disk.
 
-use std::time::Duration;
-
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::INSPECT_MAX;
+use sixfold_protocol::timing::{TOMBSTONE_LONG_PAUSE, TOMBSTONE_PAUSE, TOMBSTONE_POLL};
 use sixfold_protocol::{FORGETFUL_MAX, InodeId, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
@@ -16,23 +15,17 @@ use super::{Healer, Result, View};
 
 /// How many tombstones are in memory at once.
 const BATCH: usize = 32 * INSPECT_MAX;
-/// The pause after each [`INSPECT_MAX`] tombstones, which leaves the servers time for their clients.
-const PACE: Duration = Duration::from_millis(100);
-/// The pause if none of them could be erased, as when a peer is still catching up.
-const SLOW_PACE: Duration = Duration::from_secs(2);
-/// How often to check whether there are tombstones, and whether all peers are back.
-const POLL: Duration = Duration::from_millis(500);
 
 impl Healer {
     pub(super) async fn erase_tombstones_for_ever(self) {
         while self.erase_oldest_tombstones().await.is_ok() {
-            self.peers.sleep(POLL).await;
+            self.peers.sleep(TOMBSTONE_POLL).await;
         }
     }
 
     async fn await_every_peer(&self) {
         while self.peers.down().iter().any(|&down| down != self.id) {
-            self.peers.sleep(POLL).await;
+            self.peers.sleep(TOMBSTONE_POLL).await;
         }
     }
 
@@ -48,7 +41,9 @@ impl Healer {
         for piece in std::mem::take(&mut batch.inodes).chunks(INSPECT_MAX) {
             self.await_every_peer().await;
             let kept = self.erase_where_peers_agree(piece).await?;
-            self.peers.sleep(if kept.len() < piece.len() { PACE } else { SLOW_PACE }).await;
+            self.peers
+                .sleep(if kept.len() < piece.len() { TOMBSTONE_PAUSE } else { TOMBSTONE_LONG_PAUSE })
+                .await;
             batch.inodes.extend(kept);
         }
         self.local().requeue_tombstones(batch);

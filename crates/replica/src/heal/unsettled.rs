@@ -17,6 +17,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
+use sixfold_protocol::timing::{GC_BATCH_POLL, GC_ROUND, GC_STAGGER};
 use sixfold_protocol::{InodeId, Instant, Version, WRITE_QUORUM};
 
 use super::repair::is_forgotten;
@@ -24,15 +25,10 @@ use super::{Healer, View};
 use crate::Result;
 use crate::node::Local;
 
-const ROUND: Duration = Duration::from_millis(250);
-/// Each of the six servers waits this much longer than the one before it, so that usually only one does the work.
-const STAGGER: Duration = Duration::from_millis(400);
 /// How many inodes are worked on at once. One that waits for another set holds up only its own worker.
 const WORKERS_MAX: usize = 32;
 /// How many inodes one round takes from each of its sources.
 const DUE_MAX: usize = 8 * INSPECT_MAX;
-/// How often to check whether the workers have taken up the last batch.
-const BATCH_POLL: Duration = Duration::from_millis(5);
 
 /// The part of garbage collection that knows what an inode's metadata means.
 pub trait Collector: Send + Sync {
@@ -127,7 +123,7 @@ impl Queue {
     }
 
     fn insert(&mut self, local: &Local, inode: InodeId, since: Instant, inspection: Inspected) {
-        let since = since + STAGGER * inode.fragment_index(local.peering().id().slot()) as u32;
+        let since = since + GC_STAGGER * inode.fragment_index(local.peering().id().slot()) as u32;
         self.order.insert((since, inode));
         self.inspections.insert(inode, (since, inspection));
     }
@@ -144,7 +140,7 @@ impl Healer {
         let (inspections, order, workers): (_, _, Arc<Mutex<Workers>>) = Default::default();
         let mut queue = Queue { collector, inspections, order, unread_from: Some(InodeId(0)) };
         loop {
-            self.peers.sleep(ROUND).await;
+            self.peers.sleep(GC_ROUND).await;
             let grace_period = self.peers.grace_period();
             let Ok(mut due) = self.with_local(|local| queue.run_round(local, grace_period)) else { return };
             while !due.is_empty() {
@@ -154,7 +150,7 @@ impl Healer {
                 workers.lock().ready.extend(batch.into_iter().zip(views));
                 self.start_workers(&workers, &queue.collector);
                 while !workers.lock().ready.is_empty() {
-                    self.peers.sleep(BATCH_POLL).await;
+                    self.peers.sleep(GC_BATCH_POLL).await;
                 }
             }
         }

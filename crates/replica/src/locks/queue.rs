@@ -4,14 +4,13 @@
 //! request made [`OVERTAKE_FOR`] ago or more. It never corrects a ticket, because the six queues would then differ.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use sixfold_protocol::activity::Claim;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::runs::stripes_of;
-use sixfold_protocol::time::DEAF_MAX;
+use sixfold_protocol::timing::{COOL_AFTER, DEAF_MAX, GATHER_FOR, OVERTAKE_FOR};
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
 
 use crate::Result;
@@ -20,13 +19,6 @@ use crate::stalls::is_slow;
 
 /// A lock is hot after this many conflicts, each within [`COOL_AFTER`] of the one before.
 const HOT_CONFLICTS: u8 = 3;
-const COOL_AFTER: Duration = Duration::from_secs(1);
-/// A request may overtake a waiter whose ticket is younger than this, because the request may only have been slower on
-/// the network. This is also the most that a false ticket can delay anybody.
-const OVERTAKE_FOR: Duration = Duration::from_millis(100);
-/// A new holder may still be gathering its grants from the other servers for this long. A client that takes longer,
-/// and is recalled, releases the lock.
-const GATHER_FOR: Duration = Duration::from_millis(250);
 /// The line about a slow lock names this many of its holders.
 const HOLDERS_NAMED_MAX: usize = 3;
 

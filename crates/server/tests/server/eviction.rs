@@ -4,7 +4,7 @@ use sixfold_protocol::ClientId;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Lease, Reply, Request};
 use sixfold_protocol::query::Query;
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 
 use crate::rig::{Replies, Rig, granted, lock};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use sixfold_protocol::Ticket;
 use sixfold_protocol::machine::{Event, LinkId, Machine};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
-use sixfold_protocol::time::{DEAF_MAX, LEASE_MAX};
+use sixfold_protocol::timing::{DEAF_MAX, LEASE_MAX};
 
 use crate::rig::{INODE, Rig, granted, lock};
 

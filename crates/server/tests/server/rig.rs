@@ -10,7 +10,8 @@ use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::time::{LEASE_MAX, ManualClock};
+use sixfold_protocol::time::ManualClock;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{
     BootId, ClientId, GrantId, InodeId, SET_SIZE, ServerId, TermId, Ticket, Version, VolumeId,
 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sixfold_protocol::entry::LogEntry;
 use sixfold_protocol::message::{InodeRequest, Lease, Request, Want};
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{FRAGMENT, Version};
 
 use crate::rig::{INODE, Rig, entry, granted, lock};

@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
-use sixfold_protocol::activity::Usage;
+use sixfold_protocol::timing::ACTIVITY_REPORT_EVERY;
 
 use self::sample::Sampler;
 use crate::access::Inquiry;
@@ -21,7 +21,7 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
     ensure!(args.json || stdout().is_terminal(), "top needs a terminal; scripts can use --json");
     let mut sampler = Sampler::start(Survey::start(&args.access.as_admin()?)?);
     if args.json {
-        thread::sleep(Usage::EVERY);
+        thread::sleep(ACTIVITY_REPORT_EVERY);
         say(serde_json::to_string_pretty(&sampler.take())?);
         return Ok(());
     }
@@ -32,7 +32,7 @@ pub(crate) fn run(args: &Inquiry) -> Result<()> {
 
 fn watch(terminal: &mut DefaultTerminal, sampler: &mut Sampler) -> Result<()> {
     loop {
-        let (sample, next) = (sampler.take(), Instant::now() + Usage::EVERY);
+        let (sample, next) = (sampler.take(), Instant::now() + ACTIVITY_REPORT_EVERY);
         // Any event but a key that quits may be a change of the terminal's size, so the screen is drawn again.
         loop {
             terminal.draw(|frame| screen::draw(frame, &sample))?;

@@ -19,7 +19,7 @@ use sixfold_protocol::message::{
     Forward, Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request,
 };
 use sixfold_protocol::query::Query;
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{
     ClientId, GrantId, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, TermId, Ticket, Version, WallTime,
     wire,

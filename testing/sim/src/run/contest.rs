@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use sixfold_fs::Locking;
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{SET_SIZE, Ticket};
 
 use super::Run;

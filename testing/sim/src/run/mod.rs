@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_fs::inode::Kind;
-use sixfold_protocol::time::LEASE_MAX;
+use sixfold_protocol::timing::LEASE_MAX;
 
 use self::bursts::{Cue, Task};
 use crate::agenda::Agenda;

@@ -6,8 +6,8 @@ use std::thread;
 use std::time::Instant;
 
 use rustix::process::Signal;
-use sixfold_fs::FORWARD_OVER_AFTER;
 use sixfold_protocol::SET_SIZE;
+use sixfold_protocol::timing::FORWARD_OVER_AFTER;
 
 use super::cluster_for_load;
 use super::history::MOUNT_DIED;

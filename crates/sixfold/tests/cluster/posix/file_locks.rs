@@ -13,7 +13,7 @@ use nix::libc::{self, F_RDLCK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FallocateFlags, FlockOperation, XattrFlags, fallocate, fcntl_lock, flock, fsetxattr};
 use rustix::io::Errno;
 use rustix::process::Signal;
-use sixfold_protocol::time::OPEN_REF_LEASE;
+use sixfold_protocol::timing::OPEN_REF_LEASE;
 
 use super::{errno, open, shell, together};
 use crate::support::{Cluster, Node, eventually};

@@ -8,7 +8,7 @@ use sixfold_cluster::Connection;
 use sixfold_fs::Error;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
-use sixfold_protocol::time::OPEN_REF_LEASE;
+use sixfold_protocol::timing::OPEN_REF_LEASE;
 
 use super::shell;
 use crate::support::{Cluster, Node, eventually, noise};

@@ -18,6 +18,9 @@ pub struct Generation {
     pub boot: BootId,
     /// Rises a few times a second while the store changes, and carries on across runs.
     pub number: u64,
+    /// If this is the last generation of a run that has ended, the number of the run's last WAL batch. Two copies of a
+    /// store that were taken within one generation differ in this.
+    pub ended_at: Option<u64>,
 }
 
 /// The generations that a store has passed through.
@@ -30,8 +33,8 @@ pub struct History {
 }
 
 impl History {
-    /// The most runs that are listed.
-    pub const RUNS_MAX: usize = 64;
+    /// The most runs that are listed. The six histories of a superblock must fit in one block.
+    pub const RUNS_MAX: usize = 16;
 
     /// The newest generation, unless the store has never changed.
     pub fn latest(&self) -> Option<Generation> {
@@ -45,10 +48,37 @@ impl History {
 
     /// Whether the store has all that it had at `generation`, or has since been rebuilt.
     pub fn includes(&self, generation: Generation) -> bool {
-        let Generation { rebuilds, boot, number } = generation;
+        let Generation { rebuilds, boot, number, ended_at: _ } = generation;
         let listed = self.runs.iter().any(|run| run.boot == boot && run.number >= number);
         rebuilds < self.rebuilds()
             || rebuilds == self.rebuilds() && (listed || number <= self.unlisted_through)
+    }
+
+    /// Whether the store has all that it had at the end of the history that a peer `remembers`.
+    pub fn is_current(&self, remembers: &Self) -> bool {
+        remembers.latest().is_none_or(|latest| self.includes(latest))
+    }
+
+    /// Whether each of the two histories has changes that the other lacks. An old copy only lacks changes. But if an
+    /// old copy has served in place of its original, then the original has diverged from what the peers remember.
+    pub fn has_diverged(&self, remembered: &Self) -> bool {
+        let Some(own) = self.latest().filter(|own| own.rebuilds == remembered.rebuilds()) else {
+            return false;
+        };
+        let ended_sooner = |run: &Generation| {
+            (run.boot, run.number) == (own.boot, own.number)
+                && run.ended_at.is_some()
+                && run.ended_at < own.ended_at
+        };
+        !self.is_current(remembered)
+            && (!remembered.includes(own) || remembered.runs.iter().any(ended_sooner))
+    }
+
+    /// Notes where the last run's write-ahead log ended, unless an earlier start has done so.
+    pub fn end_run(&mut self, wal_batch: u64) {
+        if let Some(last) = self.runs.last_mut() {
+            last.ended_at.get_or_insert(wal_batch);
+        }
     }
 
     /// Begins the next generation. If `rebuilds` is higher than before, it begins a new history.
@@ -59,7 +89,7 @@ impl History {
         let rebuilds = rebuilds.max(self.rebuilds());
         let number = self.latest().map_or(0, |latest| latest.number) + 1;
         self.runs.pop_if(|run| run.boot == boot);
-        self.runs.push(Generation { rebuilds, boot, number });
+        self.runs.push(Generation { rebuilds, boot, number, ended_at: None });
         if self.runs.len() > Self::RUNS_MAX {
             self.unlisted_through = self.runs.remove(0).number;
         }
@@ -77,6 +107,8 @@ pub enum Loss {
     Old,
     #[error("it was found damaged")]
     Damaged,
+    #[error("another folder has served in its place, and each has changes that the other lacks")]
+    Diverged,
 }
 
 /// What a store knows of itself and of the rest of its set.
@@ -86,8 +118,43 @@ pub struct Superblock {
     pub loss: Option<Loss>,
     /// The store's own generations.
     pub history: History,
-    /// By slot, the newest generation at which each peer is known to have voted.
-    pub peers: [Option<Generation>; SET_SIZE],
+    /// By slot, the newest history with which each peer is known to have voted.
+    pub peers: [History; SET_SIZE],
+}
+
+/// What a salvage makes of one store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SalvageRole {
+    /// The store has every change that it acknowledged on the side that is kept.
+    Complete,
+    /// The store has lost data, but what it has is good.
+    Incomplete,
+    /// The store is on the losing side of a fork, and its changes since then are discarded.
+    Forked,
+}
+
+impl SalvageRole {
+    /// The role of each store of a set, by slot.
+    ///
+    /// The side that is kept is the largest group of stores of which none has diverged from what another remembers. Of
+    /// equal groups it is the one with more diverged stores, because those are the folders that were put back.
+    pub fn of_set(stores: [&Superblock; SET_SIZE]) -> [Self; SET_SIZE] {
+        let members = |group: u32| (0..SET_SIZE).filter(move |slot| group >> slot & 1 == 1);
+        let agrees = |group: &u32| {
+            members(*group)
+                .all(|a| members(*group).all(|b| !stores[a].history.has_diverged(&stores[b].peers[a])))
+        };
+        let rank = |group: &u32| {
+            let diverged = members(*group).filter(|&slot| stores[slot].loss == Some(Loss::Diverged));
+            (group.count_ones(), diverged.count())
+        };
+        let kept = (0..1 << SET_SIZE).filter(agrees).max_by_key(rank).unwrap_or_default();
+        std::array::from_fn(|slot| match stores[slot].loss {
+            _ if kept >> slot & 1 == 0 => Self::Forked,
+            None | Some(Loss::Diverged) => Self::Complete,
+            Some(Loss::Empty | Loss::Old | Loss::Damaged) => Self::Incomplete,
+        })
+    }
 }
 
 /// What the servers of a set tell each other when they start, and whenever any of it changes.
@@ -120,6 +187,45 @@ mod tests {
         assert!(!copy.includes(remembered));
         assert!(!after(&copy, 3, 100).includes(remembered));
         assert!(!History::default().includes(remembered));
+    }
+
+    fn ended(history: &History, wal_batch: u64) -> History {
+        let mut history = history.clone();
+        history.end_run(wal_batch);
+        history
+    }
+
+    #[test]
+    fn an_original_has_diverged_from_a_copy_that_served_in_its_place_and_a_mere_copy_has_not() {
+        let running = after(&History::default(), 1, 3);
+        let (copy, original) = (ended(&running, 10), ended(&running, 11));
+        assert!(!copy.has_diverged(&after(&original, 2, 1)));
+        assert!(!copy.has_diverged(&after(&running, 1, 1)));
+        assert!(!copy.has_diverged(&after(&copy, 2, 1)));
+        assert!(original.has_diverged(&after(&copy, 2, 1)));
+        assert!(after(&original, 3, 1).has_diverged(&after(&after(&copy, 2, 9), 4, 9)));
+    }
+
+    #[test]
+    fn the_larger_side_of_a_fork_is_kept_and_of_equal_sides_the_one_that_was_put_back() {
+        let start = after(&History::default(), 1, 1);
+        let (right, stand_in) = (after(&start, 2, 1), after(&start, 3, 1));
+        for (put_back, met_stand_ins, forked) in [(3, 3..4, 3..4), (3, 3..6, 3..6), (1, 1..6, 0..1)] {
+            let stores: [_; SET_SIZE] = std::array::from_fn(|slot| Superblock {
+                loss: (slot < put_back).then_some(Loss::Diverged),
+                history: right.clone(),
+                peers: std::array::from_fn(|peer| {
+                    if peer < put_back && met_stand_ins.contains(&slot) {
+                        stand_in.clone()
+                    } else {
+                        right.clone()
+                    }
+                }),
+            });
+            let expected =
+                |slot| if forked.contains(&slot) { SalvageRole::Forked } else { SalvageRole::Complete };
+            assert_eq!(SalvageRole::of_set(stores.each_ref()), std::array::from_fn(expected));
+        }
     }
 
     #[test]

@@ -53,11 +53,15 @@ pub enum Query {
     Evict(ClientId),
 }
 
-/// The steps of a salvage. Every server of the set must have taken the first before any takes the second.
+/// The steps of a salvage. Every server of the set must have finished one step before any takes the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Salvage {
     /// Show the peers all that the store holds, and bring back what is in quarantine.
     Prepare,
+    /// Discard the losing side of a fork, and commit the prepared entries that may have been acknowledged. A server
+    /// that has done so is back at `Prepare`.
+    Settle,
     /// Take the newest version of each inode from any peer, even if some of its stripes can no longer be decoded.
     Run,
 }
@@ -140,6 +144,8 @@ pub struct Health {
     pub sessions: u64,
     /// The room on its disk.
     pub space: Space,
+    /// The step that a salvage has reached.
+    pub salvage: Option<Salvage>,
 }
 
 impl Health {

@@ -17,7 +17,7 @@ pub(crate) fn log(store: &mut Store, inode: InodeId, record: WalRecord) -> Resul
     if let WalRecord::Patch(patch) = &record {
         check_fragments(inode, &patch.fragment_range);
     }
-    let erases = matches!(record, WalRecord::Erase);
+    let erases = matches!(record, WalRecord::Erase | WalRecord::Discard);
     store.log(inode, record)?;
 
     // A recovery has relied on each promise, and a reader on each committed version of a whole copy.
@@ -43,7 +43,11 @@ fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
             partial || last == Default::default() || items.is_empty() && holes.is_empty()
         }
         WalRecord::Erase => copy.is_tombstone() || copy.quarantined.is_some(),
-        WalRecord::Partial | WalRecord::Whole(..) | WalRecord::Quarantine | WalRecord::Restore => true,
+        WalRecord::Partial
+        | WalRecord::Whole(..)
+        | WalRecord::Quarantine
+        | WalRecord::Restore
+        | WalRecord::Discard => true,
     }
 }
 

@@ -25,6 +25,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         inodes: held.inodes,
         files: held.files,
         sessions: cx.sessions.open_links().len() as u64,
+        salvage: cx.peering.salvage(),
         space: cx.room.space(cx.store, cx.now),
     }
 }
@@ -42,10 +43,10 @@ pub(crate) fn activity(cx: &Context, backlog: &Backlog, locks: &LockTable) -> An
     }))
 }
 
-/// Takes a step of a salvage. The second is refused until the first has brought every copy back from quarantine.
+/// Takes a step of a salvage. The later steps are refused until the first has brought every copy back from quarantine.
 pub(crate) fn salvage(step: Salvage, peering: &mut Peering, backlog: &mut Backlog, store: &Store) -> Answer {
     let is_prepared = peering.salvage().is_some() && store.stats().held.quarantined == 0;
-    if step == Salvage::Run && !is_prepared {
+    if step != Salvage::Prepare && !is_prepared {
         return Answer::Unable;
     }
     tracing::warn!(?step, "salvaging, as an administrator has asked");

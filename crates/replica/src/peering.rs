@@ -9,10 +9,12 @@
 //!   **confirmed** with three intact peers.
 //! - Two such stores abstain until they have caught up, and three do not even catch up. The right data
 //!   folders can then be put back, and will have missed nothing.
+//! - A store that has **diverged** from the folder that served in its place neither votes nor catches up. It may be the
+//!   right folder, and its peers the wrong ones. Only a salvage decides that.
 
 use std::collections::BTreeSet;
 
-use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Superblock};
+use sixfold_protocol::generation::{Greeting, History, Loss, SalvageRole, Superblock};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Salvage;
 use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY};
@@ -174,10 +176,10 @@ impl Peering {
     pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
         let Superblock { history, peers, .. } = &greeting.superblock;
         let remembered = &mut self.superblock.peers[peer.slot()];
-        if greeting.votes && remembered.is_none_or(|it| history.includes(it)) {
-            let known = remembered.map_or(0, |it| it.rebuilds);
-            *remembered =
-                history.latest().map(|it| Generation { rebuilds: believable(it.rebuilds, known), ..it });
+        if greeting.votes && history.is_current(remembered) {
+            let rebuilds = believable(history.rebuilds(), remembered.rebuilds());
+            remembered.clone_from(history);
+            remembered.runs.iter_mut().for_each(|run| run.rebuilds = rebuilds);
         }
         let known = &mut self.peers[peer.slot()];
         let was_intact = known.greeting.is_none() || known.is_intact();
@@ -187,16 +189,45 @@ impl Peering {
             tracing::warn!(%peer, "a peer's store has lost data, and is no evidence until it has caught up");
         }
 
-        let lacking = peers[self.id.slot()].filter(|it| !self.superblock.history.includes(*it));
-        let Some(lacking) = lacking else { return false };
-        self.rebuilds = self.rebuilds.max(believable(lacking.rebuilds, self.rebuilds).saturating_add(1));
-        let is_news = self.loss().is_none();
+        let (own, remembered) = (&self.superblock.history, &peers[self.id.slot()]);
+        if own.is_current(remembered) {
+            return false;
+        }
+        self.rebuilds = self.rebuilds.max(believable(remembered.rebuilds(), self.rebuilds).saturating_add(1));
+        let loss =
+            if own.has_diverged(remembered) { Loss::Diverged } else { self.loss().unwrap_or(Loss::Old) };
+        let is_news = self.loss() != Some(loss);
         if is_news {
-            tracing::error!(%peer, "this store is older than a peer remembers; it counts for nothing until it has caught up");
-            (self.superblock.loss, self.is_vouched_for) = (Some(Loss::Old), false);
-            self.greet_all();
+            tracing::error!(%peer, "this store counts for nothing until it has caught up, because {loss}");
+            self.note_loss(loss);
         }
         is_news
+    }
+
+    fn note_loss(&mut self, loss: Loss) {
+        (self.superblock.loss, self.is_vouched_for) = (Some(loss), false);
+        self.greet_all();
+    }
+
+    /// What a salvage makes of each store of the set, if all five peers have greeted this server.
+    pub(crate) fn salvage_roles(&self) -> Option<[SalvageRole; SET_SIZE]> {
+        let mut stores = [&self.superblock; SET_SIZE];
+        for (slot, peer) in self.peers.iter().enumerate().filter(|(slot, _)| *slot != self.id.slot()) {
+            stores[slot] = &peer.greeting.as_ref().filter(|_| peer.is_reachable)?.superblock;
+        }
+        Some(SalvageRole::of_set(stores))
+    }
+
+    /// Makes a store that has discarded its side of a fork a merely old one. It forgets the folders that it voted with,
+    /// so that a salvage which is cut short and run again cannot take it for a side of the fork.
+    pub(crate) fn leave_fork(&mut self) {
+        self.superblock.peers = Default::default();
+        self.note_loss(Loss::Old);
+        self.judge_peers();
+    }
+
+    pub(crate) fn has_synced_loss(&self, store: &Store) -> bool {
+        store.superblock().loss == self.loss()
     }
 
     /// What one peer remembers counts against all the others at once. Otherwise five old stores that met a newer one
@@ -211,7 +242,7 @@ impl Peering {
         let Some(Greeting { boot, superblock, .. }) = &self.peers[slot].greeting else { return false };
         let in_reach = self.peers.iter().filter(|peer| peer.is_reachable);
         let superblocks = in_reach.filter_map(|peer| Some(&peer.greeting.as_ref()?.superblock));
-        let mut remembered = superblocks.chain([&self.superblock]).filter_map(|it| it.peers[slot]);
+        let mut remembered = superblocks.chain([&self.superblock]).filter_map(|it| it.peers[slot].latest());
         // A later generation of the same run only shows that the peer's last greeting is no longer its newest.
         remembered.all(|it| superblock.history.includes(it) || it.boot == *boot)
     }
@@ -236,7 +267,8 @@ impl Peering {
     /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
-        self.is_vouched_for |= has_waited && self.count_intact_in_reach() >= WITNESSES_MIN;
+        let has_diverged = self.loss() == Some(Loss::Diverged);
+        self.is_vouched_for |= has_waited && !has_diverged && self.count_intact_in_reach() >= WITNESSES_MIN;
         let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
         if votes != std::mem::replace(&mut self.votes, votes) {
             self.confirmed.clear();

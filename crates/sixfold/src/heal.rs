@@ -25,7 +25,8 @@ pub(crate) struct Args {
     /// Bring back a set that has stopped because several of its servers have lost data, from what its folders hold now.
     ///
     /// Every file gets the newest version that any of the six has. Parts of it that are on fewer than four are lost for
-    /// good, and reading them fails. So first put back the newest folders that you can find.
+    /// good, and reading them fails. If old folders have served in place of others, the smaller side of that fork is
+    /// discarded. None of this can be undone, so first put back all the newest folders that you can find.
     #[arg(long, value_name = "SET")]
     salvage: Option<u16>,
 }
@@ -60,7 +61,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     }
 }
 
-/// Either step can be taken again, so a salvage that is cut short only has to be run once more.
+/// Each step can be taken again, so a salvage that is cut short only has to be run once more.
 fn begin_salvage(survey: &Survey, set: SetId, deadline: Instant) -> Result<()> {
     let servers = Vec::from_iter(set.servers());
     let needed = |server| format!("a salvage needs all six servers of set {set}, but server {server}");
@@ -80,13 +81,22 @@ fn begin_salvage(survey: &Survey, set: SetId, deadline: Instant) -> Result<()> {
         eprintln!("No server of set {set} has lost data, so there is nothing to salvage.");
         return Ok(());
     }
-    take(Salvage::Prepare)?;
-    while health()?.iter().any(|health| health.quarantined > 0) {
-        ensure!(
-            Instant::now() < deadline,
-            "set {set} is still restoring copies from quarantine; run this again"
-        );
-        thread::sleep(POLL_EVERY);
+    for step in [Salvage::Prepare, Salvage::Settle] {
+        take(step)?;
+        loop {
+            let health = health()?;
+            let is_salvaging = health.iter().all(|health| health.salvage.is_some());
+            ensure!(is_salvaging, "a server of set {set} has restarted during the salvage; run this again");
+            if health.iter().all(|health| health.quarantined == 0 && health.salvage == Some(Salvage::Prepare))
+            {
+                break;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "set {set} is still preparing for the salvage; run this again"
+            );
+            thread::sleep(POLL_EVERY);
+        }
     }
     take(Salvage::Run)
 }

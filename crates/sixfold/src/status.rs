@@ -6,6 +6,7 @@ use std::{fmt, thread};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use sixfold_cluster::Volume;
+use sixfold_protocol::generation::Loss;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::Health;
 use sixfold_protocol::timing::LEASE_MAX;
@@ -157,7 +158,14 @@ impl Set {
         let (mut advice, id) = (Vec::new(), self.id);
         let lost = self.servers_that(|health| health.loss.is_some());
         let disputing = self.servers_that(|health| health.disputed > 0);
-        if lost.len() > FORGETFUL_MAX {
+        let diverged = self.servers_that(|health| health.loss == Some(Loss::Diverged));
+        if !diverged.is_empty() {
+            advice.push(format!(
+                "check that all six servers of set {id} have their right data folders. Other folders have served in \
+                 place of those on {}, and a salvage keeps the side that more servers are on.",
+                name_servers(diverged)
+            ));
+        } else if lost.len() > FORGETFUL_MAX {
             let by_itself =
                 if self.condition == Condition::Stopped { "" } else { ", unless they catch up first" };
             advice.push(format!(
@@ -278,7 +286,7 @@ mod tests {
         let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
         let volume = Volume::new(VolumeId(1), &addresses).unwrap();
         let in_sync = Health { finished_pass: 1, ..Health::default() };
-        let rebuilding = Health { loss: Some(sixfold_protocol::generation::Loss::Old), ..in_sync.clone() };
+        let rebuilding = Health { loss: Some(Loss::Old), ..in_sync.clone() };
         let abstaining = Health { participation: Participation::LostData, ..rebuilding.clone() };
         for (count, odd, expected, names_salvage) in [
             (1, &rebuilding, Condition::Healing, false),

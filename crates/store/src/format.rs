@@ -58,7 +58,7 @@ forms! {
     enum WalRecord for record::WalRecord {
         0 Accept(0 entry: Shared<LogEntry>), 1 Committed(0 version: Version), 2 Learn(0 entry: Shared<LogEntry>),
         3 Promise(0 epoch: u64), 4 Partial, 5 Patch(0 patch: Patch), 6 Whole(0 version: Version, 1 metadata: Metadata),
-        7 Quarantine, 8 Restore, 9 Erase,
+        7 Quarantine, 8 Restore, 9 Erase, 10 Discard,
     }
     struct Patch for record::Patch {
         0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
@@ -87,11 +87,11 @@ forms! {
     }
 
     pub(crate) struct Superblock for generation::Superblock {
-        0 loss: Option<Loss>, 1 history: History, 2 peers: [Option<Generation>; 6],
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6],
     }
-    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged }
+    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
-    struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64 }
+    struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
 }
 
 /// A span in a row or a WAL record. It is never a hole or in memory, and has no place if its fragments are lost.

@@ -40,6 +40,9 @@ pub enum WalRecord {
     Restore,
     /// Leaves no trace of the inode, not even its promise.
     Erase,
+    /// Forgets the copy's versions and log entries, and marks it partial. Its items and fragments stay, so that a repair
+    /// can keep those that are right.
+    Discard,
 }
 
 /// Part of an inode, copied from other servers.

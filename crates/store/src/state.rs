@@ -111,6 +111,13 @@ impl State {
                 let Replica { replica_state, quarantined, .. } = &mut self.replica;
                 replica_state.partial = quarantined.take().unwrap_or(*replica_state).partial;
             }
+            WalRecord::Discard => {
+                self.retain(dead, |_| false);
+                let promised = self.replica.replica_state.promised;
+                self.replica = Self::absent(inode).replica;
+                self.replica.replica_state =
+                    ReplicaState { promised, partial: true, ..ReplicaState::default() };
+            }
             WalRecord::Erase => {
                 self.retain(dead, |_| false);
                 delta.clear(dead);

@@ -127,8 +127,10 @@ impl Store {
         store.finish_checkpoint(checkpoint);
         // A superblock shows that the index has had a checkpoint, so it is written second. Both of its blocks get
         // their room now, so that a full disk cannot later keep the store from noting that it has lost data.
+        let mut superblock = store.superblock.synced().clone();
+        superblock.history.end_run(store.wal.next_batch());
         for _ in 0..2 {
-            store.superblock.write_now(store.superblock.synced().clone(), &store.storage)?;
+            store.superblock.write_now(superblock.clone(), &store.storage)?;
         }
         store.stats = Stats::default();
         Ok(store)

@@ -81,16 +81,22 @@ impl NumberedSuperblock {
 
 #[cfg(test)]
 mod tests {
+    use sixfold_protocol::BootId;
     use sixfold_protocol::generation::{Generation, History, Loss};
-    use sixfold_protocol::{BootId, SET_SIZE};
 
     use super::*;
 
     #[test]
     fn the_largest_superblock_fits_its_block() {
-        let largest = Generation { rebuilds: u64::MAX, boot: BootId(u32::MAX), number: u64::MAX };
+        let largest = Generation {
+            rebuilds: u64::MAX,
+            boot: BootId(u32::MAX),
+            number: u64::MAX,
+            ended_at: Some(u64::MAX),
+        };
         let history = History { runs: vec![largest; History::RUNS_MAX], unlisted_through: u64::MAX };
-        let superblock = Superblock { loss: Some(Loss::Old), history, peers: [Some(largest); SET_SIZE] };
+        let superblock =
+            Superblock { loss: Some(Loss::Old), peers: std::array::from_fn(|_| history.clone()), history };
         assert!(
             CHECKSUM + size_of::<u16>() + Body::to_bytes(&(u64::MAX, superblock)).len() <= BLOCK as usize
         );

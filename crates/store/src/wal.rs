@@ -142,6 +142,10 @@ impl Wal {
         self.serial
     }
 
+    pub(crate) fn next_batch(&self) -> u64 {
+        self.number
+    }
+
     pub(crate) fn drain(&mut self) -> bool {
         self.draining = true;
         self.writing.is_none() && self.gathering.records.is_empty()

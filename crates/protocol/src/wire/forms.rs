@@ -92,7 +92,7 @@ forms! {
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
     }
-    enum Salvage for query::Salvage { 0 Prepare, 1 Run }
+    enum Salvage for query::Salvage { 0 Prepare, 1 Run, 2 Settle }
     enum Answer for query::Answer {
         0 Health(0 health: Health), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
         3 Buckets(0 buckets: Vec<u16>), 4 Inventory(0 inodes: Vec<(InodeId, ReplicaState)>),
@@ -108,7 +108,7 @@ forms! {
     struct Health for query::Health {
         0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,
         4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
-        9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space,
+        9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Salvage>,
     }
 
     struct VolumeId(u64) for id::VolumeId;
@@ -142,11 +142,11 @@ forms! {
     struct Extent for entry::Extent { 0 stripes: Range<u64>, 1 version: u64 }
     struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
 
-    struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64 }
+    struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
-    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged }
+    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged }
     struct Superblock for generation::Superblock {
-        0 loss: Option<Loss>, 1 history: History, 2 peers: [Option<Generation>; 6],
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6],
     }
     struct Greeting for generation::Greeting { 0 boot: BootId, 1 votes: bool, 2 superblock: Superblock }
 

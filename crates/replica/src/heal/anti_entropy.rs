@@ -67,7 +67,7 @@ impl Healer {
             return tracing::debug!(%reason, "an anti-entropy pass did not finish");
         }
         if occasion.is_salvage {
-            local.end_salvage();
+            local.set_salvage(None);
         }
         if occasion.has_lost_data {
             local.note_store_caught_up();

@@ -10,6 +10,7 @@ mod backlog;
 mod copy;
 mod quarantine;
 mod repair;
+mod salvage;
 mod tombstones;
 mod unsettled;
 
@@ -91,6 +92,7 @@ impl Healer {
         healer.spawn(healer.clone().watch_unsettled(collector));
         healer.spawn(healer.clone().erase_tombstones_for_ever());
         healer.spawn(healer.clone().end_quarantines_for_ever());
+        healer.spawn(healer.clone().settle_when_asked());
         healer
     }
 

@@ -28,7 +28,7 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     }
     let (count, salvage) = (local.stats().quarantines + 1, local.peering().salvage());
     let is_expected = local.peering().loss().is_some() || salvage == Some(Salvage::Run);
-    if salvage == Some(Salvage::Prepare) || count > QUARANTINES_MAX && !is_expected {
+    if salvage.is_some_and(|step| step != Salvage::Run) || count > QUARANTINES_MAX && !is_expected {
         return Ok(false);
     }
     if count <= QUARANTINES_MAX || count.is_multiple_of(QUARANTINES_MAX) {

@@ -132,7 +132,10 @@ impl Healer {
             let lacking = views.iter().filter(lacks).count();
             let lacks_too =
                 local.peering().loss().is_none() && has_no_trace(&local.copy(inode)?.replica_state);
-            let is_forgotten = lacking + usize::from(lacks_too) > SET_SIZE - WRITE_QUORUM;
+            // An inode that was born in a fork has been discarded by every store that had it.
+            let is_discarded = local.copy(inode)?.replica_state.partial
+                && views.iter().all(|(_, view)| view.replica_state.last == Version::ZERO);
+            let is_forgotten = is_discarded || lacking + usize::from(lacks_too) > SET_SIZE - WRITE_QUORUM;
             Ok(Evidence { views, is_forgotten, is_salvage: true })
         })
     }

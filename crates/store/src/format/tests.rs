@@ -93,6 +93,7 @@ fn list_wal_records(listing: &mut Listing) {
         ("whole", WalRecord::Whole(version(2), metadata(Life::Gone))),
         ("quarantine", WalRecord::Quarantine),
         ("restore", WalRecord::Restore),
+        ("discard", WalRecord::Discard),
         ("erase", WalRecord::Erase),
     ] {
         listing.value::<format::LoggedRecord>(
@@ -146,10 +147,11 @@ fn list_rows(listing: &mut Listing) {
 }
 
 fn list_superblocks_and_checksums(listing: &mut Listing) {
-    let generation = |number| Generation { rebuilds: 1, boot: BootId(2), number };
-    for loss in [Loss::Empty, Loss::Old, Loss::Damaged] {
+    let generation = |number| Generation { rebuilds: 1, boot: BootId(2), number, ended_at: Some(6) };
+    for loss in [Loss::Empty, Loss::Old, Loss::Damaged, Loss::Diverged] {
         let history = History { runs: vec![generation(3)], unlisted_through: 4 };
-        let peers = [None, Some(generation(5)), None, None, None, None];
+        let mut peers: [History; 6] = Default::default();
+        peers[1].runs.push(generation(5));
         listing.value::<format::Superblock>("superblock", &Superblock { loss: Some(loss), history, peers });
     }
     let seed = Identity { volume: VolumeId(1), server: ServerId(2) }.seed();

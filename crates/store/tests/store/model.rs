@@ -102,6 +102,11 @@ impl Model {
                 (self.quarantined, self.partial) = (Some(self.replica().replica_state), true)
             }
             WalRecord::Restore => self.partial = self.quarantined.take().unwrap().partial,
+            WalRecord::Discard => {
+                self.entries.clear();
+                (self.committed, self.metadata, self.partial) =
+                    (Version::ZERO, Metadata::initial(inode), true);
+            }
             WalRecord::Erase => return Self::new(inode),
         }
         let ahead =

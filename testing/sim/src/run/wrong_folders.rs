@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use sixfold_disk::Snapshot;
 use sixfold_fs::Locking;
+use sixfold_fs::ops::Hold;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Query, Salvage};
 use sixfold_protocol::{READ_QUORUM, SET_SIZE, SetId};
@@ -37,6 +38,7 @@ impl Run {
             0 => self.play_fork(),
             1 => self.play_unnoticed_rollback(),
             2 => self.play_loss_for_good(),
+            3 => self.play_fork_with_a_laggard(),
             _ => self.play_swap_under_load(),
         }
     }
@@ -99,6 +101,42 @@ impl Run {
             return Err("old folders go on although a newer one has come".into());
         }
         self.put_back(right)?;
+        self.salvage_if_needed()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// Three or four old folders start beside a server that was merely down, while the newer servers are still down.
+    /// Readers recover the old contents there, and the laggard keeps the result when the right folders return.
+    fn play_fork_with_a_laggard(&mut self) -> Verdict {
+        (self.plan.scenario, self.plan.bursts) = (Scenario::WrongFolders, 4);
+        self.set_up()?;
+        self.run_bursts()?;
+        let (servers, count) = (self.some_servers(SET_SIZE), self.rng.usize(3..=4));
+        let (laggard, swapped, newer) = (servers[0], &servers[1..=count], &servers[count + 1..]);
+        self.world.stop(laggard, Stop::PowerCut);
+        let old = swapped.iter().map(|&server| (server, self.world.drive(server).disk.snapshot())).collect();
+        self.run_bursts()?;
+        let append = self.workload.append(self.workload.shared[0]);
+        self.probe(self.tasks[0].node, append, Service::DELAYED)?;
+        self.pass(NEWS)?;
+        self.stop_clients();
+        newer.iter().for_each(|&server| self.world.stop(server, Stop::PowerCut));
+        let right = self.swap(old);
+        self.world.start(laggard);
+        self.pass(SETTLING)?;
+
+        let stranger = self.world.add_node(None, Locking::Eager);
+        for handle in [self.workload.known.clone(), self.workload.shared.clone()].concat() {
+            let client = self.world.client(stranger).expect("it runs");
+            client
+                .clone()
+                .spawn(async move { drop(client.apply(handle.inode, Hold { recover: true }).await) });
+        }
+        self.pass(SETTLING)?;
+        self.world.stop(stranger, Stop::Crash);
+        self.put_back(right)?;
+        newer.iter().for_each(|&server| self.world.start(server));
         self.salvage_if_needed()?;
         self.check_healing()?;
         self.check_durability()
@@ -253,7 +291,7 @@ impl Run {
         }
         self.world.tally.add("world.salvages", 1);
         let admin = self.world.add_node(None, Locking::PerOp);
-        for step in [Salvage::Prepare, Salvage::Run] {
+        for step in [Salvage::Prepare, Salvage::Settle, Salvage::Run] {
             for server in SetId(0).servers() {
                 let (client, (sender, answer)) = (self.world.client(admin).expect("it runs"), channel());
                 client
@@ -287,6 +325,11 @@ mod tests {
     #[test]
     fn what_old_folders_take_does_not_overwrite_a_newer_one() {
         check_calm_runs(20, Run::play_fork);
+    }
+
+    #[test]
+    fn what_old_folders_leave_on_a_lagging_server_does_not_outrank_the_right_folders() {
+        check_calm_runs(40, Run::play_fork_with_a_laggard);
     }
 
     #[test]

@@ -33,7 +33,8 @@ pub(super) fn record(rng: &mut Rng, model: &Model) -> WalRecord {
             WalRecord::Committed(model.entries[rng.usize(..model.entries.len())].version)
         }
         70..73 => WalRecord::Promise(model.promised + 1),
-        73..76 => WalRecord::Partial,
+        73..75 => WalRecord::Partial,
+        75 => WalRecord::Discard,
         76..85 => WalRecord::Patch(patch(rng)),
         85..98 if model.partial => {
             WalRecord::Whole(next(rng, model.committed, model.committed.epoch), metadata(rng))

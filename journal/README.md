@@ -9,7 +9,7 @@ combiner; [words](words.md) translates them.
 | | |
 |---|---|
 | [takeover](takeover.md) | What a new holder does with a dead one's records, and why seals became barriers |
-| [wrong-folders](wrong-folders.md) | Empty and old folders on several servers: generations, the quarantine and the salvage |
+| [wrong-folders](wrong-folders.md) | Empty and old folders on several servers: generations, forks, the quarantine and the salvage |
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
 | [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |
 | [leader](leader.md) | Splitting the leader of a log into parts, moving `per-op` outside it, and explaining slow calls by sampling |
@@ -57,6 +57,7 @@ combiner; [words](words.md) translates them.
 | [runtime](runtime.md) | Sockets and threads |
 | [permissions](permissions.md) | Checking the caller where the operation runs, and keeping the kernel's copy current |
 | [write-flags-and-blocks](write-flags-and-blocks.md), [mount-options](mount-options.md) | `RWF_APPEND`, `st_blocks`, and what `mount -o` means |
+| [mount-structure](mount-structure.md) | The mount's operations apart from the kernel's quirks, and a `link` that failed |
 | [mount](mount.md) | FUSE, and its traps |
 | [encryption](encryption.md), [credentials](credentials.md) | Keeping strangers out, and changing a volume while it runs |
 | [seeing](seeing.md) | `top`, `evict`, `fsck` and metrics |

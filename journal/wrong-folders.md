@@ -29,7 +29,7 @@ An empty store is easy: formatting marks it. An old one is consistent, and looks
 | Each store counts its changes, and its peers remember the count | **Built.** DRBD's generation identifiers and Ceph's epochs do the same job. |
 
 A bare counter is not enough, because an old copy that runs for a while counts past the original. So a generation names the
-server's run as well, and a store lists its last 64 runs. Nor can a rebuilt store be judged by a peer that was down during the
+server's run as well, and a store lists its last 16 runs. Nor can a rebuilt store be judged by a peer that was down during the
 rebuild, so a count of rebuilds comes first.
 
 The generation advances at most four times a second, and only while the store changes. That costs a busy server up to four
@@ -76,15 +76,49 @@ The simulator found the first four within minutes.
   later repair would have kept the wrong cells. We saw this on paper, and the version now includes the tenure. It costs up to nine
   bytes for each run of cells in the table.
 
+## Forks, which an independent audit found
+
+An auditor who had not seen the code ran 70 random mixes of folders under load, and all held. Three aimed recipes did not:
+
+| Recipe | Before | Now |
+|---|---|---|
+| Three or four old folders start beside a server that was merely down. Clients only read. All right folders go back, and the set is salvaged | 56 to 161 files gone, or hundreds of appends; `status` said "safe" | Everything is back |
+| Three to five folders go back by 0.1 s, and are read. Then the same | 7 to 17 objects unreadable, overwrites undone | Everything was back in the one run that we repeated, with four folders |
+| Everything crashes under load, three folders are lost, and the set is salvaged | 8 to 41 of 300 files gave `ESTALE`; some were absent or short, with no error | Every name and size is right, and lost stripes give `EIO` |
+
+Our wrong guess was that reading changes nothing. A reader recovers the inode, and the recovery gives the old contents a higher epoch. The lagging
+server kept that epoch, counted as intact because its own history had never gone back, and so outranked five right folders.
+
+| Option | Verdict |
+|---|---|
+| Refuse to vote with only four servers after a restart | Breaks the promise that a set with two servers down can be read. Five old folders would still fork. Not built. |
+| Rank versions by the number of writes, not by the epoch | Right for a fork that is only read. With five voters, garbage collection writes too. Not built. |
+| Let the operator name the right folders | Exact, but a wrong list loses data silently. Not built. |
+| Remember each peer's whole history, and tell a store that has **diverged** from one that is old | **Built.** Ceph's divergent log entries and Kafka's leader epochs answer the same question for one log. |
+
+An old copy lacks generations. A right folder whose copy has served lacks generations too, but also has some that the peer never saw. To make that exact
+for a copy taken within one generation, a store notes at each start where its write-ahead log had ended. Six histories must now fit in the superblock's
+block, which cut the list from 64 runs to 16.
+
+The third recipe had another cause. The last acknowledged entries of every inode are only prepared, and the salvage went by committed versions. The
+rebuilt stores then counted as witnesses that those entries had never been acknowledged. The salvage now commits an entry that all but one of the complete
+stores have. The price is that a write which was in flight, and never acknowledged, can make its stripes unreadable.
+
 ## Why the checks missed it
 
 The simulator had a guard that refused to damage a second disk of a set, and so did the tests with real processes and the audit. All
 three tested the promises, and no promise said what happens beyond the fault budget. One seed in eight now goes beyond it.
 
+That scenario then missed the forks. It forked five folders and never four, so the one tainted store was always taken away again, and it let the set
+go quiet before a loss for good, so nothing was only prepared. It now has a fork with a lagging server, and a planted bug shows that this can fail.
+
 ## What is left
 
-- Four or more old folders that start while every newer one is down cannot tell, and serve their old files. The set stops as soon as a
+- Four servers with old data that start while every newer one is down cannot tell, and serve their old files. The set stops as soon as a
   newer one starts. If five took writes meanwhile, those are lost when the right folders return.
+- Right folders that come back only after a salvage do not undo it. In two such runs, about 70 of 820 objects still gave `EIO`, and `status` said so.
+- Two folders that are lost in a crash under load may need a salvage before they catch up.
+- A hostile writer can split an inode three against three. No recovery then succeeds, and a store that is rebuilding does not finish until a salvage.
 - One server's word is enough to stop a set, since it may be the only right one. A stolen server credential can abuse that.
 - Folders that are put back one at a time, after stand-ins have voted, can need `--salvage` although nothing is lost.
 - A salvage with fewer than two intact stores can bring back deleted files as orphans. `fsck` lists them, and nothing removes them.

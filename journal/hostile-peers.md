@@ -80,6 +80,25 @@ All on real stores in `/dev/shm`, with overflow checks, on a busy machine.
 The real table makes `requests` slow: 20 to 30 inputs a second, where it did 670 in memory. The first `log` run on real folders was
 clean and worthless. Its corpus stayed at two inputs, because it looked for the log in the wrong folder. It now asserts that it has found one.
 
+## Checks that an audit found too weak
+
+Each was made stricter, and then shown to fail with a fault planted in the product.
+
+| Check | Planted fault | What it said |
+|---|---|---|
+| Greetings may lie about peers | An unchecked addition to an accused generation | An overflow |
+| A flood is weighed by the allocator | The executor estimates 64 bytes for a request | 157 MB under a limit of 8 MB. With no fault it is 13 to 15 MB |
+| A granted file lock needs five servers | A lock that could not be committed counts as granted | "Acknowledged with only 0 servers", on seed 1 |
+| Only a move of that directory excuses `ESTALE` | Removing an open directory always gives `ESTALE` | Several trials of seed 2 had no explanation |
+| The loser of a race to create gains no access | The mount skips its check | A file of mode 600 was opened |
+
+The lies found a real bug, on 2 seeds of 60. One greeting with the largest count of rebuilds kept a store old for ever, because a store is rebuilt by
+passing every count that its peers remember. A fixed ceiling would only move the edge, so one greeting now raises a count by at most 2^24. Then 600 seeds passed.
+
+We guessed wrongly twice. The first weighing found 47 MB, but most of that was the executor's cache of inodes, which has a limit of its own, so
+the test now sets that limit and allows for it. And taking `O_TRUNC` out of the rights that an open needs went unnoticed, because the truncation
+checks the right to write again. The test fails when both checks are gone.
+
 ## What is left
 
 - **A writer can ruin an inode so that its copies never agree,** by calling a record saved that it sent to three servers. The servers then

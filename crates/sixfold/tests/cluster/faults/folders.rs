@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
-use crate::support::{Cluster, Node, Ran, eventually, noise, sixfold};
+use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, noise, sixfold};
 
 const FILES: u64 = 20;
 /// Longer than the servers take to compare their stores, and to act on what they find.
@@ -133,6 +133,8 @@ fn a_salvage_keeps_all_that_is_on_four_servers_and_names_the_rest() {
 fn a_server_refuses_an_empty_folder_and_leaves_it_empty() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
     cluster.kill([Node::Server(0)]);
+    // A killed process loses its command line before it closes its sockets.
+    eventually("the port is free", || std::net::TcpListener::bind((cluster.host, BASE_PORT)).is_ok());
     let (empty, missing) = (shelf(&cluster, 0, "empty"), shelf(&cluster, 0, "missing"));
     fs::create_dir(&empty).unwrap();
     for folder in [&empty, &missing] {

@@ -150,7 +150,7 @@ impl Healer {
     ) -> Result<Found> {
         let Evidence { views, is_forgotten, is_salvage } = evidence;
         let (target, metadata) = decided_version(views, *is_salvage).ok_or(RetryReason::TooFewSources)?;
-        // Otherwise the target is a recovery entry on four servers, and writers wait for this one to be the fifth.
+        // A target that no peer has committed is a recovery entry on four servers, and still needs a fifth copy.
         let committed = whole(views).any(|(_, view)| view.replica_state.committed == target);
         if metadata.life == Life::Gone {
             return self.with_local(|local| adopt_tombstone(local, inode, target, metadata, committed));

@@ -4,9 +4,11 @@
 //! evidence is that three intact peers lack them, and that evidence is wrong if those three have gone back
 //! unnoticed themselves. So such a copy is put in **quarantine**: it counts for nothing, but stays on the disk.
 //! Repair restores it if the peers turn out to have the inode after all, and so does a salvage. It is erased only
-//! after a day, or when the disk is full, and only while all five peers are there and intact.
+//! after a day, or when the disk is full, and only while all five peers are there and intact. The one exception is
+//! a salvage on a store that is known to be old.
 
 use sixfold_protocol::InodeId;
+use sixfold_protocol::generation::Loss;
 use sixfold_protocol::query::{INSPECT_MAX, Salvage};
 use sixfold_protocol::timing::QUARANTINE_POLL;
 use sixfold_store::WalRecord;
@@ -38,6 +40,12 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     local.stats().quarantines = count;
     local.backlog().note_quarantine(now);
     local.restate(inode, WalRecord::Quarantine)?;
+    // A salvage can find the inode on four old stores. In quarantine those copies would leave too few servers to tell a
+    // client that the inode is gone, and too few to end the quarantine. An old store's copy needs no such protection:
+    // a peer remembers a later generation of this store, so this store is the one that has gone back in time.
+    if salvage == Some(Salvage::Run) && local.peering().loss() == Some(Loss::Old) {
+        local.restate(inode, WalRecord::Erase)?;
+    }
     Ok(true)
 }
 

@@ -175,6 +175,10 @@ impl Run {
         for server in self.some_servers(count) {
             wrong.push((server, if self.rng.bool() { old[server].clone() } else { Snapshot::default() }));
         }
+        self.salvage_and_read_all(wrong)
+    }
+
+    fn salvage_and_read_all(&mut self, wrong: Folders) -> Verdict {
         self.swap(wrong);
         self.salvage_if_needed()?;
         if self.count_voters() < SET_SIZE {
@@ -340,5 +344,16 @@ mod tests {
     #[test]
     fn a_salvage_keeps_every_name_and_gives_no_wrong_byte() {
         check_calm_runs(20, Run::play_loss_for_good);
+    }
+
+    #[test]
+    fn after_a_salvage_a_file_that_only_old_folders_had_is_reported_gone() {
+        check_calm_runs(20, |run| {
+            let old = run.make_history()?;
+            run.stop_clients();
+            run.pass(super::SETTLING)?;
+            let wrong = run.some_servers(4).into_iter().map(|server| (server, old[server].clone())).collect();
+            run.salvage_and_read_all(wrong)
+        });
     }
 }

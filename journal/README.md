@@ -13,6 +13,7 @@ combiner; [words](words.md) translates them.
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
 | [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |
 | [leader](leader.md) | Splitting the leader of a log into parts, moving `per-op` outside it, and explaining slow calls by sampling |
+| [replica](replica.md) | Splitting the server into parts and into two crates, what that cost, and a salvage that left files unanswerable |
 | [handoff](handoff.md) | Why a recalled holder does not linger; records in flight; what spares cost |
 | [who-combines](who-combines.md) | A server or the holding client: both built, both timed |
 | [loans](loans.md) | What the kernel may remember, and the gap that this leaves |

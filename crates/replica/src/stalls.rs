@@ -31,7 +31,7 @@ struct Allowance {
     ends_at: Instant,
     lines: u64,
     /// How many waits have gone unreported since the last line.
-    left_out: u64,
+    skipped: u64,
 }
 
 pub(crate) fn is_slow(waited: Duration) -> bool {
@@ -47,10 +47,10 @@ impl Stalls {
         }
         allowance.lines += 1;
         if allowance.lines > LINES_MAX {
-            allowance.left_out += 1;
+            allowance.skipped += 1;
         } else {
-            let similar_left_out = Some(std::mem::take(&mut allowance.left_out)).filter(|count| *count > 0);
-            tracing::warn!(similar_left_out, "{}", explain());
+            let skipped = Some(std::mem::take(&mut allowance.skipped)).filter(|count| *count > 0);
+            tracing::warn!(skipped, "{}", explain());
         }
     }
 }

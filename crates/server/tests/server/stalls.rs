@@ -143,5 +143,5 @@ fn a_flood_of_slow_waits_is_logged_at_a_bounded_rate_and_counted() {
     (0..17).for_each(|_| wait_once());
     assert_eq!(slow_lines().len(), 10);
     wait_once();
-    assert_one_line_with(&["slow lock", "similar_left_out", "7"]);
+    assert_one_line_with(&["slow lock", "skipped=7"]);
 }

@@ -58,7 +58,7 @@ combiner; [words](words.md) translates them.
 | [runtime](runtime.md) | Sockets and threads |
 | [permissions](permissions.md) | Checking the caller where the operation runs, and keeping the kernel's copy current |
 | [write-flags-and-blocks](write-flags-and-blocks.md), [mount-options](mount-options.md) | `RWF_APPEND`, `st_blocks`, and what `mount -o` means |
-| [mount-structure](mount-structure.md) | The mount's operations apart from the kernel's quirks, and a `link` that failed |
+| [mount-structure](mount-structure.md) | The mount's operations apart from the kernel's quirks, a `link` that failed, and a create that ran twice |
 | [mount](mount.md) | FUSE, and its traps |
 | [encryption](encryption.md), [credentials](credentials.md) | Keeping strangers out, and changing a volume while it runs |
 | [seeing](seeing.md) | `top`, `evict`, `fsck` and metrics |

@@ -31,3 +31,10 @@ directory. Meanwhile `b` was unlinked here, linked again by another machine, and
 
 Our wrong guess was that the file's link count says whether the kernel has two names for it. Only the mount knows that. The price is a read of `/proc` in
 each lookup of a file that this machine has seen under two names. A caller that `/proc` hides is not protected.
+
+## A create that ran twice
+
+The same narrowed run found one more. A mount was paused for 8 s inside `open` with `O_CREAT`, after the create had committed. Another machine unlinked
+the file, and the servers collected it. On waking, the call created the file again. We suspected the transaction's retry, but its commit is in the reply
+cache. It was the kernel: it checks the permissions of a file that it has just created, got `ESTALE`, and repeated the whole call. That one request is
+now answered from the attributes of the create, with no links. The test slows the mount's reads of `/dev/fuse` with `strace`, and failed before the change.

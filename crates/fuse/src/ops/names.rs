@@ -80,7 +80,11 @@ impl Names {
             let create =
                 async |client: Client| client.create(place.dir, place.name.clone(), new.clone()).await;
             match self.callers.transact(caller, create).await {
-                Ok(made) => return Ok((self.entry(&place, made, began).await, self.handles.open(made.0))),
+                Ok(made) => {
+                    let attr = self.entry(&place, made, began).await;
+                    self.attrs.note_created(attr, caller.thread);
+                    return Ok((attr, self.handles.open(made.0)));
+                }
                 Err(Error::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
             }

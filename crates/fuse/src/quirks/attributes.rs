@@ -14,10 +14,12 @@ use std::time::Instant;
 
 use fuser::{FileAttr, INodeNo, Notifier};
 use futures::future::{Either, select};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use sixfold_cluster::Connection;
-use sixfold_fs::Client;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
+use sixfold_fs::{Client, Error};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::{PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
 
@@ -28,7 +30,7 @@ use super::size_notifier::SizeNotifier;
 use super::sizes::Sizes;
 use super::syscall::Syscall;
 use crate::attrs::file_attr;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 
 /// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
@@ -39,12 +41,22 @@ pub(crate) struct KernelAttrs {
     sizes: Sizes,
     permissions: KernelPermissions,
     refresher: OnceLock<Refresher>,
+    /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
+    created: Mutex<FxHashMap<u32, FileAttr>>,
 }
 
 impl KernelAttrs {
     pub(crate) fn new(client: Client, tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
         let (sizes, permissions) = (Sizes::new(client.clone()), KernelPermissions::default());
-        Self { client, tree, handles, sizes, permissions, refresher: OnceLock::new() }
+        Self {
+            client,
+            tree,
+            handles,
+            sizes,
+            permissions,
+            refresher: OnceLock::new(),
+            created: Mutex::default(),
+        }
     }
 
     /// Supplies what exists only once the volume is mounted. This must come before the first request is read.
@@ -103,8 +115,33 @@ impl KernelAttrs {
         attr
     }
 
-    /// The reply to a `GETATTR`. An `lseek` sends one too, names its open file, and then uses the kernel's size.
+    /// Notes a file that a thread's `CREATE` has made.
+    pub(crate) fn note_created(&self, attr: FileAttr, thread: u32) {
+        self.created.lock().insert(thread, attr);
+    }
+
+    /// The reply to a `GETATTR`.
+    ///
+    /// An `open` checks the permissions of a file that it has just created. If this mount was paused in between, and
+    /// another machine has deleted the file, `ESTALE` would make the kernel create the file a second time.
     pub(crate) async fn stat(
+        self: Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        thread: u32,
+        is_for_open_file: bool,
+    ) -> Result<FileAttr> {
+        let created = self.created.lock().remove(&thread).filter(|attr| attr.ino == node);
+        match (self.read_attrs(inode, node, thread, is_for_open_file).await, created) {
+            (Err(Failure::Volume(Error::Gone(_))), Some(attr)) => {
+                Ok(FileAttr { ino: INodeNo(inode.0), nlink: 0, ..attr })
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// An `lseek` sends a `GETATTR` too, names its open file, and then uses the kernel's size.
+    async fn read_attrs(
         self: Arc<Self>,
         inode: InodeId,
         node: INodeNo,

@@ -1,19 +1,30 @@
 //! An open file outlives its last name, and no longer than it must.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::{Command, Stdio};
 use std::thread;
 
+use rustix::process::{Pid, Signal, kill_process};
 use sixfold_cluster::Connection;
 use sixfold_fs::Error;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::OPEN_REF_LEASE;
 
-use super::shell;
+use super::{may_switch_user, shell};
 use crate::support::{Cluster, Node, eventually, noise};
 
 const SIZE: usize = 48 << 20;
+
+fn wait_until_deleted(cluster: &Cluster, inode: InodeId) {
+    let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
+    eventually("the file is deleted", || {
+        let client = connection.client().clone();
+        connection.block_on(async move { client.stat(inode).await }) == Err(Error::Gone(inode))
+    });
+}
 
 /// Writes a file through mount 0, and opens it through mount 1.
 fn open_elsewhere(cluster: &Cluster, name: &str) -> File {
@@ -30,11 +41,7 @@ fn bytes_on_disk(cluster: &Cluster) -> usize {
 fn is_deleted_after(cluster: &Cluster, file: File, end: impl FnOnce(File)) {
     let (inode, before) = (InodeId(file.metadata().unwrap().ino()), bytes_on_disk(cluster));
     end(file);
-    let connection = Connection::open(&cluster.access(Role::Admin), <_>::default()).unwrap();
-    eventually("the file is deleted", || {
-        let client = connection.client().clone();
-        connection.block_on(async move { client.stat(inode).await }) == Err(Error::Gone(inode))
-    });
+    wait_until_deleted(cluster, inode);
     eventually("its space comes back", || bytes_on_disk(cluster) + SIZE < before);
 }
 
@@ -82,4 +89,34 @@ fn df_counts_the_inodes_in_use_and_no_tombstones() {
     await_count(32);
     (0..20).for_each(|name| fs::remove_file(cluster.path(0, &format!("dir/{name}"))).unwrap());
     await_count(12);
+}
+
+/// The kernel asks for a new file's attributes before the `open` returns, and would repeat the call on `ESTALE`.
+#[test]
+fn a_create_runs_once_although_its_file_is_collected_before_the_open_returns() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, mount) = (Cluster::up("--sets 1"), Node::Client(0));
+    let pid = cluster.pid(mount).unwrap().as_raw_nonzero().to_string();
+    let slow_requests =
+        ["-f", "-P/dev/fuse", "--inject=read:delay_exit=2s", "--output=/dev/null", "-p", &pid];
+    let mut strace = Command::new("strace").args(slow_requests).stderr(Stdio::piped()).spawn().unwrap();
+    let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
+    assert!(messages.next().unwrap().unwrap().contains("attached"));
+    thread::scope(|scope| {
+        let creator = scope.spawn(|| File::options().append(true).create(true).open(cluster.path(0, "new")));
+        eventually("the file is created", || cluster.path(1, "new").exists());
+        let id = InodeId(cluster.path(1, "new").metadata().unwrap().ino());
+        cluster.signal(mount, Signal::STOP);
+        kill_process(Pid::from_child(&strace), Signal::TERM).unwrap();
+        strace.wait().unwrap();
+        cluster.pause(mount);
+        fs::remove_file(cluster.path(1, "new")).unwrap();
+        wait_until_deleted(&cluster, id);
+        assert!(!creator.is_finished());
+        cluster.signal(mount, Signal::CONT);
+        creator.join().unwrap().unwrap();
+    });
+    assert!(!cluster.path(1, "new").exists());
 }

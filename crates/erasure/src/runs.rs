@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{FRAGMENT, STRIPE};
 
@@ -14,7 +14,7 @@ pub type Stripes = Runs<STRIPE>;
 pub type Fragments = Runs<FRAGMENT>;
 
 /// `UNIT` bytes for each of some stripes, kept as runs of neighbours so that bulk data stays whole.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Runs<const UNIT: usize>(BTreeMap<u64, Bytes>);
 
 impl<const UNIT: usize> Runs<UNIT> {

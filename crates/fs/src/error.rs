@@ -1,6 +1,6 @@
 //! Why a call to the file system did not succeed.
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_protocol::{InodeId, LogError};
 
 use crate::identity::Permissions;
@@ -10,7 +10,7 @@ use crate::inode::{FileLock, Intent};
 pub type Result<T> = std::result::Result<T, Error>;
 
 /// After any error but [`LogError::Unknown`], the call has changed nothing and never will.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Error {
     #[error("no such name")]
@@ -60,7 +60,7 @@ pub enum Error {
 }
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum Conflict {
     /// A name no longer leads where the transaction thought, or an intent that a read supposed has been resolved.
     Outdated,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use sixfold_protocol::InodeId;
 
@@ -15,7 +15,7 @@ pub const GROUPS_MAX: usize = 65_536;
 pub const ID_RANGES_MAX: usize = 340;
 
 /// The user behind an operation. The default is the superuser, as whom the servers and the tools act.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Identity {
     /// The user id for file access.
     pub uid: u32,
@@ -26,7 +26,7 @@ pub struct Identity {
 }
 
 /// What is known of a caller's supplementary groups and capabilities. FUSE sends neither.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub enum Privileges {
     /// The caller has every capability, so its groups do not matter.
     #[default]
@@ -42,7 +42,7 @@ pub enum Privileges {
 }
 
 /// A caller's supplementary groups and capabilities.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct KnownPrivileges {
     /// The supplementary groups.
     pub groups: Vec<u32>,
@@ -53,7 +53,7 @@ pub struct KnownPrivileges {
 }
 
 /// The ids that are mapped into a user namespace. Capabilities held there count only for files of these ids.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Namespace {
     /// The owners.
     pub uids: Vec<Range<u32>>,
@@ -84,7 +84,7 @@ impl Capability {
 }
 
 /// All that a permission check needs to know of an inode.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[expect(missing_docs, reason = "see `Attrs`")]
 pub struct Permissions {
     pub inode: InodeId,

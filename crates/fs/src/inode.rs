@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, OpId, STRIPE, WallTime};
@@ -17,7 +17,7 @@ use crate::item::{DirEntry, Name};
 pub const FILE_LOCKS_MAX: usize = 4096;
 
 /// One inode's state. This is the log's [state machine](sixfold_log::StateMachine).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct InodeState {
     /// Whether the inode exists, and its attributes if so.
     pub life: Life,
@@ -85,7 +85,7 @@ impl InodeState {
 }
 
 /// An inode passes through these once, in order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub enum Life {
     /// Not created yet.
     #[default]
@@ -97,7 +97,7 @@ pub enum Life {
 }
 
 /// What `stat` shows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Attrs {
     /// The type of file.
     pub kind: Kind,
@@ -157,7 +157,7 @@ impl Attrs {
 }
 
 /// The types of file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[expect(missing_docs, reason = "these are POSIX's")]
 pub enum Kind {
     File,
@@ -170,7 +170,7 @@ pub enum Kind {
 }
 
 /// One inode's part in a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum Edit {
     /// Points a name elsewhere, provided that it points where the transaction thought.
     Name {
@@ -256,7 +256,7 @@ pub(crate) fn subdirectories(entry: &Option<DirEntry>) -> u32 {
 }
 
 /// Edits that have been checked and are kept possible, but happen only if their transaction commits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Intent {
     /// The transaction.
     pub tx: OpId,
@@ -270,7 +270,7 @@ pub struct Intent {
 }
 
 /// An inode on which a transaction commits or votes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Primary {
     /// The inode.
     pub inode: InodeId,
@@ -288,7 +288,7 @@ impl Intent {
 }
 
 /// The proof that a transaction committed, which is kept until all its intents are resolved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct TxRecord {
     /// The transaction.
     pub tx: OpId,
@@ -297,7 +297,7 @@ pub struct TxRecord {
 }
 
 /// An advisory lock, held by a program.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct FileLock {
     /// Who holds it.
     pub owner: FileLockOwner,
@@ -319,7 +319,7 @@ impl FileLock {
 }
 
 /// Locks with the same owner replace each other. Others may conflict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 pub struct FileLockOwner {
     /// The machine.
     pub client: ClientId,

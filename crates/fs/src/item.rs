@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::{ClientId, InodeId};
 
@@ -20,7 +20,7 @@ pub const XATTR_BYTES_MAX: usize = 64 << 10;
 pub const TARGET_BYTES_MAX: usize = 4095;
 
 /// What a name in a directory leads to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct DirEntry {
     /// The inode.
     pub inode: InodeId,

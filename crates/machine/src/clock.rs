@@ -3,10 +3,10 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// Nanoseconds on one node's monotonic clock, which keeps running while the node is suspended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Instant(pub u64);
 
 impl Add<Duration> for Instant {
@@ -28,7 +28,7 @@ impl Sub for Instant {
 }
 
 /// Nanoseconds since 1970. This clock may jump, and nodes may disagree on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct WallTime(pub i128);
 
 /// A node's clocks, real or simulated.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::histogram::Histogram;
 use crate::message::Mode;
@@ -13,7 +13,7 @@ use crate::query::Health;
 use crate::{ClientId, InodeId, ServerId};
 
 /// What one server is doing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Activity {
     /// How it is.
     pub health: Health,
@@ -32,7 +32,7 @@ pub struct Activity {
 }
 
 /// A client, as one server knows it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Caller {
     /// Its id.
     pub client: ClientId,
@@ -47,7 +47,7 @@ pub struct Caller {
 }
 
 /// What programs have lately asked of one mount.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct Usage {
     /// The time that this covers.
     pub span: Duration,
@@ -66,7 +66,7 @@ pub struct Usage {
 }
 
 /// One file's part in a [`Usage`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct FileUsage {
     /// The file.
     pub inode: InodeId,
@@ -79,7 +79,7 @@ pub struct FileUsage {
 }
 
 /// A program that waits for a file lock.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct FileLockWait {
     /// The file.
     pub inode: InodeId,
@@ -97,7 +97,7 @@ impl Usage {
 }
 
 /// One client's place in one server's queue for a lock.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Claim {
     /// The client.
     pub client: ClientId,

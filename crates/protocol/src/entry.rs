@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::item::Key;
 use crate::metadata::Metadata;
@@ -20,7 +20,7 @@ use crate::runs::{Fragments, Runs, Stripes};
 use crate::{FRAGMENT, GrantId, SET_SIZE, STRIPE, Version};
 
 /// What a log entry does to an object. The leader has the data in whole stripes, and each server in fragments.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Change<const UNIT: usize> {
     /// The new metadata. If it says [`Gone`](crate::metadata::Life::Gone), all items and stripes are deleted too.
     pub metadata: Metadata,
@@ -57,7 +57,7 @@ impl<const UNIT: usize> Change<UNIT> {
 pub type Batch = Change<STRIPE>;
 
 /// One server's copy of a log entry, with that server's fragments of the data.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct LogEntry {
     /// The version that the entry makes.
     pub version: Version,
@@ -73,7 +73,7 @@ pub struct LogEntry {
 }
 
 /// What lets a recovery decode a prepared entry from fewer than four servers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum Redundancy {
     /// Nothing: the log entry is too large to send twice.
     None,
@@ -106,7 +106,7 @@ impl LogEntry {
 }
 
 /// How far one server's copy of a log has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
 pub struct ReplicaState {
     /// The newest version that the server knows to be committed, and has applied.
     pub committed: Version,
@@ -122,7 +122,7 @@ pub struct ReplicaState {
 }
 
 /// Neighbouring stripes that one log entry wrote.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Extent {
     /// The stripes.
     pub stripes: Range<u64>,
@@ -131,7 +131,7 @@ pub struct Extent {
 }
 
 /// One server's fragments for a range of stripes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct FragmentRange {
     /// The stripes that are not holes, in order.
     pub extents: Vec<Extent>,

@@ -1,11 +1,11 @@
 //! Why the log could not run an operation. The state machine has errors of its own.
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{InodeId, ServerId, SetId};
 
 /// After any error but [`LogError::Unknown`], the operation has changed nothing and never will.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum LogError {
     #[error("inode {0} has been deleted")]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BootId, SET_SIZE};
 
 /// One moment in the life of a store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Generation {
     /// How often the server's store has been rebuilt from its peers. A rebuild supersedes all before it.
     pub rebuilds: u64,
@@ -24,7 +24,7 @@ pub struct Generation {
 }
 
 /// The generations that a store has passed through.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct History {
     /// The last generation of each of the latest runs since the last rebuild, oldest first.
     pub runs: Vec<Generation>,
@@ -112,7 +112,7 @@ pub enum Loss {
 }
 
 /// What a store knows of itself and of the rest of its set.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Superblock {
     /// Set from when the store is known to have lost data until it has caught up. With none, it is **intact**.
     pub loss: Option<Loss>,
@@ -158,7 +158,7 @@ impl SalvageRole {
 }
 
 /// What the servers of a set tell each other when they start, and whenever any of it changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Greeting {
     /// The run of the server that is speaking.
     pub boot: BootId,

@@ -182,7 +182,7 @@ impl InodeId {
 
 /// One server's one grant of a lock. It is a fencing token: a log entry that names the grant is accepted only while the
 /// grant stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 pub struct GrantId {
     /// The run of the server that gave it.
     pub boot: BootId,
@@ -193,7 +193,7 @@ pub struct GrantId {
 /// Names a log entry, and the version of the inode that the log entry leaves. Never used twice.
 ///
 /// Committed versions form one chain, on which both `epoch` and `seq` only rise.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Version {
     /// Counts recoveries.
     pub epoch: u64,
@@ -222,7 +222,7 @@ impl fmt::Debug for Version {
 }
 
 /// Names an operation or a transaction. Only its own client moves the counter, so it is never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct OpId {
     /// The client that began the operation.
     pub client: ClientId,

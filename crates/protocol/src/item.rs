@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// An item's key. Its first byte names a **family** of items: 0 is the reply cache, and the rest are the state
 /// machine's.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Key(pub Bytes);
 
 impl Key {
@@ -41,7 +41,7 @@ impl Key {
 }
 
 /// The items at the start of a range of keys.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Page {
     /// The items, in the order of their keys.
     pub items: Vec<(Key, Bytes)>,

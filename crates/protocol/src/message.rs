@@ -18,7 +18,7 @@ use crate::query::{Answer, Query};
 use crate::{BootId, ClientId, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId};
 
 /// From a client to a server.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Request {
     /// Opens a session. It comes first, and is answered by [`Reply::Welcome`] or [`Reply::Rejected`].
     Hello(Hello),
@@ -44,7 +44,7 @@ pub enum Request {
 /// The advisory locks that a client holds or is taking, by their serials.
 ///
 /// A serial that has left the list never returns to it, so even an old list is right about what it lacks.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct HeldAdvisoryLocks {
     /// The client's latest serial. The list says nothing about later ones.
     pub issued: u64,
@@ -63,7 +63,7 @@ impl HeldAdvisoryLocks {
 }
 
 /// Who is calling, and whom it expects.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Hello {
     /// The volume that the client wants.
     pub volume: VolumeId,
@@ -80,7 +80,7 @@ pub struct Hello {
 }
 
 /// A time for which a client trusts its locks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 pub struct Lease {
     /// When the client asked for the lease, by its own clock.
     pub from: Instant,
@@ -89,7 +89,7 @@ pub struct Lease {
 }
 
 /// From a client to a server, about one inode.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum InodeRequest {
     /// Joins the queue for the lock, in place of any earlier request in this session.
     Lock(Lock),
@@ -134,7 +134,7 @@ pub enum InodeRequest {
 }
 
 /// A request for an inode's lock.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Lock {
     /// The lock term that would begin.
     pub term: TermId,
@@ -149,7 +149,7 @@ pub struct Lock {
 }
 
 /// A few stripes that a waiter needs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Needed {
     /// These, of which there are at most [`Needed::STRIPES_MAX`].
     Stripes(Range<u64>),
@@ -163,7 +163,7 @@ impl Needed {
 }
 
 /// An operation that a client hands to an executor.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Forward {
     /// A number for the answer.
     pub serial: u64,
@@ -184,7 +184,7 @@ pub struct Forward {
 }
 
 /// What became of a [`Forward`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Forwarded {
     /// The operation has run.
     Done {
@@ -207,7 +207,7 @@ pub enum Forwarded {
 }
 
 /// The two kinds of lock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub enum Mode {
     /// For reading.
     Shared,
@@ -216,7 +216,7 @@ pub enum Mode {
 }
 
 /// A part of an inode.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum Want {
     /// The first [`Page`] of these items.
     Items(Range<Key>),
@@ -232,7 +232,7 @@ impl Want {
 }
 
 /// The answer to a [`Want`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Data {
     /// Items.
     Items(Page),
@@ -243,7 +243,7 @@ pub enum Data {
 }
 
 /// From a server to a client.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Reply {
     /// The session is open. A server that has just started holds this back for a lease, until no
     /// client can still trust a grant that the server has forgotten. It welcomes other servers at once, as they
@@ -301,7 +301,7 @@ pub struct Space {
 }
 
 /// From a server to a client, about one inode. A server reports only what it has synced.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum InodeReply {
     /// The lock is the client's, as far as this server is concerned.
     Granted(TermId, Box<Grant>),
@@ -330,7 +330,7 @@ pub enum InodeReply {
 }
 
 /// How the oldest ticket that waits for a grant compares with the holder's own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub enum Waiter {
     /// A holder that is still gathering grants yields this one.
     Older,
@@ -339,7 +339,7 @@ pub enum Waiter {
 }
 
 /// One server's grant of a lock.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Grant {
     /// The grant's name.
     pub id: GrantId,
@@ -354,7 +354,7 @@ pub struct Grant {
 }
 
 /// What one server tells a recovery.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Promise {
     /// The run of the server that is speaking.
     pub boot: BootId,

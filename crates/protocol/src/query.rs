@@ -23,7 +23,7 @@ pub fn bucket_of(inode: InodeId) -> u16 {
 }
 
 /// A question to one server.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Query {
     /// Asks for the server's [`Health`].
     Health,
@@ -54,7 +54,7 @@ pub enum Query {
 }
 
 /// The steps of a salvage. Every server of the set must have finished one step before any takes the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Salvage {
     /// Show the peers all that the store holds, and bring back what is in quarantine.
@@ -67,7 +67,7 @@ pub enum Salvage {
 }
 
 /// The answer to a [`Query`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Answer {
     /// To [`Query::Health`].
     Health(Health),
@@ -96,7 +96,7 @@ pub enum Answer {
 }
 
 /// What one server knows of one inode.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Inspected {
     /// The state of the server's copy. It is all zeros if there is no copy.
     pub replica_state: ReplicaState,

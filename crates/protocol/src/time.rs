@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use crate::timing::PEAK_FADES_IN;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 pub use sixfold_machine::{Clock, Instant, WallTime};
 
 /// A place in a lock's queue: the time of asking, in nanoseconds on the **ticket clock** of the inode's set.
 ///
 /// That clock runs with the servers' steady clocks, and each server moves its own up to its peers'. Clients read it
 /// from pongs. No client can move it, and no client is shown another's ticket.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Ticket(pub u64);
 
 impl Add<Duration> for Ticket {

@@ -1,7 +1,7 @@
 //! Reading directories. Their entries change only through transactions.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::{Properties, Snapshot};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::{Checked, Sender};
@@ -19,7 +19,7 @@ const SMALL_DIRECTORY: u64 = 500;
 const LISTED_MAX: usize = 256;
 
 /// Gives what a name leads to, if anything.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Lookup(pub Name);
 
 impl Operation for Lookup {
@@ -67,11 +67,11 @@ pub(super) fn search(inode: &mut View, name: &Name) -> Step<Option<DirEntry>> {
 }
 
 /// Gives some of the entries after a position. An empty list means that the directory has ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct List(pub u64);
 
 /// One line of a listing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Listed {
     /// Listing from here gives the entries after this one. It is always above 2, and below 2^63.
     pub position: u64,
@@ -97,7 +97,7 @@ impl Operation for List {
 }
 
 /// Gives a directory's parent, or `None` if the directory is being moved. It does not wait for the move.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Parent;
 
 impl Operation for Parent {

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::{Data, Properties, Snapshot, ragged_ends};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
@@ -21,7 +21,7 @@ use crate::{Conflict, Error};
 const STRIPE_BYTES: u64 = STRIPE as u64;
 
 /// Gives the attributes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Stat;
 
 impl Operation for Stat {
@@ -41,7 +41,7 @@ impl Operation for Stat {
 }
 
 /// Like [`Stat`], without waiting for this transaction, which the caller knows has not committed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct StatBefore(pub OpId);
 
 impl Operation for StatBefore {
@@ -57,7 +57,7 @@ impl Operation for StatBefore {
 }
 
 /// Gives these bytes of a file, as far as they exist.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Read(pub Range<u64>);
 
 impl Operation for Read {
@@ -80,7 +80,7 @@ impl Operation for Read {
 }
 
 /// Writes bytes, and gives the offset at which they start.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Write {
     /// Where to write, or `None` to append.
     pub offset: Option<u64>,
@@ -124,7 +124,7 @@ impl Operation for Write {
 }
 
 /// Changes the attributes that are given, and gives them all. With none, only the ctime moves.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct SetAttrs {
     pub mode: Option<u16>,
     pub uid: Option<u32>,
@@ -141,7 +141,7 @@ pub struct SetAttrs {
 }
 
 /// A new time for a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum SetTime {
     /// The moment of the change.
     Now,
@@ -205,7 +205,7 @@ impl SetAttrs {
 }
 
 /// Does what `fallocate` asks for. Space cannot be set aside, because an overwrite goes to fresh space anyway.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Allocate {
     pub bytes: Range<u64>,
     /// Turn the bytes into zeros.
@@ -238,7 +238,7 @@ impl Operation for Allocate {
 }
 
 /// Gives a symlink's target.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ReadLink;
 
 impl Operation for ReadLink {
@@ -253,7 +253,7 @@ impl Operation for ReadLink {
 }
 
 /// Counts one more permission lease, and gives the attributes whose mode, owner and group it covers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct CountLease;
 
 impl Operation for CountLease {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::Properties;
 use sixfold_protocol::access::Role;
 use sixfold_protocol::metadata::AdvisoryLockId;
@@ -15,7 +15,7 @@ use crate::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner};
 use crate::{Conflict, Error, validate};
 
 /// Gives the lowest of the locks that are in the way of this one, if any.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct TestFileLock(pub FileLock);
 
 impl Operation for TestFileLock {
@@ -41,7 +41,7 @@ impl Operation for TestFileLock {
 }
 
 /// Takes a file lock, or fails with [`Conflict::FileLock`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct TakeFileLock(pub FileLock);
 
 impl Operation for TakeFileLock {
@@ -72,7 +72,7 @@ impl Operation for TakeFileLock {
 }
 
 /// Frees an owner's locks on some bytes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct FreeFileLock {
     pub owner: FileLockOwner,
     pub bytes: Range<u64>,
@@ -95,7 +95,7 @@ impl Operation for FreeFileLock {
 }
 
 /// Frees file locks whose client has fallen silent or has given them up.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct RevokeFileLocks(pub BTreeSet<AdvisoryLockId>);
 
 impl Operation for RevokeFileLocks {

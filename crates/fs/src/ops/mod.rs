@@ -28,7 +28,7 @@ mod view;
 mod xattr;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::{Properties, Snapshot};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::validate::{Checked, Sender};
@@ -75,7 +75,7 @@ pub trait Operation: Clone + Into<Op> {
 macro_rules! operations {
     ($($number:literal $name:ident,)*) => {
         /// Any [`Operation`].
-        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
         pub enum Op {
             $($name($name),)*
         }
@@ -123,7 +123,7 @@ operations! {
 macro_rules! outputs {
     ($($name:ident($type:ty),)*) => {
         /// The output of any [`Operation`].
-        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
         pub enum Output {
             $($name($type),)*
         }

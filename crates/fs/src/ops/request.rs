@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::{Object, Properties, Snapshot, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
@@ -20,7 +20,7 @@ use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error, Result, forms};
 
 /// What the log queues, forwards and runs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Request {
     pub op: Op,
     /// The user on whose behalf the operation runs.

@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::Properties;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::validate::{Checked, METADATA_BYTES_MAX, Sender, count};
@@ -36,7 +36,7 @@ const ENDING: Properties =
     Properties { is_step: true, skips_backpressure: true, ..Properties::IDEMPOTENT_WRITE };
 
 /// Checks a transaction's edits of this inode, and keeps them possible.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Intend(pub Intent);
 
 impl Operation for Intend {
@@ -73,7 +73,7 @@ impl Operation for Intend {
 }
 
 /// Changes the times of the new inode in a transaction's intent, if that intent is still there.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct SetCreationTime {
     pub tx: OpId,
     pub time: WallTime,
@@ -99,7 +99,7 @@ impl Operation for SetCreationTime {
 }
 
 /// Checks and makes a transaction's edits of its primary. This alone decides the transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct CommitEdits {
     pub record: TxRecord,
     pub edits: Vec<Edit>,
@@ -130,7 +130,7 @@ impl Operation for CommitEdits {
 }
 
 /// Carries out a transaction's intent if the transaction committed, or else drops the intent.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Resolve {
     pub tx: OpId,
     pub committed: bool,
@@ -155,7 +155,7 @@ impl Operation for Resolve {
 }
 
 /// Drops the records of transactions that have no intents left.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Forget(pub Vec<OpId>);
 
 impl Operation for Forget {
@@ -175,7 +175,7 @@ impl Operation for Forget {
 }
 
 /// Like [`HasCommitted`], but if the transaction has no record or vote here, sees that it never will.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Decide {
     pub tx: OpId,
     /// The [`Primary::seen`] for this inode in the transaction's intents.
@@ -202,7 +202,7 @@ impl Operation for Decide {
 }
 
 /// Gives whether a transaction has committed here or has this inode's vote, as things stand.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct HasCommitted(pub OpId);
 
 impl Operation for HasCommitted {
@@ -222,7 +222,7 @@ impl Operation for HasCommitted {
 
 /// Waits until no earlier reservation for the same name is ahead of this one. One that has been cleared away
 /// waits no more.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct AwaitTurn(pub OpId);
 
 impl Operation for AwaitTurn {

@@ -1,6 +1,6 @@
 //! Operations that no program asks for.
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
 use sixfold_protocol::FILE_BYTES_MAX;
 
@@ -9,7 +9,7 @@ use super::{Operation, Step, View};
 use crate::inode::{Attrs, Life};
 
 /// Gives the number of a block of inode numbers that nobody else will use. The volume's inode counts them in its size.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ReserveNumbers;
 
 impl Operation for ReserveNumbers {
@@ -24,7 +24,7 @@ impl Operation for ReserveNumbers {
 }
 
 /// Changes nothing, but takes the lock from every other client.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Hold {
     /// Go through a recovery too, which keeps or drops whatever a dead leader left prepared.
     pub recover: bool,
@@ -45,7 +45,7 @@ impl Operation for Hold {
 }
 
 /// Deletes an inode that has no names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct CollectOrphan {
     /// Whether the inode had been born when it was found abandoned. If it was born since, somebody may have it open.
     pub was_born: bool,
@@ -73,7 +73,7 @@ impl Operation for CollectOrphan {
 
 /// Prunes the reply cache as [`ExpiredReplies::find`] says, and clears the vote slots of the clients that drop out of
 /// it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Prune {
     pub before: u64,
     pub keep: usize,

@@ -1,7 +1,7 @@
 //! Extended attributes.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use sixfold_log::Properties;
 use sixfold_protocol::validate::{Checked, Sender, count};
 
@@ -13,7 +13,7 @@ use crate::{Error, Rights, validate};
 const XATTRS_MAX: usize = 255;
 
 /// Gives the value of an extended attribute.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct GetXattr(pub Name);
 
 impl Operation for GetXattr {
@@ -31,7 +31,7 @@ impl Operation for GetXattr {
 }
 
 /// Gives the names of the extended attributes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ListXattrs;
 
 impl Operation for ListXattrs {
@@ -46,7 +46,7 @@ impl Operation for ListXattrs {
 }
 
 /// Sets an extended attribute, or removes it if there is no value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct SetXattr {
     pub name: Name,
     pub value: Option<Bytes>,

@@ -49,7 +49,7 @@ pub fn serve(
     listener: &TcpListener,
     folder: &Path,
     mut format: Option<Format>,
-    ready: impl FnOnce(Probe),
+    ready: Box<dyn FnOnce(Probe) + '_>,
 ) -> Result<Infallible, ServeError> {
     let (mut ready, probe) = (Some(ready), Probe::default());
     let _gossiping = gossip(access.clone(), folder.to_owned());

@@ -85,7 +85,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         FormatAs::Replacement => Format::Replacement,
         FormatAs::New => Format::New,
     });
-    let Err(error) = sixfold_server::serve(&access, server, &listener, &args.data, format, ready);
+    let Err(error) = sixfold_server::serve(&access, server, &listener, &args.data, format, Box::new(ready));
     let error = match error {
         ServeError::Open(StoreError::Unformatted) => anyhow!("{error}. {UNFORMATTED}"),
         error => error.into(),

@@ -27,8 +27,8 @@ pub enum Fault {
     /// A caller is told this reason before its connection is closed.
     #[error("{0}")]
     Refused(String),
-    #[error("a message claims more than the limit of {limit} bytes")]
-    Oversized { limit: usize },
+    #[error("a message claims {length} bytes, and the limit is {limit}")]
+    Oversized { length: u32, limit: usize },
     #[error("{0}")]
     Malformed(String),
     #[error("the peer has left too many bytes unread")]

@@ -5,7 +5,7 @@
 
 use std::io::{self, Write};
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 
 use crate::Fault;
@@ -54,8 +54,10 @@ impl Inbox {
 
     pub(crate) fn has_frame(&mut self) -> Result<bool, Fault> {
         if self.next.is_none() {
-            let limit = self.codec.max_frame_length();
-            self.next = self.codec.decode(&mut self.buffer).map_err(|_| Fault::Oversized { limit })?;
+            self.next = self.codec.decode(&mut self.buffer).map_err(|_| Fault::Oversized {
+                length: (&self.buffer[..]).get_u32_le(),
+                limit: self.codec.max_frame_length(),
+            })?;
             // The codec reserves the length that a frame claims. If that were kept, four bytes could hold 32 MiB.
             self.release_excess();
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sixfold_cluster::{Access, Runtime};
 use sixfold_fs::ops::{self, GetXattr};
-use sixfold_fs::{Client, Config};
+use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
@@ -35,7 +35,9 @@ impl Tamperer {
         tamper: fn(ClientId, &mut Request),
     ) -> (Runtime<Self>, Receiver<Option<String>>) {
         let id = access.principal().client_id(1);
-        let config = Config { read_only: true, ..Config::new(access.volume().id(), 1, id) };
+        // A client that may forward its lookup sometimes sends no fetch, and then there is nothing to tamper with.
+        let config =
+            Config { read_only: true, locking: Locking::Eager, ..Config::new(access.volume().id(), 1, id) };
         let (client, (endings, ended)) = (Client::new(config, Arc::new(SystemClock)), mpsc::channel());
         (Runtime::start(Self { client, tamper, endings }, access).unwrap(), ended)
     }

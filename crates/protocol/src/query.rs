@@ -54,7 +54,7 @@ pub enum Query {
 }
 
 /// The steps of a salvage. Every server of the set must have finished one step before any takes the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Salvage {
     /// Show the peers all that the store holds, and bring back what is in quarantine.

@@ -42,9 +42,9 @@ fn each_crate_depends_only_on_the_layers_below_it() {
     for package in product {
         let name = short_name(package);
         let (_, allowed) = LAYERS.iter().find(|(layer, _)| *layer == name).expect("every crate has a row");
-        for dependency in
-            package["dependencies"].as_array().unwrap().iter().filter(|it| it["path"].is_string())
-        {
+        // A crate's own tests may use the tools in testing/.
+        let is_ours = |dependency: &&Value| dependency["path"].is_string() && dependency["kind"] != "dev";
+        for dependency in package["dependencies"].as_array().unwrap().iter().filter(is_ours) {
             let used = short_name(dependency);
             assert!(allowed.split(' ').any(|it| it == used), "{name} may not depend on {used}");
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sixfold_cluster::{Access, Runtime};
 use sixfold_fs::ops::{self, GetXattr};
-use sixfold_fs::{Client, Config, Locking};
+use sixfold_fs::{Client, Config};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
@@ -35,9 +35,7 @@ impl Tamperer {
         tamper: fn(ClientId, &mut Request),
     ) -> (Runtime<Self>, Receiver<Option<String>>) {
         let id = access.principal().client_id(1);
-        // A client that may forward its lookup sometimes sends no fetch, and then there is nothing to tamper with.
-        let config =
-            Config { read_only: true, locking: Locking::Eager, ..Config::new(access.volume().id(), 1, id) };
+        let config = Config { read_only: true, ..Config::new(access.volume().id(), 1, id) };
         let (client, (endings, ended)) = (Client::new(config, Arc::new(SystemClock)), mpsc::channel());
         (Runtime::start(Self { client, tamper, endings }, access).unwrap(), ended)
     }
@@ -65,6 +63,9 @@ impl Machine<Sixfold> for Tamperer {
 }
 
 /// Has a read-only client look a file up, and returns why a server ended its session.
+///
+/// The client fetches the name, or forwards the lookup if the kill has left the directory in need of recovery.
+/// So `tamper` must change both kinds of request, or the attack would sometimes never be sent.
 fn refusal_of(tamper: fn(ClientId, &mut Request)) -> String {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "file"), "before").unwrap();
@@ -85,7 +86,8 @@ fn refusal_of(tamper: fn(ClientId, &mut Request)) -> String {
 #[test]
 fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
     let reason = refusal_of(|client, request| {
-        if let Request::Inode(_, request @ InodeRequest::Fetch { .. }) = request {
+        if let Request::Inode(_, request @ (InodeRequest::Fetch { .. } | InodeRequest::Forward(_))) = request
+        {
             *request = InodeRequest::Forward(Box::new(Forward {
                 serial: 0,
                 id: OpId { client, counter: 1 },
@@ -103,9 +105,10 @@ fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
 #[test]
 fn no_server_dies_of_a_fetch_with_an_oversized_key() {
     let reason = refusal_of(|_, request| {
-        if let Request::Inode(inode, InodeRequest::Fetch { at, want, .. }) = request {
-            (*inode, *at) = (InodeId(1 << 40), Version::ZERO);
-            *want = Want::Items(Key(vec![1; OVERSIZED].into())..Key(vec![2].into()));
+        if let Request::Inode(_, InodeRequest::Fetch { .. } | InodeRequest::Forward(_)) = request {
+            let want = Want::Items(Key(vec![1; OVERSIZED].into())..Key(vec![2].into()));
+            *request =
+                Request::Inode(InodeId(1 << 40), InodeRequest::Fetch { serial: 0, at: Version::ZERO, want });
         }
     });
     assert!(reason.contains("the length of a key is 70000"), "{reason}");

@@ -52,6 +52,11 @@ Every message, and every value that the file system stores, now has a numbered C
 - Converting to a form allocates for each list, though bulk bytes are shared. We have not timed that alone.
 - The live types keep `Deserialize`, only because the simulator's attacker makes up messages by playing their decoder.
 
+Two tests of hostile requests then failed about every other run, and we suspected the new decoder. It was innocent: the tests
+changed only a client's fetches, and its lookup had been forwarded, so the attack was never sent. We first guessed at contention, and
+forbade forwarding by configuration, which changed nothing. A read-only client also forwards when the replicas disagree, as they may
+after the tests' kill. The tests now change both kinds of request, and passed twelve runs of twelve.
+
 ## The build
 
 `cargo build --timings` showed 76 s for all the libraries, and then 157 s for the program's fat LTO, on one core.

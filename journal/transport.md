@@ -72,5 +72,6 @@ We had expected fat LTO to be what made the code quick. It was the single unit. 
 and the index's library, for which the build would wait. That took 84 s with twelve jobs. With the new index and the forms it took 112 s
 with sixteen jobs, at a load of 45 on 32 cores. What is left of the critical path is AWS-LC's C code (35 s), rustls, the mount's
 crate (19 s) and the link (36 s, for 196 s of CPU). The first and the last use every core. We did not try `ring` in place of AWS-LC.
+In the end `./quickstart` gave a mounted cluster in 76 s from an empty target folder, with the crates already downloaded and a load of 17 to 28.
 
 Instructions are not time: a lone write runs through cold code, and this count says nothing of cache misses.

@@ -38,6 +38,8 @@ combiner; [words](words.md) translates them.
 | [lone-writer](lone-writer.md) | One write, microsecond by microsecond, and what made it quicker |
 | [bulk-data](bulk-data.md) | Why frames are bound by syncs and wake-ups, and how streams keep out of the way |
 | [small-files](small-files.md) | Head starts for `rm -r` and `tar -x`, and how far that is from five times GlusterFS |
+| [cost-of-the-fault-fixes](cost-of-the-fault-fixes.md) | What correctness under faults cost: up to a quarter of the rate, wherever a path is walked |
+| [trimming](trimming.md) | Thirteen special cases removed and timed: the eight that went, and the five that had to stay |
 | [memory](memory.md) | Why a server grew, and why a mount stayed large |
 | [scale](scale.md) | More sets, and more machines |
 | [overload](overload.md) | How an overload fed itself, and why it now only slows programs down |

@@ -73,4 +73,23 @@ checks prose. The script turned "its live heap was level" into "its live extent 
 sync", and a test that "records each call" into one that "log entries each call". Where it was right it was often clumsy: "a server supersedes the log
 entries that a recovery entry supersedes". We found these only by reading, so some may remain.
 
+Equal fingerprints did not show that every test still passed, and we had not run the models' tests. When two promises break in one state, the model
+checker reports the one whose text sorts first. The new words changed that order, and one test failed until a promise was reworded.
+
 Nor did new words make the protocol's page readable. Its rules had been given without the races that they prevent, and it had to be written again.
+
+## What an independent reader found
+
+Once the crates had been split, a reader who had written none of it followed one write from the mount to the disk, and added a small operation.
+
+| Finding | What we did |
+|---|---|
+| The walk in `ARCHITECTURE.md` was wrong twice. It put a prepared entry in the memtable, which gets it only once it is committed. It had replies validated in the wrong crate | Corrected both |
+| It left out the neighbour's fragments, the fetch of a partly written stripe, and two ways in which news of a commit travels | Added them |
+| They had to double back at eight places where the walk skipped a hop, such as `Engine::submit`, which only queues | Named each hop. We did not remove any |
+| Following the recipe for an operation failed a test of the wire's version, which nothing mentioned | The recipe names the test, and the test says what to do |
+| Five names misled: `invariants::log`, `Disk::write`, `Inode::prepare`, `Share` and `has_news` | They are `append_checked`, `write_and_sync`, `make_ready`, `AckState` and `commit_unannounced` |
+| Five comments could not be parsed | Rewrote them |
+| Six terms were in no glossary | The glossary links to where each is defined |
+
+We had written that walk from the functions at its ends, without following every call between them. The reader has not seen the new one.

@@ -71,7 +71,8 @@ impl Client {
         Stats { log: self.leader.stats(), ..self.shared.stats.lock().clone() }
     }
 
-    /// Makes the client lay speculative intents once this many calls have gone as it foresaw. Tests lower it.
+    /// Sets how many unlinks or creates in a row must follow a pattern before the client places speculative intents
+    /// for the next ones. Only tests change it.
     pub fn guess_after(&self, calls: usize) {
         self.speculation().guess_after(calls);
     }

@@ -108,19 +108,22 @@ impl<S: StateMachine> Call<S> {
         }
     }
 
-    /// Extends the deadline of a call that waits in a queue which pings show too, and so not for a disk that hangs.
+    /// Extends the call's deadline. This is for a call that is slow only because its server is overloaded, which the
+    /// server's pings must confirm. A call that waits for a hung disk keeps its deadline, and fails.
     pub(crate) fn renew_wait(&mut self, now: Instant) {
         self.deadline = now + WAIT_MAX;
     }
 
-    /// Readies a call of this client's own for another try, by what is known of its inode now.
+    /// Records the newest log entry that this client has `seen` committed. Once a try may have run, the call keeps the
+    /// older value, because its cached reply may be in any entry since then.
     pub(crate) fn note_seen(&mut self, seen: Option<u64>) {
         if !self.in_doubt {
             self.seen = seen;
         }
     }
 
-    /// Whether a try can change the inode. A write that names no log entry is always handed back.
+    /// Whether a try can change the inode. If `seen` is unknown, an executor cannot rule out a pruned cached reply, so
+    /// it hands the write back without running it.
     pub(crate) fn may_take_effect(&self) -> bool {
         self.is_write() && self.seen.is_some()
     }

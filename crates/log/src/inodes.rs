@@ -142,7 +142,7 @@ impl<S: StateMachine> Inodes<S> {
             }
             inode.shed(cx, cx.config.cache_bytes / INODE_DIVISOR, false);
             self.bytes += inode.bytes();
-            if inode.has_news() {
+            if inode.has_unannounced_commit() {
                 self.with_news.insert(id);
             }
             if inode.is_busy() || per_op.as_ref().is_some_and(|per_op| per_op.is_busy()) {

@@ -152,7 +152,7 @@ impl Acceptor {
             }
             _ => return Ok(false),
         };
-        invariants::log(cx.store, inode, record)?;
+        invariants::append_checked(cx.store, inode, record)?;
         let after = cx.store.replica(inode)?.replica_state;
         if after.last != before.last {
             locks.note_caught_up(inode);
@@ -240,7 +240,7 @@ impl Acceptor {
         record: WalRecord,
         reply: Option<(LinkId, InodeReply)>,
     ) -> Result<()> {
-        invariants::log(cx.store, inode, record)?;
+        invariants::append_checked(cx.store, inode, record)?;
         let position = cx.store.position(inode).expect("what was logged a moment ago is not synced");
         self.unsynced.entry(inode).or_default().push_back(Unsynced { position, reply, since: Some(cx.now) });
         Ok(())

@@ -10,7 +10,7 @@ use sixfold_store::{Patch, Replica, Store, WalRecord};
 use crate::Result;
 
 /// Appends a record to the write-ahead log. Every change to a copy comes through here.
-pub(crate) fn log(store: &mut Store, inode: InodeId, record: WalRecord) -> Result<()> {
+pub(crate) fn append_checked(store: &mut Store, inode: InodeId, record: WalRecord) -> Result<()> {
     let copy = store.replica(inode)?;
     let before = copy.replica_state;
     assert!(is_allowed(&record, copy), "inode {inode}: a WAL record does not suit its copy at {before:?}");

@@ -132,7 +132,8 @@ impl Node {
                     self.outbox.reply_about(link, inode, InodeReply::Released);
                 }
             }
-            // The five peers may be old copies. What a writer has committed on those must not overwrite this store.
+            // Until three intact peers have seen this store's superblock, this server ignores log entries. The other five
+            // may be running on old disks, and entries committed on those must not overwrite this store's newer data.
             InodeRequest::Append { .. } | InodeRequest::Committed(_) if !self.peering.is_vouched_for() => {}
             InodeRequest::Append { entry, committed } => {
                 self.acceptor.append(&mut context!(self), &mut self.locks, link, inode, entry, committed)?;

@@ -64,7 +64,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Reads into a buffer of zeros. Holes, and what lies past the end, stay zeros.
     fn read(&self, file: FileName, offset: u64, buffer: &mut [u8], cache: Cache) -> io::Result<()>;
     /// Writes and syncs. Only a failure of the write itself may say that the disk is full.
-    fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn write_and_sync(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Syncs whatever an earlier process wrote to a file.
     fn sync(&self, file: FileName) -> io::Result<()>;
     /// Cuts a file that is longer than `length`.

@@ -160,7 +160,7 @@ impl Pack {
         let mut rest = &blocks[..];
         for (file, offsets) in segments(self.addresses.start..self.addresses.start + self.bytes()) {
             let (part, later) = rest.split_at((offsets.end - offsets.start) as usize);
-            storage.disk().write(file, offsets.start, part)?;
+            storage.disk().write_and_sync(file, offsets.start, part)?;
             rest = later;
         }
         Ok(())

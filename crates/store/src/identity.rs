@@ -37,7 +37,7 @@ impl Identity {
     }
 
     pub(crate) fn write(self, disk: &dyn Disk) -> Result<()> {
-        Ok(disk.write(FileName::Identity, 0, &self.block(FORMAT))?)
+        Ok(disk.write_and_sync(FileName::Identity, 0, &self.block(FORMAT))?)
     }
 
     /// Returns whether the disk has a label that can be read, and if so brings the store up to the newest format.
@@ -54,12 +54,12 @@ impl Identity {
         }
         if *block != *self.block(format) {
             tracing::error!("the store's identity is damaged; restoring it from a good copy");
-            disk.write(FileName::Identity, 0, &self.block(format))?;
+            disk.write_and_sync(FileName::Identity, 0, &self.block(format))?;
         }
         for (migrate, format) in due.iter().zip(format + 1..) {
             tracing::info!(format, "migrating the store to a newer format");
             migrate(disk, self)?;
-            disk.write(FileName::Identity, 0, &self.block(format))?;
+            disk.write_and_sync(FileName::Identity, 0, &self.block(format))?;
         }
         Ok(true)
     }
@@ -93,7 +93,7 @@ mod tests {
 
     fn disk_of(folder: &tempfile::TempDir, format: u32) -> FolderDisk {
         let disk = FolderDisk::open(folder).unwrap();
-        disk.write(FileName::Identity, 0, &IDENTITY.block(format)).unwrap();
+        disk.write_and_sync(FileName::Identity, 0, &IDENTITY.block(format)).unwrap();
         disk
     }
 

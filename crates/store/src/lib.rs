@@ -4,6 +4,9 @@
 //! **memtable**, which makes it visible. A **checkpoint** later moves a whole memtable to the **extent store**, which
 //! holds the fragments, and to the **index**, which holds everything else. That part of the WAL is then reused.
 //!
+//! A **run** is the fragments of neighbouring stripes. A long run is **bulk**, and skips the WAL: it is written straight
+//! to the extent store, and its record holds only the address.
+//!
 //! The [`Store`] has no threads or clocks, and hands out each write as a [`Job`]. So the same code runs on a
 //! [`FolderDisk`] in production and on a [`Disk`] in memory in the simulator.
 

@@ -95,7 +95,7 @@ impl Storage {
 
     /// Leaves a note that makes the next [`Store::open`](crate::Store::open) start afresh.
     pub(crate) fn damaged(&self, why: String) -> StoreError {
-        if let Err(error) = self.disk.write(FileName::Damaged, 0, &[]) {
+        if let Err(error) = self.disk.write_and_sync(FileName::Damaged, 0, &[]) {
             tracing::error!(%error, "cannot note on disk that the store is damaged");
         }
         StoreError::Damaged(why)

@@ -75,7 +75,7 @@ impl NumberedSuperblock {
         let (checksum, rest) = block.split_at_mut(CHECKSUM);
         rest[..body.len()].copy_from_slice(&body);
         checksum.copy_from_slice(&xxh3_64_with_seed(rest, storage.seed()).to_le_bytes());
-        Ok(storage.disk().write(FileName::Superblock, self.number % 2 * BLOCK, &block)?)
+        Ok(storage.disk().write_and_sync(FileName::Superblock, self.number % 2 * BLOCK, &block)?)
     }
 }
 

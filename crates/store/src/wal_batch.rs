@@ -61,7 +61,7 @@ impl WalBatch {
         rest[..self.records.len()].copy_from_slice(&self.records);
         let checksum = xxh3_64_with_seed(&blocks[CHECKED_FROM..HEADER + self.records.len()], self.offset);
         blocks[8..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
-        storage.disk().write(FileName::Wal(self.file), self.offset, &blocks)
+        storage.disk().write_and_sync(FileName::Wal(self.file), self.offset, &blocks)
     }
 }
 
@@ -124,7 +124,7 @@ impl WalFiles {
     pub(crate) fn copy_aside(&self, disk: &dyn Disk) -> io::Result<()> {
         [false, true].into_iter().zip(&self.files).try_for_each(|(file, blocks)| {
             disk.shorten(FileName::DamagedWal(file), 0)?;
-            disk.write(FileName::DamagedWal(file), 0, blocks)
+            disk.write_and_sync(FileName::DamagedWal(file), 0, blocks)
         })
     }
 

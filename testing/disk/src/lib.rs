@@ -207,7 +207,7 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write_and_sync(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let drive = &mut *self.0.lock();
         let (mut room, offsets) = (drive.space().free_bytes / BLOCK, offset..offset + bytes.len() as u64);
         let blocks = drive.contents.files.entry(file).or_default();

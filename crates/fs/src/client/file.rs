@@ -62,9 +62,9 @@ impl Client {
             return Ok(attrs);
         }
         let attrs = self.stat(inode).await?;
-        // Only now has an executor vouched that others are changing the directory. Counting a permission lease is a
-        // write, which would take the lock of a quiet directory from all its readers, and which a read-only client
-        // cannot make.
+        // Taking a permission lease is a write to the directory, so a read-only client cannot take one. On a quiet
+        // directory that write would recall every reader's lock. So ask only if the directory is still hot after the
+        // `stat`, which means that an executor has just answered for it.
         if self.is_hot_directory(inode) && !self.is_read_only() {
             self.permission_leases().note_miss(self, inode);
         }

@@ -1,6 +1,12 @@
 //! The operations on one inode. The leader of the inode's log runs each atomically, and at most once.
 //!
-//! To add one, write a type that implements [`Operation`], name it in the list below, and give it a form in `forms.rs`.
+//! To add one:
+//!
+//! 1. Write a type that implements [`Operation`]. If its arguments need no limits, `no_limits!` writes its `validate`.
+//! 2. Give it the next number in the `operations!` list below, and a line in `forms.rs` that says how it is encoded.
+//! 3. Raise `sixfold_protocol::wire::VERSION`, and the copy of that number in the protocol's `wire/tests.rs`, because
+//!    an older executor cannot decode the new operation.
+//!
 //! [`Client::apply`] then takes it, locally or through an executor, and gives back its [`Output`](Operation::Output).
 //!
 //! [`Client::apply`]: crate::Client::apply

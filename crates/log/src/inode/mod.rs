@@ -121,13 +121,13 @@ impl<S: StateMachine> Inode<S> {
 
     /// Does all that can be done now.
     pub(crate) fn advance(&mut self, cx: &mut Context) {
-        self.prepare(cx);
+        self.make_ready(cx);
         self.serve(cx);
         self.hand_off(cx, false);
     }
 
     /// Settles earlier work, and gets what the waiting calls need in order to run.
-    pub(crate) fn prepare(&mut self, cx: &mut Context) {
+    pub(crate) fn make_ready(&mut self, cx: &mut Context) {
         // These two put failed tries back in the queue. They come first, so that the steps below see those calls.
         self.commit(cx);
         self.forwards.take_back(cx, &mut self.queue);
@@ -482,8 +482,8 @@ impl<S: StateMachine> Inode<S> {
     }
 
     /// Whether the servers have yet to hear that the last log entry is committed.
-    pub(crate) fn has_news(&self) -> bool {
-        self.pipeline.has_news()
+    pub(crate) fn has_unannounced_commit(&self) -> bool {
+        self.pipeline.has_unannounced_commit()
     }
 
     pub(crate) fn is_hot(&self) -> bool {

@@ -1,7 +1,8 @@
 //! The log entries between the cache and their commit, and the calls that wait for them.
 //!
-//! A call is answered only when five servers have synced every entry that it changed or saw. Entries commit in order,
-//! and they may outlive their lock term. If one cannot commit, all are abandoned, and the next term decides their fate.
+//! A call is answered only when five servers have synced every entry that it changed or saw, except that it may see
+//! deferred changes. Entries commit in order, and they may outlive their lock term. If one cannot commit, all are
+//! abandoned, and the next term decides their fate.
 //!
 //! A change that only records what is decided already is **deferred**: it stays in the cache for a moment, and goes out
 //! with the next entry instead of costing its own. Others may see it at once, because it can be done again if it is lost.
@@ -38,7 +39,7 @@ pub(super) struct Pipeline<S: StateMachine> {
     /// The newest version known to be committed.
     committed: Version,
     /// The servers have not been told of `committed`. The next entry, release or ping carries the news.
-    has_news: bool,
+    commit_unannounced: bool,
     /// The metadata of the last entry that this client saw commit.
     last_committed: Option<(Version, Metadata)>,
 }
@@ -56,19 +57,19 @@ struct InFlight<S: StateMachine> {
     metadata: Metadata,
     /// The items that the entry changes, except for deferred changes, which stand even if the entry fails.
     items: BTreeMap<Key, Option<Bytes>>,
-    shares: [Share; SET_SIZE],
+    acks: [AckState; SET_SIZE],
     results: Results<S>,
 }
 
-/// What has become of one server's share of an entry.
+/// Whether one server has acknowledged an entry.
 #[derive(Clone, Copy, PartialEq)]
-enum Share {
+enum AckState {
     Awaited {
         grant: GrantId,
         session: Option<u64>,
     },
     Synced,
-    /// The server is no member of the entry, or has revoked its grant.
+    /// The entry names no grant from this server, or the server has revoked that grant.
     Refused,
 }
 
@@ -84,7 +85,7 @@ pub(super) struct Header {
 impl<S: StateMachine> Pipeline<S> {
     pub(super) fn new(inode: InodeId) -> Self {
         let (in_flight, committed) = (VecDeque::new(), Version::ZERO);
-        Self { inode, deferred: None, in_flight, committed, has_news: false, last_committed: None }
+        Self { inode, deferred: None, in_flight, committed, commit_unannounced: false, last_committed: None }
     }
 
     /// Sends `changes` to a `quorum`, together with any deferred ones. Without a quorum, defers them too.
@@ -146,22 +147,14 @@ impl<S: StateMachine> Pipeline<S> {
             true => Redundancy::None,
             false => Redundancy::Neighbour(neighbours.clone()),
         });
-        self.has_news = false;
+        self.commit_unannounced = false;
 
-        let shares = std::array::from_fn(|slot| {
+        let acks = std::array::from_fn(|slot| {
             let session = cx.session(self.inode, slot).serial();
-            members[slot].map_or(Share::Refused, |grant| Share::Awaited { grant, session })
+            members[slot].map_or(AckState::Refused, |grant| AckState::Awaited { grant, session })
         });
         let (Batch { metadata, items, .. }, results) = (batch, Vec::new());
-        self.in_flight.push_back(InFlight {
-            version,
-            prev,
-            sent_at: cx.now,
-            metadata,
-            items,
-            shares,
-            results,
-        });
+        self.in_flight.push_back(InFlight { version, prev, sent_at: cx.now, metadata, items, acks, results });
         self.in_flight.back_mut().expect("just pushed")
     }
 
@@ -175,15 +168,15 @@ impl<S: StateMachine> Pipeline<S> {
 
     pub(super) fn handle_reply(&mut self, slot: usize, reply: &InodeReply) {
         for entry in &mut self.in_flight {
-            match (reply, entry.shares[slot]) {
+            match (reply, entry.acks[slot]) {
                 // A server accepts a term's entries in order, so one acknowledgement covers those before it.
                 (InodeReply::Accepted(version), _)
                     if version.term == entry.version.term && *version >= entry.version =>
                 {
-                    entry.shares[slot] = Share::Synced
+                    entry.acks[slot] = AckState::Synced
                 }
-                (InodeReply::Revoked(id), Share::Awaited { grant, .. }) if *id == grant => {
-                    entry.shares[slot] = Share::Refused
+                (InodeReply::Revoked(id), AckState::Awaited { grant, .. }) if *id == grant => {
+                    entry.acks[slot] = AckState::Refused
                 }
                 _ => {}
             }
@@ -196,7 +189,7 @@ impl<S: StateMachine> Pipeline<S> {
         self.note_committed(entry.version, false);
         cx.stats.batches.add(entry.results.len() as u64);
         // A server that was no member has only buffered the entry, so its news should not wait.
-        for slot in (0..SET_SIZE).filter(|&slot| self.is_empty() && entry.shares[slot] == Share::Refused) {
+        for slot in (0..SET_SIZE).filter(|&slot| self.is_empty() && entry.acks[slot] == AckState::Refused) {
             cx.sessions.send_about(self.inode, slot, InodeRequest::Committed(entry.version));
         }
         self.last_committed = Some((entry.version, entry.metadata));
@@ -206,7 +199,7 @@ impl<S: StateMachine> Pipeline<S> {
     /// Gives up on all entries if the oldest cannot commit, and returns their calls.
     pub(super) fn abandon_if_stalled(&mut self, cx: &mut Context) -> Option<Results<S>> {
         let oldest = self.in_flight.front()?;
-        let may_yet_sync = |&slot: &usize| matches!(oldest.shares[slot], Share::Awaited { session, .. } if cx.may_answer(self.inode, slot, session));
+        let may_yet_sync = |&slot: &usize| matches!(oldest.acks[slot], AckState::Awaited { session, .. } if cx.may_answer(self.inode, slot, session));
         let is_hopeless = oldest.synced() + (0..SET_SIZE).filter(may_yet_sync).count() < WRITE_QUORUM;
         (is_hopeless || cx.is_overdue(STALL_MAX, self.inode, oldest.sent_at)).then(|| {
             cx.stats.entries_failed += self.in_flight.len() as u64;
@@ -221,12 +214,12 @@ impl<S: StateMachine> Pipeline<S> {
 
     pub(super) fn note_committed(&mut self, version: Version, servers_know: bool) {
         if version > self.committed {
-            (self.committed, self.has_news) = (version, !servers_know);
+            (self.committed, self.commit_unannounced) = (version, !servers_know);
         }
     }
 
     pub(super) fn announce_committed(&mut self, cx: &mut Context) {
-        if std::mem::take(&mut self.has_news) {
+        if std::mem::take(&mut self.commit_unannounced) {
             cx.sessions.send_to_all(self.inode, InodeRequest::Committed(self.committed));
         }
     }
@@ -268,8 +261,8 @@ impl<S: StateMachine> Pipeline<S> {
         self.committed
     }
 
-    pub(super) fn has_news(&self) -> bool {
-        self.has_news
+    pub(super) fn has_unannounced_commit(&self) -> bool {
+        self.commit_unannounced
     }
 
     /// The calls that wait for entries in flight.
@@ -288,7 +281,7 @@ impl<S: StateMachine> Pipeline<S> {
     pub(super) fn wait(&self) -> Option<Wait> {
         let oldest = self.in_flight.front()?;
         Some(Wait::on("replicating, not yet synced by", self.inode, |slot| {
-            oldest.shares[slot] != Share::Synced
+            oldest.acks[slot] != AckState::Synced
         }))
     }
 
@@ -302,7 +295,7 @@ impl<S: StateMachine> Pipeline<S> {
 
 impl<S: StateMachine> InFlight<S> {
     fn synced(&self) -> usize {
-        self.shares.iter().filter(|share| **share == Share::Synced).count()
+        self.acks.iter().filter(|ack| **ack == AckState::Synced).count()
     }
 }
 

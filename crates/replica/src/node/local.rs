@@ -80,7 +80,7 @@ impl<'a> Local<'a> {
 
     /// Logs a record that no grant has to wait for, because no client is shown what it changes.
     pub(crate) fn log(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
-        invariants::log(&mut self.0.store, inode, record)
+        invariants::append_checked(&mut self.0.store, inode, record)
     }
 
     /// Logs a record that changes where the copy stands. Grants wait until the record is synced, and the lock's holders

@@ -145,7 +145,7 @@ impl Disk for FolderDisk {
         Ok(())
     }
 
-    fn write(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write_and_sync(&self, file: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let described = |error| about(&self.path_of(file))(error);
         let opened = self.open_to_write(file).map_err(described)?;
         opened.write_all_at(bytes, offset).map_err(described)?;
@@ -163,7 +163,7 @@ impl Disk for FolderDisk {
     }
 
     fn sync(&self, file: FileName) -> io::Result<()> {
-        self.write(file, 0, &[])
+        self.write_and_sync(file, 0, &[])
     }
 
     fn shorten(&self, file: FileName, length: u64) -> io::Result<()> {

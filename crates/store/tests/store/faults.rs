@@ -169,7 +169,7 @@ fn a_failed_sync_is_never_taken_for_committed() {
 fn records_after_damage_to_the_wal_never_come_back() {
     let (disk, mut store, _) = new();
     append(&mut store, 1..6);
-    disk.write(WAL, 2 * 4096, &[0; 4096]).unwrap();
+    disk.write_and_sync(WAL, 2 * 4096, &[0; 4096]).unwrap();
     assert_eq!(committed(&mut open(&disk), FILE), version(2));
     assert!(disk.length(FileName::DamagedWal(true)).unwrap() > 0);
     // New WAL batches end right where the old fourth and fifth begin, in one file and then in the other.
@@ -191,7 +191,7 @@ fn wal_batches_in_the_other_wal_file_never_continue_a_later_run() {
         let jobs: Vec<_> = std::iter::from_fn(|| store.poll_job()).filter(Job::is_urgent).collect();
         jobs.into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
     }
-    disk.write(WAL, 2 * 4096, &[0; 4096]).unwrap();
+    disk.write_and_sync(WAL, 2 * 4096, &[0; 4096]).unwrap();
     let damaged = disk.snapshot();
     for wal_batches in 0..20 {
         disk.restore(&damaged);

@@ -155,7 +155,7 @@ impl Run {
             right.push((server, disk.snapshot()));
             disk.read(FileName::Superblock, 0, &mut superblock, Cache::Bypass).expect("the disk is sound");
             disk.restore(&old[server]);
-            disk.write(FileName::Superblock, 0, &superblock).expect("the disk is sound");
+            disk.write_and_sync(FileName::Superblock, 0, &superblock).expect("the disk is sound");
         }
         right.iter().for_each(|(server, _)| self.world.start(*server));
         self.pass(SETTLING)?;

@@ -53,6 +53,7 @@ combiner; [words](words.md) translates them.
 | [ids-and-tickets](ids-and-tickets.md) | Request ids, the floor, the fence and lock queues without a wall clock |
 | [false-errors](false-errors.md) | An `EIO` with every server up, and decoding errors that passed for absence |
 | [store-log](store-log.md), [store-heap](store-heap.md), [store-table](store-table.md) | One server's disk |
+| [formats](formats.md) | An index used through its public interface, stored forms that can gain a field, and the bits of an inode's id |
 | [reclaiming](reclaiming.md) | `ENOSPC` on a disk full of dead cells, and why a writer now waits |
 | [long-outages](long-outages.md) | Tombstones that starved every other chore, and tidying at a cost that does not grow |
 | [volume-changes](volume-changes.md) | Commands that check first, ask, and can be run again |

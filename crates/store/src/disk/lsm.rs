@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lsm_tree::compaction::{CompactionAction, Leveled};
-use lsm_tree::config::{ManifestRecoveryMode, PinningPolicy};
+use lsm_tree::config::{LocatorPolicy, ManifestRecoveryMode, PinningPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
 use parking_lot::Mutex;
 
@@ -38,6 +38,8 @@ impl LsmIndex {
             // With block indexes and filters in parts that share the cache, memory does not grow with the index.
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(true))
+            // A locator spares a point read one binary search, but every compaction would have to build it.
+            .locator_policy(LocatorPolicy::disabled())
             // A power cut may tear the manifest's last edit. Its commit never returned, so the WAL still has it all.
             .manifest_recovery_mode(ManifestRecoveryMode::TolerateCorruptedTailRecords)
             // The store's folder is locked already, and a commit is too rare to need files made ahead by a thread.

@@ -83,7 +83,7 @@ An auditor who had not seen the code ran 70 random mixes of folders under load, 
 | Recipe | Before | Now |
 |---|---|---|
 | Three or four old folders start beside a server that was merely down. Clients only read. All right folders go back, and the set is salvaged | 56 to 161 files gone, or hundreds of appends; `status` said "safe" | Everything is back |
-| Three to five folders go back by 0.1 s, and are read. Then the same | 7 to 17 objects unreadable, overwrites undone | Everything was back in the one run that we repeated, with four folders |
+| Three to five folders go back by 0.1 s, and are read. Then the same | 7 to 17 objects unreadable, overwrites undone | With two, four or five folders, everything is back. **With three, 7 to 24 objects still give `EIO`**, but none is silently wrong |
 | Everything crashes under load, three folders are lost, and the set is salvaged | 8 to 41 of 300 files gave `ESTALE`; some were absent or short, with no error | Every name and size is right, and lost stripes give `EIO` |
 
 Our wrong guess was that reading changes nothing. A reader recovers the inode, and the recovery gives the old contents a higher epoch. The lagging
@@ -99,6 +99,9 @@ server kept that epoch, counted as intact because its own history had never gone
 An old copy lacks generations. A right folder whose copy has served lacks generations too, but also has some that the peer never saw. To make that exact
 for a copy taken within one generation, a store notes at each start where its write-ahead log had ended. Six histories must now fit in the superblock's
 block, which cut the list from 64 runs to 16.
+
+Our first rule kept every diverged store out until a salvage. A second audit showed that one restored snapshot can diverge too, within the fault budget, if the
+only peers that saw its later generations start late. Such a store now catches up by itself, once all five peers are intact and two of them have voted with it.
 
 The third recipe had another cause. The last acknowledged entries of every inode are only prepared, and the salvage went by committed versions. The
 rebuilt stores then counted as witnesses that those entries had never been acknowledged. The salvage now commits an entry that all but one of the complete
@@ -117,6 +120,10 @@ go quiet before a loss for good, so nothing was only prepared. It now has a fork
 - Four servers with old data that start while every newer one is down cannot tell, and serve their old files. The set stops as soon as a
   newer one starts. If five took writes meanwhile, those are lost when the right folders return.
 - Right folders that come back only after a salvage do not undo it. In two such runs, about 70 of 820 objects still gave `EIO`, and `status` said so.
+- A second salvage, with only some of the right folders back, can erase most of what those held. A salvage does not quarantine on an old store.
+- Three folders that go back by less than a generation are not noticed, and a reader's recovery then drops or rewrites entries that were acknowledged
+  but only prepared. The right folders are left with three fragments of those stripes. The salvage could decode the small entries from their extra
+  fragments, and does not. For the large ones only noticing in time would help: a store that starts would have to compare its newest entries with its peers' first.
 - Two folders that are lost in a crash under load may need a salvage before they catch up.
 - A hostile writer can split an inode three against three. No recovery then succeeds, and a store that is rebuilding does not finish until a salvage.
 - One server's word is enough to stop a set, since it may be the only right one. A stolen server credential can abuse that.

@@ -10,7 +10,7 @@
 //! - Two such stores abstain until they have caught up, and three do not even catch up. The right data
 //!   folders can then be put back, and will have missed nothing.
 //! - A store that has **diverged** from the folder that served in its place neither votes nor catches up. It may be the
-//!   right folder, and its peers the wrong ones. Only a salvage decides that.
+//!   right folder, and its peers the wrong ones. Unless its peers show that it is the wrong one, a salvage decides.
 
 use std::collections::BTreeSet;
 
@@ -267,7 +267,7 @@ impl Peering {
     /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
-        let has_diverged = self.loss() == Some(Loss::Diverged);
+        let has_diverged = self.loss() == Some(Loss::Diverged) && !self.has_only_stood_in();
         self.is_vouched_for |= has_waited && !has_diverged && self.count_intact_in_reach() >= WITNESSES_MIN;
         let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
         if votes != std::mem::replace(&mut self.votes, votes) {
@@ -322,6 +322,19 @@ impl Peering {
     fn losses(&self) -> usize {
         let has_lost_data = |peer: &&Peer| peer.admits_loss() || peer.is_reachable && !peer.is_current;
         usize::from(self.loss().is_some()) + self.peers.iter().filter(has_lost_data).count()
+    }
+
+    /// Whether a store that has diverged is itself the old copy, and may catch up. All five peers are then intact, and
+    /// several have voted with this store. A right folder that is put back among five wrong ones is known to none of
+    /// them, but for one that was down all along.
+    fn has_only_stood_in(&self) -> bool {
+        let remembered = self
+            .peers
+            .iter()
+            .filter_map(|peer| Some(&peer.greeting.as_ref()?.superblock.peers[self.id.slot()]));
+        let agreeing =
+            remembered.filter(|it| it.latest().is_some() && self.superblock.history.is_current(it));
+        self.are_all_peers_intact() && agreeing.count() > 1
     }
 
     fn count_intact_in_reach(&self) -> usize {

@@ -78,6 +78,8 @@ fn first_failure(scratch: &Path) -> Option<String> {
     cargo.current_dir(scratch).env("CARGO_TARGET_DIR", scratch.join("target"));
     // Optimizing across crates would take longer than finding the bug.
     cargo.env("CARGO_PROFILE_RELEASE_LTO", "false").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16");
+    // One bug shows only as an overflow.
+    cargo.env("CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS", "true");
     cargo.args(["run", "--release", "-p", "sixfold-sim", "--", "--failures", "1", "--seeds", SEEDS]);
     let output = cargo.output().unwrap();
     let report = String::from_utf8(output.stdout).unwrap();

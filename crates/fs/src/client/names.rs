@@ -175,6 +175,9 @@ impl Client {
 
     /// What a name leads to, if anything. Unlike a lookup, it takes no lock on what it finds.
     pub async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<DirEntry>> {
+        if name.len() > NAME_BYTES_MAX {
+            return Err(Error::NameTooLong);
+        }
         self.apply(dir, Lookup(name.clone())).await.map_err(Error::not_found_if_gone)
     }
 

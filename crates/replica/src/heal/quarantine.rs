@@ -44,6 +44,7 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     // client that the inode is gone, and too few to end the quarantine. An old store's copy needs no such protection:
     // a peer remembers a later generation of this store, so this store is the one that has gone back in time.
     if salvage == Some(Salvage::Run) && local.peering().loss() == Some(Loss::Old) {
+        tracing::warn!(%inode, "the salvage erases this old store's copy, without a quarantine");
         local.restate(inode, WalRecord::Erase)?;
     }
     Ok(true)

@@ -26,6 +26,7 @@ fn links_and_special_files_look_the_same_on_every_mount() {
     let numbers = |mount| shell(&cluster.path(mount, ""), "find . -printf '%i %p\n'");
     assert_eq!(numbers(0), numbers(1));
     assert_eq!(errno(File::create(cluster.path(0, &"n".repeat(256)))), Errno::NAMETOOLONG);
+    assert_eq!(errno(cluster.path(0, &"n".repeat(256)).metadata()), Errno::NAMETOOLONG);
 }
 
 #[test]

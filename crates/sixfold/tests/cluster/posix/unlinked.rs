@@ -104,19 +104,20 @@ fn a_create_runs_once_although_its_file_is_collected_before_the_open_returns() {
     let mut strace = Command::new("strace").args(slow_requests).stderr(Stdio::piped()).spawn().unwrap();
     let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
     assert!(messages.next().unwrap().unwrap().contains("attached"));
-    thread::scope(|scope| {
-        let creator = scope.spawn(|| File::options().append(true).create(true).open(cluster.path(0, "new")));
-        eventually("the file is created", || cluster.path(1, "new").exists());
-        let id = InodeId(cluster.path(1, "new").metadata().unwrap().ino());
-        cluster.signal(mount, Signal::STOP);
-        kill_process(Pid::from_child(&strace), Signal::TERM).unwrap();
-        strace.wait().unwrap();
-        cluster.pause(mount);
-        fs::remove_file(cluster.path(1, "new")).unwrap();
-        wait_until_deleted(&cluster, id);
-        assert!(!creator.is_finished());
-        cluster.signal(mount, Signal::CONT);
-        creator.join().unwrap().unwrap();
-    });
+    let path = cluster.path(0, "new");
+    let creator = thread::spawn(|| File::options().append(true).create(true).open(path).map(drop));
+    eventually("the file is created", || cluster.path(1, "new").exists());
+    // The tracer stays until the pause is over. One that left now could swallow the signal.
+    cluster.signal(mount, Signal::STOP);
+    let id = InodeId(cluster.path(1, "new").metadata().unwrap().ino());
+    fs::remove_file(cluster.path(1, "new")).unwrap();
+    wait_until_deleted(&cluster, id);
+    let was_waiting = !creator.is_finished();
+    cluster.signal(mount, Signal::CONT);
+    let created = creator.join().unwrap();
+    kill_process(Pid::from_child(&strace), Signal::TERM).unwrap();
+    strace.wait().unwrap();
+    cluster.signal(mount, Signal::CONT);
+    assert!(was_waiting && created.is_ok(), "{was_waiting} {created:?}");
     assert!(!cluster.path(1, "new").exists());
 }

@@ -34,8 +34,10 @@ Reading for other ways to change a file found three that were never fenced.
 
 - **Extended attributes** did not go through the check.
 - **Names.** The usual way to end with a lock file is to unlink it, and a machine that had lost the lock could unlink it from under its new
-  holder. The intent that a link, an unlink or a replacement lays on a file now names the lock states. A rename lays none on the file that
-  it moves, so it checks just before. A machine that is paused between that check and the commit can still move the file.
+  holder. The intent that a link, an unlink or a replacement lays on a file now names the lock states. A rename laid none on the file that
+  it moves, so at first it only checked just before. An audit then paused machines between that check and the commit, and saw the file move under its next
+  holder in 2 of 12 runs. So a rename of a file that this machine has locked now lays an intent that changes nothing, and taking a lock waits for
+  every intent on the file's names, or aborts it.
 - **Mapped pages.** A page that was changed under the lock was written back after the unlock, when nothing fenced it. We reproduced that at `44b5a01`.
   The mount now refuses write-back through every handle that was open at the loss. Telling the kernel to drop the pages before the unlock returns would
   spare the program a reopening, but needs a thread that may block on our own requests, so we did not try it.

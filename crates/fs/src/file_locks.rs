@@ -24,7 +24,7 @@ use sixfold_protocol::timing::UNLOCK_WITHIN;
 use sixfold_protocol::{InodeId, LogError};
 
 use crate::inode::{FileLock, FileLockOwner};
-use crate::ops::{FreeFileLock, Hold, Operation, RevokeFileLocks, TakeFileLock, TestFileLock};
+use crate::ops::{FreeFileLock, Operation, RevokeFileLocks, TakeFileLock, TestFileLock};
 use crate::{Client, Conflict, Error, Result};
 
 /// What came of an unlock.
@@ -207,14 +207,8 @@ impl Client {
         Err(Error::FileLockLost(inode))
     }
 
-    /// Fences a change that leaves no intent on the file, as moving it does. Without file locks it costs nothing.
-    pub(crate) async fn check_file_locks_stand(&self, inode: InodeId) -> Result<()> {
-        if self.lock_state(inode, LockState::holds_any).is_some() {
-            Box::pin(self.apply_under_file_locks(inode, Hold { recover: false }))
-                .await
-                .map_err(Error::nothing_changed)?;
-        }
-        Ok(())
+    pub(crate) fn has_file_locks(&self, inode: InodeId) -> bool {
+        self.lock_state(inode, LockState::holds_any).is_some()
     }
 
     async fn apply_as_owners<O: Operation>(

@@ -36,7 +36,7 @@ forms! {
         0 Name { 0 name: Blob, 1 from: Option<DirEntry>, 2 to: Option<DirEntry> },
         1 Birth { 0 attrs: Attrs, 1 target: Blob }, 2 Link, 3 Unlink, 4 Parent(0 inode: InodeId), 5 RequireOwner,
         6 OwnerRequired, 7 RequireInheritedGroup(0 group: Option<u32>), 8 PauseNames, 9 Reservation(0 name: Blob),
-        10 HeedReservations(0 name: Blob), 11 Vote { 0 slot: u32, 1 record: TxRecord },
+        10 HeedReservations(0 name: Blob), 11 Vote { 0 slot: u32, 1 record: TxRecord }, 12 RequireFileLocks,
     }
     struct Intent for inode::Intent { 0 tx: OpId, 1 primaries: Vec<Primary>, 2 edits: Vec<Edit>, 3 time: WallTime }
     struct Primary for inode::Primary { 0 inode: InodeId, 1 seen: u64 }

@@ -213,6 +213,8 @@ pub enum Edit {
         /// The record to keep.
         record: TxRecord,
     },
+    /// Changes nothing, but is laid only while the client still has its locks on this file, which is being moved.
+    RequireFileLocks,
 }
 
 impl Edit {
@@ -237,7 +239,10 @@ impl Edit {
 
     /// Whether the edit leaves alone all that programs can see, and relies on none of it to stay as it is.
     fn changes_nothing(&self) -> bool {
-        use Edit::{HeedReservations, OwnerRequired, PauseNames, RequireInheritedGroup, Reservation, Vote};
+        use Edit::{
+            HeedReservations, OwnerRequired, PauseNames, RequireFileLocks, RequireInheritedGroup,
+            Reservation, Vote,
+        };
         matches!(
             self,
             Reservation(_)
@@ -245,6 +250,7 @@ impl Edit {
                 | Vote { .. }
                 | OwnerRequired
                 | PauseNames
+                | RequireFileLocks
                 | RequireInheritedGroup(_)
         )
     }

@@ -169,7 +169,10 @@ pub(crate) fn edits(tx: OpId, edits: &[Edit]) -> Checked {
             attrs(first)
         }
         Edit::Link | Edit::Unlink | Edit::Parent(_) | Edit::PauseNames => Ok(()),
-        Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_) => Ok(()),
+        Edit::RequireOwner
+        | Edit::OwnerRequired
+        | Edit::RequireFileLocks
+        | Edit::RequireInheritedGroup(_) => Ok(()),
         Edit::Reservation(wanted) | Edit::HeedReservations(wanted) => name(wanted),
         Edit::Vote { slot: _, record: voted } => {
             // The record's client says whose vote slot it overwrites.

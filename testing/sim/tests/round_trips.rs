@@ -444,6 +444,48 @@ fn an_exchange_that_two_other_moves_have_overtaken_ends() {
 }
 
 #[test]
+fn a_rename_that_began_under_a_lost_file_lock_does_not_land_under_the_next() {
+    const ROOT: InodeId = InodeId::ROOT;
+    let lock = |client: &Client| {
+        let owner = FileLockOwner { client: client.id(), token: 1, flock: true };
+        FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 }
+    };
+    let mut world = Lockstep::new(Locking::Eager);
+    world.pass(LEASE_MAX);
+    assert_eq!(
+        world.call(1, async move |client, file| client.try_file_lock(file, lock(&client)).await).0,
+        Ok(None)
+    );
+
+    // The rename finds that its lock stands, and is then held up before its commit.
+    world.delayed = Some(Vec::new());
+    let (client, (answer, answered)) = (world.clients[1].clone(), mpsc::channel());
+    world.clients[1].spawn(async move {
+        answer.send(client.rename(ROOT, NAME, ROOT, "moved".into(), Rename::Replace).await).unwrap()
+    });
+    world.pass(20 * ROUND);
+    let (lost, _) = world.call(0, async move |client, file| client.test_file_lock(file, lock(&client)).await);
+    let lost = lost.unwrap().unwrap().id();
+    world
+        .call(0, async move |client, file| client.apply(file, RevokeFileLocks([lost].into())).await)
+        .0
+        .unwrap();
+    let (client, file, (grant, granted)) = (world.clients[0].clone(), world.file, mpsc::channel());
+    world.clients[0]
+        .spawn(async move { grant.send(client.try_file_lock(file, lock(&client)).await).unwrap() });
+    world.pass(LEASE_MAX);
+    assert_eq!(answered.try_recv().ok(), None);
+    let early_grant = granted.try_recv().ok();
+    for (server, request) in world.delayed.take().unwrap() {
+        world.servers[server.slot()].handle(Event::Request(world.links[1][server.slot()], request));
+    }
+    world.pass(5 * LEASE_MAX);
+    let renamed = answered.try_recv().unwrap();
+    assert!(early_grant.is_none() || renamed.is_err(), "the file has moved under its next holder");
+    assert_eq!(early_grant.or(granted.try_recv().ok()), Some(Ok(None)));
+}
+
+#[test]
 fn with_four_servers_a_read_does_not_wait_for_an_intent_that_nobody_can_resolve() {
     let mut world = Lockstep::new(Locking::Eager);
     world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();

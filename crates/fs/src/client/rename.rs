@@ -126,8 +126,8 @@ impl Client {
         let directories = moves.extract_if(.., |(entry, ..)| entry.kind == Kind::Directory);
         directories.for_each(|(entry, from, to)| transaction.move_directory(entry.inode, from, to));
 
-        for (entry, ..) in &moves {
-            self.check_file_locks_stand(entry.inode).await?;
+        for (entry, ..) in moves.iter().filter(|(entry, ..)| self.has_file_locks(entry.inode)) {
+            transaction.edit(entry.inode, Edit::RequireFileLocks);
         }
         // Anything else that moves changes only its ctime, which need not wait for the commit.
         let is_hot = self.is_hot(from.dir) || self.is_hot(to.dir);

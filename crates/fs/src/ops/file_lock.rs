@@ -11,7 +11,7 @@ use sixfold_protocol::validate::{Checked, Sender, count, range};
 
 use super::view::refuse;
 use super::{Operation, Step, View};
-use crate::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner};
+use crate::inode::{Edit, FILE_LOCKS_MAX, FileLock, FileLockOwner};
 use crate::{Conflict, Error, validate};
 
 /// Gives the lowest of the locks that are in the way of this one, if any.
@@ -57,6 +57,9 @@ impl Operation for TakeFileLock {
         if let Some(other) = TestFileLock(lock.clone()).apply(inode)? {
             return refuse(Conflict::FileLock(Box::new(other)));
         }
+        // A client that has since lost its lock may have begun to change one of the file's names. That change must
+        // commit or abort now, or it could land under the new holder's lock.
+        inode.wait_for_intents(|edit| matches!(edit, Edit::Link | Edit::Unlink | Edit::RequireFileLocks))?;
         let mut locks = locks_without(inode, lock.owner, &lock.bytes, lock.serial);
         locks.retain(|held| {
             let touches = held.bytes.end == lock.bytes.start || lock.bytes.end == held.bytes.start;

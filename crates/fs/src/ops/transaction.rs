@@ -345,7 +345,13 @@ fn make(inode: &mut View, edit: &Edit) {
         (Edit::Vote { slot, record }, _) => {
             inode.store_item(vote_slot_key(record.tx.client, *slot), Some(wire::encode(record).into()))
         }
-        (Edit::RequireOwner | Edit::OwnerRequired | Edit::RequireInheritedGroup(_), _) => {}
+        (
+            Edit::RequireOwner
+            | Edit::OwnerRequired
+            | Edit::RequireFileLocks
+            | Edit::RequireInheritedGroup(_),
+            _,
+        ) => {}
         (Edit::Reservation(_) | Edit::HeedReservations(_) | Edit::PauseNames, _) | (_, None) => {}
     }
 }

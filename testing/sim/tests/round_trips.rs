@@ -483,6 +483,14 @@ fn a_rename_that_began_under_a_lost_file_lock_does_not_land_under_the_next() {
     let renamed = answered.try_recv().unwrap();
     assert!(early_grant.is_none() || renamed.is_err(), "the file has moved under its next holder");
     assert_eq!(early_grant.or(granted.try_recv().ok()), Some(Ok(None)));
+
+    // A later rename is refused, and does not even change the file's ctime.
+    let stat = |world: &mut Lockstep| world.call(0, async |client, file| client.stat(file).await).0.unwrap();
+    let (before, name) = (stat(&mut world), if renamed.is_ok() { "moved".into() } else { NAME });
+    let rename =
+        async move |client: Client, _| client.rename(ROOT, name, ROOT, "again".into(), Rename::Replace).await;
+    assert_eq!(world.call(1, rename).0, Err(Error::FileLockLost(file)));
+    assert_eq!(stat(&mut world), before);
 }
 
 #[test]

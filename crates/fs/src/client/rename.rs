@@ -134,8 +134,13 @@ impl Client {
         // A hot directory makes the rename wait for an executor anyway. Then the file's executor may as well
         // do this, which takes one message instead of six, and no lock.
         let way = if is_hot { Way::Executor } else { Way::Any };
-        let touch = self.request(SetAttrs::default());
-        let ctimes = moves.iter().map(|(entry, ..)| self.send(entry.inode, touch.clone(), way));
+        let ctimes = moves.iter().map(async |&(DirEntry { inode, .. }, ..)| {
+            if self.has_file_locks(inode) {
+                _ = self.apply_under_file_locks(inode, SetAttrs::default()).await;
+            } else {
+                _ = self.send(inode, self.request(SetAttrs::default()), way).await;
+            }
+        });
         join(transaction.run(self), join_all(ctimes)).await.0
     }
 

@@ -152,6 +152,7 @@ impl Page {
 
     fn of_client(stats: &sixfold_fs::Stats) -> Self {
         let mut page = Self(Registry::with_prefix("sixfold"));
+        page.add("messages_received", ConstCounter::new(sixfold_transport::messages_received()));
         page.counters("client", stats);
         page.add("client_batch_operations", Buckets(stats.batches.clone(), 1.0));
         page

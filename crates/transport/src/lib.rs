@@ -38,6 +38,7 @@ pub use endpoint::{Endpoint, SERVER_NAME};
 pub use fault::Fault;
 pub use frame::FRAME_BYTES_MAX;
 pub use handshake::connect;
+pub use pipe::messages_received;
 pub use policy::{Caller, Incoming, Outgoing, Policy};
 pub use pool::Pool;
 pub use runtime::{Runtime, ServerIo};

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use mio::unix::SourceFd;
@@ -18,6 +19,13 @@ use crate::{Channel, FRAME_BYTES_MAX, Fault};
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
 const UNSENT_BYTES_MAX: usize = 2 * FRAME_BYTES_MAX;
+
+static FRAMES_RECEIVED: AtomicU64 = AtomicU64::new(0);
+
+/// How many messages this process has received, over all its connections.
+pub fn messages_received() -> u64 {
+    FRAMES_RECEIVED.load(Ordering::Relaxed)
+}
 
 #[derive(Default)]
 pub(crate) struct Pipe {
@@ -107,9 +115,12 @@ impl Pipe {
             Err(Fault::Io(error)) if error.kind() == ErrorKind::WouldBlock => false,
             Err(fault) => return Err(self.write_error.take().map_or(fault, Fault::Io)),
         };
+        let mut frames = 0;
         while let Some(frame) = channel.inbox().pop()? {
             deliver(&frame)?;
+            frames += 1;
         }
+        FRAMES_RECEIVED.fetch_add(frames, Ordering::Relaxed);
         if let Some(share) = &mut self.share {
             share.set_received(channel.inbox().waiting_bytes())?;
         }

@@ -14,7 +14,7 @@
 //! one.
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::PERMISSION_LEASE_EVERY;
 use sixfold_protocol::{InodeId, Instant, TermId};
 
@@ -27,7 +27,7 @@ const LEASES_MAX: usize = 4096;
 
 /// This client's permission leases, by directory.
 #[derive(Default)]
-pub(crate) struct PermissionLeases(Mutex<FxHashMap<InodeId, PermissionLease>>);
+pub(crate) struct PermissionLeases(Mutex<HashMap<InodeId, PermissionLease>>);
 
 #[derive(Default)]
 struct PermissionLease {

@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::SPECULATION_MAX;
 use sixfold_protocol::{InodeId, OpId};
 
@@ -22,7 +22,7 @@ const GUESS_AFTER: usize = 2;
 #[derive(Default)]
 pub(crate) struct Speculation {
     /// By file, the speculative intents that no call has taken yet. None of these can commit.
-    untaken: Mutex<FxHashMap<InodeId, SpeculativeIntent>>,
+    untaken: Mutex<HashMap<InodeId, SpeculativeIntent>>,
     guess_after: Mutex<Option<usize>>,
 }
 

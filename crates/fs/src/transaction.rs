@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::{InodeId, OpId};
 
 pub(crate) use self::abandoned::get_past;
@@ -36,7 +36,7 @@ const ABORT_WATERMARKS_MAX: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Coordinator {
     /// The abort watermarks that attempts have met. By the next attempt, the leader may have forgotten the inode.
-    abort_watermarks: Mutex<FxHashMap<InodeId, u64>>,
+    abort_watermarks: Mutex<HashMap<InodeId, u64>>,
     vote_slots: VoteSlots,
 }
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use sixfold_fs::{Client, Open};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
 
 use crate::ops::Place;
 use crate::paths::Paths;
@@ -17,7 +17,7 @@ pub(crate) struct Handles {
 }
 
 struct Table {
-    open: FxHashMap<FileHandle, Handle>,
+    open: HashMap<FileHandle, Handle>,
     opened: u64,
     paths: Paths,
 }
@@ -33,10 +33,7 @@ pub(crate) struct Handle {
 
 impl Handles {
     pub(crate) fn new(client: Client) -> Self {
-        Self {
-            client,
-            table: Mutex::new(Table { open: FxHashMap::default(), opened: 0, paths: Paths::new() }),
-        }
+        Self { client, table: Mutex::new(Table { open: HashMap::default(), opened: 0, paths: Paths::new() }) }
     }
 
     pub(crate) fn open(&self, inode: InodeId) -> FileHandle {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use sixfold_fs::Client;
 use sixfold_protocol::activity::{FileLockWait, FileUsage, Usage};
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;
 use sixfold_protocol::timing::ACTIVITY_REPORT_EVERY;
@@ -23,7 +23,7 @@ pub struct Meter(Arc<Mutex<Counts>>);
 #[derive(Clone, Default)]
 pub struct Totals {
     /// By kind of request, how many there were and how long they took together.
-    pub calls: FxHashMap<&'static str, (u64, Duration)>,
+    pub calls: HashMap<&'static str, (u64, Duration)>,
     /// How long requests took, but for those that take file locks, which wait as long as programs like.
     pub latency: Histogram,
     /// Requests that failed through a fault of the cluster.
@@ -39,7 +39,7 @@ struct Counts {
     /// Each usage is added to these as it is taken, so they lag by a second at most.
     totals: Totals,
     usage: Usage,
-    files: FxHashMap<InodeId, (u64, Duration)>,
+    files: HashMap<InodeId, (u64, Duration)>,
     waits: Vec<Wait>,
 }
 

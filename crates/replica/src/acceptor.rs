@@ -17,9 +17,9 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::entry::{LogEntry, ReplicaState};
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Promise};
 use sixfold_protocol::timing::{BUFFERED_MAX, LOG_GAP_MAX};
@@ -48,9 +48,9 @@ pub(crate) struct Acceptor {
     /// Inodes with a log entry that the store had no room for.
     starved: BTreeSet<InodeId>,
     /// By inode, the WAL records that are not synced yet, oldest first.
-    unsynced: FxHashMap<InodeId, VecDeque<Unsynced>>,
+    unsynced: HashMap<InodeId, VecDeque<Unsynced>>,
     /// By credential, the inodes that had no log entry when they were promised, oldest first.
-    bare_promises: FxHashMap<CredentialPrefix, VecDeque<InodeId>>,
+    bare_promises: HashMap<CredentialPrefix, VecDeque<InodeId>>,
     has_warned_of_unsettled: bool,
 }
 

@@ -12,8 +12,8 @@ mod queue;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_protocol::activity::Claim;
+use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, Lock};
 use sixfold_protocol::{GrantId, InodeId, Instant, Ticket};
@@ -24,9 +24,9 @@ use crate::context::{Context, Outbox};
 use crate::stalls::{Stalls, Wait};
 
 pub(crate) struct LockTable {
-    queues: FxHashMap<InodeId, Queue>,
+    queues: HashMap<InodeId, Queue>,
     /// By session, the inodes whose locks it holds or waits for.
-    by_session: FxHashMap<LinkId, FxHashSet<InodeId>>,
+    by_session: HashMap<LinkId, HashSet<InodeId>>,
     /// Inodes whose locks have waiters.
     contended: BTreeSet<InodeId>,
     /// Inodes whose locks are to be reviewed.

@@ -3,8 +3,8 @@
 //! Quotas are for each credential, because a peer can take as many client ids and connections as it likes.
 //! Machines that share a credential share its quota, and the defaults are far above what 600 busy mounts need.
 
-use rustc_hash::FxHashMap;
 use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::hash::HashMap;
 
 use crate::locks::LockTable;
 use crate::sessions::Sessions;
@@ -105,12 +105,12 @@ pub(crate) struct Quotas {
     limits: Limits,
     /// By [`Resource`], what a credential had at the last recount, and all that it has asked for since. There are
     /// 65,536 prefixes at most, and only those of issued credentials can come up.
-    used: FxHashMap<CredentialPrefix, [usize; 3]>,
+    used: HashMap<CredentialPrefix, [usize; 3]>,
 }
 
 impl Quotas {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, used: FxHashMap::default() }
+        Self { limits, used: HashMap::default() }
     }
 
     /// Counts more of a resource for a credential, or says why the session that asks for it must end.

@@ -10,8 +10,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use sixfold_protocol::access::CredentialPrefix;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Data, InodeReply, Reply, Want};
 use sixfold_protocol::query::Answer;
@@ -29,9 +29,9 @@ const HELD_ANSWERS_MAX: usize = 512;
 pub(crate) struct Reads {
     limits: Limits,
     /// By credential, the reads that wait for the disk. They count even after their sessions have ended.
-    on_disk: FxHashMap<CredentialPrefix, usize>,
+    on_disk: HashMap<CredentialPrefix, usize>,
     /// By credential, the bytes of items and answers that this batch of requests has asked for.
-    answer_bytes: FxHashMap<CredentialPrefix, usize>,
+    answer_bytes: HashMap<CredentialPrefix, usize>,
     /// Reads that need the disk, and have not been handed out as jobs yet.
     queued: VecDeque<(Reader, Read, Instant)>,
     held: Vec<HeldAnswer>,

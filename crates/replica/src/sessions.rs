@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::activity::{Caller, Usage};
+use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
 use sixfold_protocol::metadata::AdvisoryLockId;
@@ -21,7 +21,7 @@ use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 
 /// The client of each open session. The server's executor reads this from its own thread.
 #[derive(Clone, Default)]
-pub struct OpenSessions(Arc<Mutex<FxHashMap<LinkId, ClientId>>>);
+pub struct OpenSessions(Arc<Mutex<HashMap<LinkId, ClientId>>>);
 
 impl OpenSessions {
     /// The client on a connection, if its session is open.
@@ -50,7 +50,7 @@ struct Session {
     /// By then every lease that the session has been given is over.
     expires_at: Instant,
     /// The inodes that the client has open.
-    referenced: FxHashSet<InodeId>,
+    referenced: HashSet<InodeId>,
     /// Those open inodes whose close garbage collection waits for.
     awaited: BTreeSet<InodeId>,
     /// For the awaited inodes on which the client holds advisory locks, those locks' serials.

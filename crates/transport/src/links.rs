@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use mio::{Registry, Token};
-use rustc_hash::FxHashMap;
+use sixfold_machine::hash::HashMap;
 use sixfold_machine::{Action, Event, LinkId};
 
 use self::standby::Standbys;
@@ -59,12 +59,12 @@ pub(crate) struct Links<P: Policy> {
     /// A newer membership that a peer has announced, and that is yet to be adopted.
     announced: Option<P>,
     scratch: Vec<u8>,
-    links: FxHashMap<LinkId, Link<P>>,
+    links: HashMap<LinkId, Link<P>>,
     last_id: LinkId,
-    servers: FxHashMap<ServerId<P>, LinkId>,
+    servers: HashMap<ServerId<P>, LinkId>,
     standbys: Standbys<ServerId<P>>,
     /// Why each server was last lost, until it answers again.
-    faults: FxHashMap<ServerId<P>, String>,
+    faults: HashMap<ServerId<P>, String>,
     readable: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
     /// An event for each link that has failed, until the machine is given it.
@@ -84,11 +84,11 @@ impl<P: Policy> Links<P> {
             policy: Arc::new(policy),
             announced: None,
             scratch: vec![0; TURN_BYTES],
-            links: FxHashMap::default(),
+            links: HashMap::default(),
             last_id,
-            servers: FxHashMap::default(),
+            servers: HashMap::default(),
             standbys: Standbys::new(),
-            faults: FxHashMap::default(),
+            faults: HashMap::default(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),
             ended: Vec::new(),

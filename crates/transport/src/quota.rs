@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use rustc_hash::FxHashMap;
+use sixfold_machine::hash::HashMap;
 
 use crate::Fault;
 
@@ -16,7 +16,7 @@ const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
 
 /// The bytes that each account has in buffers. Each connection holds a reference, so references count connections.
 #[derive(Default)]
-pub(crate) struct Quotas(FxHashMap<u64, Arc<AtomicUsize>>);
+pub(crate) struct Quotas(HashMap<u64, Arc<AtomicUsize>>);
 
 impl Quotas {
     /// The share of one more connection, unless the account has too many.

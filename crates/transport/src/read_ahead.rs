@@ -8,19 +8,19 @@ use std::sync::{Arc, Weak};
 
 use mio::{Events, Token};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use sixfold_machine::hash::HashMap;
 
 use crate::channel::{Channel, TURN_BYTES};
 
 /// The channels that have lately brought large messages.
 pub(crate) struct ReadAhead {
-    channels: FxHashMap<Token, Weak<Mutex<Channel>>>,
+    channels: HashMap<Token, Weak<Mutex<Channel>>>,
     scratch: Vec<u8>,
 }
 
 impl ReadAhead {
     pub(crate) fn new() -> Self {
-        Self { channels: FxHashMap::default(), scratch: vec![0; TURN_BYTES] }
+        Self { channels: HashMap::default(), scratch: vec![0; TURN_BYTES] }
     }
 
     pub(crate) fn add(&mut self, token: Token, channel: &Arc<Mutex<Channel>>) {

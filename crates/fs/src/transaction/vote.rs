@@ -10,8 +10,8 @@
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashSet;
 
 use super::{Attempt, Transaction};
 use crate::inode::{Edit, TxRecord};
@@ -22,7 +22,7 @@ type VoteSlot = (InodeId, u32);
 
 /// The vote slots whose records may still be asked for.
 #[derive(Default)]
-pub(super) struct VoteSlots(Mutex<FxHashSet<VoteSlot>>);
+pub(super) struct VoteSlots(Mutex<HashSet<VoteSlot>>);
 
 /// The two directories that vote on a transaction, each with a vote slot.
 #[derive(Clone, Copy)]

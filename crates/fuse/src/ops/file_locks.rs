@@ -11,10 +11,10 @@ use std::sync::Arc;
 use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Unlocked};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::timing::{FILE_LOCK_POLL_MAX, FILE_LOCK_POLL_MIN};
 
 use crate::failure::Result;
@@ -34,9 +34,9 @@ pub(crate) struct FileLocks {
 #[derive(Default)]
 struct Local {
     /// Each owner, and the open files through which it has asked for a lock.
-    owners: FxHashMap<InodeId, FxHashMap<FileLockOwner, FxHashSet<FileHandle>>>,
+    owners: HashMap<InodeId, HashMap<FileLockOwner, HashSet<FileHandle>>>,
     /// Each request that may wait, and whether a signal has interrupted it.
-    waits: FxHashMap<RequestId, bool>,
+    waits: HashMap<RequestId, bool>,
 }
 
 impl Local {
@@ -48,7 +48,7 @@ impl Local {
     fn extract(
         &mut self,
         inode: InodeId,
-        has_closed: impl FnMut(&FileLockOwner, &mut FxHashSet<FileHandle>) -> bool,
+        has_closed: impl FnMut(&FileLockOwner, &mut HashSet<FileHandle>) -> bool,
     ) -> Vec<FileLockOwner> {
         let Some(owners) = self.owners.get_mut(&inode) else { return Vec::new() };
         let extracted = owners.extract_if(has_closed).map(|(owner, _)| owner).collect();

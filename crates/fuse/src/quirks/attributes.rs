@@ -15,12 +15,12 @@ use std::time::Instant;
 use fuser::{FileAttr, INodeNo, Notifier};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::{Client, Error};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
 
 use super::KernelTree;
@@ -42,7 +42,7 @@ pub(crate) struct KernelAttrs {
     permissions: KernelPermissions,
     refresher: OnceLock<Refresher>,
     /// By thread, the file that its `CREATE` has made, until the `GETATTR` that follows in the same `open`.
-    created: Mutex<FxHashMap<u32, FileAttr>>,
+    created: Mutex<HashMap<u32, FileAttr>>,
 }
 
 impl KernelAttrs {

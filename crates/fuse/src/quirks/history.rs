@@ -12,10 +12,10 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use fuser::INodeNo;
-use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::ESTALE_REPEAT_MAX;
 
 use crate::ops::Place;
@@ -52,7 +52,7 @@ pub(super) struct Context {
 
 #[derive(Default)]
 pub(super) struct RequestHistory {
-    by_thread: FxHashMap<u32, ThreadHistory>,
+    by_thread: HashMap<u32, ThreadHistory>,
     prune_at: usize,
 }
 

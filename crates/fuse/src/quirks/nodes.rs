@@ -10,11 +10,12 @@
 //!   node the kernel *tries* for its rename lock, and fails the call with `ESTALE` if any thread holds that lock.
 
 use std::hash::BuildHasher;
+use std::sync::LazyLock;
 use std::time::Instant;
 
 use fuser::INodeNo;
-use rustc_hash::{FxBuildHasher, FxHashMap};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::{HashMap, KeyedHasher};
 
 use super::history::{Context, Lookup};
 use super::link_count::LinkCount;
@@ -27,8 +28,8 @@ const ALIAS_MIN: u64 = 1 << 63;
 #[derive(Default)]
 pub(super) struct Nodes {
     /// The oldest first.
-    by_inode: FxHashMap<InodeId, Vec<Node>>,
-    aliases: FxHashMap<INodeNo, InodeId>,
+    by_inode: HashMap<InodeId, Vec<Node>>,
+    aliases: HashMap<INodeNo, InodeId>,
     aliases_made: u64,
 }
 
@@ -289,7 +290,8 @@ impl Nodes {
 }
 
 fn hash_of(place: &Place) -> u64 {
-    FxBuildHasher.hash_one((place.dir, &place.name))
+    static HASHER: LazyLock<KeyedHasher> = LazyLock::new(KeyedHasher::default);
+    HASHER.hash_one((place.dir, &place.name))
 }
 
 impl Node {

@@ -7,14 +7,14 @@
 
 use fuser::{FileAttr, INodeNo};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use sixfold_fs::identity::Permissions;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashMap;
 
 /// What the kernel has been told, for each of its nodes. An inode has several nodes if it has aliases.
 #[derive(Default)]
 pub(super) struct KernelPermissions {
-    by_inode: Mutex<FxHashMap<InodeId, Vec<KernelCopy>>>,
+    by_inode: Mutex<HashMap<InodeId, Vec<KernelCopy>>>,
 }
 
 struct KernelCopy {

@@ -13,11 +13,11 @@ use std::{io, thread};
 use fuser::INodeNo;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::HashSet;
 use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 64;
@@ -43,7 +43,7 @@ struct Shared {
     /// The mount's device number. Something else may have been mounted in its place since.
     device: (u32, u32),
     /// The threads that are using the mount now.
-    threads: Mutex<FxHashSet<u32>>,
+    threads: Mutex<HashSet<u32>>,
 }
 
 struct Job {

@@ -18,8 +18,8 @@ use std::time::Instant;
 use fuser::INodeNo;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use sixfold_fs::Client;
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
@@ -28,7 +28,7 @@ use super::syscall::{Progress, Waking};
 
 pub(super) struct Sizes {
     client: Client,
-    files: Mutex<FxHashMap<INodeNo, Told>>,
+    files: Mutex<HashMap<INodeNo, Told>>,
     notifier: OnceLock<SizeNotifier>,
 }
 

@@ -6,17 +6,17 @@
 
 use std::hash::Hash;
 
-use rustc_hash::FxHashMap;
 use sixfold_machine::LinkId;
+use sixfold_machine::hash::HashMap;
 
 use crate::Channel;
 
 /// For each server that has a standby, the id under which it was dialled, and its channel if it has got through.
-pub(super) struct Standbys<S>(FxHashMap<S, (LinkId, Option<Channel>)>);
+pub(super) struct Standbys<S>(HashMap<S, (LinkId, Option<Channel>)>);
 
 impl<S: Eq + Hash> Standbys<S> {
     pub(super) fn new() -> Self {
-        Self(FxHashMap::default())
+        Self(HashMap::default())
     }
 
     /// Notes that a standby is to be dialled under `id`, and returns true, unless the server has one already.

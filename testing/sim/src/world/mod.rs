@@ -78,6 +78,8 @@ pub(crate) struct World {
 impl World {
     /// A world with the plan's servers running, and no clients.
     pub(crate) fn new(plan: &Plan, mut rng: Rng, trace: Trace) -> Self {
+        // Not drawn from `rng`, so that the keys change nothing but the order in which tables are iterated.
+        sixfold_protocol::hash::seed_keys(rng.get_seed());
         let time = TrueTime::default();
         let mut world = Self {
             network: Network::new(time.clone(), rng.fork(), plan.network_micros),

@@ -75,6 +75,7 @@ combiner; [words](words.md) translates them.
 | [bugs-found](bugs-found.md) | Every bug that they caught |
 | [stalls](stalls.md) | Calls that took over a second, and answers that came before the sync |
 | [model-check](model-check.md) | Every state of small models |
+| [read-leases-model](read-leases-model.md) | Read leases, with time as only an order, and fifteen ways to a stale answer |
 | [simulator](simulator.md) | The real code in a world of faults, and bugs planted to test the test |
 | [fault-tests](fault-tests.md), [power-cuts](power-cuts.md) | Real processes, and real machines |
 | [random-histories](random-histories.md) | Random system calls on several real mounts, checked against a model |

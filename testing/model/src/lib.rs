@@ -4,6 +4,7 @@
 //!
 //! - [`queue`]: tickets, yields and recalls give everybody a turn at a lock.
 //! - [`leases`]: a cache is current while its lock is trusted, whichever servers restart.
+//! - [`read_leases`]: so is a mount's copy under a lease from the inode's home, which holds the lock.
 //! - [`entries`]: committed entries survive any recovery, and a lost disk.
 //! - [`forward`]: a write operation that is sent to several executors happens at most once.
 //! - [`names`]: transactions are atomic, and keep the tree a tree.
@@ -16,5 +17,6 @@ pub mod forward;
 pub mod leases;
 pub mod names;
 pub mod queue;
+pub mod read_leases;
 pub mod search;
 pub mod set;

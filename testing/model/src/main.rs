@@ -8,6 +8,7 @@ use std::time::Instant;
 use sixfold_model::entries::LogEntries;
 use sixfold_model::forward::Forward;
 use sixfold_model::names::Names;
+use sixfold_model::read_leases::ReadLeases;
 use sixfold_model::search::{Counterexample, Model, search};
 
 fn main() -> ExitCode {
@@ -22,6 +23,8 @@ fn main() -> ExitCode {
 
 fn search_all() -> Result<(), Counterexample> {
     run(Forward { executors: 4, flaw: None })?;
+    run(ReadLeases { mounts: 1, in_flight: 4, faults: None, flaw: None })?;
+    run(ReadLeases { mounts: 2, in_flight: 2, faults: Some(1), flaw: None })?;
     for impatient in [false, true] {
         run(Names { clients: 3, voting: 0, moves_only: false, impatient, flaw: None })?;
     }

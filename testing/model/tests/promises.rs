@@ -7,6 +7,7 @@ use sixfold_model::forward::{self, Forward};
 use sixfold_model::leases::{self, Leases};
 use sixfold_model::names::{self, Names};
 use sixfold_model::queue::{self, Queue};
+use sixfold_model::read_leases::{self, ReadLeases};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
 use sixfold_protocol::message::Mode::{Exclusive, Shared};
 
@@ -79,6 +80,38 @@ fn every_rule_about_leases_is_needed() {
     use leases::Flaw::*;
     for flaw in [RevokeWithinLease, WelcomeAtOnce, JoinAfterLapse] {
         breaks(Leases { flaw: Some(flaw) }, leases::CACHE_IS_CURRENT);
+    }
+}
+
+const ONE_MOUNT: ReadLeases = ReadLeases { mounts: 1, in_flight: 4, faults: Some(2), flaw: None };
+
+#[test]
+fn no_read_lease_outlives_a_write() {
+    holds(ONE_MOUNT);
+    holds(ReadLeases { mounts: 2, in_flight: 2, faults: Some(0), flaw: None });
+}
+
+#[test]
+fn every_rule_about_read_leases_is_needed() {
+    use read_leases::Flaw::*;
+    for flaw in [
+        FixedLength,
+        ThirdLatest,
+        LeasesUnderThree,
+        KeepsEarlierDeadline,
+        RenewalOvertakes,
+        LeasesOutliveSession,
+        RenewsBeforeRecall,
+        LeasesOutliveTerm,
+        UnnumberedRecalls,
+        ClosingEndsLeases,
+        WritesDuringRecall,
+        ReleasesWithoutQuorum,
+        NewSessionFrees,
+        RestartDoesNotWait,
+        DriveDoesNotWait,
+    ] {
+        breaks(ReadLeases { flaw: Some(flaw), ..ONE_MOUNT }, read_leases::LEASE_IS_CURRENT);
     }
 }
 

@@ -126,6 +126,8 @@ pub struct Health {
     pub finished_pass: u64,
     /// Inodes of which the server knows its copy to be behind or damaged.
     pub behind: u64,
+    /// Those of them with damaged fragments that the server may yet be able to rebuild.
+    pub repairable: u64,
     /// Those of them with stripes that cannot be rebuilt, although all its peers answer.
     pub unrepairable: u64,
     /// Those of them for which the server has a newer version than its peers can have lost. Repair leaves these alone.

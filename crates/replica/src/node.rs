@@ -213,6 +213,9 @@ impl Node {
     fn tick(&mut self) -> Result<()> {
         self.ticked_at = self.now;
         self.store.tick(self.now);
+        if self.peering.end_loss_if_synced(&self.store) {
+            self.locks.note_all_caught_up();
+        }
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);
         for link in self.sessions.waiting() {

@@ -17,6 +17,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         loss: cx.peering.loss(),
         finished_pass: backlog.finished_pass(),
         behind: backlog.size(),
+        repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),
         disputed: backlog.count_disputed(),
         quarantined: held.quarantined,

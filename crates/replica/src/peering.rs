@@ -42,6 +42,10 @@ pub(crate) struct Peering {
     /// The part of its history that has reached the disk. Peers are shown only this, because a peer that remembered a
     /// generation which a power cut then undid would take the store for an old copy.
     synced: History,
+    /// The loss from which the store has caught up, until the superblock that says so is synced. The loss counts until
+    /// then. Otherwise an operator who was told that server 0 is healed could replace the disk of server 1, and a crash
+    /// would bring the loss of server 0 back as a second one.
+    ending_loss: Option<Loss>,
     /// The history must count this many rebuilds to supersede all that peers remember of earlier stores.
     rebuilds: u64,
     /// When the superblock was last handed to the store.
@@ -88,6 +92,7 @@ impl Peering {
             synced: superblock.history.clone(),
             rebuilds: superblock.history.rebuilds(),
             superblock,
+            ending_loss: None,
             written_at: Instant(0),
             records: 0,
             is_vouched_for: false,
@@ -119,7 +124,7 @@ impl Peering {
     }
 
     pub(crate) fn loss(&self) -> Option<Loss> {
-        self.superblock.loss
+        self.superblock.loss.or(self.ending_loss)
     }
 
     /// Whether three intact peers have seen this store's history, since the server started or was found to be old.
@@ -168,7 +173,8 @@ impl Peering {
     }
 
     pub(crate) fn greeting(&self) -> Greeting {
-        let superblock = Superblock { history: self.synced.clone(), ..self.superblock.clone() };
+        let superblock =
+            Superblock { loss: self.loss(), history: self.synced.clone(), ..self.superblock.clone() };
         Greeting { boot: self.boot, votes: self.votes, superblock }
     }
 
@@ -196,7 +202,7 @@ impl Peering {
         self.rebuilds = self.rebuilds.max(believable(remembered.rebuilds(), self.rebuilds).saturating_add(1));
         let loss =
             if own.has_diverged(remembered) { Loss::Diverged } else { self.loss().unwrap_or(Loss::Old) };
-        let is_news = self.loss() != Some(loss);
+        let is_news = self.superblock.loss != Some(loss);
         if is_news {
             tracing::error!(%peer, "this store counts for nothing until it has caught up, because {loss}");
             self.note_loss(loss);
@@ -205,7 +211,7 @@ impl Peering {
     }
 
     fn note_loss(&mut self, loss: Loss) {
-        (self.superblock.loss, self.is_vouched_for) = (Some(loss), false);
+        (self.superblock.loss, self.ending_loss, self.is_vouched_for) = (Some(loss), None, false);
         self.greet_all();
     }
 
@@ -308,13 +314,24 @@ impl Peering {
 
     /// Notes that the store has synced all that was acknowledged before it lost data.
     pub(crate) fn note_caught_up(&mut self) {
-        if self.superblock.loss.take().is_some() {
-            tracing::info!("this store has caught up with its peers");
+        if let Some(loss) = self.superblock.loss.take() {
             // Until its history supersedes what the peers remember, they would take it for old again.
             self.superblock.history.advance(self.boot, self.rebuilds);
+            (self.ending_loss, self.written_at) = (Some(loss), Instant(0));
+        }
+    }
+
+    /// Makes a store that has caught up intact, if its superblock now says so on disk. Returns whether it did.
+    pub(crate) fn end_loss_if_synced(&mut self, store: &Store) -> bool {
+        let Superblock { loss, history, .. } = store.superblock();
+        let has_ended = self.ending_loss.is_some() && loss.is_none() && history.rebuilds() >= self.rebuilds;
+        if has_ended {
+            tracing::info!("this store has caught up with its peers");
+            (self.ending_loss, self.synced) = (None, history.clone());
             self.confirmed.clear();
             self.greet_all();
         }
+        has_ended
     }
 
     /// How many stores of the set are known to have lost data. One that has said so counts while it is out of reach

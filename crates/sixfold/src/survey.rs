@@ -43,7 +43,11 @@ impl Survey {
 
     /// The health of every server, in order.
     pub(crate) fn health(&self) -> Vec<Heard<Health>> {
-        self.ask(&self.servers, &Query::Health, |answer| match answer {
+        self.health_of(&self.servers)
+    }
+
+    pub(crate) fn health_of(&self, servers: &[ServerId]) -> Vec<Heard<Health>> {
+        self.ask(servers, &Query::Health, |answer| match answer {
             Answer::Health(health) => Some(health),
             _ => None,
         })
@@ -110,8 +114,8 @@ impl Survey {
     }
 }
 
-/// A fresh anti-entropy pass on every server. When one has ended, its server holds all that was acknowledged
-/// before the request.
+/// A fresh anti-entropy pass on every server. A pass counts as ended once its server has synced all that was
+/// acknowledged before the request, and has tried to rebuild every fragment that it knows to be damaged.
 pub(crate) struct AntiEntropyPasses<'a> {
     survey: &'a Survey,
     /// By server, the number of the anti-entropy pass to wait for.
@@ -147,6 +151,7 @@ impl<'a> AntiEntropyPasses<'a> {
             let has_ended = |(health, &goal): (&Health, &u64)| {
                 health.finished_pass >= goal
                     && health.loss.is_none()
+                    && health.repairable == 0
                     && health.participation == Participation::Voting
             };
             if !health.as_ref().ok().zip(self.goals.get(&server)).is_some_and(has_ended) {

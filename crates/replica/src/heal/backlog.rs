@@ -187,6 +187,10 @@ impl Backlog {
         now - self.quarantined_at
     }
 
+    pub(crate) fn count_repairable(&self) -> u64 {
+        self.damaged.len().saturating_sub(self.unrepairable.len()) as u64
+    }
+
     pub(crate) fn count_unrepairable(&self) -> u64 {
         self.unrepairable.len() as u64
     }

@@ -143,11 +143,9 @@ impl<'a> Local<'a> {
         }
     }
 
-    /// Lets a store that had lost data vote on every inode again.
+    /// Lets a store that had lost data vote on every inode again, once its superblock is synced.
     pub(crate) fn note_store_caught_up(&mut self) {
         self.0.peering.note_caught_up();
-        self.0.review_voting();
-        self.0.locks.note_all_caught_up();
     }
 
     pub(crate) fn set_salvage(&mut self, step: Option<Salvage>) {

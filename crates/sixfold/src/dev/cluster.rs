@@ -128,9 +128,12 @@ impl Cluster {
 
     /// Starts the servers that are not running, and returns how many were started.
     pub(crate) fn start_servers(&self) -> Result<usize> {
-        let servers: Vec<_> = self.volume()?.servers().map(|server| self.server(server.0.into())).collect();
-        let format = if self.new_file().exists() { "--format=new" } else { "--format=replacement" };
+        let volume = self.volume()?;
+        let servers: Vec<_> = volume.servers().map(|server| self.server(server.0.into())).collect();
+        // A set that is not open has never held a file.
+        let first_new = if self.new_file().exists() { 0 } else { volume.open_sets() * SET_SIZE };
         let started = node::start_all(&servers, |index, command| {
+            let format = if index >= first_new { "--format=new" } else { "--format=replacement" };
             command
                 .args(["server", format, "--id", &index.to_string(), "--volume"])
                 .arg(self.volume_file())

@@ -8,17 +8,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use sixfold_cluster::{Volume, credential_path};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::query::Health;
 use sixfold_protocol::{SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_transport::random;
 
+use super::admin_dir::Held;
 use super::risk::{self, Consent};
 use super::{AdminDir, Args};
 use crate::access::address;
 use crate::process::say;
-use crate::survey::POLL_EVERY;
+use crate::survey::{POLL_EVERY, Survey};
 use crate::words::name_servers;
 
-/// How long new servers get to start listening.
+/// How long new servers get to start, and to find each other.
 const START_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
@@ -140,9 +142,8 @@ fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
 fn open(mut admin_dir: AdminDir, consent: Consent) -> Result<()> {
     let started = Instant::now();
     let held = loop {
-        let (held, volume) = (admin_dir.synchronize()?, admin_dir.volume());
-        let mut waiting = volume.servers().zip(&held).skip(volume.open_sets() * SET_SIZE);
-        let Some((server, Err(cause))) = waiting.find(|(_, held)| held.is_err()) else { break held };
+        let held = admin_dir.synchronize()?;
+        let Some((server, cause)) = first_unready(&admin_dir, &held)? else { break held };
         ensure!(started.elapsed() < START_PATIENCE, "server {server} is not ready: {cause}");
         thread::sleep(POLL_EVERY);
     };
@@ -153,6 +154,29 @@ fn open(mut admin_dir: AdminDir, consent: Consent) -> Result<()> {
     admin_dir.publish(&admin_dir.open_sets())?;
     say("Every set is open.");
     Ok(())
+}
+
+/// The first server of the sets that are not open yet which could not take a file now, and why.
+fn first_unready(admin_dir: &AdminDir, held: &Held) -> Result<Option<(ServerId, String)>> {
+    let volume = admin_dir.volume();
+    let added = Vec::from_iter(volume.servers().skip(volume.open_sets() * SET_SIZE));
+    let is_silent = |&server: &ServerId| Some((server, held[usize::from(server.0)].clone().err()?));
+    if let Some(silent) = added.iter().find_map(is_silent) {
+        return Ok(Some(silent));
+    }
+    let healths = Survey::start(&admin_dir.access()?)?.health_of(&added);
+    Ok(added.into_iter().zip(healths).find_map(|(server, health)| {
+        let cause = match health {
+            Ok(health) if health.is_in_sync() => return None,
+            Ok(Health { loss: Some(loss), .. }) => format!(
+                "its store has to catch up, because {loss}. The servers of a new set must be started on empty \
+                 folders, with --format=new"
+            ),
+            Ok(_) => "it is not in sync with the rest of its set; see `sixfold status`".into(),
+            Err(absence) => absence.to_string(),
+        };
+        Some((server, cause))
+    }))
 }
 
 /// Says what new servers need, and warns if the loss of one host would cost a set several servers.

@@ -8,7 +8,7 @@ use std::process::Command;
 use sixfold_cluster::Volume;
 use sixfold_protocol::access::Role;
 
-use crate::support::{Cluster, Node, PROGRAM, Ran, eventually, sixfold, unshare};
+use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, sixfold, unshare};
 
 #[test]
 fn the_deployment_guide_works_as_written_and_no_client_sees_an_error() {
@@ -135,4 +135,39 @@ fn a_start_that_fails_stops_what_it_started_and_nothing_else() {
     cluster.dev("up --mounts 2").failed_with(&["mnt/1"]);
     assert!(cluster.pid(Node::Server(0)).is_none());
     fs::write(cluster.path(0, "file"), "the rest still runs").unwrap();
+}
+
+/// A cluster of one set, to which a second has been added but not started.
+fn cluster_with_an_added_set() -> Cluster {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let added: Vec<_> = (6..12).map(|server| format!("{}:{}", cluster.host, BASE_PORT + server)).collect();
+    cluster.tool(&format!("volume add-set {}", added.join(" "))).succeeded();
+    cluster
+}
+
+#[test]
+fn a_set_that_has_been_added_can_be_started_and_opened() {
+    let cluster = cluster_with_an_added_set();
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("volume open").succeeded();
+    cluster.tool("heal --wait 20").succeeded();
+    (0..50).for_each(|name| fs::write(cluster.path(0, &name.to_string()), "text").unwrap());
+    cluster.tool("fsck").succeeded();
+}
+
+#[test]
+fn a_set_that_was_formatted_as_replacements_is_not_opened() {
+    let cluster = cluster_with_an_added_set();
+    // `dev down` ends these servers too, because their folders are laid out as its own.
+    for server in 6..12 {
+        fs::create_dir_all(cluster.data(server)).unwrap();
+        let script = r#""$0" server --format=replacement --id $1 --volume "$2" --data "$3" >"$3/../log" 2>&1 &
+                        echo $! >"$3/../pid""#;
+        let mut command = Command::new("sh");
+        command.args(["-c", script, PROGRAM, &server.to_string()]);
+        Ran::new(command.args([cluster.volume_file(), cluster.data(server)])).succeeded();
+    }
+    let before = papers(&cluster);
+    cluster.tool("volume open").failed_with(&["server 6 is not ready", "formatted empty", "--format=new"]);
+    assert!(papers(&cluster) == before);
 }

@@ -146,3 +146,19 @@ fn a_server_refuses_an_empty_folder_and_leaves_it_empty() {
     }
     assert_eq!((fs::read_dir(&empty).unwrap().count(), missing.exists()), (0, false));
 }
+
+#[test]
+fn a_store_that_heal_has_called_healed_is_intact_after_a_crash() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    write_files(&cluster, "new");
+    swap(&cluster, &[0], "lost", "none");
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.kill((0..6).map(Node::Server));
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    let logged = cluster.log(Node::Server(0)).len();
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("heal --wait 120").succeeded();
+    let log = &cluster.log(Node::Server(0))[logged..];
+    assert!(!log.contains("formatted empty"), "{log}");
+    assert_files(&cluster, &["new"]);
+}

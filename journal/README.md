@@ -45,6 +45,7 @@ combiner; [words](words.md) translates them.
 | [scale](scale.md) | More sets, and more machines |
 | [overload](overload.md) | How an overload fed itself, and why it now only slows programs down |
 | [soak](soak.md) | Half an hour of load, and five minutes of renames |
+| [honest-peak](honest-peak.md) | Why `peak` was too kind, and how it became cold, complete and counted |
 | [load-generator](load-generator.md) | Measuring while checking every answer |
 
 ## The parts

@@ -2,7 +2,7 @@
 
 Every later version of Sixfold is timed with `sixfold bench`, so its form had to be settled first.
 [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) says what it does; this says why. All figures are from one 32-core virtual
-machine on which builds were running, with load averages of 6 to 50. They are rough.
+machine on which builds were running, with load averages of 6 to 50. They are rough. `peak` has since [become harder](honest-peak.md).
 
 ## Checking without a history
 

@@ -10,7 +10,8 @@ struct Command {
 
 fn main() -> anyhow::Result<()> {
     let Command { args } = Command::parse();
-    let report = sixfold_bench::run(&args, &args.mounts)?;
-    println!("{}", if args.json { report.to_json() } else { report.to_string() });
+    if let Some(report) = sixfold_bench::run(&args, &args.mounts, &sixfold_bench::Costs::new)? {
+        println!("{}", if args.json { report.to_json() } else { report.to_string() });
+    }
     Ok(())
 }

@@ -7,6 +7,9 @@ use std::time::Duration;
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 
+use crate::Kind;
+use crate::programs::library::Library;
+
 /// What to run, and where.
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Args {
@@ -37,7 +40,7 @@ pub struct Args {
     /// Reading clients [manifest, log: 3; frames: 8].
     #[arg(long, value_parser = value_parser!(u32).range(0..=100_000))]
     pub readers: Option<u32>,
-    /// Clients [rename, peak: one for each given mount, or else 40 and 600; smallfiles: 1].
+    /// Clients [rename, peak: one for each given mount, or else 40 and 600; farm-floor: 600; smallfiles: 1].
     #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
     pub clients: Option<u32>,
     /// Operations a second over all writers or clients, in an open loop [peak: 150 a client; others:
@@ -53,12 +56,33 @@ pub struct Args {
     /// The share of writes to a hot file for which it is opened and closed (manifest, log, peak).
     #[arg(long, value_name = "PERCENT", default_value_t = 25, value_parser = value_parser!(u32).range(0..=100))]
     pub reopening: u32,
+    /// Files in the library (peak).
+    #[arg(long, value_name = "FILES", default_value_t = 65_536)]
+    #[arg(value_parser = value_parser!(u32).range(Library::FILES_MIN as i64..))]
+    pub library: u32,
+    /// Leave out all other kinds of operation, to see what these cost. The rate of these stays the same.
+    #[arg(long, value_name = "KIND", value_delimiter = ',', hide_possible_values = true)]
+    pub only: Vec<Kind>,
+    /// Do only this stage. Restart the file system between the two, so that the load meets cold caches.
+    #[arg(long, requires = "run_name")]
+    pub stage: Option<Stage>,
 
     /// Run part I of N, counted from 0. Start the same command on N machines; part 0 prints the total.
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     #[serde(skip)]
     pub part: Part,
-    /// A name, not yet in use, by which the parts of one run find each other on the volume.
+    /// Where part 0 listens for the other machines of the run.
+    #[arg(long, value_name = "HOST:PORT")]
+    #[serde(skip)]
+    pub meet: Option<String>,
+    /// The servers' machines, if they join the run to say what it costs them. In farm-floor, its servers listen here.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "meet")]
+    pub servers: Vec<String>,
+    /// Run no clients, since this machine is that one of --servers, counted from 0.
+    #[arg(long, value_name = "I", requires = "servers", conflicts_with = "part")]
+    #[serde(skip)]
+    pub server: Option<usize>,
+    /// A name, not yet in use, for the run's directory on the volume. All its parts and stages need the same.
     #[arg(long)]
     pub run_name: Option<String>,
     /// Leave the run's directory on the volume.
@@ -75,7 +99,7 @@ pub struct Args {
 
 /// A kind of load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Workload {
     /// One client, on files that nobody else touches.
     Lone,
@@ -89,11 +113,25 @@ pub enum Workload {
     Frames,
     /// The whole studio at once, in an open loop with bursts.
     Peak,
+    /// One client stats a file six names deep, and a missing name beside it.
+    Paths,
     /// Unpack, list and remove a tree of small files.
     Smallfiles,
     /// The physical limit: the same durable write, with only sockets and fdatasync. MOUNT is a
     /// directory on the local disk to measure [default: /var/tmp].
     Floor,
+    /// The physical limit for peak: its arrivals, with only sockets and fdatasync. MOUNT is as for floor.
+    FarmFloor,
+}
+
+/// One half of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stage {
+    /// Make the files, and leave them. Give --clients, since a few mounts will do.
+    SetUp,
+    /// Apply the load to the files that set-up made with the same options.
+    Load,
 }
 
 /// How a greedy client behaves.
@@ -114,22 +152,34 @@ pub struct Part {
 }
 
 impl Args {
-    /// How many mounts this machine needs so that each of its clients has its own. `floor` needs none.
+    /// How many mounts this machine needs so that each of its clients has its own.
     pub fn mounts_needed(&self) -> usize {
-        if self.workload == Workload::Floor { 0 } else { self.part.share(0..self.clients()).count() }
+        match self.workload {
+            Workload::Floor | Workload::FarmFloor => 0,
+            _ if self.server.is_some() => 0,
+            // The second one makes the path.
+            Workload::Paths => 2,
+            _ => self.part.share(0..self.clients()).count(),
+        }
+    }
+
+    /// Whether this machine makes the run's directory, and reports the total.
+    pub(crate) fn leads(&self) -> bool {
+        self.part.index == 0 && self.server.is_none()
     }
 
     /// Clients over all parts.
     pub(crate) fn clients(&self) -> u32 {
         let given = (self.mounts.len() as u32).checked_mul(self.part.count).filter(|&given| given > 0);
         match self.workload {
-            Workload::Lone => self.part.count,
+            Workload::Lone | Workload::Paths => self.part.count,
             Workload::Manifest | Workload::Log => {
                 self.writers() + self.readers() + u32::from(self.greedy.is_some())
             }
             Workload::Frames => self.writers() + self.readers(),
             Workload::Rename => self.clients.or(given).unwrap_or(40),
             Workload::Peak => self.clients.or(given).unwrap_or(600),
+            Workload::FarmFloor => self.clients.unwrap_or(600),
             Workload::Smallfiles => self.clients.unwrap_or(1),
             Workload::Floor => self.writers(),
         }

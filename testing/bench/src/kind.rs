@@ -1,12 +1,15 @@
 //! The kinds of operation that are timed separately.
 
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 use crate::Workload;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A kind of operation. `docs/BENCHMARKS.md` describes each under its workload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
-pub(crate) enum Kind {
+#[expect(missing_docs)]
+pub enum Kind {
     // On a hot file.
     HotWrite,
     HotAppend,
@@ -22,8 +25,15 @@ pub(crate) enum Kind {
     Read,
     OpenReadClose,
     Stat,
+    LibraryStat,
     FailedLookup,
+    LibraryRead,
     List,
+    // On files that the whole farm shares, and that change.
+    ToolRead,
+    Release,
+    Publish,
+    PublishedRead,
     // In busy directories.
     Rename,
     Replace,
@@ -32,6 +42,14 @@ pub(crate) enum Kind {
     RaceLost,
     Create,
     Look,
+    SpoolCreate,
+    SpoolUnlink,
+    SpoolList,
+    // In jobs.
+    TaskStart,
+    JobAppend,
+    TaskEnd,
+    JobRemoval,
     // On whole frames and trees.
     FrameWrite,
     FrameRead,
@@ -48,9 +66,12 @@ impl Kind {
     pub(crate) fn headline(workload: Workload) -> &'static [Self] {
         match workload {
             Workload::Lone | Workload::Floor => &[Self::Write],
-            Workload::Manifest | Workload::Log | Workload::Peak => &[Self::HotWrite, Self::HotAppend],
+            Workload::Manifest | Workload::Log | Workload::Peak | Workload::FarmFloor => {
+                &[Self::HotWrite, Self::HotAppend]
+            }
             Workload::Rename => &[Self::Rename, Self::Replace, Self::RaceWon, Self::MoveDirectory],
             Workload::Frames => &[Self::FrameWrite],
+            Workload::Paths => &[Self::Stat],
             Workload::Smallfiles => &[Self::Untar],
         }
     }

@@ -6,6 +6,7 @@
 //! `docs/BENCHMARKS.md` describes all this for users.
 
 mod args;
+mod cost;
 mod harness;
 mod kind;
 mod programs;
@@ -15,16 +16,17 @@ mod workloads;
 
 use std::path::PathBuf;
 
-pub use args::{Args, Greedy, Part, Workload};
-pub use report::{Cpu, Figures, Report, Second};
+pub use args::{Args, Greedy, Part, Stage, Workload};
+pub use cost::{Cost, Costs, Meter, combine_costs};
+pub use kind::Kind;
+pub use report::{Cpu, Figures, Floor, Report, Second};
 
-/// Runs a workload in a fresh directory of the volume that `mounts` show.
+/// Runs a workload in a directory of its own on the volume that `mounts` show. A run that only sets up has no report.
 ///
 /// An error, a wrong answer or a call that hangs ends the run with `Err`. A thread that is stuck in
 /// such a call is left behind, so the caller should exit soon after.
-pub fn run(args: &Args, mounts: &[PathBuf]) -> anyhow::Result<Report> {
+pub fn run(args: &Args, mounts: &[PathBuf], meter: Meter) -> anyhow::Result<Option<Report>> {
     let site = site::Site::new(args, mounts)?;
     let plan = workloads::plan(args, &site)?;
-    let tally = harness::run(args, &site, plan)?;
-    Ok(Report::new(args, &tally))
+    Ok(harness::run(args, &site, plan, meter)?.map(|tally| Report::new(args, &tally)))
 }

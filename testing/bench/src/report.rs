@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::harness::tally::{Count, Interval, Tally};
 use crate::kind::Kind;
-use crate::{Args, Workload};
+use crate::{Args, Cost, Costs, Stage, Workload};
+
+/// A run counts only if this share of each kind of operation was served.
+const SERVED_SHARE_MIN: f64 = 0.99;
 
 /// What a run measured. Part 0 reports on all parts, and each other part on itself.
 #[derive(Clone, Debug, Serialize)]
@@ -26,26 +29,42 @@ pub struct Report {
     pub headline: Figures,
     /// Operations of every kind together.
     pub all: Figures,
-    kinds: BTreeMap<Kind, Figures>,
+    /// Each kind of operation by itself.
+    pub kinds: BTreeMap<Kind, Figures>,
+    /// The kinds of which less than 99% was served. If there are any, the run does not count.
+    pub underserved: Vec<Kind>,
+    /// The same load with only sockets and syncs, if the caller has measured it.
+    pub floor: Option<Floor>,
     /// The slowest writer's count over the mean, where several ran as fast as they could.
     pub fairness: Option<f64>,
     /// Operations a second that open loops asked for.
     pub offered_per_second: Option<f64>,
-    /// The share of those that ended before time was up.
-    pub served_share: Option<f64>,
-    /// What the load cost.
+    /// What the load cost the machines.
     pub cpu: Cpu,
+    /// What the mean operation cost the file system, as far as that could be counted. A server's machine has no
+    /// operations, and gives its totals.
+    pub costs_per_operation: Costs,
     /// One entry for each second, and a last one for what was unfinished when time was up.
     pub timeline: Vec<Second>,
 }
 
+/// What a report of `farm-floor` says, to be shown beside a report of `peak`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Floor {
+    headline: Figures,
+    kinds: BTreeMap<Kind, Figures>,
+}
+
 /// The rate and latency of some operations.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Figures {
-    /// Operations that ended before time was up. The latencies also cover those that did not.
+    /// Operations that ended before time was up or, in an open loop, within a second of that. The latencies also
+    /// cover those that did not.
     pub served: u64,
     /// The same, a second.
     pub per_second: f64,
+    /// The share that was served of those that open loops asked for.
+    pub served_share: Option<f64>,
     /// The data that they read or wrote, in millions of bytes a second.
     pub megabytes_per_second: f64,
     /// The median latency.
@@ -88,9 +107,12 @@ impl Report {
     pub(crate) fn new(args: &Args, tally: &Tally) -> Self {
         let seconds = args.seconds as f64;
         let figures = |count: &Count| Figures::new(count, seconds);
-        let all = figures(&tally.total(|_| true));
-        let us_per_operation = |cpu_seconds: f64| cpu_seconds * 1e6 / all.served.max(1) as f64;
-        let scheduled = (tally.scheduled > 0).then_some(tally.scheduled as f64);
+        let all = tally.total(|_| true);
+        let per_operation = |amount: f64| amount / tally.in_time.max(1) as f64;
+        let us_per_operation = |cpu_seconds: f64| per_operation(cpu_seconds * 1e6);
+        let kinds: BTreeMap<_, _> = tally.kinds.iter().map(|(&kind, count)| (kind, figures(count))).collect();
+        let is_underserved =
+            |kind: &Kind| kinds[kind].served_share.is_some_and(|share| share < SERVED_SHARE_MIN);
         Self {
             args: args.clone(),
             part: args.part.index,
@@ -98,17 +120,23 @@ impl Report {
             clients: args.clients(),
             mounts: tally.mounts,
             headline: figures(&tally.total(|kind| tally.headline.contains(kind))),
-            kinds: tally.kinds.iter().map(|(&kind, count)| (kind, figures(count))).collect(),
+            underserved: kinds.keys().copied().filter(is_underserved).collect(),
+            kinds,
+            floor: None,
             fairness: fairness(&tally.scores.iter().flatten().copied().collect::<Vec<_>>()),
-            offered_per_second: scheduled.map(|scheduled| scheduled / seconds),
-            served_share: scheduled.map(|scheduled| tally.scheduled_and_served as f64 / scheduled),
+            offered_per_second: (all.offered > 0).then(|| all.offered as f64 / seconds),
+            costs_per_operation: tally
+                .costs
+                .iter()
+                .map(|(&cost, &amount)| (cost, per_operation(amount)))
+                .collect(),
             cpu: Cpu {
                 machine_cores: tally.cpu.machine_seconds / seconds,
                 machine_us_per_operation: us_per_operation(tally.cpu.machine_seconds),
                 generator_us_per_operation: us_per_operation(tally.cpu.generator_seconds),
             },
             timeline: tally.timeline.iter().map(Second::new).collect(),
-            all,
+            all: figures(&all),
         }
     }
 
@@ -117,15 +145,59 @@ impl Report {
         serde_json::to_string(self).expect("a report holds only numbers and names")
     }
 
-    /// The figures of one kind of operation, by its name in the report.
-    pub fn kind(&self, name: &str) -> Option<&Figures> {
-        self.kinds.iter().find(|(kind, _)| name_of(kind) == name).map(|(_, figures)| figures)
+    fn write_table(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let columns = ["count", "per second", "served %", "MB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
+        let floor_columns = self.floor.iter().flat_map(|_| ["floor p99", "x floor"]);
+        write!(out, "{:<17}", "operation")?;
+        columns.into_iter().chain(floor_columns).try_for_each(|column| write!(out, "{column:>11}"))?;
+        for (kind, figures) in &self.kinds {
+            write!(out, "\n{:<17}{figures}", name_of(kind))?;
+            if let Some(floor) = self.floor.as_ref().and_then(|floor| floor.kinds.get(kind)) {
+                write!(out, "{:>11.3}{:>11.1}", floor.p99_ms, figures.p99_ms / floor.p99_ms)?;
+            }
+        }
+        writeln!(out, "\n{:<17}{}", "all", self.all)
+    }
+
+    fn write_verdict(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        if self.args.workload == Workload::Peak && self.args.stage != Some(Stage::Load) {
+            writeln!(out, "The files were made just before the load, so it did not start from cold.")?;
+        }
+        let share = |kind: &Kind| {
+            format!("{} {:.1}%", name_of(kind), self.kinds[kind].served_share.unwrap_or_default() * 100.0)
+        };
+        let shares = Vec::from_iter(self.underserved.iter().map(share)).join(", ");
+        match self.offered_per_second {
+            None => Ok(()),
+            Some(offered) if shares.is_empty() => {
+                writeln!(
+                    out,
+                    "Of {offered:.0} operations/s in open loops, at least 99% of each kind was served."
+                )
+            }
+            Some(offered) => {
+                writeln!(
+                    out,
+                    "The run does not count. Of {offered:.0} operations/s, too few were served: {shares}."
+                )
+            }
+        }
+    }
+
+    fn write_costs(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for cost in Cost::ALL {
+            match self.costs_per_operation.get(&cost) {
+                Some(amount) => write!(out, " {}={amount:.2}", name_of(&cost))?,
+                None => write!(out, " {}=missing", name_of(&cost))?,
+            }
+        }
+        Ok(())
     }
 
     /// One line for scripts, of `key=value` words. Only the total begins with `RESULT`.
     fn write_result(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Figures { per_second, p50_ms, p99_ms, p999_ms, max_ms, .. } = self.headline;
-        let label = if self.part == 0 { "RESULT" } else { "PART" };
+        let label = if self.args.leads() { "RESULT" } else { "PART" };
         write!(
             out,
             "{label} {} clients={} per_s={per_second:.1}",
@@ -141,10 +213,16 @@ impl Report {
                 ("written_mb_s", of(Kind::FrameWrite, |kind| kind.megabytes_per_second)),
                 ("read_mb_s", of(Kind::FrameRead, |kind| kind.megabytes_per_second)),
             ],
-            Workload::Peak => vec![
+            Workload::Paths => vec![
+                ("stat_us", of(Kind::Stat, |kind| kind.p50_ms * 1e3)),
+                ("missing_us", of(Kind::FailedLookup, |kind| kind.p50_ms * 1e3)),
+            ],
+            Workload::Peak | Workload::FarmFloor => vec![
+                ("floor_p99_ms", self.floor.as_ref().map(|floor| floor.headline.p99_ms)),
                 ("total_per_s", Some(self.all.per_second)),
-                ("stat_p99_ms", of(Kind::Stat, |kind| kind.p99_ms)),
+                ("stat_p99_ms", of(Kind::LibraryStat, |kind| kind.p99_ms)),
                 ("lookup_p99_ms", of(Kind::FailedLookup, |kind| kind.p99_ms)),
+                ("rename_p99_ms", of(Kind::Rename, |kind| kind.p99_ms)),
             ],
             Workload::Smallfiles => vec![
                 ("list_p50_ms", of(Kind::ListTree, |kind| kind.p50_ms)),
@@ -152,7 +230,9 @@ impl Report {
             ],
             _ => vec![],
         };
-        let general = [("fairness", self.fairness), ("served", self.served_share)];
+        let least_served = self.kinds.values().filter_map(|kind| kind.served_share).reduce(f64::min);
+        let general =
+            [("fairness", self.fairness), ("served", self.all.served_share), ("least_served", least_served)];
         for (key, value) in particular.into_iter().chain(general) {
             value.map_or(Ok(()), |value| write!(out, " {key}={value:.3}"))?;
         }
@@ -163,6 +243,10 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { args, clients, mounts, cpu, .. } = self;
+        if let Some(index) = args.server {
+            write!(out, "SERVER {index} busy_cores={:.2}, and in the whole run:", cpu.machine_cores)?;
+            return self.write_costs(out);
+        }
         let workload = name_of(&args.workload);
         let warm_up =
             if args.warm_up > 0 { format!(" after {} s of warm-up", args.warm_up) } else { String::new() };
@@ -171,20 +255,12 @@ impl fmt::Display for Report {
             "{workload}: {clients} clients, {mounts} mounts, {} s{warm_up}, seed {}",
             args.seconds, args.seed
         )?;
-        write!(out, "\n{:<17}", "operation")?;
-        for column in ["count", "per second", "MB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms"] {
-            write!(out, "{column:>11}")?;
-        }
-        for (kind, figures) in &self.kinds {
-            write!(out, "\n{:<17}{figures}", name_of(kind))?;
-        }
-        writeln!(out, "\n{:<17}{}\n", "all", self.all)?;
+        writeln!(out)?;
+        self.write_table(out)?;
+        writeln!(out)?;
 
         if let Some(fairness) = self.fairness {
             writeln!(out, "The slowest writer did {fairness:.2} of the mean.")?;
-        }
-        if let (Some(offered), Some(share)) = (self.offered_per_second, self.served_share) {
-            writeln!(out, "Served {:.2}% of the {offered:.0} operations/s in open loops.", share * 100.0)?;
         }
         writeln!(
             out,
@@ -193,7 +269,26 @@ impl fmt::Display for Report {
         )?;
         let exception = if args.allow_torn_reads { ", with torn reads allowed" } else { "" };
         writeln!(out, "Every answer passed its check{exception}.")?;
+        self.write_verdict(out)?;
+        if !self.costs_per_operation.is_empty() {
+            write!(out, "COSTS per operation: generator_us={:.1}", cpu.generator_us_per_operation)?;
+            self.write_costs(out)?;
+            writeln!(out)?;
+        }
         self.write_result(out)
+    }
+}
+
+impl Floor {
+    /// Reads a report that was saved as JSON.
+    pub fn from_json(json: &[u8]) -> anyhow::Result<Self> {
+        Ok(serde_json::from_slice(json)?)
+    }
+}
+
+impl From<Report> for Floor {
+    fn from(Report { headline, kinds, .. }: Report) -> Self {
+        Self { headline, kinds }
     }
 }
 
@@ -203,13 +298,29 @@ impl Figures {
             [0.5, 0.99, 0.999, 1.0].map(|quantile| count.latencies.quantile_ms(quantile));
         let per_second = count.served as f64 / seconds;
         let megabytes_per_second = count.bytes as f64 / 1e6 / seconds;
-        Self { served: count.served, per_second, megabytes_per_second, p50_ms, p99_ms, p999_ms, max_ms }
+        let served_share =
+            (count.offered > 0).then(|| count.offered_and_served as f64 / count.offered as f64);
+        Self {
+            served: count.served,
+            per_second,
+            served_share,
+            megabytes_per_second,
+            p50_ms,
+            p99_ms,
+            p999_ms,
+            max_ms,
+        }
     }
 }
 
 impl fmt::Display for Figures {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{:>11}{:>11.1}{:>11.1}", self.served, self.per_second, self.megabytes_per_second)?;
+        let share = self.served_share.map_or(String::new(), |share| format!("{:.2}", share * 100.0));
+        write!(
+            out,
+            "{:>11}{:>11.1}{share:>11}{:>11.1}",
+            self.served, self.per_second, self.megabytes_per_second
+        )?;
         [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms]
             .iter()
             .try_for_each(|ms| write!(out, "{ms:>11.3}"))

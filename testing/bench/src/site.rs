@@ -14,6 +14,8 @@ const FLOOR_DIRECTORY: &str = "/var/tmp";
 #[derive(Clone)]
 pub(crate) struct Site {
     pub(crate) part: Part,
+    /// The farm's floor has none: its servers keep files without names, straight in the roots.
+    pub(crate) has_directory: bool,
     name: String,
     roots: Vec<PathBuf>,
 }
@@ -29,16 +31,22 @@ pub(crate) struct View {
 
 impl Site {
     pub(crate) fn new(args: &Args, mounts: &[PathBuf]) -> Result<Self> {
-        let default = [PathBuf::from(FLOOR_DIRECTORY)];
-        let mounts = if mounts.is_empty() && args.workload == Workload::Floor { &default } else { mounts };
-        ensure!(!mounts.is_empty(), "name at least one mount");
-        ensure!(args.part.count == 1 || args.run_name.is_some(), "--part needs --run-name");
+        let (default, is_farm_floor) =
+            ([PathBuf::from(FLOOR_DIRECTORY)], args.workload == Workload::FarmFloor);
+        let is_floor = is_farm_floor || args.workload == Workload::Floor;
+        let mounts = if mounts.is_empty() && is_floor { &default } else { mounts };
+        ensure!(!mounts.is_empty() || args.server.is_some(), "name at least one mount");
+        ensure!(!is_floor || args.stage.is_none(), "a floor has no stages");
+        ensure!(args.part.count == 1 || args.meet.is_some(), "--part needs --meet");
+        ensure!(args.part.count == 1 || args.run_name.is_some() || is_farm_floor, "--part needs --run-name");
         ensure!(args.part.count <= args.clients(), "there are more parts than clients");
 
         let label = args.run_name.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         ensure!(!label.contains('/'), "--run-name cannot contain a slash");
         let name = format!("bench-{label}");
-        Ok(Self { part: args.part, roots: mounts.iter().map(|mount| mount.join(&name)).collect(), name })
+        let root = |mount: &PathBuf| if is_farm_floor { mount.clone() } else { mount.join(&name) };
+        let roots = mounts.iter().map(root).collect();
+        Ok(Self { part: args.part, roots, has_directory: !is_farm_floor, name })
     }
 
     pub(crate) fn roots(&self) -> &[PathBuf] {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use sixfold_bench::{Args, Report};
+use sixfold_bench::{Args, Cost, Costs, Kind, Report};
 use tempfile::TempDir;
 
 #[derive(Parser)]
@@ -16,9 +16,28 @@ struct Command {
     args: Args,
 }
 
+fn run_metered(line: &str, volume: &Path, meter: &dyn Fn() -> Costs) -> Result<Option<Report>> {
+    let line = format!("bench --allow-torn-reads --library 200 {line}");
+    let Command { args } = Command::parse_from(line.split(' '));
+    sixfold_bench::run(&args, &vec![volume.to_owned(); args.mounts_needed().max(1)], meter)
+}
+
 fn run(line: &str, volume: &Path) -> Result<Report> {
-    let Command { args } = Command::parse_from(format!("bench --allow-torn-reads {line}").split(' '));
-    sixfold_bench::run(&args, &vec![volume.to_owned(); args.mounts_needed().max(1)])
+    run_metered(line, volume, &Costs::new).map(Option::unwrap)
+}
+
+/// A loopback address that no other test has.
+fn host() -> String {
+    let [second, third] = rand::random::<[u8; 2]>();
+    format!("127.{second}.{third}.8")
+}
+
+fn side_by_side<T: Send>(count: usize, machine: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let machine = &machine;
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || machine(index))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
 }
 
 fn entries(directory: &Path) -> Vec<PathBuf> {
@@ -28,64 +47,102 @@ fn entries(directory: &Path) -> Vec<PathBuf> {
 #[test]
 fn every_workload_passes_on_a_sound_file_system_and_leaves_nothing_behind() {
     for (line, kind) in [
-        ("lone", "open-write-close"),
-        ("manifest --writers 5 --greedy stream", "greedy-write"),
-        ("log --writers 6 --files 2 --rate 500 --greedy threads", "tail"),
-        ("rename --clients 5", "rename"),
-        ("frames --writers 1 --readers 2", "frame-read"),
-        ("peak --clients 12", "failed-lookup"),
-        ("smallfiles", "untar"),
-        ("floor --writers 1", "write"),
-        ("floor --writers 5", "write"),
+        ("lone", Kind::OpenWriteClose),
+        ("manifest --writers 5 --greedy stream", Kind::GreedyWrite),
+        ("log --writers 6 --files 2 --rate 500 --greedy threads", Kind::Tail),
+        ("rename --clients 5", Kind::Rename),
+        ("frames --writers 1 --readers 2", Kind::FrameRead),
+        ("peak --clients 12", Kind::FailedLookup),
+        ("paths", Kind::FailedLookup),
+        ("smallfiles", Kind::Untar),
+        ("floor --writers 1", Kind::Write),
+        ("floor --writers 5", Kind::Write),
+        ("farm-floor --clients 12", Kind::Rename),
     ] {
         let volume = TempDir::new().unwrap();
         let report = run(&format!("{line} --seconds 1"), volume.path()).unwrap();
-        assert!(report.kind(kind).is_some(), "{report}");
+        assert!(report.kinds.contains_key(&kind), "{report}");
         assert!(report.to_string().lines().last().unwrap().starts_with("RESULT "), "{report}");
         assert_eq!(entries(volume.path()), [] as [PathBuf; 0]);
     }
 }
 
 #[test]
-fn part_zero_reports_the_total_of_all_parts() {
-    let volume = TempDir::new().unwrap();
-    let part =
-        |index| run(&format!("peak --clients 9 --seconds 1 --run-name x --part {index}/3"), volume.path());
-    let [total, second, third] = thread::scope(|scope| {
-        [0, 1, 2].map(|index| scope.spawn(move || part(index).unwrap())).map(|part| part.join().unwrap())
-    });
+fn peak_runs_in_parts_on_files_that_an_earlier_stage_made() {
+    let (volume, host) = (TempDir::new().unwrap(), host());
+    let stage = |stage: &str| {
+        let line = format!("peak --clients 9 --rate 4000 --seconds 3 --run-name x --meet {host}:9000");
+        let part = |index| format!("{line} --stage {stage} --part {index}/3");
+        side_by_side(3, |index| run_metered(&part(index), volume.path(), &Costs::new).unwrap())
+    };
+    assert!(stage("set-up").iter().all(Option::is_none));
+    let [total, second, third] = <[_; 3]>::try_from(stage("load")).unwrap().map(Option::unwrap);
     assert_eq!((total.mounts, second.mounts), (9, 3));
     assert!(
         total.offered_per_second.unwrap()
             > second.offered_per_second.unwrap() + third.offered_per_second.unwrap()
     );
     assert!(total.all.max_ms >= second.all.max_ms.max(third.all.max_ms));
+    for kind in [Kind::TaskEnd, Kind::Release, Kind::Publish, Kind::SpoolUnlink] {
+        assert!(total.kinds.contains_key(&kind), "{total}");
+    }
     assert!(entries(volume.path()).is_empty());
 }
 
 #[test]
 fn no_part_is_left_out_of_the_total_when_there_are_many() {
     const PARTS: usize = 40;
-    let volume = TempDir::new().unwrap();
-    let line = format!("manifest --writers {PARTS} --readers 0 --rate 200 --seconds 1 --run-name x");
-    let part = |index| run(&format!("{line} --part {index}/{PARTS}"), volume.path());
-    let reports: Vec<Report> = thread::scope(|scope| {
-        let parts: Vec<_> = (0..PARTS).map(|index| scope.spawn(move || part(index).unwrap())).collect();
-        parts.into_iter().map(|part| part.join().unwrap()).collect()
+    let (volume, host) = (TempDir::new().unwrap(), host());
+    let line = format!(
+        "manifest --writers {PARTS} --readers 0 --rate 200 --seconds 1 --run-name x --meet {host}:9000"
+    );
+    let reports = side_by_side(PARTS, |index| run(&format!("{line} --part {index}/{PARTS}"), volume.path()));
+    assert_eq!(reports[0].as_ref().unwrap().mounts, PARTS);
+}
+
+#[test]
+fn the_farms_floor_runs_on_separate_machines_and_a_cost_that_one_lacks_is_missing() {
+    let (volume, host) = (TempDir::new().unwrap(), host());
+    let servers = Vec::from_iter((9001..9007).map(|port| format!("{host}:{port}"))).join(",");
+    let line = format!("farm-floor --clients 4 --seconds 1 --meet {host}:9000 --servers {servers}");
+    let reports = side_by_side(8, |machine| {
+        let role =
+            if machine < 2 { format!("--part {machine}/2") } else { format!("--server {}", machine - 2) };
+        let readings = std::cell::Cell::new(0.0);
+        let meter = || {
+            let amount = readings.replace(readings.get() + 1.0);
+            [Cost::Syncs]
+                .into_iter()
+                .chain((machine < 7).then_some(Cost::Messages))
+                .map(|cost| (cost, amount))
+                .collect()
+        };
+        run_metered(&format!("{line} {role}"), volume.path(), &meter).unwrap().unwrap()
     });
-    assert_eq!(reports[0].mounts, PARTS);
+    assert!(reports[0].headline.served > 0, "{}", reports[0]);
+    assert_eq!(Vec::from_iter(reports[0].costs_per_operation.keys()), [&Cost::Syncs]);
+    assert!(reports[0].to_string().contains("messages=missing"), "{}", reports[0]);
+}
+
+#[test]
+fn only_the_kinds_that_are_asked_for_are_run() {
+    let volume = TempDir::new().unwrap();
+    let report = run("peak --clients 4 --seconds 1 --only hot-write,library-stat", volume.path()).unwrap();
+    assert_eq!(Vec::from_iter(report.kinds.into_keys()), [Kind::HotWrite, Kind::LibraryStat]);
 }
 
 #[test]
 fn a_wrong_answer_in_one_part_leaves_the_whole_run_without_a_score() {
-    let volume = TempDir::new().unwrap();
-    let part = |index| run(&format!("lone --seconds 2 --run-name x --part {index}/2"), volume.path());
+    let (volume, host) = (TempDir::new().unwrap(), host());
+    let line = format!("lone --seconds 2 --run-name x --meet {host}:9000");
+    let part = |index| run(&format!("{line} --part {index}/2"), volume.path());
+    let victim = volume.path().join("bench-x/homes/client-1/scene/cache-0");
     thread::scope(|scope| {
         let parts = [0, 1].map(|index| scope.spawn(move || part(index)));
-        while !volume.path().join("bench-x/notices/started").exists() {
+        while !victim.metadata().is_ok_and(|file| file.len() > 0) {
             thread::sleep(Duration::from_millis(10));
         }
-        std::fs::write(volume.path().join("bench-x/homes/client-1/scene/cache-0"), "").unwrap();
+        std::fs::write(&victim, "").unwrap();
         for part in parts {
             let error = format!("{:#}", part.join().unwrap().unwrap_err());
             assert!(error.contains("no score") && error.contains("client-1/scene/cache-0"), "{error}");

@@ -73,10 +73,13 @@ fn down_clears_dead_and_paused_nodes_and_spares_a_stranger_with_an_old_pid() {
 }
 
 #[test]
-fn bench_starts_and_removes_a_cluster_of_its_own() {
+fn bench_starts_and_removes_a_cluster_of_its_own_and_counts_what_peak_costs_it() {
     let place = Cluster::planned();
-    let report =
-        sixfold("bench log --seconds 1 --writers 3 --sets 1 --json --dir {}", &[&place.dir]).succeeded();
-    assert!(serde_json::from_str::<Value>(&report).unwrap().is_object());
+    let line = "bench peak --seconds 1 --clients 3 --library 160 --sets 1 --json --dir {}";
+    let report: Value = serde_json::from_str(&sixfold(line, &[&place.dir]).succeeded()).unwrap();
+    for cost in ["mount_us", "server_us", "fuse_requests", "messages", "log_entries", "syncs"] {
+        assert!(report["costs_per_operation"][cost].as_f64() > Some(0.0), "{cost} in {report}");
+    }
+    assert!(report["floor"]["kinds"]["hot-write"]["served"].as_u64() > Some(0), "{report}");
     assert_eq!(place.dir.read_dir().unwrap().count(), 0);
 }

@@ -1,10 +1,12 @@
 //! Runs jobs side by side, and stops waiting for those that hang.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
 
 /// A peak run has thousands of threads, and none of them recurses.
 const STACK_BYTES: usize = 256 << 10;
@@ -17,15 +19,32 @@ pub(super) struct Crew<T> {
 }
 
 impl<T: Send + 'static> Crew<T> {
+    /// Starts every job at once.
     pub(super) fn start(jobs: Vec<Job<T>>) -> Result<Self> {
+        Self::start_with_at_most(jobs.len(), jobs)
+    }
+
+    /// No job starts after one has failed. If a mount has gone, the rest would write to the directory beneath it.
+    pub(super) fn start_with_at_most(threads: usize, jobs: Vec<Job<T>>) -> Result<Self> {
         let (sender, outcomes) = mpsc::channel();
         let size = jobs.len();
-        for (index, job) in jobs.into_iter().enumerate() {
-            let sender = sender.clone();
+        let queue = Arc::new(Mutex::new(jobs.into_iter().enumerate()));
+        for _ in 0..threads.min(size) {
+            let (sender, queue) = (sender.clone(), queue.clone());
+            let work = move || {
+                for (index, job) in std::iter::from_fn(|| queue.lock().next()) {
+                    let outcome = job();
+                    if outcome.is_err() {
+                        let never_started = Vec::from_iter(&mut *queue.lock());
+                        drop(never_started);
+                    }
+                    drop(sender.send((index, outcome)));
+                }
+            };
             thread::Builder::new()
                 .name("bench".into())
                 .stack_size(STACK_BYTES)
-                .spawn(move || drop(sender.send((index, job()))))
+                .spawn(work)
                 .context("cannot start another thread")?;
         }
         Ok(Self { outcomes, size })

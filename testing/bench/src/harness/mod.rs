@@ -6,7 +6,7 @@ mod crew;
 mod load;
 mod machine;
 pub(crate) mod pace;
-mod parts;
+pub(crate) mod parts;
 pub(crate) mod tally;
 
 use std::path::PathBuf;
@@ -15,43 +15,66 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use fs_err as fs;
 
-use crate::Args;
-use crate::kind::Mix;
 use crate::programs::Program;
 use crate::site::Site;
+use crate::{Args, Kind, Meter, Stage};
 use crew::{Crew, Job};
-use pace::Pace;
+use pace::Schedule;
 use parts::Parts;
 use tally::Tally;
+
+/// How many fixtures a mount makes at a time. Thousands at once would overload the servers, and finish no sooner.
+const FIXTURES_PER_MOUNT: usize = 8;
+/// How many fixtures, starts of programs or audits a whole part has under way.
+const UNTIMED_JOBS_MAX: usize = 256;
 
 /// This part's share of a workload.
 #[derive(Default)]
 pub(crate) struct Plan {
     fixtures: Vec<Job<()>>,
-    runners: Vec<Job<Runner>>,
+    programs: Vec<Planned>,
     audits: Vec<Job<()>>,
+}
+
+struct Planned {
+    client: u32,
+    schedule: Schedule,
+    start: Job<Box<dyn Program>>,
 }
 
 /// A program with a thread of its own, as on a real machine: its slow call delays nobody else's.
 struct Runner {
     program: Box<dyn Program>,
-    mix: Mix,
-    pace: Pace,
+    schedule: Schedule,
 }
 
 impl Plan {
-    /// Makes something that several clients share, before any program in any part starts.
+    /// Makes files, before any program in any part starts. Fixtures run in any order, and perhaps in an earlier
+    /// process than the programs.
     pub(crate) fn fixture(&mut self, make: impl FnOnce() -> Result<()> + Send + 'static) {
         self.fixtures.push(Box::new(make));
     }
 
     pub(crate) fn program<P: Program + 'static>(
         &mut self,
-        mix: Mix,
-        pace: Pace,
+        client: u32,
+        schedule: Schedule,
         start: impl FnOnce() -> Result<P> + Send + 'static,
     ) {
-        self.runners.push(Box::new(move || Ok(Runner { program: Box::new(start()?), mix, pace })));
+        self.programs.push(Planned { client, schedule, start: Box::new(move || Ok(Box::new(start()?))) });
+    }
+
+    /// Keeps only some kinds of operation.
+    pub(crate) fn retain(&mut self, keep: impl Fn(Kind) -> bool) {
+        self.programs.retain_mut(|planned| planned.schedule.retain(&keep));
+    }
+
+    /// Keeps only the schedules, and has each followed by a stand-in for its client.
+    pub(crate) fn replace_programs<P: Program + 'static>(&mut self, stand_in: impl Fn(u32) -> P) {
+        for Planned { client, schedule, .. } in std::mem::take(self).programs {
+            let program = stand_in(client);
+            self.program(client, schedule, move || Ok(program));
+        }
     }
 
     /// Checks something that several clients share, after every program in every part has stopped.
@@ -60,36 +83,76 @@ impl Plan {
     }
 }
 
-/// Returns the total in part 0, and a part's own share in the others.
-pub(crate) fn run(args: &Args, site: &Site, plan: Plan) -> Result<Tally> {
+/// Returns the total in part 0, and a machine's own share in the others.
+pub(crate) fn run(args: &Args, site: &Site, plan: Plan, meter: Meter) -> Result<Option<Tally>> {
     machine::allow_many_open_files();
-    let parts = Parts::join(args, site)?;
-    let outcome = run_stages(args, &parts, plan);
-    if let Err(error) = &outcome {
-        parts.give_up(error);
+    let mut parts = Parts::join(args)?;
+    if let Err(error) = make_directory(args, site) {
+        parts.give_up(&error);
+        return Err(error);
     }
+    let outcome = run_stages(args, site, &mut parts, plan, meter).inspect_err(|error| parts.give_up(error));
 
-    // After a failure the other parts may still be at work, and have yet to read why it failed.
-    let last_to_leave = site.part.index == 0 && (outcome.is_ok() || site.part.count == 1);
-    let cleaned = if last_to_leave && !args.keep { clean_up(site.roots(), args.patience()) } else { Ok(()) };
+    // After a failure the other parts may still be at work.
+    let last_to_leave = args.leads() && (outcome.is_ok() || site.part.count == 1);
+    let removes = last_to_leave && site.has_directory && !args.keep && args.stage != Some(Stage::SetUp);
+    let cleaned = if removes { clean_up(site.roots(), args.patience()) } else { Ok(()) };
     outcome.and_then(|tally| cleaned.context("cleaning up").map(|()| tally)).context("the run has no score")
 }
 
-fn run_stages(args: &Args, parts: &Parts, plan: Plan) -> Result<Tally> {
-    let Plan { fixtures, runners, mut audits } = plan;
-    eprintln!("setting up {} programs", runners.len());
-    Crew::start(fixtures)?.finish(args.patience()).context("making the shared files")?;
-    parts.meet("made")?;
-    let runners = Crew::start(runners)?.finish(args.patience()).context("starting the programs")?;
-    parts.meet("started")?;
+fn make_directory(args: &Args, site: &Site) -> Result<()> {
+    if !args.leads() || !site.has_directory {
+        return Ok(());
+    }
+    let (root, stage) = (site.roots()[0].clone(), args.stage);
+    crew::within(args.patience(), move || {
+        if stage != Some(Stage::Load) {
+            return Ok(fs::create_dir(root)?);
+        }
+        // A second load would find the files changed, and blame the file system.
+        fs::create_dir(root.join("loaded")).context("each load needs a set-up of its own")
+    })
+}
 
-    let (programs, tally) = load::apply(args, runners).context("under load")?;
-    parts.meet("stopped")?;
+fn run_stages(
+    args: &Args,
+    site: &Site,
+    parts: &mut Parts,
+    plan: Plan,
+    meter: Meter,
+) -> Result<Option<Tally>> {
+    let (Plan { fixtures, programs, mut audits }, patience) = (plan, args.patience());
+    parts.meet()?;
+    let look = |root: PathBuf| Box::new(move || Ok(fs::metadata(root).map(drop)?)) as Job<()>;
+    Crew::start_with_at_most(FIXTURES_PER_MOUNT, site.roots().iter().cloned().map(look).collect())?
+        .finish(patience)
+        .context("the mounts must all show one volume")?;
+    if args.stage != Some(Stage::Load) {
+        eprintln!("setting up");
+        let threads = UNTIMED_JOBS_MAX.min(FIXTURES_PER_MOUNT * site.roots().len());
+        Crew::start_with_at_most(threads, fixtures)?.finish(patience).context("making the files")?;
+        parts.meet()?;
+    }
+    if args.stage == Some(Stage::SetUp) {
+        return Ok(None);
+    }
+
+    eprintln!("starting {} programs", programs.len());
+    let start = |Planned { schedule, start, .. }| {
+        Box::new(move || Ok(Runner { program: start()?, schedule })) as Job<Runner>
+    };
+    let runners = Crew::start_with_at_most(UNTIMED_JOBS_MAX, programs.into_iter().map(start).collect())?;
+    let runners = runners.finish(patience).context("starting the programs")?;
+    let (programs, mut tally) = load::apply(args, runners, meter, || parts.meet()).context("under load")?;
+    parts.meet()?;
 
     eprintln!("checking what is left on the volume");
     audits.extend(programs.into_iter().map(|program| Box::new(move || program.audit()) as Job<()>));
-    Crew::start(audits)?.finish(args.patience()).context("after the load")?;
-    parts.add_up(tally)
+    Crew::start_with_at_most(UNTIMED_JOBS_MAX, audits)?.finish(patience).context("after the load")?;
+    // The servers' machines have no audits, and whoever ran them may stop the servers as soon as they return.
+    parts.meet()?;
+    tally.mounts = site.roots().len().min(args.mounts_needed());
+    parts.add_up(tally).map(Some)
 }
 
 /// Removes the run's directory, with the subtrees two levels down shared out among the mounts.

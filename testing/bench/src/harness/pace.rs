@@ -4,12 +4,23 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand_distr::Exp1;
+
+use crate::kind::{Kind, Mix};
 
 const BURST_FACTOR: f64 = 3.0;
 const BURST_PERIOD_SECONDS: f64 = 5.0;
 /// The share of each period that its burst takes.
 const BURST_SHARE: f64 = 0.1;
+
+/// What a program does, and when.
+pub(crate) enum Schedule {
+    /// Kinds are drawn from `mix`, and those that are not `wanted` are skipped.
+    Drawn { pace: Pace, mix: Mix, wanted: Vec<Kind> },
+    /// An endless script, for programs that act together. Its steps have these `kinds`.
+    Fixed { kinds: &'static [Kind], steps: Box<dyn Iterator<Item = (Duration, Kind)> + Send> },
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Pace {
@@ -20,7 +31,43 @@ pub(crate) enum Pace {
     Open { per_second: f64, burst_phase: Option<f64> },
 }
 
+impl Schedule {
+    /// Leaves out the kinds that are not to be kept, and says whether any are left. A script is kept or left whole.
+    pub(super) fn retain(&mut self, keep: impl Fn(Kind) -> bool) -> bool {
+        match self {
+            Self::Drawn { wanted, .. } => {
+                wanted.retain(|&kind| keep(kind));
+                !wanted.is_empty()
+            }
+            Self::Fixed { kinds, .. } => kinds.iter().any(|&kind| keep(kind)),
+        }
+    }
+
+    /// The operation after the one due at `last`. In a closed loop it has no time.
+    pub(super) fn next(&mut self, mut last: Duration, random: &mut SmallRng) -> (Option<Duration>, Kind) {
+        match self {
+            Self::Drawn { pace, mix, wanted } => loop {
+                let due = pace.next_due(last, random);
+                let (kind, _) =
+                    *mix.choose_weighted(random, |&(_, weight)| weight).expect("a mix has weights");
+                if wanted.contains(&kind) {
+                    return (due, kind);
+                }
+                last = due.unwrap_or(last);
+            },
+            Self::Fixed { steps, .. } => {
+                let (due, kind) = steps.next().expect("a script is endless");
+                (Some(due), kind)
+            }
+        }
+    }
+}
+
 impl Pace {
+    pub(crate) fn of(self, mix: Mix) -> Schedule {
+        Schedule::Drawn { pace: self, mix, wanted: mix.iter().map(|&(kind, _)| kind).collect() }
+    }
+
     pub(crate) fn steady(per_second: f64) -> Self {
         Self::Open { per_second, burst_phase: None }
     }
@@ -31,7 +78,7 @@ impl Pace {
     }
 
     /// When the operation after the one due at `last` is due, counted from the start of the run.
-    pub(super) fn next_due(self, last: Duration, random: &mut SmallRng) -> Option<Duration> {
+    fn next_due(self, last: Duration, random: &mut SmallRng) -> Option<Duration> {
         let Self::Open { per_second, burst_phase } = self else { return None };
         let factor = if burst_phase.is_some() { BURST_FACTOR } else { 1.0 };
         let highest_rate = per_second * factor / (1.0 + (factor - 1.0) * BURST_SHARE);

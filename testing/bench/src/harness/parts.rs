@@ -1,172 +1,148 @@
-//! Keeps the parts of a run in step, through notes on the volume under test and nothing else.
+//! Keeps the machines of a run in step, over a connection from each to part 0.
 //!
-//! To meet, every other part leaves a note and waits for part 0's, which comes once it has seen them
-//! all. So the parts leave a meeting within about one poll of each other, whatever their clocks say.
-//!
-//! Notes for part 0 go in a directory that only it watches. The one that everybody watches changes once
-//! for each meeting, so a thousand waiting parts ask their caches, and put no load on the volume.
+//! To meet, every other machine sends a line and waits for part 0's, which comes once it has heard them all. So
+//! the machines leave a meeting within a round trip of each other, whatever their clocks say. Nothing here touches
+//! the volume, so waiting warms no cache, and a failure can be told to the others while the volume is broken.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use fs_err as fs;
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use super::crew::{self, Crew, Job};
 use super::tally::Tally;
-use crate::site::Site;
-use crate::{Args, Part};
+use crate::Args;
 
-const POLL: Duration = Duration::from_millis(50);
-/// A part may be late because it is slow or was started late, so it gets longer than a call does.
-const PATIENCE_FACTOR: u32 = 5;
-const FAILED: &str = "failed";
-const TALLY: &str = "tally";
-const TALLY_READERS: usize = 32;
+const POLL: Duration = Duration::from_millis(20);
+/// A machine may be late because it is slow or was started late, so it gets longer than a call does.
+const PATIENCE_FACTOR: u32 = 10;
 
-#[derive(Clone)]
 pub(super) struct Parts {
-    part: Part,
-    mounts: usize,
-    notices: PathBuf,
-    inbox: PathBuf,
-    patience: Duration,
+    leads: bool,
+    /// In part 0, one to every other machine. In the others, one to part 0.
+    links: Vec<Link>,
+}
+
+struct Link {
+    peer: String,
+    stream: BufReader<TcpStream>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    name: String,
+    command: String,
+    /// The numbers of clients and of parts, which a server's machine need not know.
+    cast: Option<(u32, u32)>,
 }
 
 impl Parts {
-    /// Part 0 makes the run's directory. The others wait for it, and check that they run the same command.
-    pub(super) fn join(args: &Args, site: &Site) -> Result<Self> {
-        let roots = site.roots().to_vec();
-        let parts = Self {
-            part: args.part,
-            mounts: roots.len().min(args.mounts_needed()),
-            notices: roots[0].join("notices"),
-            inbox: roots[0].join("inbox"),
-            patience: args.patience(),
+    pub(super) fn join(args: &Args) -> Result<Self> {
+        let (leads, patience) = (args.leads(), args.patience() * PATIENCE_FACTOR);
+        let Some(address) = &args.meet else { return Ok(Self { leads, links: Vec::new() }) };
+        let ours = Hello {
+            name: args.server.map_or(format!("part {}", args.part.index), |index| format!("server {index}")),
+            command: serde_json::to_string(args)?,
+            cast: args.server.is_none().then(|| (args.clients(), args.part.count)),
         };
-        let command = serde_json::to_string(&(args, args.clients(), args.part.count))?;
-        parts.visit(move |parts| {
-            if parts.part.index == 0 {
-                fs::create_dir(&roots[0])?;
-                fs::create_dir(&parts.notices)?;
-                fs::create_dir(&parts.inbox)?;
-                parts.post(&parts.notices, "command", &command)?;
-            }
-            let first = parts.wait_until("command", || parts.notice("command"))?;
-            ensure!(first == command, "part 0 runs {first}, but this part runs {command}");
-            for root in roots {
-                fs::metadata(root).context("the mounts must all show one volume")?;
-            }
-            Ok(parts)
-        })
-    }
-
-    pub(super) fn meet(&self, stage: &'static str) -> Result<()> {
-        if self.part.count == 1 {
-            return Ok(());
+        if !leads {
+            let mut link = Link::new("part 0".into(), dial(address, patience)?, patience)?;
+            link.send(Ok(&ours))?;
+            return Ok(Self { leads, links: vec![link] });
         }
-        self.visit(move |parts| {
-            if parts.part.index == 0 {
-                parts.wait_for_others(stage)?;
-                fs::File::create(parts.notices.join(stage))?;
-            } else {
-                fs::File::create(parts.inbox.join(note_name(stage, parts.part.index)))?;
-            }
-            parts.wait_until(stage, || Ok(parts.notices.join(stage).try_exists()?.then_some(())))
-        })
+
+        let listener = listen(address)?;
+        listener.set_nonblocking(true)?;
+        let parts = (1..args.part.count).map(|index| format!("part {index}"));
+        let servers = (0..args.servers.len()).map(|index| format!("server {index}"));
+        let (mut absent, mut links) = (parts.chain(servers).collect::<BTreeSet<_>>(), Vec::new());
+        while !absent.is_empty() {
+            let (stream, from) =
+                retry(patience, || listener.accept()).with_context(|| format!("waiting for {absent:?}"))?;
+            let mut link = Link::new(from.to_string(), stream, patience)?;
+            let Hello { name, command, cast } = link.receive()?;
+            ensure!(absent.remove(&name), "{from} says that it is {name}, for whom nobody is waiting");
+            ensure!(command == ours.command, "part 0 runs {}, but {name} runs {command}", ours.command);
+            ensure!(cast.is_none() || cast == ours.cast, "{name} has other numbers of clients or parts");
+            links.push(Link { peer: name, ..link });
+        }
+        Ok(Self { leads, links })
     }
 
-    /// Hands this part's tally to part 0, or in part 0 adds the others' to it.
-    pub(super) fn add_up(&self, mut tally: Tally) -> Result<Tally> {
-        tally.mounts = self.mounts;
-        self.visit(move |parts| {
-            if parts.part.index == 0 {
-                parts.collect_tallies()?.into_iter().for_each(|other| tally.add(other));
-            } else {
-                let name = note_name(TALLY, parts.part.index);
-                parts.post(&parts.inbox, &name, &serde_json::to_string(&tally)?)?;
-            }
-            Ok(tally)
-        })
-    }
-
-    /// Tells the other parts not to wait. If the volume is too broken for that, they time out.
-    pub(super) fn give_up(&self, error: &anyhow::Error) {
-        if self.part.count > 1 {
-            let (parts, note) = (self.clone(), format!("part {} failed: {error:#}", self.part.index));
-            drop(crew::within(self.patience, move || parts.post(&parts.notices, FAILED, &note)));
+    pub(super) fn meet(&mut self) -> Result<()> {
+        if self.leads {
+            self.links.iter_mut().try_for_each(Link::receive::<()>)?;
+            self.links.iter_mut().try_for_each(|link| link.send(Ok(&())))
+        } else {
+            self.links[0].send(Ok(&()))?;
+            self.links[0].receive()
         }
     }
 
-    fn visit<T: Send + 'static>(&self, job: impl FnOnce(Self) -> Result<T> + Send + 'static) -> Result<T> {
-        let parts = self.clone();
-        // A little longer than `wait_until`, whose message says more.
-        let patience =
-            if self.part.count == 1 { self.patience } else { self.patience * (PATIENCE_FACTOR + 1) };
-        crew::within(patience, move || job(parts))
-    }
-
-    fn collect_tallies(&self) -> Result<Vec<Tally>> {
-        let paths = self.wait_for_others(TALLY)?;
-        let reader = |path: PathBuf| -> Job<Tally> {
-            Box::new(move || Ok(serde_json::from_str(&fs::read_to_string(path)?)?))
-        };
-        let mut tallies = Vec::new();
-        for batch in paths.chunks(TALLY_READERS) {
-            let readers = batch.iter().cloned().map(reader).collect();
-            tallies.extend(Crew::start(readers)?.finish(self.patience)?);
+    /// Hands this machine's tally to part 0, or in part 0 adds the others' to it.
+    pub(super) fn add_up(&mut self, mut tally: Tally) -> Result<Tally> {
+        for link in &mut self.links {
+            if self.leads { tally.add(link.receive()?) } else { link.send(Ok(&tally))? }
         }
-        Ok(tallies)
+        Ok(tally)
     }
 
-    /// Returns the other parts' notes, once all are there. One listing sees them all.
-    fn wait_for_others(&self, stage: &str) -> Result<Vec<PathBuf>> {
-        let notes: Vec<_> =
-            (1..self.part.count).map(|index| self.inbox.join(note_name(stage, index))).collect();
-        let mut missing: BTreeSet<_> = notes.iter().cloned().collect();
-        let waited = self.wait_until(stage, || {
-            for entry in fs::read_dir(&self.inbox)? {
-                missing.remove(&entry?.path());
-            }
-            Ok(missing.is_empty().then_some(()))
-        });
-        let first = missing.first().unwrap_or(&self.inbox).display();
-        waited.with_context(|| format!("waiting for {} notes, such as {first}", missing.len()))?;
-        Ok(notes)
-    }
-
-    /// A note appears whole or not at all.
-    fn post(&self, directory: &Path, name: &str, text: &str) -> Result<()> {
-        let draft = self.inbox.join(note_name("draft", self.part.index));
-        fs::write(&draft, text)?;
-        Ok(fs::rename(draft, directory.join(name))?)
-    }
-
-    fn wait_until<T>(&self, stage: &str, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
-        let began = Instant::now();
-        while began.elapsed() < self.patience * PATIENCE_FACTOR {
-            if let Some(found) = look()? {
-                return Ok(found);
-            }
-            if let Some(failure) = self.notice(FAILED)? {
-                bail!(failure);
-            }
-            thread::sleep(POLL);
-        }
-        bail!("{} never appeared: are all parts running?", self.notices.join(stage).display())
-    }
-
-    fn notice(&self, name: &str) -> Result<Option<String>> {
-        match fs::read_to_string(self.notices.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            other => Ok(Some(other?)),
+    /// Tells the others why they need not wait. One that cannot be told has gone already.
+    pub(super) fn give_up(&mut self, error: &anyhow::Error) {
+        for link in &mut self.links {
+            drop(link.send::<()>(Err(format!("{error:#}"))));
         }
     }
 }
 
-fn note_name(stage: &str, part: u32) -> String {
-    format!("{stage}-{part}")
+impl Link {
+    fn new(peer: String, stream: TcpStream, patience: Duration) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(patience))?;
+        stream.set_write_timeout(Some(patience))?;
+        Ok(Self { peer, stream: BufReader::new(stream) })
+    }
+
+    fn send<T: Serialize>(&mut self, message: Result<&T, String>) -> Result<()> {
+        let line = serde_json::to_string(&message)? + "\n";
+        self.stream.get_mut().write_all(line.as_bytes()).with_context(|| format!("{} has gone", self.peer))
+    }
+
+    fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let (mut line, peer) = (String::new(), &self.peer);
+        self.stream.read_line(&mut line).with_context(|| format!("waiting for {peer}"))?;
+        ensure!(!line.is_empty(), "{peer} has gone");
+        serde_json::from_str::<Result<T, String>>(&line)?.map_err(|cause| anyhow!("{peer} failed: {cause}"))
+    }
+}
+
+/// Listens where others will call `address`. A machine's own name may stand for loopback there, so a name means
+/// every interface.
+pub(crate) fn listen(address: &str) -> Result<TcpListener> {
+    let everywhere = || Some((Ipv4Addr::UNSPECIFIED, address.rsplit_once(':')?.1.parse().ok()?).into());
+    let local: SocketAddr =
+        address.parse().ok().or_else(everywhere).with_context(|| format!("{address} is not HOST:PORT"))?;
+    TcpListener::bind(local).with_context(|| format!("cannot listen on {local}"))
+}
+
+/// Calls a machine that may not be listening yet.
+pub(crate) fn dial(address: &str, patience: Duration) -> Result<TcpStream> {
+    let stream =
+        retry(patience, || TcpStream::connect(address)).with_context(|| format!("cannot reach {address}"))?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+fn retry<T>(patience: Duration, mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < patience => thread::sleep(POLL),
+            outcome => return outcome,
+        }
+    }
 }

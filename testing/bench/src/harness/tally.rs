@@ -7,9 +7,9 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use super::machine::CpuTime;
-use crate::Args;
 use crate::kind::Kind;
 use crate::programs::Done;
+use crate::{Args, Costs, combine_costs};
 
 /// Keeps every latency to within 1%.
 const SIGNIFICANT_DIGITS: u8 = 2;
@@ -18,9 +18,11 @@ pub(super) struct Sample {
     pub(super) done: Done,
     pub(super) latency: Duration,
     /// It ended before time was up.
+    pub(super) in_time: bool,
+    /// It ended in time or, in an open loop, within the grace after that.
     pub(super) served: bool,
-    /// It belongs to an open loop.
-    pub(super) scheduled: bool,
+    /// The kind that an open loop asked for.
+    pub(super) offered: Option<Kind>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,9 +33,10 @@ pub(crate) struct Tally {
     pub(crate) timeline: Vec<Interval>,
     /// For each program that competes, how many headline operations it was served.
     pub(crate) scores: Vec<Option<u64>>,
-    pub(crate) scheduled: u64,
-    pub(crate) scheduled_and_served: u64,
+    /// The operations that ended before time was up, which is when `cpu` and `costs` were read.
+    pub(crate) in_time: u64,
     pub(crate) cpu: CpuTime,
+    pub(crate) costs: Costs,
     pub(crate) mounts: usize,
 }
 
@@ -42,6 +45,9 @@ pub(crate) struct Count {
     pub(crate) served: u64,
     pub(crate) bytes: u64,
     pub(crate) latencies: Latencies,
+    /// These two go by the kind that an open loop asked for, since an operation that never ran has no outcome.
+    pub(crate) offered: u64,
+    pub(crate) offered_and_served: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -71,8 +77,12 @@ impl Tally {
             for sample in samples {
                 let served = u64::from(sample.served);
                 self.kinds.entry(sample.done.kind).or_default().record(&sample);
-                self.scheduled += u64::from(sample.scheduled);
-                self.scheduled_and_served += u64::from(sample.scheduled) * served;
+                if let Some(kind) = sample.offered {
+                    let count = self.kinds.entry(kind).or_default();
+                    count.offered += 1;
+                    count.offered_and_served += served;
+                }
+                self.in_time += u64::from(sample.in_time);
                 interval.served += served;
                 if self.headline.contains(&sample.done.kind) {
                     interval.headline.record(&sample);
@@ -92,8 +102,8 @@ impl Tally {
             ours.headline.add(&theirs.headline);
         }
         self.scores.extend(other.scores);
-        self.scheduled += other.scheduled;
-        self.scheduled_and_served += other.scheduled_and_served;
+        self.in_time += other.in_time;
+        self.costs = combine_costs(&self.costs, &other.costs, |ours, theirs| ours + theirs);
         self.cpu.machine_seconds += other.cpu.machine_seconds;
         self.cpu.generator_seconds += other.cpu.generator_seconds;
         self.mounts += other.mounts;
@@ -118,6 +128,8 @@ impl Count {
     fn add(&mut self, other: &Self) {
         self.served += other.served;
         self.bytes += other.bytes;
+        self.offered += other.offered;
+        self.offered_and_served += other.offered_and_served;
         self.latencies.0 += &other.latencies.0;
     }
 }

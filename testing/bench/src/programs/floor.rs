@@ -75,12 +75,7 @@ impl Set {
         let mut servers = Vec::new();
         for index in 0..SERVERS {
             let log = File::create_new(directory.join(format!("log-{index}")))?;
-            // With every block in place a sync has no metadata to write. Filling it a page at a time keeps
-            // the kernel from caching it in large folios, which are dearer to write back.
-            for offset in (0..LOG_BYTES).step_by(WRITE_BYTES) {
-                log.write_all_at(&[0; WRITE_BYTES], offset as u64)?;
-            }
-            log.sync_all()?;
+            fill_log(log.file(), LOG_BYTES)?;
 
             let (near, far) = connection()?;
             servers.push(near);
@@ -112,6 +107,13 @@ impl Set {
         }
         Ok(())
     }
+}
+
+/// With every block in place a sync has no metadata to write. Filling the log a page at a time keeps the kernel from
+/// caching it in large folios, which are dearer to write back.
+pub(super) fn fill_log(mut log: &std::fs::File, bytes: usize) -> io::Result<()> {
+    (0..bytes / WRITE_BYTES).try_for_each(|_| log.write_all(&[0; WRITE_BYTES]))?;
+    log.sync_all()
 }
 
 /// Takes all the messages that have arrived, saves them together, and answers each.

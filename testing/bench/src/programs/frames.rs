@@ -39,6 +39,7 @@ struct Frame {
     size: usize,
 }
 
+#[derive(Clone)]
 pub(crate) struct Writer {
     shelf: Arc<Shelf>,
     view: View,
@@ -108,27 +109,36 @@ impl Frame {
 }
 
 impl Writer {
-    /// Writes a first frame, so that the readers have something from the start.
-    pub(crate) fn new(shelf: Arc<Shelf>, view: View, salt: Salt) -> Result<Self> {
+    /// Shelves a first frame, so that the readers have something from the start. `create` writes it.
+    pub(crate) fn new(shelf: Arc<Shelf>, view: View, salt: Salt) -> Self {
         let mut writer =
             Self { shelf, salt: salt.with(view.client), view, written: 0, shelved: VecDeque::new() };
-        fs::create_dir_all(writer.view.root.join(writer.directory()))?;
-        writer.operate(Kind::FrameWrite, &mut Salt(writer.view.client.into()).stream())?;
-        Ok(writer)
+        let first = writer.next_frame(&mut Salt(writer.view.client.into()).stream());
+        writer.shelved.push_back(writer.shelf.put(first));
+        writer
+    }
+
+    pub(crate) fn create(&self) -> Result<()> {
+        fs::create_dir_all(self.view.root.join(self.directory()))?;
+        self.shelf.borrow(self.shelved[0])?.1.write(&self.view.root, &mut self.salt.stream())
     }
 
     fn directory(&self) -> PathBuf {
         format!("renders/shot-{}/beauty", self.view.client).into()
     }
+
+    fn next_frame(&mut self, random: &mut SmallRng) -> Frame {
+        self.written += 1;
+        let path = self.directory().join(format!("{:06}.exr", self.written));
+        Frame { path, salt: self.salt.with(self.written), size: keys::size(random, FRAME_BYTES) }
+    }
 }
 
 impl Program for Writer {
     fn operate(&mut self, kind: Kind, random: &mut SmallRng) -> Result<Done> {
-        let size = keys::size(random, FRAME_BYTES);
-        let path = self.directory().join(format!("{:06}.exr", self.written));
-        let frame = Frame { path, salt: self.salt.with(self.written), size };
+        let frame = self.next_frame(random);
+        let size = frame.size;
         frame.write(&self.view.root, random)?;
-        self.written += 1;
         self.shelved.push_back(self.shelf.put(frame));
 
         while self.shelved.len() > FRAMES_KEPT
@@ -148,8 +158,10 @@ impl Program for Writer {
 }
 
 impl Reader {
-    pub(crate) fn new(shelf: Arc<Shelf>, view: View) -> Self {
-        Self { shelf, root: view.root, next: 0 }
+    /// Readers begin at different frames, as far as the writers have made any.
+    pub(crate) fn new(shelf: Arc<Shelf>, view: View, index: usize) -> Self {
+        let next = (index % shelf.0.lock().len().max(1)) as u64;
+        Self { shelf, root: view.root, next }
     }
 }
 
@@ -171,8 +183,9 @@ mod tests {
     fn a_damaged_or_short_frame_is_caught() {
         let scratch = Scratch::new();
         let shelf = Arc::new(Shelf::default());
-        let writer = Box::new(Writer::new(shelf.clone(), scratch.view(0), Scratch::SALT).unwrap());
-        let mut reader = Reader::new(shelf.clone(), scratch.view(1));
+        let writer = Box::new(Writer::new(shelf.clone(), scratch.view(0), Scratch::SALT));
+        writer.create().unwrap();
+        let mut reader = Reader::new(shelf.clone(), scratch.view(1), 0);
         reader.operate(Kind::FrameRead, &mut Scratch::SALT.stream()).unwrap();
 
         let path = scratch.root().join(&shelf.borrow(0).unwrap().1.path);

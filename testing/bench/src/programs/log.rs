@@ -49,6 +49,13 @@ struct Follower {
 }
 
 impl Log {
+    /// Checks the whole file, to which others may be appending.
+    pub(super) fn count_lines(self: Arc<Self>, root: &Path) -> Result<u32> {
+        let mut follower = Follower::new(self.clone(), root)?;
+        follower.catch_up(self.spec.allow_torn_reads)?;
+        Ok(follower.lines_seen.values().sum())
+    }
+
     fn acknowledged(&self) -> Vec<(u32, u32)> {
         self.acknowledged_lines.lock().iter().map(|(author, lines)| (*author, lines.load(SeqCst))).collect()
     }

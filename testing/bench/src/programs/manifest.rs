@@ -1,14 +1,12 @@
 //! A file of small rows that any writer may overwrite.
 //!
-//! A row that is read must be one whole write, and must not be stale. Writes that overlap in time may
-//! take effect in either order, so a write is stale only once another has been acknowledged that began
-//! after it ended. Parts share no clock, so each judges the age of its own writes.
+//! A row that is read must be one whole write, and must not be stale.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use fs_err::File;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -16,6 +14,7 @@ use rand::rngs::SmallRng;
 use rustix::fs::OFlags;
 
 use super::content::Record;
+use super::history::{History, Write};
 use super::hot::{Habit, Handle, HotFile, STREAM_BYTES, Spec};
 use super::{Done, Program, files, keys};
 use crate::kind::{Kind, Mix};
@@ -35,22 +34,6 @@ struct Row {
     history: Mutex<History>,
 }
 
-/// This part's writes to one row, numbered from 1 as they begin. Write 0 made the file.
-#[derive(Default)]
-struct History {
-    begun: u32,
-    under_way: Vec<u32>,
-    /// Of the acknowledged writes, the one that began last.
-    acknowledged: Write,
-}
-
-#[derive(Clone, Default)]
-struct Write {
-    sequence: u32,
-    /// Earlier writes that were under way when this one began, and so may yet replace it.
-    rivals: Vec<u32>,
-}
-
 struct Writer {
     manifest: Arc<Manifest>,
     handle: Handle,
@@ -60,28 +43,6 @@ struct Writer {
 struct Watcher {
     manifest: Arc<Manifest>,
     file: File,
-}
-
-impl History {
-    fn begin(&mut self) -> Write {
-        self.begun += 1;
-        let write = Write { sequence: self.begun, rivals: self.under_way.clone() };
-        self.under_way.push(write.sequence);
-        write
-    }
-
-    fn acknowledge(&mut self, write: Write) {
-        self.under_way.retain(|&sequence| sequence != write.sequence);
-        if write.sequence > self.acknowledged.sequence {
-            self.acknowledged = write;
-        }
-    }
-}
-
-impl Write {
-    fn supersedes(&self, sequence: u32) -> bool {
-        sequence < self.sequence && !self.rivals.contains(&sequence)
-    }
 }
 
 impl Manifest {
@@ -105,15 +66,11 @@ impl Manifest {
         for (row, newest) in rows.zip(acknowledged) {
             let bytes = &bytes[self.rows[row].place.start - span.start..][..self.rows[row].place.len()];
             match Record::decode(bytes, self.spec.salt.with(row as u32)) {
-                Some(Record { author, sequence, .. }) if author == self.spec.part.index || sequence == 0 => {
-                    ensure!(
-                        !newest.supersedes(sequence),
-                        "row {row} of {path} is stale: it shows write {sequence} after {} was acknowledged",
-                        newest.sequence
-                    )
-                }
+                Some(found) => newest
+                    .check_later_read(found, self.spec.part)
+                    .with_context(|| format!("row {row} of {path}"))?,
                 None if !allow_torn => bail!("row {row} of {path} is torn or damaged"),
-                _ => {}
+                None => {}
             }
         }
         Ok(bytes.len())
@@ -204,17 +161,5 @@ mod tests {
         files::open_write_close(&path, OFlags::empty(), Some(0), &manifest.encode(0, 1)[..50]).unwrap();
         let mut watcher = manifest.watcher(scratch.root()).unwrap();
         assert_caught(scratch.repeat(&mut watcher, Kind::HotRead), "torn");
-    }
-
-    #[test]
-    fn writes_that_overlap_may_land_in_either_order() {
-        let mut history = History::default();
-        let (first, second) = (history.begin(), history.begin());
-        history.acknowledge(second);
-        history.acknowledge(first);
-        assert_eq!([0, 1, 2].map(|write| history.acknowledged.supersedes(write)), [true, false, false]);
-        let third = history.begin();
-        history.acknowledge(third);
-        assert_eq!([1, 2, 3].map(|write| history.acknowledged.supersedes(write)), [true, true, false]);
     }
 }

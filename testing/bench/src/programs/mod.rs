@@ -2,17 +2,24 @@
 //! returns an error on any other.
 
 pub(crate) mod content;
+pub(crate) mod farm_floor;
 mod files;
 pub(crate) mod floor;
 pub(crate) mod frames;
+mod history;
 pub(crate) mod hot;
+pub(crate) mod jobs;
 mod keys;
 pub(crate) mod library;
 pub(crate) mod log;
 pub(crate) mod manifest;
 pub(crate) mod own;
+pub(crate) mod paths;
+pub(crate) mod published;
 pub(crate) mod queues;
 mod race;
+pub(crate) mod releases;
+pub(crate) mod spool;
 #[cfg(test)]
 mod testing;
 pub(crate) mod tree;

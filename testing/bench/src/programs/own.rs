@@ -52,25 +52,37 @@ struct Model {
 
 impl OwnFiles {
     /// Makes `count` files to keep open, and as many to open for each use.
-    pub(crate) fn new(view: View, salt: Salt, count: usize) -> Result<Self> {
-        let mut data = salt.with(view.client).stream();
-        let directory = view.root.join(format!("homes/client-{}/scene", view.client));
-        fs_err::create_dir_all(&directory)?;
-        let mut create = |name: String, length| -> Result<Model> {
-            let mut model = Model { path: directory.join(name), bytes: Vec::new() };
-            let path = model.path.clone();
-            files::create(&path, model.change(0..length, &mut data))?;
-            Ok(model)
-        };
+    pub(crate) fn create(view: &View, salt: Salt, count: usize) -> Result<()> {
+        let (_, models) = first_contents(view, salt, count);
+        models.iter().flatten().try_for_each(|model| files::create_deep(&model.path, &model.bytes))
+    }
+
+    /// Takes the same arguments as `create`.
+    pub(crate) fn open(view: View, salt: Salt, count: usize) -> Result<Self> {
+        let (data, models) = first_contents(&view, salt, count);
         let (mut open, mut closed) = (Vec::new(), Vec::new());
-        for index in 0..count {
-            let model = create(format!("cache-{index}"), OPEN_FILE_BYTES)?;
+        for [model, other] in models {
             let in_place = files::open(&model.path, OFlags::empty())?;
             open.push(OpenFile { in_place, appending: files::open(&model.path, OFlags::APPEND)?, model });
-            closed.push(create(format!("settings-{index}"), CLOSED_FILE_BYTES.start)?);
+            closed.push(other);
         }
         Ok(Self { view, data, open, closed })
     }
+}
+
+/// Returns the rest of the client's stream of data, and pairs of a file to keep open and one to keep closed.
+fn first_contents(view: &View, salt: Salt, count: usize) -> (SmallRng, Vec<[Model; 2]>) {
+    let mut data = salt.with(view.client).stream();
+    let pair = |index| {
+        [("cache", OPEN_FILE_BYTES), ("settings", CLOSED_FILE_BYTES.start)].map(|(name, length)| {
+            let path = view.root.join(format!("homes/client-{}/scene/{name}-{index}", view.client));
+            let mut model = Model { path, bytes: Vec::new() };
+            model.change(0..length, &mut data);
+            model
+        })
+    };
+    let models = (0..count).map(pair).collect();
+    (data, models)
 }
 
 impl Model {
@@ -161,7 +173,8 @@ mod tests {
     #[test]
     fn lost_writes_are_caught() {
         let scratch = Scratch::new();
-        let mut own = Box::new(OwnFiles::new(scratch.view(0), Scratch::SALT, 1).unwrap());
+        OwnFiles::create(&scratch.view(0), Scratch::SALT, 1).unwrap();
+        let mut own = Box::new(OwnFiles::open(scratch.view(0), Scratch::SALT, 1).unwrap());
         let paths = [own.open[0].model.path.clone(), own.closed[0].path.clone()];
         let old = paths.clone().map(|path| std::fs::read(path).unwrap());
         for kind in [Kind::Write, Kind::OpenWriteClose, Kind::Read, Kind::OpenReadClose] {

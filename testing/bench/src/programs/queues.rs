@@ -54,6 +54,7 @@ struct Member {
 /// A queue, and a name in it that lacks the part's prefix.
 type Entry = (usize, String);
 
+#[derive(Clone)]
 pub(crate) struct Mover {
     queues: Arc<Queues>,
     view: View,
@@ -126,26 +127,24 @@ impl Queues {
 }
 
 impl Mover {
-    pub(crate) fn new(queues: Arc<Queues>, view: View) -> Result<Self> {
+    /// Joins the group. The names are as `create` leaves them.
+    pub(crate) fn new(queues: Arc<Queues>, view: View) -> Self {
         let jobs = std::array::from_fn(|job| (view.client as usize + job) % QUEUES);
         let me = Member { client: view.client, jobs, status_version: 0, draft: None };
-        let mut mover = Self { queues, view, me, index: 0, last_move: (0, jobs[1]) };
-        fs::create_dir(mover.path(me.job(FOLDER, jobs[FOLDER])))?;
-        for job in 0..=FOLDER {
-            let (path, contents) = mover.job_file(&mover.view.root, job);
-            files::create(&path, &contents)?;
-        }
-        files::create(&mover.path(me.status()), &mover.status_contents(0))?;
+        queues.members.lock().push(me);
+        let index = queues.members.lock().len() - 1;
+        Self { queues, view, me, index, last_move: (0, jobs[1]) }
+    }
 
-        mover.index = {
-            let mut members = mover.queues.members.lock();
-            members.push(me);
-            members.len() - 1
-        };
-        if mover.index == 0 {
-            files::create(&mover.path(baton(Baton::default())), &[])?;
+    pub(crate) fn create(&self) -> Result<()> {
+        for job in 0..=FOLDER {
+            let (path, contents) = self.job_file(&self.view.root, job);
+            files::create_deep(&path, &contents)?;
         }
-        Ok(mover)
+        if self.index == 0 {
+            files::create_deep(&self.path(baton(Baton::default())), &[])?;
+        }
+        files::create_deep(&self.path(self.me.status()), &self.status_contents(0))
     }
 
     fn path(&self, entry: Entry) -> PathBuf {
@@ -252,7 +251,8 @@ mod tests {
     fn busy_mover(scratch: &Scratch) -> Box<Mover> {
         let queues = Arc::new(Queues::new("queues".into(), Scratch::SALT, Scratch::PART));
         queues.create(&scratch.root()).unwrap();
-        let mut mover = Box::new(Mover::new(queues, scratch.view(0)).unwrap());
+        let mut mover = Box::new(Mover::new(queues, scratch.view(0)));
+        mover.create().unwrap();
         MIX.iter().for_each(|&(kind, _)| scratch.repeat(&mut *mover, kind).unwrap());
         mover.queues.audit(&scratch.root()).unwrap();
         mover

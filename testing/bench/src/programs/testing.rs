@@ -32,9 +32,12 @@ impl Scratch {
         View { client, root: self.root(), witness: self.root() }
     }
 
+    pub(super) fn spec(&self) -> Spec {
+        Spec { path: "hot".into(), salt: Self::SALT, part: Self::PART, allow_torn_reads: false }
+    }
+
     pub(super) fn hot_file<F: HotFile>(&self) -> (Arc<F>, PathBuf) {
-        let file =
-            F::new(Spec { path: "hot".into(), salt: Self::SALT, part: Self::PART, allow_torn_reads: false });
+        let file = F::new(self.spec());
         file.create(&self.root()).unwrap();
         (Arc::new(file), self.root().join("hot"))
     }

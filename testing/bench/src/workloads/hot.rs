@@ -1,7 +1,6 @@
 //! The cast of a hot file, and the `manifest` and `log` workloads, which are nothing else.
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -10,6 +9,7 @@ use super::Planner;
 use crate::Greedy;
 use crate::harness::pace::Pace;
 use crate::kind::Kind;
+use crate::programs::content::Salt;
 use crate::programs::hot::{Habit, HotFile, Spec};
 use crate::site::View;
 
@@ -54,28 +54,28 @@ impl Planner<'_> {
     }
 
     pub(super) fn hot_file<F: HotFile>(&mut self, name: &str, index: u32, cast: Cast) -> Arc<F> {
-        let file = Arc::new(F::new(Spec {
-            path: PathBuf::from(format!("shows/shot-{index}/render/{name}")),
-            salt: self.site.salt(name).with(index),
-            part: self.site.part,
-            allow_torn_reads: self.args.allow_torn_reads,
-        }));
+        let spec = self.spec(format!("shows/shot-{index}/render/{name}"), self.site.salt(name).with(index));
+        let file = Arc::new(F::new(spec));
         if let Some(View { root, .. }) = self.site.view(cast.writers.start) {
             let file = file.clone();
             self.plan.fixture(move || file.create(&root));
         }
         for View { client, root, .. } in self.site.views(cast.writers.clone()) {
             let (file, habit) = (file.clone(), Habit::Ordinary { reopening_percent: self.args.reopening });
-            self.plan.program(F::WRITING, cast.writing, move || file.writer(root, client, habit));
+            self.plan.program(client, cast.writing.of(F::WRITING), move || file.writer(root, client, habit));
         }
-        for View { root, .. } in self.site.views(cast.watchers) {
+        for View { client, root, .. } in self.site.views(cast.watchers) {
             let file = file.clone();
-            self.plan.program(F::WATCHING, cast.watching, move || file.watcher(root));
+            self.plan.program(client, cast.watching.of(F::WATCHING), move || file.watcher(root));
         }
         if let Some(view) = self.site.views(cast.writers).next() {
             self.audit_hot_file(file.clone(), view);
         }
         file
+    }
+
+    pub(super) fn spec(&self, path: String, salt: Salt) -> Spec {
+        Spec { path: path.into(), salt, part: self.site.part, allow_torn_reads: self.args.allow_torn_reads }
     }
 
     fn audit_hot_file<F: HotFile>(&mut self, file: Arc<F>, writer: View) {
@@ -90,8 +90,9 @@ impl Planner<'_> {
         // The greedy client is the last, so the numbers from its own upwards are free for its threads.
         for author in view.client..view.client + threads {
             let (file, root) = (file.clone(), view.root.clone());
-            self.plan
-                .program(&[(Kind::GreedyWrite, 1)], Pace::Closed, move || file.writer(root, author, habit));
+            self.plan.program(view.client, Pace::Closed.of(&[(Kind::GreedyWrite, 1)]), move || {
+                file.writer(root, author, habit)
+            });
         }
         self.audit_hot_file(file, view);
     }

@@ -1,6 +1,7 @@
 //! Which client runs which programs, and how fast. Every part works out the same cast, and takes the
 //! clients that are its own.
 
+mod farm_floor;
 mod hot;
 mod peak;
 
@@ -17,6 +18,7 @@ use crate::programs::frames::{self, Shelf};
 use crate::programs::log::Log;
 use crate::programs::manifest::Manifest;
 use crate::programs::own::{self, OwnFiles};
+use crate::programs::paths::{self, Walker};
 use crate::programs::queues::{self, Mover, Queues};
 use crate::programs::tree::{self, Tree};
 use crate::site::{Site, View};
@@ -32,6 +34,12 @@ struct Planner<'a> {
 
 pub(crate) fn plan(args: &Args, site: &Site) -> Result<Plan> {
     let mut planner = Planner { args, site, plan: Plan::default() };
+    if let Some(index) = args.server {
+        if args.workload == Workload::FarmFloor {
+            planner.farm_floor_server(index)?;
+        }
+        return Ok(planner.plan);
+    }
     let (clients, writers) = (args.clients(), args.writers());
     let pace = Pace::share_of(args.rate, clients);
     match args.workload {
@@ -44,9 +52,12 @@ pub(crate) fn plan(args: &Args, site: &Site) -> Result<Plan> {
             (site.views(writers..clients), Pace::Closed),
         ),
         Workload::Peak => planner.peak(),
+        Workload::Paths => planner.paths(pace),
         Workload::Smallfiles => planner.trees(0..clients),
         Workload::Floor => planner.floor(pace)?,
+        Workload::FarmFloor => planner.farm_floor()?,
     }
+    planner.plan.retain(|kind| args.only.is_empty() || args.only.contains(&kind));
     Ok(planner.plan)
 }
 
@@ -54,7 +65,9 @@ impl Planner<'_> {
     fn own_files(&mut self, clients: Range<u32>, count: usize, pace: Pace) {
         let salt = self.site.salt("own");
         for view in self.site.views(clients) {
-            self.plan.program(own::MIX, pace, move || OwnFiles::new(view, salt, count));
+            let maker = view.clone();
+            self.plan.fixture(move || OwnFiles::create(&maker, salt, count));
+            self.plan.program(view.client, pace.of(own::MIX), move || OwnFiles::open(view, salt, count));
         }
     }
 
@@ -66,8 +79,10 @@ impl Planner<'_> {
             self.plan.fixture(move || queues.create(&root));
         }
         for view in self.site.views(clients.clone()) {
-            let queues = queues.clone();
-            self.plan.program(queues::MIX, pace, move || Mover::new(queues, view));
+            let (client, mover) = (view.client, Mover::new(queues.clone(), view));
+            let maker = mover.clone();
+            self.plan.fixture(move || maker.create());
+            self.plan.program(client, pace.of(queues::MIX), move || Ok(mover));
         }
         if let Some(View { witness, .. }) = self.site.views(clients).next() {
             self.plan.audit(move || queues.audit(&witness));
@@ -81,19 +96,30 @@ impl Planner<'_> {
     ) {
         let (shelf, salt) = (Arc::new(Shelf::default()), self.site.salt("frames"));
         for view in writers {
-            let shelf = shelf.clone();
-            self.plan.program(frames::WRITING, writing, move || frames::Writer::new(shelf, view, salt));
+            let (client, writer) = (view.client, frames::Writer::new(shelf.clone(), view, salt));
+            let maker = writer.clone();
+            self.plan.fixture(move || maker.create());
+            self.plan.program(client, writing.of(frames::WRITING), move || Ok(writer));
         }
-        for view in readers {
-            let reader = frames::Reader::new(shelf.clone(), view);
-            self.plan.program(frames::READING, reading, move || Ok(reader));
+        for (index, view) in readers.enumerate() {
+            let (client, reader) = (view.client, frames::Reader::new(shelf.clone(), view, index));
+            self.plan.program(client, reading.of(frames::READING), move || Ok(reader));
+        }
+    }
+
+    fn paths(&mut self, pace: Pace) {
+        if let Some(View { witness, .. }) = self.site.view(0) {
+            self.plan.fixture(move || Walker::create(&witness));
+        }
+        for View { client, root, .. } in self.site.views(0..self.args.clients()) {
+            self.plan.program(client, pace.of(paths::MIX), move || Ok(Walker::new(&root)));
         }
     }
 
     fn trees(&mut self, clients: Range<u32>) {
         for view in self.site.views(clients) {
-            let tree = Tree::new(view, self.site.salt("tree"));
-            self.plan.program(tree::MIX, Pace::Closed, move || Ok(tree));
+            let (client, tree) = (view.client, Tree::new(view, self.site.salt("tree")));
+            self.plan.program(client, Pace::Closed.of(tree::MIX), move || Ok(tree));
         }
     }
 
@@ -101,9 +127,11 @@ impl Planner<'_> {
         ensure!(self.site.part.count == 1, "floor measures one machine, and cannot run in parts");
         let (directory, count) = (self.site.roots()[0].join("servers"), self.args.writers());
         let writers = Arc::new(Mutex::new(Vec::new()));
-        for _ in 0..count {
+        for client in 0..count {
             let writers = writers.clone();
-            self.plan.program(floor::MIX, pace, move || writers.lock().pop().context("too few connections"));
+            self.plan.program(client, pace.of(floor::MIX), move || {
+                writers.lock().pop().context("too few connections")
+            });
         }
         self.plan.fixture(move || Floor::start(&directory, count).map(|started| *writers.lock() = started));
         Ok(())

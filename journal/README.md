@@ -9,6 +9,7 @@ combiner; [words](words.md) translates them.
 | | |
 |---|---|
 | [takeover](takeover.md) | What a new holder does with a dead one's records, and why seals became barriers |
+| [salvage](salvage.md) | Why the operator chooses what a salvage keeps, writing off instead of erasing, and a store that was called healed too soon |
 | [wrong-folders](wrong-folders.md) | Empty and old folders on several servers: generations, forks, the quarantine and the salvage |
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
 | [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |

@@ -54,4 +54,4 @@ gone, and a read needs four. The quarantine would never have ended either, becau
 
 We could have shown a quarantined copy as absent. But three unnoticed old folders would then turn a stall into a wrong answer, which is
 what the quarantine is there to prevent. So in a salvage, a store that is *known* to be old now erases such a copy. That seed passes with
-the change. A new test stages the case, and failed without it.
+the change. A new test stages the case, and failed without it. That erasing later cost data, and [was replaced](salvage.md#writing-off-instead-of-erasing).

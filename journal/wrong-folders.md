@@ -93,7 +93,7 @@ server kept that epoch, counted as intact because its own history had never gone
 |---|---|
 | Refuse to vote with only four servers after a restart | Breaks the promise that a set with two servers down can be read. Five old folders would still fork. Not built. |
 | Rank versions by the number of writes, not by the epoch | Right for a fork that is only read. With five voters, garbage collection writes too. Not built. |
-| Let the operator name the right folders | Exact, but a wrong list loses data silently. Not built. |
+| Let the operator name the right folders | Exact, but a wrong list loses data silently. Not built then; [built later](salvage.md), with a forecast. |
 | Remember each peer's whole history, and tell a store that has **diverged** from one that is old | **Built.** Ceph's divergent log entries and Kafka's leader epochs answer the same question for one log. |
 
 An old copy lacks generations. A right folder whose copy has served lacks generations too, but also has some that the peer never saw. To make that exact
@@ -119,8 +119,7 @@ go quiet before a loss for good, so nothing was only prepared. It now has a fork
 
 - Four servers with old data that start while every newer one is down cannot tell, and serve their old files. The set stops as soon as a
   newer one starts. If five took writes meanwhile, those are lost when the right folders return.
-- Right folders that come back only after a salvage do not undo it. In two such runs, about 70 of 820 objects still gave `EIO`, and `status` said so.
-- A second salvage, with only some of the right folders back, can erase most of what those held. A salvage does not quarantine on an old store.
+- A second salvage, with only some of the right folders back, could erase most of what those held. [salvage.md](salvage.md) tells how that was mended.
 - Three folders that go back by less than a generation are not noticed, and a reader's recovery then drops or rewrites entries that were acknowledged
   but only prepared. The right folders are left with three fragments of those stripes. The salvage could decode the small entries from their extra
   fragments, and does not. For the large ones only noticing in time would help: a store that starts would have to compare its newest entries with its peers' first.

@@ -52,7 +52,9 @@ impl Query {
             Self::Health | Self::Report(_) => Role::ReadOnly,
             Self::Greet(_) => Role::Server(ServerId(0)),
             Self::AntiEntropy
-            | Self::Salvage(_)
+            | Self::Superblock
+            | Self::Holdings(_)
+            | Self::Salvage(..)
             | Self::Compare(_)
             | Self::Inventory(_)
             | Self::Inspect(_)

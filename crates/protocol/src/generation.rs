@@ -74,6 +74,12 @@ impl History {
             && (!remembered.includes(own) || remembered.runs.iter().any(ended_sooner))
     }
 
+    /// Whether the history that a peer has `remembered` is that of another folder, which has served in this store's
+    /// place or was rebuilt in it. This store may then have changes that the other folder never had.
+    pub fn was_replaced(&self, remembered: &Self) -> bool {
+        self.has_diverged(remembered) || self.latest().is_some_and(|own| own.rebuilds < remembered.rebuilds())
+    }
+
     /// Notes where the last run's write-ahead log ended, unless an earlier start has done so.
     pub fn end_run(&mut self, wal_batch: u64) {
         if let Some(last) = self.runs.last_mut() {
@@ -109,6 +115,8 @@ pub enum Loss {
     Damaged,
     #[error("another folder has served in its place, and each has changes that the other lacks")]
     Diverged,
+    #[error("a salvage has rejected it, and has not finished")]
+    Rejected,
 }
 
 /// What a store knows of itself and of the rest of its set.
@@ -120,41 +128,6 @@ pub struct Superblock {
     pub history: History,
     /// By slot, the newest history with which each peer is known to have voted.
     pub peers: [History; SET_SIZE],
-}
-
-/// What a salvage makes of one store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SalvageRole {
-    /// The store has every change that it acknowledged on the side that is kept.
-    Complete,
-    /// The store has lost data, but what it has is good.
-    Incomplete,
-    /// The store is on the losing side of a fork, and its changes since then are discarded.
-    Forked,
-}
-
-impl SalvageRole {
-    /// The role of each store of a set, by slot.
-    ///
-    /// The side that is kept is the largest group of stores of which none has diverged from what another remembers. Of
-    /// equal groups it is the one with more diverged stores, because those are the folders that were put back.
-    pub fn of_set(stores: [&Superblock; SET_SIZE]) -> [Self; SET_SIZE] {
-        let members = |group: u32| (0..SET_SIZE).filter(move |slot| group >> slot & 1 == 1);
-        let agrees = |group: &u32| {
-            members(*group)
-                .all(|a| members(*group).all(|b| !stores[a].history.has_diverged(&stores[b].peers[a])))
-        };
-        let rank = |group: &u32| {
-            let diverged = members(*group).filter(|&slot| stores[slot].loss == Some(Loss::Diverged));
-            (group.count_ones(), diverged.count())
-        };
-        let kept = (0..1 << SET_SIZE).filter(agrees).max_by_key(rank).unwrap_or_default();
-        std::array::from_fn(|slot| match stores[slot].loss {
-            _ if kept >> slot & 1 == 0 => Self::Forked,
-            None | Some(Loss::Diverged) => Self::Complete,
-            Some(Loss::Empty | Loss::Old | Loss::Damaged) => Self::Incomplete,
-        })
-    }
 }
 
 /// What the servers of a set tell each other when they start, and whenever any of it changes.
@@ -204,28 +177,6 @@ mod tests {
         assert!(!copy.has_diverged(&after(&copy, 2, 1)));
         assert!(original.has_diverged(&after(&copy, 2, 1)));
         assert!(after(&original, 3, 1).has_diverged(&after(&after(&copy, 2, 9), 4, 9)));
-    }
-
-    #[test]
-    fn the_larger_side_of_a_fork_is_kept_and_of_equal_sides_the_one_that_was_put_back() {
-        let start = after(&History::default(), 1, 1);
-        let (right, stand_in) = (after(&start, 2, 1), after(&start, 3, 1));
-        for (put_back, met_stand_ins, forked) in [(3, 3..4, 3..4), (3, 3..6, 3..6), (1, 1..6, 0..1)] {
-            let stores: [_; SET_SIZE] = std::array::from_fn(|slot| Superblock {
-                loss: (slot < put_back).then_some(Loss::Diverged),
-                history: right.clone(),
-                peers: std::array::from_fn(|peer| {
-                    if peer < put_back && met_stand_ins.contains(&slot) {
-                        stand_in.clone()
-                    } else {
-                        right.clone()
-                    }
-                }),
-            });
-            let expected =
-                |slot| if forked.contains(&slot) { SalvageRole::Forked } else { SalvageRole::Complete };
-            assert_eq!(SalvageRole::of_set(stores.each_ref()), std::array::from_fn(expected));
-        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ use crate::entry::{LogEntry, ReplicaState};
 use crate::generation::{Greeting, Loss};
 use crate::message::{Data, Participation, Space, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
+use crate::salvage::{Plan, Step};
 use crate::{BootId, ClientId, InodeId, Version};
 
 /// Inodes fall into this many buckets, so that two servers can find where they differ.
@@ -29,8 +30,13 @@ pub enum Query {
     Health,
     /// Tells a peer the sender's history, and what the sender remembers of that peer's.
     Greet(Box<Greeting>),
-    /// Takes this step towards making one state of the set from whatever its stores still hold.
-    Salvage(Salvage),
+    /// Asks what the server tells its peers of its store, and what it remembers of theirs.
+    Superblock,
+    /// Asks for every inode that a salvage would find in these buckets. Unlike an inventory, this has the copies that
+    /// are in quarantine, and a store that has lost data answers too.
+    Holdings(Vec<u16>),
+    /// Takes this step of a salvage.
+    Salvage(Step, Plan),
     /// Starts to compare everything with the other servers. Gives the number of that anti-entropy pass.
     AntiEntropy,
     /// Asks for the buckets in which the server's digests differ from these.
@@ -53,31 +59,18 @@ pub enum Query {
     Evict(ClientId),
 }
 
-/// The steps of a salvage. Every server of the set must have finished one step before any takes the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Salvage {
-    /// Show the peers all that the store holds, and bring back what is in quarantine.
-    Prepare,
-    /// Discard the losing side of a fork, and commit the prepared entries that may have been acknowledged. A server
-    /// that has done so is back at `Prepare`.
-    Settle,
-    /// Take the newest version of each inode from any peer, even if some of its stripes can no longer be decoded.
-    Run,
-}
-
 /// The answer to a [`Query`].
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub enum Answer {
     /// To [`Query::Health`].
     Health(Health),
-    /// To [`Query::Greet`].
+    /// To [`Query::Greet`] and [`Query::Superblock`].
     Greeting(Box<Greeting>),
     /// To [`Query::AntiEntropy`].
     AntiEntropy(u64),
     /// To [`Query::Compare`]: the buckets that differ.
     Buckets(Vec<u16>),
-    /// To [`Query::Inventory`].
+    /// To [`Query::Inventory`] and [`Query::Holdings`].
     Inventory(Vec<(InodeId, ReplicaState)>),
     /// To [`Query::Inspect`], in the order asked. If their metadata is large, the answer has only the first few.
     Inspected(Vec<Inspected>),
@@ -147,7 +140,7 @@ pub struct Health {
     /// The room on its disk.
     pub space: Space,
     /// The step that a salvage has reached.
-    pub salvage: Option<Salvage>,
+    pub salvage: Option<Step>,
 }
 
 impl Health {

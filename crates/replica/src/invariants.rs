@@ -11,13 +11,18 @@ use crate::Result;
 
 /// Appends a record to the write-ahead log. Every change to a copy comes through here.
 pub(crate) fn append_checked(store: &mut Store, inode: InodeId, record: WalRecord) -> Result<()> {
+    // The counter of inode numbers goes back with the stores that a salvage keeps, so a new inode may need this id.
+    if store.replica(inode)?.is_written_off() && !matches!(record, WalRecord::Restore | WalRecord::Erase) {
+        tracing::warn!(%inode, "erasing a copy that a salvage has put in quarantine, because its id is in use again");
+        store.log(inode, WalRecord::Erase)?;
+    }
     let copy = store.replica(inode)?;
     let before = copy.replica_state;
     assert!(is_allowed(&record, copy), "inode {inode}: a WAL record does not suit its copy at {before:?}");
     if let WalRecord::Patch(patch) = &record {
         check_fragments(inode, &patch.fragment_range);
     }
-    let erases = matches!(record, WalRecord::Erase | WalRecord::Discard);
+    let erases = matches!(record, WalRecord::Erase | WalRecord::Discard | WalRecord::WriteOff);
     store.log(inode, record)?;
 
     // A recovery has relied on each promise, and a reader on each committed version of a whole copy.
@@ -46,6 +51,7 @@ fn is_allowed(record: &WalRecord, copy: &Replica) -> bool {
         WalRecord::Partial
         | WalRecord::Whole(..)
         | WalRecord::Quarantine
+        | WalRecord::WriteOff
         | WalRecord::Restore
         | WalRecord::Discard => true,
     }

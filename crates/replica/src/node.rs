@@ -174,8 +174,12 @@ impl Node {
             Query::Claims(inode) => Answer::Claims(self.locks.claims(inode, self.now)),
             Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
             Query::AntiEntropy => Answer::AntiEntropy(self.backlog.request_pass()),
-            Query::Salvage(step) => {
-                operator::salvage(step, &mut self.peering, &mut self.backlog, &self.store)
+            Query::Superblock => Answer::Greeting(Box::new(self.peering.greeting())),
+            Query::Holdings(buckets) => queries::list(&mut self.store, buckets, Store::holdings)?,
+            Query::Salvage(step, plan) => {
+                let answer = operator::salvage(step, plan, &mut self.peering, &mut self.backlog, &self.store);
+                self.review_voting();
+                answer
             }
             Query::Evict(client) => self.handle_evict(client),
         };

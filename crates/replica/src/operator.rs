@@ -1,7 +1,8 @@
-//! What `sixfold status`, `sixfold top` and `sixfold salvage` ask of a server.
+//! What `sixfold status`, `sixfold top` and `sixfold heal` ask of a server.
 
 use sixfold_protocol::activity::Activity;
-use sixfold_protocol::query::{Answer, Health, Salvage};
+use sixfold_protocol::query::{Answer, Health};
+use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_store::Store;
 
 use crate::context::Context;
@@ -26,7 +27,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         inodes: held.inodes,
         files: held.files,
         sessions: cx.sessions.open_links().len() as u64,
-        salvage: cx.peering.salvage(),
+        salvage: cx.peering.salvage().map(|(step, _)| step),
         space: cx.room.space(cx.store, cx.now),
     }
 }
@@ -44,14 +45,27 @@ pub(crate) fn activity(cx: &Context, backlog: &Backlog, locks: &LockTable) -> An
     }))
 }
 
-/// Takes a step of a salvage. The later steps are refused until the first has brought every copy back from quarantine.
-pub(crate) fn salvage(step: Salvage, peering: &mut Peering, backlog: &mut Backlog, store: &Store) -> Answer {
-    let is_prepared = peering.salvage().is_some() && store.stats().held.quarantined == 0;
-    if step != Salvage::Prepare && !is_prepared {
-        return Answer::Unable;
+/// Takes a step of a salvage, if the plan was made for this run of the server, and the step before it has been finished
+/// under the same plan. A step that is asked for twice is taken once.
+pub(crate) fn salvage(
+    step: Step,
+    plan: Plan,
+    peering: &mut Peering,
+    backlog: &mut Backlog,
+    store: &Store,
+) -> Answer {
+    let reached = peering.salvage().filter(|(_, followed)| *followed == plan).map(|(reached, _)| reached);
+    match (reached, step) {
+        (Some(Step::Settle | Step::Settled), Step::Settle) | (Some(Step::Run), Step::Run) => {
+            return Answer::Done;
+        }
+        (_, Step::Prepare) if plan.boots[peering.id().slot()] == peering.boot() => {}
+        (Some(Step::Prepare), Step::Settle) if store.stats().held.quarantined == 0 => {}
+        (Some(Step::Settled), Step::Run) => {}
+        _ => return Answer::Unable,
     }
-    tracing::warn!(?step, "salvaging, as an administrator has asked");
-    peering.set_salvage(Some(step));
+    tracing::warn!(?step, roles = ?plan.roles, "salvaging, as an administrator has asked");
+    peering.set_salvage(Some((step, plan)));
     backlog.request_pass();
     Answer::Done
 }

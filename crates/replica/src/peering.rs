@@ -10,13 +10,13 @@
 //! - Two such stores abstain until they have caught up, and three do not even catch up. The right data
 //!   folders can then be put back, and will have missed nothing.
 //! - A store that has **diverged** from the folder that served in its place neither votes nor catches up. It may be the
-//!   right folder, and its peers the wrong ones. Unless its peers show that it is the wrong one, a salvage decides.
+//!   right folder, and its peers the wrong ones. Unless its peers show that it is the wrong one, an operator decides.
 
 use std::collections::BTreeSet;
 
-use sixfold_protocol::generation::{Greeting, History, Loss, SalvageRole, Superblock};
+use sixfold_protocol::generation::{Greeting, History, Loss, Superblock};
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::query::Salvage;
+use sixfold_protocol::salvage::{Plan, Role, Step};
 use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY};
 use sixfold_protocol::{BootId, FORGETFUL_MAX, InodeId, Instant, READ_QUORUM, SET_SIZE, ServerId};
 use sixfold_store::Store;
@@ -56,8 +56,8 @@ pub(crate) struct Peering {
     votes: bool,
     confirmed: BTreeSet<InodeId>,
     peers: [Peer; SET_SIZE],
-    /// The step that a salvage has reached here.
-    salvage: Option<Salvage>,
+    /// The step that a salvage has reached here, and the plan that it follows.
+    salvage: Option<(Step, Plan)>,
 }
 
 #[derive(Default)]
@@ -115,12 +115,23 @@ impl Peering {
         server.set() == self.id.set() && server != self.id
     }
 
-    pub(crate) fn salvage(&self) -> Option<Salvage> {
+    pub(crate) fn salvage(&self) -> Option<(Step, Plan)> {
         self.salvage
     }
 
-    pub(crate) fn set_salvage(&mut self, step: Option<Salvage>) {
-        self.salvage = step;
+    /// Whether a salvage is under way here, and at this step.
+    pub(crate) fn is_at(&self, step: Step) -> bool {
+        self.salvage.is_some_and(|(reached, _)| reached == step)
+    }
+
+    /// A store that the plan rejects counts for nothing from the step that changes it until the salvage has finished.
+    pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {
+        self.salvage = salvage;
+        if salvage
+            .is_some_and(|(step, plan)| step == Step::Settle && plan.roles[self.id.slot()] == Role::Rejected)
+        {
+            self.note_loss(Loss::Rejected);
+        }
     }
 
     pub(crate) fn loss(&self) -> Option<Loss> {
@@ -169,7 +180,7 @@ impl Peering {
     /// are kept exactly as they were found.
     pub(crate) fn may_heal(&self) -> bool {
         let leaves_a_quorum = self.is_vouched_for && self.losses() <= SET_SIZE - READ_QUORUM;
-        self.loss().is_none() || self.salvage == Some(Salvage::Run) || leaves_a_quorum
+        self.loss().is_none() || self.is_at(Step::Run) || leaves_a_quorum
     }
 
     pub(crate) fn greeting(&self) -> Greeting {
@@ -180,6 +191,9 @@ impl Peering {
 
     /// Takes note of a peer's greeting, and says whether that has shown this store to have lost data.
     pub(crate) fn handle_greeting(&mut self, peer: ServerId, greeting: &Greeting) -> bool {
+        if self.salvage.take_if(|(_, plan)| plan.boots[peer.slot()] != greeting.boot).is_some() {
+            tracing::warn!(%peer, "the salvage is called off, because a peer has restarted");
+        }
         let Superblock { history, peers, .. } = &greeting.superblock;
         let remembered = &mut self.superblock.peers[peer.slot()];
         if greeting.votes && history.is_current(remembered) {
@@ -200,8 +214,11 @@ impl Peering {
             return false;
         }
         self.rebuilds = self.rebuilds.max(believable(remembered.rebuilds(), self.rebuilds).saturating_add(1));
-        let loss =
-            if own.has_diverged(remembered) { Loss::Diverged } else { self.loss().unwrap_or(Loss::Old) };
+        let loss = match self.loss() {
+            Some(Loss::Rejected) => Loss::Rejected,
+            _ if own.has_diverged(remembered) => Loss::Diverged,
+            known => known.unwrap_or(Loss::Old),
+        };
         let is_news = self.superblock.loss != Some(loss);
         if is_news {
             tracing::error!(%peer, "this store counts for nothing until it has caught up, because {loss}");
@@ -213,23 +230,6 @@ impl Peering {
     fn note_loss(&mut self, loss: Loss) {
         (self.superblock.loss, self.ending_loss, self.is_vouched_for) = (Some(loss), None, false);
         self.greet_all();
-    }
-
-    /// What a salvage makes of each store of the set, if all five peers have greeted this server.
-    pub(crate) fn salvage_roles(&self) -> Option<[SalvageRole; SET_SIZE]> {
-        let mut stores = [&self.superblock; SET_SIZE];
-        for (slot, peer) in self.peers.iter().enumerate().filter(|(slot, _)| *slot != self.id.slot()) {
-            stores[slot] = &peer.greeting.as_ref().filter(|_| peer.is_reachable)?.superblock;
-        }
-        Some(SalvageRole::of_set(stores))
-    }
-
-    /// Makes a store that has discarded its side of a fork a merely old one. It forgets the folders that it voted with,
-    /// so that a salvage which is cut short and run again cannot take it for a side of the fork.
-    pub(crate) fn leave_fork(&mut self) {
-        self.superblock.peers = Default::default();
-        self.note_loss(Loss::Old);
-        self.judge_peers();
     }
 
     pub(crate) fn has_synced_loss(&self, store: &Store) -> bool {
@@ -274,7 +274,8 @@ impl Peering {
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
         let has_diverged = self.loss() == Some(Loss::Diverged) && !self.has_only_stood_in();
-        self.is_vouched_for |= has_waited && !has_diverged && self.count_intact_in_reach() >= WITNESSES_MIN;
+        let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
+        self.is_vouched_for |= has_waited && !needs_salvage && self.count_intact_in_reach() >= WITNESSES_MIN;
         let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
         if votes != std::mem::replace(&mut self.votes, votes) {
             self.confirmed.clear();

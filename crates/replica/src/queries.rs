@@ -1,6 +1,7 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
 use sixfold_protocol::InodeId;
+use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
 use sixfold_store::Store;
@@ -15,7 +16,7 @@ const INVENTORY_MAX: usize = MESSAGE_BYTES_MAX / 96;
 /// What must be synced before a query's answer may leave.
 pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
     match query {
-        Query::Compare(_) | Query::Inventory(_) => SyncPoint::all(store),
+        Query::Compare(_) | Query::Inventory(_) | Query::Holdings(_) => SyncPoint::all(store),
         Query::Inspect(inodes) => SyncPoint::of(store, inodes),
         Query::RecoveryEntry(inode) => SyncPoint::of(store, &[*inode]),
         // The answer to `Copy` is held back once its data has been read, and the rest show no copy.
@@ -35,14 +36,19 @@ pub(crate) fn compare(cx: &Context, theirs: &[u64]) -> Answer {
     if may_list(cx) { Answer::Buckets(differing.collect()) } else { Answer::Unable }
 }
 
-/// All the inodes of some buckets, or none: a part of the list would show the rest as missing.
 pub(crate) fn inventory(cx: &mut Context, buckets: Vec<u16>) -> Result<Answer> {
-    if !may_list(cx) {
-        return Ok(Answer::Unable);
-    }
+    if may_list(cx) { list(cx.store, buckets, Store::inventory) } else { Ok(Answer::Unable) }
+}
+
+/// All the inodes of some buckets, or none: a part of the list would show the rest as missing.
+pub(crate) fn list(
+    store: &mut Store,
+    buckets: Vec<u16>,
+    of_bucket: impl Fn(&mut Store, u16) -> Result<Vec<(InodeId, ReplicaState)>>,
+) -> Result<Answer> {
     let mut inodes = Vec::new();
     for bucket in buckets {
-        inodes.append(&mut cx.store.inventory(bucket)?);
+        inodes.append(&mut of_bucket(store, bucket)?);
         if inodes.len() > INVENTORY_MAX {
             return Ok(Answer::Unable);
         }

@@ -1,10 +1,10 @@
 //! What every subcommand needs from its process: logs, signals, and a way to end.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::time::Instant;
 use std::{env, panic, process, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -46,6 +46,15 @@ pub(crate) fn start_logging(level: LevelFilter) {
     // A log on a full disk must not take the node down with it.
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     tracing_subscriber::registry().with(lines).with(filter).init();
+}
+
+/// Succeeds if the operator answers yes. A script is never kept waiting for an answer, and gets the `advice` instead.
+pub(crate) fn confirm(question: &str, advice: &str) -> Result<()> {
+    ensure!(io::stdin().is_terminal() && io::stderr().is_terminal(), "nothing has been changed. {advice}");
+    eprint!("{question} [y/N] ");
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing has been changed");
+    Ok(())
 }
 
 /// Calls `stop` on another thread at SIGTERM or SIGINT.

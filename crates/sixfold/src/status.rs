@@ -159,10 +159,17 @@ impl Set {
         let lost = self.servers_that(|health| health.loss.is_some());
         let disputing = self.servers_that(|health| health.disputed > 0);
         let diverged = self.servers_that(|health| health.loss == Some(Loss::Diverged));
-        if !diverged.is_empty() {
+        let rejected =
+            self.servers_that(|health| health.loss == Some(Loss::Rejected) && health.salvage.is_none());
+        if !rejected.is_empty() {
+            advice.push(format!(
+                "finish the salvage of set {id} that has rejected {}.",
+                name_servers(rejected)
+            ));
+        } else if !diverged.is_empty() {
             advice.push(format!(
                 "check that all six servers of set {id} have their right data folders. Other folders have served in \
-                 place of those on {}, and a salvage keeps the side that more servers are on.",
+                 place of those on {}.",
                 name_servers(diverged)
             ));
         } else if lost.len() > FORGETFUL_MAX {
@@ -182,8 +189,8 @@ impl Set {
         }
         if !advice.is_empty() {
             advice.push(format!(
-                "if these are the newest folders that are left, run `sixfold heal --salvage {id}`. It keeps the newest \
-                 version of every file. Parts that are on fewer than four servers are then lost for good."
+                "if these are the newest folders that are left, run `sixfold heal --salvage {id}`. It first says \
+                 what it would keep and lose, and asks."
             ));
         }
         let unrepairable = self.servers_that(|health| health.unrepairable > 0);

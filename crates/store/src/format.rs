@@ -58,7 +58,7 @@ forms! {
     enum WalRecord for record::WalRecord {
         0 Accept(0 entry: Shared<LogEntry>), 1 Committed(0 version: Version), 2 Learn(0 entry: Shared<LogEntry>),
         3 Promise(0 epoch: u64), 4 Partial, 5 Patch(0 patch: Patch), 6 Whole(0 version: Version, 1 metadata: Metadata),
-        7 Quarantine, 8 Restore, 9 Erase, 10 Discard,
+        7 Quarantine, 8 Restore, 9 Erase, 10 Discard, 11 WriteOff,
     }
     struct Patch for record::Patch {
         0 items: Map<Key, Option<Blob>>, 1 holes: Vec<Range<u64>>, 2 fragment_range: FragmentRange,
@@ -67,7 +67,9 @@ forms! {
     struct Extent for entry::Extent { 0 stripes: Range<u64>, 1 version: u64 }
 
     /// The row of an inode or of a tombstone.
-    pub(crate) struct InodeRow for state::InodeRow { 0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>> }
+    pub(crate) struct InodeRow for state::InodeRow {
+        0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>>, #[cbor(default)] 3 is_written_off: bool,
+    }
     struct Replica for record::Replica {
         0 replica_state: ReplicaState, 1 metadata: Metadata, 2 prepared: Vec<Shared<LogEntry>>,
         3 superseded: Vec<Shared<LogEntry>>, 4 quarantined: Option<ReplicaState>,
@@ -89,7 +91,7 @@ forms! {
     pub(crate) struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6],
     }
-    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged }
+    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
 }

@@ -36,6 +36,8 @@ pub enum WalRecord {
     Whole(Version, Metadata),
     /// Keeps the copy aside: it shows as partial and anti-entropy skips it, but all that it holds stays.
     Quarantine,
+    /// Puts the copy in quarantine, and shows it as absent instead of partial. Only `Restore` or `Erase` may follow.
+    WriteOff,
     /// Ends the quarantine.
     Restore,
     /// Leaves no trace of the inode, not even its promise.
@@ -81,6 +83,11 @@ impl Replica {
     /// Whether this is a whole copy of an inode that has been deleted.
     pub fn is_tombstone(&self) -> bool {
         self.metadata.life == Life::Gone && !self.replica_state.partial
+    }
+
+    /// Whether this stands in for a copy that has been [written off](WalRecord::WriteOff).
+    pub fn is_written_off(&self) -> bool {
+        self.quarantined.is_some() && !self.replica_state.partial
     }
 
     /// The prepared entry, if that is a recovery entry and nothing follows it.

@@ -167,10 +167,15 @@ impl Replicas {
     }
 
     /// Lists a bucket, and checks the list against the bucket's digest, which would show a row that has gone missing.
-    pub(crate) fn inventory(&self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
+    pub(crate) fn inventory(
+        &self,
+        bucket: u16,
+        with_quarantined: bool,
+    ) -> Result<Vec<(InodeId, ReplicaState)>> {
         let Some(&expected) = self.digests.get(usize::from(bucket)) else { return Ok(Vec::new()) };
         let summary = |inode, state: &State| {
-            state.is_listed().then(|| (state.replica().replica_state, state.digest(inode)))
+            let holding = state.holding().filter(|_| with_quarantined || state.is_listed());
+            holding.map(|replica_state| (replica_state, state.digest(inode)))
         };
         let mut found = BTreeMap::new();
         for row in self.storage.values::<format::InodeRow>(row::bucket(bucket)) {

@@ -22,6 +22,8 @@ pub(crate) struct State {
     bulk: Vec<Vec<Span>>,
     /// False if the inode has had no WAL record, or was erased by its last.
     exists: bool,
+    /// While the replica is written off, the absent one that is shown in its place.
+    stand_in: Option<Box<Replica>>,
 }
 
 /// A [`State`] as the index has it. The prepared entries are there too, so that they outlive the WAL, but without
@@ -30,6 +32,7 @@ pub(crate) struct InodeRow {
     pub inode: InodeId,
     pub replica: Replica,
     pub bulk: Vec<Vec<Span>>,
+    pub is_written_off: bool,
 }
 
 /// Which [kinds of row](crate::format::row::Kind) an inode has in the index.
@@ -47,7 +50,7 @@ impl State {
         let (replica_state, prepared, superseded, quarantined) = Default::default();
         let replica =
             Replica { replica_state, metadata: Metadata::initial(inode), prepared, superseded, quarantined };
-        Self { replica, bulk: Vec::new(), exists: false }
+        Self { replica, bulk: Vec::new(), exists: false, stand_in: None }
     }
 
     /// Does what `record` says. `bulk` says where its bulk fragments went.
@@ -103,11 +106,13 @@ impl State {
                 self.replica.metadata = metadata;
                 self.drop_passed(dead);
             }
-            WalRecord::Quarantine => {
+            WalRecord::Quarantine | WalRecord::WriteOff => {
                 self.replica.quarantined.get_or_insert(self.replica.replica_state);
                 self.replica.replica_state.partial = true;
+                self.stand_in = matches!(record, WalRecord::WriteOff).then(|| stand_in(inode, &self.replica));
             }
             WalRecord::Restore => {
+                self.stand_in = None;
                 let Replica { replica_state, quarantined, .. } = &mut self.replica;
                 replica_state.partial = quarantined.take().unwrap_or(*replica_state).partial;
             }
@@ -152,12 +157,13 @@ impl State {
         for (entry, bulk) in replica.entries_mut().zip(&self.bulk) {
             *entry = entry_without(entry, bulk);
         }
-        InodeRow { inode, replica, bulk: self.bulk.clone() }
+        InodeRow { inode, replica, bulk: self.bulk.clone(), is_written_off: self.stand_in.is_some() }
     }
 
     /// Returns `None` for a row that [`to_row`](Self::to_row) cannot have made.
-    pub(crate) fn from_row(InodeRow { replica, bulk, .. }: InodeRow) -> Option<Self> {
-        Some(Self { replica, bulk, exists: true }).filter(Self::is_consistent)
+    pub(crate) fn from_row(InodeRow { inode, replica, bulk, is_written_off }: InodeRow) -> Option<Self> {
+        let stand_in = is_written_off.then(|| stand_in(inode, &replica));
+        Some(Self { replica, bulk, exists: true, stand_in }).filter(Self::is_consistent)
     }
 
     /// Whether what [`derive_replica_state`](Self::derive_replica_state) derives agrees with the log entries.
@@ -169,7 +175,12 @@ impl State {
     }
 
     pub(crate) fn replica(&self) -> &Replica {
-        &self.replica
+        self.stand_in.as_deref().unwrap_or(&self.replica)
+    }
+
+    /// Where the copy stands, or would stand if its quarantine ended. It is `None` if nothing is left to compare.
+    pub(crate) fn holding(&self) -> Option<ReplicaState> {
+        self.replica.quarantined.or(self.is_listed().then_some(self.replica.replica_state))
     }
 
     pub(crate) fn exists(&self) -> bool {
@@ -286,4 +297,8 @@ impl State {
         let epoch = replica_state.last.epoch;
         self.promise(epoch);
     }
+}
+
+fn stand_in(inode: InodeId, written_off: &Replica) -> Box<Replica> {
+    Box::new(Replica { quarantined: written_off.quarantined, ..State::absent(inode).replica })
 }

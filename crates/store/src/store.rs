@@ -206,7 +206,8 @@ impl Store {
     }
 
     fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<View<'_>>> {
-        let prepared = self.replicas.get(inode)?.replica().entries_through(at);
+        let replica = self.replicas.get(inode)?.replica();
+        let prepared = replica.entries_through(at).filter(|_| !replica.is_written_off());
         Ok(prepared.map(|entries| View::new(&self.storage, inode, &self.memtables, entries)))
     }
 
@@ -222,7 +223,12 @@ impl Store {
 
     /// The inodes of a bucket that have a log entry or are partial, and are not deleted.
     pub fn inventory(&mut self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
-        self.replicas.inventory(bucket)
+        self.replicas.inventory(bucket, false)
+    }
+
+    /// The [`inventory`](Self::inventory) that a bucket would have if every quarantine ended.
+    pub fn holdings(&mut self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
+        self.replicas.inventory(bucket, true)
     }
 
     /// Whether an inode is **unsettled**: it has prepared entries, an unused promise or work for garbage collection,

@@ -142,12 +142,17 @@ fn want(want: &Want) -> Checked {
 
 fn query(set: SetId, query: &Query) -> Checked {
     match query {
-        Query::Health | Query::AntiEntropy | Query::Activity | Query::Evict(_) | Query::Salvage(_) => Ok(()),
+        Query::Health
+        | Query::AntiEntropy
+        | Query::Activity
+        | Query::Evict(_)
+        | Query::Superblock
+        | Query::Salvage(..) => Ok(()),
         Query::Greet(said) => greeting(said),
         Query::Compare(digests) => {
             ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")
         }
-        Query::Inventory(asked) => buckets(asked),
+        Query::Inventory(asked) | Query::Holdings(asked) => buckets(asked),
         Query::Inspect(inodes) => {
             count("the number of inodes to inspect", inodes.len(), INSPECT_MAX)?;
             inodes.iter().try_for_each(|inode| in_set(set, *inode))

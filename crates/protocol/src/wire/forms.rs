@@ -11,7 +11,7 @@ use sixfold_format::{Blob, Form, Malformed, Map, Set, Shared, Wide, forms};
 
 use crate::{
     FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, item, message, metadata, query,
-    runs, time,
+    runs, salvage, time,
 };
 
 crate::encoded! {
@@ -87,12 +87,15 @@ forms! {
     }
 
     enum Query for query::Query {
-        0 Health, 1 Greet(0 greeting: Box<Greeting>), 2 Salvage(0 salvage: Salvage), 3 AntiEntropy,
+        0 Health, 1 Greet(0 greeting: Box<Greeting>), 2 Salvage(0 step: Step, 1 plan: Plan), 3 AntiEntropy,
         4 Compare(0 digests: Vec<u64>), 5 Inventory(0 buckets: Vec<u16>), 6 Inspect(0 inodes: Vec<InodeId>),
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
+        13 Superblock, 14 Holdings(0 buckets: Vec<u16>),
     }
-    enum Salvage for query::Salvage { 0 Prepare, 1 Run, 2 Settle }
+    enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled }
+    struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6] }
+    enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }
     enum Answer for query::Answer {
         0 Health(0 health: Health), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
         3 Buckets(0 buckets: Vec<u16>), 4 Inventory(0 inodes: Vec<(InodeId, ReplicaState)>),
@@ -108,7 +111,7 @@ forms! {
     struct Health for query::Health {
         0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,
         4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
-        9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Salvage>,
+        9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
         14 repairable: u64,
     }
 
@@ -145,7 +148,7 @@ forms! {
 
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
-    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged }
+    enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6],
     }

@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::query::{Answer, Query, Salvage};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL};
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 
@@ -37,7 +38,7 @@ struct Occasion {
 
 impl Occasion {
     fn of(peering: &Peering) -> Self {
-        Self { has_lost_data: peering.loss().is_some(), is_salvage: peering.salvage() == Some(Salvage::Run) }
+        Self { has_lost_data: peering.loss().is_some(), is_salvage: peering.is_at(Step::Run) }
     }
 }
 

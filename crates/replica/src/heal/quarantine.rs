@@ -4,12 +4,15 @@
 //! evidence is that three intact peers lack them, and that evidence is wrong if those three have gone back
 //! unnoticed themselves. So such a copy is put in **quarantine**: it counts for nothing, but stays on the disk.
 //! Repair restores it if the peers turn out to have the inode after all, and so does a salvage. It is erased only
-//! after a day, or when the disk is full, and only while all five peers are there and intact. The one exception is
-//! a salvage on a store that is known to be old.
+//! after a day, or when the disk is full, and only while all five peers are there and intact.
+//!
+//! Such a copy shows as partial, since nobody has confirmed the deletion. A salvage can find a deleted inode on four old
+//! stores, and four partial copies would leave too few servers to tell a client that the inode is gone. So a salvage
+//! **writes off** the copy: it stays on the disk just as long, but shows as absent, and only another salvage restores it.
 
 use sixfold_protocol::InodeId;
-use sixfold_protocol::generation::Loss;
-use sixfold_protocol::query::{INSPECT_MAX, Salvage};
+use sixfold_protocol::query::INSPECT_MAX;
+use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::QUARANTINE_POLL;
 use sixfold_store::WalRecord;
 
@@ -28,9 +31,8 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     if has_no_trace(&replica.replica_state) || replica.quarantined.is_some() || replica.is_tombstone() {
         return Ok(true);
     }
-    let (count, salvage) = (local.stats().quarantines + 1, local.peering().salvage());
-    let is_expected = local.peering().loss().is_some() || salvage == Some(Salvage::Run);
-    if salvage.is_some_and(|step| step != Salvage::Run) || count > QUARANTINES_MAX && !is_expected {
+    let count = local.stats().quarantines + 1;
+    if local.peering().salvage().is_some() || count > QUARANTINES_MAX && local.peering().loss().is_none() {
         return Ok(false);
     }
     if count <= QUARANTINES_MAX || count.is_multiple_of(QUARANTINES_MAX) {
@@ -40,18 +42,13 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     local.stats().quarantines = count;
     local.backlog().note_quarantine(now);
     local.restate(inode, WalRecord::Quarantine)?;
-    // A salvage can find the inode on four old stores. In quarantine those copies would leave too few servers to tell a
-    // client that the inode is gone, and too few to end the quarantine. An old store's copy needs no such protection:
-    // a peer remembers a later generation of this store, so this store is the one that has gone back in time.
-    if salvage == Some(Salvage::Run) && local.peering().loss() == Some(Loss::Old) {
-        tracing::warn!(%inode, "the salvage erases this old store's copy, without a quarantine");
-        local.restate(inode, WalRecord::Erase)?;
-    }
     Ok(true)
 }
 
 pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
-    if local.copy(inode)?.quarantined.is_some() {
+    let is_preparing = local.peering().is_at(Step::Prepare);
+    let copy = local.copy(inode)?;
+    if copy.quarantined.is_some() && (is_preparing || !copy.is_written_off()) {
         tracing::info!(%inode, "restoring a copy from quarantine");
         local.restate(inode, WalRecord::Restore)?;
     }
@@ -77,7 +74,7 @@ impl Healer {
         let mut from = InodeId(0);
         loop {
             let (inodes, restores) = self.with_local(|local| {
-                let restores = local.peering().salvage() == Some(Salvage::Prepare);
+                let restores = local.peering().is_at(Step::Prepare);
                 let has_work =
                     local.store().stats().held.quarantined > 0 && (restores || may_erase_quarantined(local));
                 let inodes = if has_work {

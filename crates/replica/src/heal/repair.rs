@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::query::{Answer, Query, Salvage};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, WRITE_QUORUM, code,
@@ -94,11 +95,11 @@ impl Healer {
     async fn repair_once(&self, inode: InodeId) -> Result<Found> {
         // Our own state is read first. What is committed here has reached five servers by now, so if the peers then
         // lack it, that cannot be because it is still on its way to them.
-        let (ours, heard_of, salvage) = self.with_local(|local| {
+        let (ours, heard_of, is_salvage) = self.with_local(|local| {
             let heard_of = local.buffer(inode).is_some_and(|buffered| buffered.committed().next().is_some());
-            Ok((local.copy(inode)?.replica_state, heard_of, local.peering().salvage()))
+            Ok((local.copy(inode)?.replica_state, heard_of, local.peering().is_at(Step::Run)))
         })?;
-        let evidence = if salvage == Some(Salvage::Run) {
+        let evidence = if is_salvage {
             self.inspect_for_salvage(inode).await?
         } else {
             let views = self.inspect(&[inode], four_agree).await.concat();
@@ -114,8 +115,8 @@ impl Healer {
         Ok(found)
     }
 
-    /// Every copy counts, for the newest may be on a store that has lost others. Only an intact store's lack of
-    /// an inode still means something: a committed inode can have missed one such store, but not two.
+    /// Every copy counts, for the newest may be on a store that has lost others. No lack of a copy counts, because the
+    /// salvage has written off the deleted inodes by now.
     async fn inspect_for_salvage(&self, inode: InodeId) -> Result<Evidence> {
         let answers = self.ask_each(&self.others(), Query::Inspect(vec![inode])).await;
         let view = |(peer, answer)| match answer {
@@ -126,18 +127,7 @@ impl Healer {
         if views.len() < SET_SIZE - 1 {
             return Err(RetryReason::TooFewSources);
         }
-        self.with_local(|local| {
-            let lacks =
-                |(peer, view): &&View| local.peering().is_intact(*peer) && has_no_trace(&view.replica_state);
-            let lacking = views.iter().filter(lacks).count();
-            let lacks_too =
-                local.peering().loss().is_none() && has_no_trace(&local.copy(inode)?.replica_state);
-            // An inode that was born in a fork has been discarded by every store that had it.
-            let is_discarded = local.copy(inode)?.replica_state.partial
-                && views.iter().all(|(_, view)| view.replica_state.last == Version::ZERO);
-            let is_forgotten = is_discarded || lacking + usize::from(lacks_too) > SET_SIZE - WRITE_QUORUM;
-            Ok(Evidence { views, is_forgotten, is_salvage: true })
-        })
+        Ok(Evidence { views, is_forgotten: false, is_salvage: true })
     }
 
     /// Brings the copy, which stood at `ours` before the peers were asked, to what they show.

@@ -1,21 +1,15 @@
 //! The middle step of a salvage, which leaves only one chain of each inode's log in the set.
 //!
-//! The last step gives every server the newest committed version of each inode. Without this step, that goes wrong in
-//! two ways:
-//!
-//! - Four old data folders that run without the newer ones can recover an inode for a reader. The recovery gives the
-//!   old contents a higher epoch, which would outrank everything on the right folders. So the stores that took part in
-//!   such a fork discard their side of it.
-//! - The last acknowledged entries of each inode are still only prepared. Once the lost stores have been rebuilt without
-//!   those entries, a recovery would drop them silently. So the stores that have such entries commit them.
+//! The last step gives every server the newest committed version of each inode. Before that, this step gives each copy
+//! the [`Fate`] that follows from the plan which the operator has confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::generation::SalvageRole;
-use sixfold_protocol::query::{Answer, BUCKETS, Query, Salvage};
-use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM};
+use sixfold_protocol::query::{Answer, BUCKETS, Query};
+use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step};
+use sixfold_protocol::{InodeId, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
 use super::{Healer, Result, RetryReason};
@@ -32,101 +26,84 @@ impl Healer {
     pub(super) async fn settle_when_asked(self) {
         loop {
             self.peers.sleep(POLL).await;
-            if self.local().peering().salvage() == Some(Salvage::Settle)
-                && let Err(reason) = self.settle_for_salvage().await
+            let salvage = self.local().peering().salvage();
+            if let Some((Step::Settle, plan)) = salvage
+                && let Err(reason) = self.settle_for_salvage(plan).await
             {
                 tracing::debug!(%reason, "a salvage must wait");
             }
         }
     }
 
-    async fn settle_for_salvage(&self) -> Result<()> {
-        let roles = self.local().peering().salvage_roles().ok_or(RetryReason::TooFewSources)?;
+    async fn settle_for_salvage(&self, plan: Plan) -> Result<()> {
         let (slot, mut changed) = (self.id.slot(), 0_u64);
+        // A salvage that is cut short and run again must not take a half discarded store for one of the kept.
+        while !self.with_local(|local| Ok(local.peering().has_synced_loss(local.store())))? {
+            self.peers.sleep(POLL).await;
+        }
         for buckets in Vec::from_iter(0..BUCKETS as u16).chunks(PIECE) {
             let inventories = self.inventories(buckets).await?;
+            self.check_plan(plan)?;
             for inode in BTreeSet::from_iter(inventories.iter().flat_map(Inventory::keys).copied()) {
-                let copies = inventories.each_ref().map(|list| list.get(&inode).copied().unwrap_or_default());
-                let copies: [_; SET_SIZE] = std::array::from_fn(|slot| (roles[slot], copies[slot]));
-                changed += u64::from(self.with_local(|local| match roles[slot] {
-                    SalvageRole::Forked => discard_if_forked(local, inode, &copies),
-                    SalvageRole::Complete => commit_if_acknowledged(local, inode, &copies),
-                    SalvageRole::Incomplete => Ok(false),
-                })?);
+                let copy = |slot: usize| inventories[slot].get(&inode).copied().unwrap_or_default();
+                let copies = Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))));
+                changed += u64::from(self.with_local(|local| settle_copy(local, inode, &copies, slot))?);
             }
         }
         let point = SyncPoint::all(self.local().store());
         self.wait_until_synced(point).await?;
-        tracing::warn!(role = ?roles[slot], inodes = changed, "this store is settled for a salvage");
-        if roles[slot] == SalvageRole::Forked {
-            self.local().leave_fork();
-            while !self.with_local(|local| Ok(local.peering().has_synced_loss(local.store())))? {
-                self.peers.sleep(POLL).await;
-            }
-        }
-        self.local().set_salvage(Some(Salvage::Prepare));
+        self.check_plan(plan)?;
+        tracing::warn!(role = ?plan.roles[slot], inodes = changed, "this store is settled for a salvage");
+        self.local().set_salvage(Some((Step::Settled, plan)));
         Ok(())
     }
 
-    /// What each of the six servers has in these buckets, by slot.
+    /// Fails if the salvage has been called off, or begun anew.
+    fn check_plan(&self, plan: Plan) -> Result<()> {
+        (self.local().peering().salvage() == Some((Step::Settle, plan)))
+            .then_some(())
+            .ok_or(RetryReason::Moved)
+    }
+
+    /// What each of the six servers has in these buckets, by slot. This server's list is read first. If the peers then
+    /// lack an inode that is committed here, that cannot be because a client is creating it just now.
     async fn inventories(&self, buckets: &[u16]) -> Result<[Inventory; SET_SIZE]> {
         let mut all: [Option<Inventory>; SET_SIZE] = Default::default();
+        let ours = all[self.id.slot()].insert(Inventory::new());
+        for &bucket in buckets {
+            ours.extend(self.with_local(|local| local.inventory(bucket))?);
+        }
         for (peer, answer) in self.ask_each(&self.others(), Query::Inventory(buckets.to_vec())).await {
             if let Answer::Inventory(list) = answer {
                 all[peer.slot()] = Some(list.into_iter().collect());
             }
-        }
-        let ours = all[self.id.slot()].insert(Inventory::new());
-        for &bucket in buckets {
-            ours.extend(self.with_local(|local| local.inventory(bucket))?);
         }
         let is_complete = all.iter().all(Option::is_some);
         is_complete.then(|| all.map(Option::unwrap_or_default)).ok_or(RetryReason::TooFewSources)
     }
 }
 
-/// Discards this store's copy, unless it ends at a version that a store outside the fork has too.
-fn discard_if_forked(
-    local: &mut Local,
-    inode: InodeId,
-    copies: &[(SalvageRole, ReplicaState)],
-) -> crate::Result<bool> {
-    // An inventory leaves out tombstones, and the fork may have deleted the inode.
-    let last = local.copy(inode)?.replica_state.last;
-    let mut others = copies.iter().filter(|(role, _)| *role != SalvageRole::Forked);
-    let is_forked = last != Version::ZERO
-        && !others.any(|(_, copy)| !copy.partial && [copy.committed, copy.last].contains(&last));
-    if is_forked {
-        local.drop_buffer(inode);
-        local.log(inode, WalRecord::Discard)?;
-    }
-    Ok(is_forked)
-}
-
-/// Commits the prepared entries that may have been acknowledged, if too few servers have them for a recovery to keep
-/// them. Their stripes may then be unreadable, which is better than silently reading as they were before.
-fn commit_if_acknowledged(
-    local: &mut Local,
-    inode: InodeId,
-    copies: &[(SalvageRole, ReplicaState)],
-) -> crate::Result<bool> {
-    let complete = copies.iter().filter(|(role, _)| *role == SalvageRole::Complete);
-    if complete.clone().count() >= READ_QUORUM {
-        return Ok(false);
-    }
-    // An acknowledged entry has missed at most one of the complete stores.
-    let mut ends = Vec::from_iter(complete.filter(|(_, copy)| !copy.partial).map(|(_, copy)| copy.last));
-    ends.sort_unstable();
-    let Some(&version) = ends.get(SET_SIZE - WRITE_QUORUM).or(ends.last()) else { return Ok(false) };
-    let has_it = |(role, copy): &&(SalvageRole, ReplicaState)| {
-        !copy.partial && (copy.last == version || copy.last > version && *role != SalvageRole::Forked)
-    };
+/// Returns whether the copy has changed.
+fn settle_copy(local: &mut Local, inode: InodeId, copies: &Copies, slot: usize) -> crate::Result<bool> {
+    let ((role, listed), votes) = (copies.0[slot], local.peering().votes_on(inode));
     let ours = local.copy(inode)?;
-    let is_at_risk = ours.replica_state.committed < version
-        && ours.holds(version)
-        && copies.iter().filter(has_it).count() < READ_QUORUM;
-    if is_at_risk {
-        local.note_committed(inode, version)?;
-    }
-    Ok(is_at_risk)
+    let record = match copies.fate(slot) {
+        // An inventory leaves tombstones out. One on a rejected store would go on to delete the inode on the kept stores.
+        _ if ours.is_tombstone() && role == Role::Rejected && !copies.is_gone() => WalRecord::Discard,
+        _ if ours.is_tombstone() => return Ok(false),
+        // The first entry of a new inode may still be on its way to the peers.
+        Fate::WrittenOff if votes && listed.committed == Version::ZERO && !listed.partial => {
+            return Ok(false);
+        }
+        Fate::WrittenOff => WalRecord::WriteOff,
+        Fate::Discarded => WalRecord::Discard,
+        Fate::Committed(version) if ours.holds(version) => {
+            return local.note_committed(inode, version).map(|()| true);
+        }
+        Fate::Committed(_) | Fate::Stays => return Ok(false),
+    };
+    let now = local.now();
+    local.backlog().note_quarantine(now);
+    local.drop_buffer(inode);
+    local.restate(inode, record).map(|()| true)
 }

@@ -10,7 +10,8 @@ use sixfold_protocol::entry::{Extent, ReplicaState};
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::Metadata;
-use sixfold_protocol::query::{Inspected, Salvage};
+use sixfold_protocol::query::Inspected;
+use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{InodeId, Instant, ServerId, Version};
 use sixfold_store::{Replica, Store, TombstoneBatch, WalRecord};
 
@@ -148,14 +149,8 @@ impl<'a> Local<'a> {
         self.0.peering.note_caught_up();
     }
 
-    pub(crate) fn set_salvage(&mut self, step: Option<Salvage>) {
-        self.0.peering.set_salvage(step);
-    }
-
-    /// See [`Peering::leave_fork`].
-    pub(crate) fn leave_fork(&mut self) {
-        self.0.peering.leave_fork();
-        self.0.review_voting();
+    pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {
+        self.0.peering.set_salvage(salvage);
     }
 
     // Watching unsettled inodes.

@@ -1,14 +1,14 @@
 //! What a change would do to a volume as it is now. A command finds that out before it changes anything, and asks.
 
-use std::io::{self, IsTerminal};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use sixfold_protocol::{READ_QUORUM, ServerId, SetId, WRITE_QUORUM};
 
 use super::AdminDir;
 use super::admin_dir::Held;
+use crate::process::confirm;
 use crate::survey::{Absence, POLL_EVERY, Survey};
 use crate::words::name_servers;
 
@@ -25,8 +25,7 @@ pub(crate) struct Consent {
 }
 
 impl Consent {
-    /// Succeeds if there is no risk, or if the operator accepts the risks. A script is never kept waiting for
-    /// an answer.
+    /// Succeeds if there is no risk, or if the operator accepts the risks.
     pub(super) fn ask(self, risks: impl IntoIterator<Item = String>) -> Result<()> {
         let risks: Vec<String> = risks.into_iter().collect();
         if risks.is_empty() {
@@ -36,15 +35,7 @@ impl Consent {
         if self.force {
             return Ok(());
         }
-        if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
-            bail!(
-                "nothing has been changed. Bring the servers back first, or add --force to go ahead anyway"
-            );
-        }
-        eprint!("Go ahead anyway? [y/N] ");
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-        ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing has been changed");
-        Ok(())
+        confirm("Go ahead anyway?", "Bring the servers back first, or add --force to go ahead anyway")
     }
 }
 

@@ -92,6 +92,7 @@ fn list_wal_records(listing: &mut Listing) {
         ("patch", WalRecord::Patch(patch)),
         ("whole", WalRecord::Whole(version(2), metadata(Life::Gone))),
         ("quarantine", WalRecord::Quarantine),
+        ("write off", WalRecord::WriteOff),
         ("restore", WalRecord::Restore),
         ("discard", WalRecord::Discard),
         ("erase", WalRecord::Erase),
@@ -118,7 +119,7 @@ fn inode_row() -> InodeRow {
         superseded: vec![entry(Redundancy::None)],
         quarantined: Some(ReplicaState { promised: 3, ..replica_state }),
     };
-    InodeRow { inode: INODE, replica, bulk: vec![vec![span()], Vec::new()] }
+    InodeRow { inode: INODE, replica, bulk: vec![vec![span()], Vec::new()], is_written_off: true }
 }
 
 fn list_rows(listing: &mut Listing) {
@@ -148,7 +149,7 @@ fn list_rows(listing: &mut Listing) {
 
 fn list_superblocks_and_checksums(listing: &mut Listing) {
     let generation = |number| Generation { rebuilds: 1, boot: BootId(2), number, ended_at: Some(6) };
-    for loss in [Loss::Empty, Loss::Old, Loss::Damaged, Loss::Diverged] {
+    for loss in [Loss::Empty, Loss::Old, Loss::Damaged, Loss::Diverged, Loss::Rejected] {
         let history = History { runs: vec![generation(3)], unlisted_through: 4 };
         let mut peers: [History; 6] = Default::default();
         peers[1].runs.push(generation(5));
@@ -157,7 +158,7 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
     let seed = Identity { volume: VolumeId(1), server: ServerId(2) }.seed();
     listing.bytes("fragment checksum", &extent_store::checksum(seed, INODE, 3, 4, b"fragment"));
     let mut row = inode_row();
-    row.replica.quarantined = None;
+    (row.replica.quarantined, row.is_written_off) = (None, false);
     listing.bytes("digest", &State::from_row(row).unwrap().digest(INODE).to_le_bytes());
 }
 

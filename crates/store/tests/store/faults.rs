@@ -8,6 +8,7 @@ use sixfold_disk::MemoryDisk;
 use sixfold_protocol::entry::{Change, FragmentRange};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::Space;
+use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
 use sixfold_store::{Disk, FileName, Job, Options, Patch, Store, StoreError, WalRecord};
 
@@ -49,6 +50,30 @@ fn a_batch_shares_one_sync_and_writes_no_row() {
         (1, 4096),
         "overwrites coalesce"
     );
+}
+
+#[test]
+fn a_copy_that_is_written_off_shows_as_absent_and_comes_back_whole() {
+    for has_checkpoint in [false, true] {
+        let (disk, mut store, mut now) = new();
+        append(&mut store, 1..4);
+        sync(&mut store, FILE, WalRecord::Accept(write(4, 0..1)));
+        let before = store.replica(FILE).unwrap().clone();
+        sync(&mut store, FILE, WalRecord::WriteOff);
+        if has_checkpoint {
+            rest(&mut store, &mut now);
+        }
+        drop(store);
+
+        let mut store = open(&disk);
+        assert_eq!(store.replica(FILE).unwrap().replica_state, Default::default());
+        assert!(store.fragments(FILE, Default::default(), 0..3).unwrap().is_none());
+        assert_eq!(store.inventory(bucket_of(FILE)).unwrap(), []);
+        assert_eq!(store.holdings(bucket_of(FILE)).unwrap(), [(FILE, before.replica_state)]);
+        sync(&mut store, FILE, WalRecord::Restore);
+        assert_eq!(*store.replica(FILE).unwrap(), before);
+        assert_eq!(joined(&read(&mut store, FILE, 2..3)), fragments(2..3, 3));
+    }
 }
 
 #[test]

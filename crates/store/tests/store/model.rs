@@ -101,6 +101,9 @@ impl Model {
             WalRecord::Quarantine => {
                 (self.quarantined, self.partial) = (Some(self.replica().replica_state), true)
             }
+            WalRecord::WriteOff => {
+                unreachable!("the model is of what a store shows, and this hides the copy")
+            }
             WalRecord::Restore => self.partial = self.quarantined.take().unwrap().partial,
             WalRecord::Discard => {
                 self.entries.clear();

@@ -10,8 +10,9 @@ use sixfold_disk::Snapshot;
 use sixfold_fs::Locking;
 use sixfold_fs::ops::Hold;
 use sixfold_protocol::message::Participation;
-use sixfold_protocol::query::{Answer, Query, Salvage};
-use sixfold_protocol::{READ_QUORUM, SET_SIZE, SetId};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::salvage::{Plan, Step, sides};
+use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId, SetId};
 use sixfold_store::{Cache, Disk, FileName};
 
 use super::Run;
@@ -203,11 +204,42 @@ impl Run {
         self.check_durability()
     }
 
+    /// A set is salvaged on four old folders and two empty ones. Then four or more of its right folders turn up, and the
+    /// operator keeps those. A power cut may make the operator run that salvage twice.
+    #[cfg(test)]
+    fn play_second_salvage(&mut self) -> Verdict {
+        let (old, servers) = (self.make_history()?, self.some_servers(SET_SIZE));
+        self.stop_clients();
+        self.pass(SETTLING)?;
+        let mut right = self.swap(servers[..4].iter().map(|&server| (server, old[server].clone())).collect());
+        self.pass(SETTLING)?;
+        right.extend(self.swap(servers[4..].iter().map(|&server| (server, Snapshot::default())).collect()));
+        self.salvage_if_needed()?;
+
+        self.rng.shuffle(&mut right);
+        right.truncate(self.rng.usize(READ_QUORUM..=SET_SIZE));
+        let kept = Vec::from_iter(right.iter().map(|(server, _)| *server));
+        self.swap(right);
+        self.pass(SETTLING)?;
+        if self.rng.bool() {
+            let (steps, wait, count) =
+                (self.rng.usize(1..=3), self.rng.millis(1..1000), self.rng.usize(1..=SET_SIZE));
+            self.begin_salvage(Some(&kept), steps)?;
+            self.pass(wait)?;
+            let cut = self.some_servers(count);
+            cut.iter().for_each(|&server| self.world.stop(server, Stop::PowerCut));
+            cut.iter().for_each(|&server| self.world.start(server));
+            self.pass(SETTLING)?;
+        }
+        self.salvage(Some(&kept))?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
     /// All the folders are right, but somebody with a server's credential lies about them under load. The set may
     /// stop. No server may crash, no answer may be wrong, and a salvage must find that nothing has been destroyed.
     #[cfg(test)]
     fn play_slander(&mut self) -> Verdict {
-        use sixfold_protocol::ServerId;
         use sixfold_protocol::access::Role;
 
         self.make_history()?;
@@ -293,22 +325,47 @@ impl Run {
         if !(0..SET_SIZE).any(needs_it) {
             return Ok(());
         }
+        self.salvage(None)
+    }
+
+    /// Salvages the set. The operator keeps the stores in these slots, or else the largest side.
+    fn salvage(&mut self, kept: Option<&[NodeId]>) -> Verdict {
+        self.begin_salvage(kept, 3)?;
+        self.pass(SETTLING)
+    }
+
+    /// Returns as soon as the servers have been told to take the last of so many steps.
+    fn begin_salvage(&mut self, kept: Option<&[NodeId]>, steps: usize) -> Verdict {
         self.world.tally.add("world.salvages", 1);
         let admin = self.world.add_node(None, Locking::PerOp);
-        for step in [Salvage::Prepare, Salvage::Settle, Salvage::Run] {
+        let mut greetings = Vec::new();
+        for server in SetId(0).servers() {
+            match self.ask(admin, server, Query::Superblock)? {
+                Answer::Greeting(greeting) => greetings.push(*greeting),
+                other => return Err(format!("server {server} shows {other:?} for its superblock")),
+            }
+        }
+        let greetings = greetings.try_into().expect("a set has six servers");
+        let plan = Plan::keeping(kept.unwrap_or(&sides(&greetings)[0]), &greetings);
+        self.world.note(format_args!("salvaging by {plan:?}"));
+        for step in [Step::Prepare, Step::Settle, Step::Run].into_iter().take(steps) {
+            if step != Step::Prepare {
+                self.pass(SETTLING)?;
+            }
             for server in SetId(0).servers() {
-                let (client, (sender, answer)) = (self.world.client(admin).expect("it runs"), channel());
-                client
-                    .clone()
-                    .spawn(async move { drop(sender.send(client.ask(server, Query::Salvage(step)).await)) });
-                match self.run_until(|_| answer.try_recv().ok())? {
-                    Ok(Answer::Done) => {}
+                match self.ask(admin, server, Query::Salvage(step, plan))? {
+                    Answer::Done => {}
                     other => return Err(format!("server {server} answers {step:?} with {other:?}")),
                 }
             }
-            self.pass(SETTLING)?;
         }
         Ok(())
+    }
+
+    fn ask(&mut self, node: NodeId, server: ServerId, query: Query) -> Result<Answer, String> {
+        let (client, (sender, answer)) = (self.world.client(node).expect("it runs"), channel());
+        client.clone().spawn(async move { drop(sender.send(client.ask(server, query).await)) });
+        self.run_until(|_| answer.try_recv().ok())?.map_err(|error| format!("server {server}: {error}"))
     }
 }
 
@@ -344,6 +401,11 @@ mod tests {
     #[test]
     fn a_salvage_keeps_every_name_and_gives_no_wrong_byte() {
         check_calm_runs(20, Run::play_loss_for_good);
+    }
+
+    #[test]
+    fn right_folders_that_turn_up_after_a_salvage_bring_everything_back() {
+        check_calm_runs(20, Run::play_second_salvage);
     }
 
     #[test]

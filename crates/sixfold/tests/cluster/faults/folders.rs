@@ -1,13 +1,14 @@
 //! Beyond the fault budget a set stops, says why, and destroys nothing.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::io::Errno;
 
-use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, noise, sixfold};
+use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
 const FILES: u64 = 20;
 /// Longer than the servers take to compare their stores, and to act on what they find.
@@ -119,7 +120,7 @@ fn a_salvage_keeps_all_that_is_on_four_servers_and_names_the_rest() {
     let cluster = cluster_with_old_copies(&[0, 1, 2]);
     swap(&cluster, &[0, 1, 2], "lost", "old");
     assert_stopped(&cluster);
-    cluster.tool("heal --salvage 0 --wait 120").succeeded();
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
     eventually("the loss is named", || {
         String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains("restore or delete the files")
     });
@@ -161,4 +162,102 @@ fn a_store_that_heal_has_called_healed_is_intact_after_a_crash() {
     let log = &cluster.log(Node::Server(0))[logged..];
     assert!(!log.contains("formatted empty"), "{log}");
     assert_files(&cluster, &["new"]);
+}
+
+fn await_stop(cluster: &Cluster) {
+    eventually("the set stops", || {
+        String::from_utf8_lossy(&cluster.tool("status").output.stdout).contains("is stopped")
+    });
+}
+
+/// Asks for a salvage as a script would, without `--force`. Returns how many inodes would stay whole, lose writes, and
+/// go into quarantine. Besides the files, those can be inodes that a mount had prepared for its next create.
+fn forecast(cluster: &Cluster, flags: &str) -> [u64; 3] {
+    let ran = cluster.tool(&format!("heal --salvage 0 {flags}"));
+    let text = String::from_utf8(ran.output.stderr.clone()).unwrap();
+    eprintln!("{text}");
+    ran.failed_with(&["nothing has been changed", "--force"]);
+    ["have them: ", "unreadable: ", "quarantine: "].map(|label| {
+        let count = text.split_once(label).unwrap().1.split([' ', '.']).next().unwrap();
+        if count == "none" { 0 } else { count.parse().unwrap() }
+    })
+}
+
+/// A set that has been salvaged to a state without the `new` files. Its right folders are put aside as `right`.
+fn cluster_salvaged_without_its_right_folders() -> Cluster {
+    let cluster = cluster_with_old_copies(&[0, 1, 2, 3]);
+    swap(&cluster, &[0, 1, 2, 3], "right", "old");
+    await_stop(&cluster);
+    swap(&cluster, &[4, 5], "right", "none");
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
+    assert_files(&cluster, &["old"]);
+    cluster
+}
+
+#[test]
+fn a_second_salvage_does_not_choose_a_side_and_brings_back_what_four_right_folders_hold() {
+    let cluster = cluster_salvaged_without_its_right_folders();
+    fs::write(cluster.path(0, "later"), "written after the first salvage").unwrap();
+    swap(&cluster, &[0, 1, 2, 3], "salvaged", "right");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --force").failed_with(&[
+        "Nothing has been changed",
+        "--keep 0,1,2,3\n",
+        "--keep 4,5",
+    ]);
+    // One of the new files has had its id taken by the later file.
+    assert!(matches!(forecast(&cluster, "--keep 4,5"), [_, _, (19..)]));
+    assert!(matches!(forecast(&cluster, "--keep 0,1,2,3"), [(41..), 0, _]));
+    cluster.tool("heal --salvage 0 --keep 0,1,2,3 --force --wait 120").succeeded();
+    assert_files(&cluster, &["old", "new"]);
+}
+
+#[test]
+fn what_a_salvage_of_the_wrong_side_takes_for_deleted_comes_back_from_quarantine() {
+    let cluster = cluster_salvaged_without_its_right_folders();
+    swap(&cluster, &[0, 1, 2], "salvaged", "right");
+    await_stop(&cluster);
+    cluster.tool("heal --salvage 0 --keep 3,4,5 --force --wait 120").succeeded();
+    assert_files(&cluster, &["old"]);
+
+    // Three folders alone cannot decode the new files. The fourth fragment has to come out of the quarantine.
+    swap(&cluster, &[3, 4, 5], "salvaged", "right");
+    await_stop(&cluster);
+    assert!(matches!(forecast(&cluster, "--keep 3,4,5"), [(41..), 0, _]));
+    cluster.tool("heal --salvage 0 --keep 3,4,5 --force --wait 120").succeeded();
+    assert_files(&cluster, &["old", "new"]);
+}
+
+#[test]
+fn a_salvage_asks_first_and_does_only_what_was_agreed_to() {
+    let cluster = cluster_with_old_copies(&[0, 1, 2]);
+    swap(&cluster, &[0, 1, 2], "right", "old");
+    await_stop(&cluster);
+    assert!(matches!(forecast(&cluster, ""), [(21..), (20..), _]));
+
+    // Runs the command on a terminal, and gives the answer once the question has appeared and `meanwhile` has run.
+    let on_a_terminal = |answer: &str, meanwhile: &dyn Fn()| {
+        let screen = cluster.dir.join(format!("screen-{}", fastrand::u64(..)));
+        let line =
+            format!("{PROGRAM} heal --salvage 0 --wait 120 --volume {}", cluster.volume_file().display());
+        let mut command = Command::new("script");
+        command.args(["--quiet", "--return", "--flush", "--command", &line]).arg(&screen);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        eventually("it asks", || fs::read_to_string(&screen).is_ok_and(|text| text.contains("[y/N]")));
+        meanwhile();
+        let mut keyboard = child.stdin.take().unwrap();
+        writeln!(keyboard, "{answer}").unwrap();
+        (child.wait().unwrap().success(), fs::read_to_string(&screen).unwrap())
+    };
+    let (is_done, screen) = on_a_terminal("", &|| ());
+    assert!(!is_done && screen.contains("nothing has been changed"), "{screen}");
+    let (is_done, screen) = on_a_terminal("y", &|| {
+        swap(&cluster, &[0], "old", "none");
+        await_stop(&cluster);
+    });
+    assert!(!is_done && screen.contains("has changed since"), "{screen}");
+    assert!((0..6).all(|server| !cluster.log(Node::Server(server)).contains("salvaging")));
+
+    let (is_done, screen) = on_a_terminal("y", &|| ());
+    assert!(is_done && screen.contains("Some files cannot be rebuilt"), "{screen}");
 }

@@ -1,0 +1,309 @@
+//! `sixfold heal --salvage`: says what a salvage would keep and lose, asks, and leads the servers through it.
+//!
+//! Until the operator has agreed, the servers are only read. They are then given the very [`Plan`] from which the
+//! forecast was made, and refuse it if any of them has restarted since.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::metadata::Life;
+use sixfold_protocol::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Query};
+use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step, sides};
+use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId};
+
+use crate::process::confirm;
+use crate::survey::{POLL_EVERY, Survey};
+use crate::words::name_servers;
+
+/// How many buckets are listed at a time.
+const PIECE: usize = 16;
+/// How many inodes of each kind a forecast names.
+const NAMED_MAX: usize = 10;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub(crate) struct Args {
+    /// Bring back a set that has stopped because several of its servers have lost data, from what its folders hold now.
+    ///
+    /// Every file gets the newest version that any of the kept stores has. Parts of it that are on fewer than four
+    /// servers are lost, and reading them fails. The command first says what it would keep and lose, and asks. Put back
+    /// all the newest folders that you can find before you agree.
+    #[arg(long, value_name = "SET")]
+    salvage: Option<u16>,
+    /// The servers whose stores are right. The other stores keep only what agrees with these.
+    ///
+    /// This is needed if some folders have served in place of others, or were rebuilt in their place by a salvage.
+    #[arg(long, value_name = "SERVERS", value_delimiter = ',', requires = "salvage")]
+    keep: Vec<u16>,
+    /// Salvage without asking.
+    #[arg(long, requires = "salvage")]
+    force: bool,
+}
+
+/// Returns once the servers have begun the last step, which they finish by themselves. Each step can be taken again, so
+/// a salvage that is cut short only has to be run once more. Returns how long the operator took to answer.
+pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<Duration> {
+    let Some(id) = args.salvage.map(SetId) else { return Ok(Duration::ZERO) };
+    ensure!(survey.sets().any(|set| set == id), "the volume has no set {id}");
+    let set = Set { survey, id };
+    if !set.health()?.iter().any(|health| health.loss.is_some() || health.disputed > 0) {
+        eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
+        return Ok(Duration::ZERO);
+    }
+    let forecast = set.forecast(&args.keep)?;
+    eprintln!("{forecast}");
+    let asked = Instant::now();
+    if !args.force {
+        confirm("Salvage the set?", "Add --force to salvage without being asked")?;
+        ensure!(
+            set.forecast(&args.keep)?.loses_the_same_as(&forecast),
+            "set {id} has changed since that was worked out. Nothing has been changed; run this again"
+        );
+    }
+    let waited = asked.elapsed();
+    set.take(Step::Prepare, forecast.plan)?;
+    set.await_all(deadline + waited, |health| health.quarantined == 0)?;
+    set.take(Step::Settle, forecast.plan)?;
+    set.await_all(deadline + waited, |health| health.salvage == Some(Step::Settled))?;
+    set.take(Step::Run, forecast.plan).map(|()| waited)
+}
+
+struct Set<'a> {
+    survey: &'a Survey,
+    id: SetId,
+}
+
+impl Set<'_> {
+    fn forecast(&self, keep: &[u16]) -> Result<Forecast> {
+        let servers = self.ask(&Query::Superblock, |answer| match answer {
+            Answer::Greeting(greeting) => Some(*greeting),
+            _ => None,
+        })?;
+        let (kept, sides) = (self.choose(keep, &servers)?, sides(&servers));
+        let plan = Plan::keeping(&kept, &servers);
+        let mut forecast = Forecast {
+            set: self.id,
+            plan,
+            mixes_sides: !sides.iter().any(|side| kept.iter().all(|slot| side.contains(slot))),
+            whole: 0,
+            losses: Losses::default(),
+        };
+        for buckets in Vec::from_iter(0..BUCKETS as u16).chunks(PIECE) {
+            let held = self.ask(&Query::Holdings(buckets.to_vec()), |answer| match answer {
+                Answer::Inventory(list) => Some(BTreeMap::from_iter(list)),
+                _ => None,
+            })?;
+            let copies = |inode| {
+                let copy = |slot: usize| held[slot].get(&inode).copied().unwrap_or_default();
+                Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))))
+            };
+            let mut inodes = BTreeSet::from_iter(held.iter().flat_map(BTreeMap::keys).copied());
+            // The volume's own inode only counts inode numbers.
+            inodes.remove(&InodeId::VOLUME);
+            let mut short = Vec::from_iter(inodes);
+            short.retain(|&inode| forecast.add_unless_short(inode, &copies(inode)));
+            for piece in short.chunks(INSPECT_MAX) {
+                let views = self.ask(&Query::Inspect(piece.to_vec()), |answer| match answer {
+                    Answer::Inspected(views) => Some(views),
+                    _ => None,
+                })?;
+                for (index, &inode) in piece.iter().enumerate() {
+                    forecast.add_short(inode, &copies(inode), views.each_ref().map(|views| views.get(index)));
+                }
+            }
+        }
+        Ok(forecast)
+    }
+
+    /// The slots of the stores to keep: those that the operator has named, or else the set's only side.
+    fn choose(&self, keep: &[u16], servers: &[Greeting; SET_SIZE]) -> Result<Vec<usize>> {
+        let (id, named) = (self.id, keep.iter().copied().map(ServerId));
+        if let Some(stranger) = named.clone().find(|server| server.set() != id) {
+            bail!("server {stranger} is not in set {id}");
+        }
+        let choice = |side: &Vec<usize>| {
+            let servers = Vec::from_iter(side.iter().map(|&slot| id.server(slot).to_string()));
+            format!("\n  --keep {}", servers.join(","))
+        };
+        match &sides(servers)[..] {
+            _ if !keep.is_empty() => Ok(named.map(ServerId::slot).collect()),
+            [only] => Ok(only.clone()),
+            sides => bail!(
+                "the folders of set {id} do not belong together: some have served in place of others, or were \
+                 rebuilt in their place. Nothing has been changed. Put back all the right folders that you have, \
+                 and name their servers with --keep to see what a salvage would do. These groups agree:{}",
+                String::from_iter(sides.iter().map(choice))
+            ),
+        }
+    }
+
+    fn take(&self, step: Step, plan: Plan) -> Result<()> {
+        let taken = self.ask(&Query::Salvage(step, plan), |answer| Some(answer == Answer::Done))?;
+        ensure!(taken == [true; SET_SIZE], self.called_off());
+        Ok(())
+    }
+
+    fn await_all(&self, deadline: Instant, is_ready: fn(&Health) -> bool) -> Result<()> {
+        loop {
+            let health = self.health()?;
+            ensure!(health.iter().all(|health| health.salvage.is_some()), self.called_off());
+            if health.iter().all(is_ready) {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "set {} is still preparing for the salvage; run this again",
+                self.id
+            );
+            thread::sleep(POLL_EVERY);
+        }
+    }
+
+    fn called_off(&self) -> String {
+        format!("a server of set {} has restarted, or another salvage has begun; run this again", self.id)
+    }
+
+    fn health(&self) -> Result<[Health; SET_SIZE]> {
+        self.ask(&Query::Health, |answer| match answer {
+            Answer::Health(health) => Some(health),
+            _ => None,
+        })
+    }
+
+    /// The answers of all six servers, by slot.
+    fn ask<T>(&self, query: &Query, pick: fn(Answer) -> Option<T>) -> Result<[T; SET_SIZE]> {
+        let (id, servers) = (self.id, Vec::from_iter(self.id.servers()));
+        let answers =
+            servers.iter().zip(self.survey.ask_patiently(&servers, query, pick)).map(|(server, answer)| {
+                answer.with_context(|| {
+                    format!("a salvage needs all six servers of set {id}, but server {server}")
+                })
+            });
+        Ok(answers.collect::<Result<Vec<T>>>()?.try_into().ok().expect("a set has six servers"))
+    }
+}
+
+/// What a plan would make of a set's files.
+struct Forecast {
+    set: SetId,
+    plan: Plan,
+    mixes_sides: bool,
+    /// How many files and directories lose nothing that the kept stores have.
+    whole: u64,
+    losses: Losses,
+}
+
+#[derive(Default, PartialEq)]
+struct Losses {
+    short_of_fragments: Inodes,
+    written_off: Inodes,
+    /// Inodes of which a rejected store has a version that no kept store has.
+    discarded: Inodes,
+}
+
+/// A count of inodes, with the first few.
+#[derive(Default, PartialEq)]
+struct Inodes {
+    count: usize,
+    named: Vec<InodeId>,
+}
+
+impl Forecast {
+    /// Returns true, and leaves the inode to [`add_short`](Self::add_short), if it is a file on too few stores.
+    fn add_unless_short(&mut self, inode: InodeId, copies: &Copies) -> bool {
+        if copies.is_gone() {
+            self.losses.written_off.add(inode);
+            return false;
+        }
+        if (0..SET_SIZE).any(|slot| copies.fate(slot) == Fate::Discarded) {
+            self.losses.discarded.add(inode);
+        }
+        // A directory has no stripes, so one copy of it is enough.
+        let is_short = copies.is_short_of_fragments() && !inode.is_directory();
+        self.whole += u64::from(!is_short);
+        is_short
+    }
+
+    /// A file that is on too few stores loses nothing if it has been deleted, or has no stripes. Only its metadata shows that.
+    fn add_short(&mut self, inode: InodeId, copies: &Copies, views: [Option<&Inspected>; SET_SIZE]) {
+        let kept = || (0..SET_SIZE).filter(|&slot| self.plan.roles[slot] != Role::Rejected);
+        let newest = kept().map(|slot| copies.0[slot].1.last).max().unwrap_or_default();
+        let views = || kept().filter_map(|slot| views[slot]);
+        if views().any(|view| view.metadata.life == Life::Gone) {
+            return;
+        }
+        if views().any(|view| view.replica_state.committed == newest && view.metadata.stripes == 0) {
+            self.whole += 1;
+        } else {
+            self.losses.short_of_fragments.add(inode);
+        }
+    }
+
+    /// A set that still has five voters may gain and lose whole files while the operator thinks.
+    fn loses_the_same_as(&self, other: &Self) -> bool {
+        (self.plan, &self.losses) == (other.plan, &other.losses)
+    }
+}
+
+impl Inodes {
+    fn add(&mut self, inode: InodeId) {
+        self.count += 1;
+        self.named.extend((self.count <= NAMED_MAX).then_some(inode));
+    }
+}
+
+impl fmt::Display for Inodes {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let named = Vec::from_iter(self.named.iter().map(InodeId::to_string)).join(", ");
+        match self.count {
+            0 => write!(f, "none"),
+            count @ ..=NAMED_MAX => write!(f, "{count} (by inode number: {named})"),
+            count => write!(f, "{count} (by inode number: {named}, and others)"),
+        }
+    }
+}
+
+impl fmt::Display for Forecast {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Losses { short_of_fragments, written_off, discarded } = &self.losses;
+        writeln!(f, "A salvage of set {} would use its stores like this:", self.set)?;
+        for (role, words) in [
+            (Role::Complete, "kept, with nothing missing"),
+            (Role::Incomplete, "kept, with data missing"),
+            (Role::Rejected, "rejected, but for what agrees with the kept stores"),
+        ] {
+            let servers =
+                Vec::from_iter(self.set.servers().filter(|server| self.plan.roles[server.slot()] == role));
+            if !servers.is_empty() {
+                writeln!(f, "  {}: {words}", name_servers(servers))?;
+            }
+        }
+        if self.mixes_sides {
+            writeln!(
+                f,
+                "Warning: the kept folders do not belong together. Where they differ, the version with the higher \
+                 epoch overwrites the other, and may be the wrong one."
+            )?;
+        }
+        writeln!(f, "Files and directories that come back as the kept stores have them: {}.", self.whole)?;
+        writeln!(
+            f,
+            "Files that come back, but whose latest writes may be unreadable: {short_of_fragments}."
+        )?;
+        write!(
+            f,
+            "Files and directories that are taken for deleted, and go into quarantine: {written_off}."
+        )?;
+        if self.plan.roles.contains(&Role::Rejected) {
+            write!(
+                f,
+                "\nFiles and directories whose other version on the rejected stores is overwritten: {discarded}.\n\
+                 Overwriting cannot be undone. Copy the rejected folders first, unless you are sure of the choice."
+            )?;
+        }
+        Ok(())
+    }
+}

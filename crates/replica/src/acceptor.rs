@@ -129,8 +129,8 @@ impl Acceptor {
         Ok(())
     }
 
-    /// Moves the committed version on by one step, if it can: to an entry that is prepared here, or else to a buffered
-    /// one. A committed entry needs no grant, and nobody waits for it to be synced.
+    /// Moves the committed version on by one step, if it can: to an entry that is prepared here, or else to one that is
+    /// buffered or [adopted](rules::adopted_entry). A committed entry needs no grant, and nobody waits for it to be synced.
     fn apply_committed(
         &self,
         cx: &mut Context,
@@ -144,13 +144,19 @@ impl Acceptor {
         let before = copy.replica_state;
         let Some(oldest) = buffer.committed().next().filter(|_| !before.partial) else { return Ok(false) };
         let newest_held = buffer.committed().take(PREPARED_MAX).filter(|version| copy.holds(*version)).last();
-        let record = match (newest_held, buffer.get(oldest)) {
-            (Some(version), _) => WalRecord::Committed(version),
-            (None, Some(entry)) if rules::builds_on(entry, before, is_confirmed) && has_room => {
-                cx.stats.entries_learned += 1;
-                WalRecord::Learn(entry.clone())
-            }
-            _ => return Ok(false),
+        let learnable = || {
+            let adopted = buffer.committed().take(PREPARED_MAX).filter(|_| is_confirmed);
+            let adopted = adopted.filter_map(|version| rules::adopted_entry(copy, version)).take(1);
+            let mut entries = buffer.get(oldest).cloned().into_iter().chain(adopted);
+            entries.find(|entry| rules::builds_on(entry, before, is_confirmed))
+        };
+        let record = if let Some(version) = newest_held {
+            WalRecord::Committed(version)
+        } else if let Some(entry) = has_room.then(learnable).flatten() {
+            cx.stats.entries_learned += 1;
+            WalRecord::Learn(entry)
+        } else {
+            return Ok(false);
         };
         invariants::append_checked(cx.store, inode, record)?;
         let after = cx.store.replica(inode)?.replica_state;

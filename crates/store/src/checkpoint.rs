@@ -27,6 +27,10 @@ use crate::storage::Storage;
 use crate::tombstones::QueueChange;
 use crate::wal_batch::Start;
 
+/// The mark is one row, and deleting a huge file can free more ranges than a row holds. The ranges beyond this many are
+/// punched too, but keep their space if the server stops first.
+const FREED_NOTED_MAX: usize = 2 << 20;
+
 /// What a restart needs to know of the last checkpoint. It is a row of that checkpoint's commit.
 #[derive(Clone, Default)]
 pub(crate) struct Mark {
@@ -103,6 +107,7 @@ impl Checkpoint {
         let mut mark = self.mark.clone();
         let freed = writes.count_dead(&mut mark.stranded_bytes)?;
         mark.freed.extend(freed.iter().cloned());
+        mark.freed.truncate(FREED_NOTED_MAX);
         writes.set::<format::Mark>(row::mark(), Some(&mark));
 
         writes.pack.write(storage)?;

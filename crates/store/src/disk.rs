@@ -88,7 +88,8 @@ pub type Batch = BTreeMap<Vec<u8>, Option<Bytes>>;
 /// Keys and values, in order.
 pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes)>> + 'a>;
 
-/// An ordered map. Damage gives [`Damaged`](crate::StoreError::Damaged), never a wrong or missing row.
+/// An ordered map. Damage gives [`Damaged`](crate::StoreError::Damaged), never a wrong or missing row. Nothing else
+/// gives that error.
 pub trait Index: Send + Sync {
     /// One row's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
@@ -119,7 +120,7 @@ impl Blocks {
     /// The start of a file.
     pub(crate) fn read(disk: &dyn Disk, file: FileName, length: u64) -> Result<Self> {
         let mut blocks = Self::zeros(length);
-        disk.read(file, 0, &mut blocks, Cache::Bypass).map_err(crate::StoreError::reading)?;
+        disk.read(file, 0, &mut blocks, Cache::Bypass)?;
         Ok(blocks)
     }
 }

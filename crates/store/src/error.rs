@@ -38,10 +38,15 @@ pub enum StoreError {
         }
     )]
     Format(u32),
-    /// The index cannot be trusted. Drop the store and open it again: it will then set its files aside
-    /// and start empty, to be filled from the other servers.
+    /// Bytes of the index or the identity that were synced have been read, and are wrong or missing. Drop the store and
+    /// open it again: it will then set its files aside and start empty, to be filled from the other servers.
+    ///
+    /// No other error discards anything. Rot strikes one server, but a limit or a bug strikes all six at once.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// The disk has just what was written to it, and yet the store cannot go on.
+    #[error("{0}; this is a bug and not damage, so the store's files have been left as they are")]
+    Bug(String),
     /// The caller gave a key of this many bytes, which it should have refused itself. Nothing was changed.
     #[error("a key has {0} bytes, and the index holds {KEY_BYTES_MAX} at most", KEY_BYTES_MAX = crate::storage::KEY_BYTES_MAX)]
     KeyTooLong(usize),
@@ -51,16 +56,6 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    /// Tells a read that failed for what is on the disk from one that failed for want of permission,
-    /// memory or descriptors. Only the first is a reason to give up on the files.
-    pub(crate) fn reading(error: io::Error) -> Self {
-        use rustix::io::Errno;
-        match Errno::from_io_error(&error) {
-            None | Some(Errno::IO | Errno::NOENT | Errno::INVAL) => Self::Damaged(error.to_string()),
-            Some(_) => Self::Io(error),
-        }
-    }
-
     /// Whether the same write may succeed once there is room.
     pub(crate) fn is_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};

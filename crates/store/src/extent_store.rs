@@ -167,14 +167,21 @@ impl Pack {
     }
 }
 
-/// Reads whole blocks. Those that cannot be read come back as zeros, which fail their checksums.
-pub(crate) fn read(storage: &Storage, addresses: Range<u64>, cache: Cache) -> Blocks {
+/// Reads whole blocks. Those that cannot be read come back as zeros, which fail their checksums, and `failure`
+/// gets the error.
+pub(crate) fn read(
+    storage: &Storage,
+    addresses: Range<u64>,
+    cache: Cache,
+    failure: &mut io::Result<()>,
+) -> Blocks {
     let mut blocks = Blocks::zeros(addresses.end - addresses.start);
     let mut rest = &mut blocks[..];
     for (file, offsets) in segments(addresses) {
         let (part, later) = rest.split_at_mut((offsets.end - offsets.start) as usize);
         if let Err(error) = storage.disk().read(file, offsets.start, part, cache) {
             tracing::error!(%error, %file, "cannot read fragments");
+            *failure = Err(error);
         }
         rest = later;
     }

@@ -1,5 +1,6 @@
 //! Reading fragments, on any thread. A fragment that fails its checksum is left out, and reported for repair.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -59,13 +60,32 @@ pub(crate) fn extents(spans: &[Span]) -> Vec<Extent> {
     joined.map(extent).collect()
 }
 
-/// The good fragments of `spans`, which must be in order.
+/// The good fragments of `spans`, which must be in order. Those that cannot be read are left out, like damaged ones.
 pub(crate) fn load(storage: &Storage, inode: InodeId, spans: &[Span], cache: Cache) -> Fragments {
+    gather(storage, inode, spans, cache, &mut Ok(()))
+}
+
+/// Like [`load`], for a caller that gives up for good on whatever is left out. So a read that fails is an error.
+pub(crate) fn try_load(storage: &Storage, inode: InodeId, spans: &[Span]) -> io::Result<Fragments> {
+    let mut failure = Ok(());
+    let fragments = gather(storage, inode, spans, Cache::Bypass, &mut failure);
+    failure.map(|()| fragments)
+}
+
+fn gather(
+    storage: &Storage,
+    inode: InodeId,
+    spans: &[Span],
+    cache: Cache,
+    failure: &mut io::Result<()>,
+) -> Fragments {
     let blocks = |bytes: Range<u64>| bytes.start / BLOCK * BLOCK..bytes.end.next_multiple_of(BLOCK);
     // Spans that were written by small appends are neighbours on disk, and take one read together.
     let wanted: RangeSet<u64> = spans.iter().filter_map(Span::addresses).map(blocks).collect();
-    let fetched: Vec<_> =
-        wanted.into_iter().map(|range| (range.start, extent_store::read(storage, range, cache))).collect();
+    let fetched: Vec<_> = wanted
+        .into_iter()
+        .map(|range| (range.start, extent_store::read(storage, range, cache, failure)))
+        .collect();
     let stored_fragments: u64 = spans.iter().filter(|span| span.addresses().is_some()).map(Span::count).sum();
     let mut runs =
         Gather { run: BytesMut::with_capacity(stored_fragments as usize * FRAGMENT), ..Gather::default() };

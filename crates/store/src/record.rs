@@ -20,7 +20,8 @@ use crate::span::{Place, Span};
 /// version drops the log entries that no longer follow on from it, but never a recovery entry with a later version.
 #[derive(Clone, Debug)]
 pub enum WalRecord {
-    /// Makes a log entry prepared. A recovery entry supersedes the entries that were prepared before it.
+    /// Makes a log entry prepared. A recovery entry supersedes the ordinary entries that were prepared before it, and
+    /// replaces an earlier recovery entry. So an inode's row never holds more than one tail and one recovery entry.
     Accept(Arc<LogEntry>),
     /// Applies the log entries, prepared or superseded, that lead to this version. Nobody waits for its sync.
     Committed(Version),
@@ -67,7 +68,7 @@ pub struct Replica {
     pub metadata: Metadata,
     /// The log entries after the committed version, in order.
     pub prepared: Vec<Arc<LogEntry>>,
-    /// Log entries that the prepared recovery entry has superseded, in order. They count for nothing in a
+    /// The ordinary entries that the prepared recovery entry has superseded, in order. They count for nothing in a
     /// recovery. But one may be committed without this server knowing it, and then its fragments are still needed.
     pub superseded: Vec<Arc<LogEntry>>,
     /// While the copy is in quarantine, the replica state that it had before.

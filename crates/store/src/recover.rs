@@ -2,11 +2,12 @@
 //!
 //! Damage never keeps a store from opening. A damaged WAL ends where the damage is, and a damaged index means
 //! starting empty. Either way the superblock then says that the store has lost data, so it does not vote on what it
-//! has forgotten.
+//! has forgotten. Damage means bytes that were read and found wrong. A read or a write that fails only ends the attempt.
 //!
 //! An empty disk is formatted only on request, since it is just as likely to be a mount point with nothing mounted.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
@@ -14,7 +15,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::generation::{Loss, Superblock};
 
 use crate::checkpoint::Mark;
-use crate::disk::{Cache, Disk, FileName};
+use crate::disk::{Disk, FileName};
 use crate::error::{Result, StoreError};
 use crate::extent_store::{ExtentStore, SEGMENT};
 use crate::format::{self, MIGRATIONS, row};
@@ -141,7 +142,7 @@ impl Recovered {
         for bytes in records {
             let logged = self.storage.decode::<format::LoggedRecord>(bytes)?;
             if !logged.is_sound(files_end + LOST_EXTENT_STORE_BYTES_MAX) {
-                return Err(self.storage.damaged("a record in the WAL makes no sense".into()));
+                return Err(StoreError::Bug("a record in the WAL makes no sense".into()));
             }
             let LoggedRecord { serial, inode, record, bulk } = logged;
             if serial > self.mark.serial {
@@ -165,17 +166,20 @@ impl Recovered {
         let mut inodes = self.storage.inodes(row::Kind::Bulk, InodeId(0)).collect::<Result<BTreeSet<_>>>()?;
         inodes.extend(self.memtables.active().deltas().map(|(inode, _)| inode));
         for inode in inodes {
-            if self.replicas.get(inode)?.has_bulk() {
-                let load = |spans: &[Span]| read::load(&self.storage, inode, spans, Cache::Bypass);
-                self.replicas.update(inode, |state| {
-                    self.memtables.edit(inode, 0, |_, dead| {
-                        if !state.load_bulk(dead, load) {
-                            tracing::warn!(%inode, "a prepared entry's fragments are torn or damaged; forgetting it");
-                        }
-                        0
-                    })
-                })?;
+            let state = self.replicas.get(inode)?;
+            if !state.has_bulk() {
+                continue;
             }
+            let load = |spans: &Vec<Span>| read::try_load(&self.storage, inode, spans);
+            let loaded = state.bulk().iter().map(load).collect::<io::Result<Vec<_>>>()?;
+            self.replicas.update(inode, |state| {
+                self.memtables.edit(inode, 0, |_, dead| {
+                    if !state.load_bulk(dead, loaded) {
+                        tracing::warn!(%inode, "a prepared entry's fragments are torn or damaged; forgetting it");
+                    }
+                    0
+                })
+            })?;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
 use crate::checkpoint::Mark;
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
@@ -181,15 +181,13 @@ impl Replicas {
         for row in self.storage.values::<format::InodeRow>(row::bucket(bucket)) {
             let row = row?;
             let inode = row.inode;
-            found.insert(inode, summary(inode, &state_in(row, inode, &self.storage)?));
+            found.insert(inode, summary(inode, &state_in(row, inode)?));
         }
         for (&(_, inode), cached) in self.cache.range((bucket, InodeId(0))..=(bucket, InodeId(u64::MAX))) {
             found.insert(inode, summary(inode, &cached.state));
         }
         if found.values().flatten().fold(0, |sum, (_, digest)| sum ^ digest) != expected {
-            return Err(self
-                .storage
-                .damaged(format!("the inodes of bucket {bucket} do not match its digest")));
+            return Err(StoreError::Bug(format!("the inodes of bucket {bucket} do not match its digest")));
         }
         Ok(found.into_iter().filter_map(|(inode, summary)| Some((inode, summary?.0))).collect())
     }
@@ -259,10 +257,10 @@ fn read_state(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result
     if row.is_none() && has_tombstones {
         row = storage.get::<format::InodeRow>(&row::of(row::Kind::Tombstone, inode))?;
     }
-    row.map(|row| state_in(row, inode, storage)).transpose()
+    row.map(|row| state_in(row, inode)).transpose()
 }
 
-fn state_in(row: InodeRow, inode: InodeId, storage: &Storage) -> Result<State> {
+fn state_in(row: InodeRow, inode: InodeId) -> Result<State> {
     let state = (row.inode == inode).then(|| State::from_row(row)).flatten();
-    state.ok_or_else(|| storage.damaged(format!("the row of inode {inode} contradicts itself")))
+    state.ok_or_else(|| StoreError::Bug(format!("the row of inode {inode} contradicts itself")))
 }

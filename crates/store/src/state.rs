@@ -82,6 +82,13 @@ impl State {
     ) {
         match record {
             WalRecord::Accept(entry) => {
+                if entry.is_recovery_entry() {
+                    let mut is_before_recovery = true;
+                    self.retain(dead, |earlier| {
+                        is_before_recovery &= !earlier.is_recovery_entry();
+                        is_before_recovery
+                    });
+                }
                 self.replica.prepared.push(entry);
                 self.bulk.push(bulk);
             }
@@ -131,17 +138,18 @@ impl State {
         }
     }
 
-    /// Puts the bulk fragments back into the log entries after a restart. If `load` finds one bad, its entry and all
-    /// after it are forgotten, as if the disk were older: a recovery relies on all of any entry that it is shown.
-    /// Returns whether every fragment was good.
-    pub(crate) fn load_bulk(&mut self, dead: &mut Dead, load: impl Fn(&[Span]) -> Fragments) -> bool {
-        let first_bad = self.replica.entries_mut().zip(&self.bulk).position(|(entry, bulk)| {
-            let (fragments, runs) = (load(bulk), &mut Arc::make_mut(entry).change.runs);
-            for (first, run) in bulk.iter().flat_map(|span| fragments.within(span.stripes.clone())) {
-                runs.insert(first, run);
-            }
-            fragments.count() as u64 != bulk.iter().map(Span::count).sum::<u64>()
-        });
+    /// Puts the bulk fragments back into the log entries after a restart. `loaded` has the good fragments of each
+    /// list in [`bulk`](Self::bulk). If one is missing, its entry and all after it are forgotten, as if the disk were
+    /// older: a recovery relies on all of any entry that it is shown. Returns whether every fragment was good.
+    pub(crate) fn load_bulk(&mut self, dead: &mut Dead, loaded: Vec<Fragments>) -> bool {
+        let first_bad =
+            self.replica.entries_mut().zip(&self.bulk).zip(loaded).position(|((entry, bulk), fragments)| {
+                let runs = &mut Arc::make_mut(entry).change.runs;
+                for (first, run) in bulk.iter().flat_map(|span| fragments.within(span.stripes.clone())) {
+                    runs.insert(first, run);
+                }
+                fragments.count() as u64 != bulk.iter().map(Span::count).sum::<u64>()
+            });
         let Some(mut good) = first_bad.map(|count| 0..count) else { return true };
         self.retain(dead, |_| good.next().is_some());
         false
@@ -185,6 +193,10 @@ impl State {
 
     pub(crate) fn exists(&self) -> bool {
         self.exists
+    }
+
+    pub(crate) fn bulk(&self) -> &[Vec<Span>] {
+        &self.bulk
     }
 
     pub(crate) fn has_bulk(&self) -> bool {

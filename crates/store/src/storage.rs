@@ -90,15 +90,7 @@ impl Storage {
     }
 
     pub(crate) fn decode<F: Form>(&self, bytes: &[u8]) -> Result<F::Live> {
-        F::parse(bytes).map_err(|error| self.damaged(format!("a stored value cannot be decoded: {error}")))
-    }
-
-    /// Leaves a note that makes the next [`Store::open`](crate::Store::open) start afresh.
-    pub(crate) fn damaged(&self, why: String) -> StoreError {
-        if let Err(error) = self.disk.write_and_sync(FileName::Damaged, 0, &[]) {
-            tracing::error!(%error, "cannot note on disk that the store is damaged");
-        }
-        StoreError::Damaged(why)
+        F::parse(bytes).map_err(|error| StoreError::Bug(format!("a stored value cannot be decoded: {error}")))
     }
 
     pub(crate) fn report_bad_fragments(&self, inode: InodeId, stripes: Range<u64>) {
@@ -118,10 +110,13 @@ impl Storage {
         self.bad_fragments.lock().count
     }
 
+    /// If the index has found damage, leaves a note that makes the next [`Store::open`](crate::Store::open) start afresh.
     fn checked<T>(&self, result: Result<T>) -> Result<T> {
-        result.map_err(|error| match error {
-            StoreError::Damaged(why) => self.damaged(why),
-            other => other,
-        })
+        if let Err(StoreError::Damaged(_)) = result
+            && let Err(error) = self.disk.write_and_sync(FileName::Damaged, 0, &[])
+        {
+            tracing::error!(%error, "cannot note on disk that the store is damaged");
+        }
+        result
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use sixfold_protocol::InodeId;
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::storage::Storage;
 
@@ -61,7 +61,7 @@ impl TombstoneQueue {
         let mut batch = TombstoneBatch { inodes: Vec::new(), end: self.waiting.start };
         for number in self.waiting.clone().take(BATCH_ROWS_MAX) {
             let ids = storage.get::<Vec<format::InodeId>>(&row::queued_tombstones(number))?;
-            batch.inodes.extend(ids.ok_or_else(|| storage.damaged("a row of tombstones is missing".into()))?);
+            batch.inodes.extend(ids.ok_or_else(|| StoreError::Bug("a row of tombstones is missing".into()))?);
             batch.end = number + 1;
             if batch.inodes.len() >= about {
                 break;

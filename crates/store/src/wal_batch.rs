@@ -111,7 +111,7 @@ impl WalFiles {
                     batch = rest;
                 }
                 if !batch.is_empty() {
-                    return Err(StoreError::Damaged("a WAL batch ends in the middle of a record".into()));
+                    return Err(StoreError::Bug("a WAL batch ends in the middle of a record".into()));
                 }
             }
         }

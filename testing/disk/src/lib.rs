@@ -42,6 +42,8 @@ struct Drive {
     uncommitted: Option<Batch>,
     /// How many more syncs succeed, if not all.
     syncs_left: Option<u32>,
+    /// The file that cannot be read, and the `errno` that reading it gives.
+    unreadable: Option<(FileName, i32)>,
     capacity: Option<u64>,
     rows_read: u64,
 }
@@ -65,6 +67,11 @@ impl MemoryDisk {
     /// Lets `count` more syncs succeed, and fails the rest.
     pub fn fail_syncs_after(&self, count: u32) {
         self.0.lock().syncs_left = Some(count);
+    }
+
+    /// Makes every read of one file fail with an `errno`, or makes all reads work again.
+    pub fn fail_reads(&self, unreadable: Option<(FileName, i32)>) {
+        self.0.lock().unreadable = unreadable;
     }
 
     /// Keeps, loses or tears each write that is not synced. Syncs work again afterwards.
@@ -199,7 +206,11 @@ impl Disk for MemoryDisk {
     }
 
     fn read(&self, file: FileName, offset: u64, buffer: &mut [u8], _: Cache) -> io::Result<()> {
-        if let Some(blocks) = self.0.lock().contents.files.get(&file) {
+        let drive = self.0.lock();
+        if let Some((_, errno)) = drive.unreadable.filter(|(unreadable, _)| *unreadable == file) {
+            return Err(io::Error::from_raw_os_error(errno));
+        }
+        if let Some(blocks) = drive.contents.files.get(&file) {
             for (at, block) in blocks.range(offset..offset + buffer.len() as u64) {
                 buffer[(at - offset) as usize..][..block.len()].copy_from_slice(block);
             }

@@ -54,6 +54,7 @@ fn every_rule_about_entries_is_needed() {
         (CommitOnFour, LOST_DISK, ONE_CHAIN),
         (NoFencing, NO_FAULT, READS_STAND),
         (RecoveryEntryDiscardsPrepared, TWO_RECOVERIES, DECODABLE),
+        (AdoptedEntryIsLost, TWO_RECOVERIES, DECODABLE),
         (LearningDropsRecoveryEntry, TWO_WRITES, DECODABLE),
         (RepairToUncommittedRecoveryEntry, LOST_DISK, DECODABLE),
         (InSyncIgnoresPromise, LOST_DISK, READS_STAND),

@@ -12,11 +12,6 @@ use sixfold_store::Replica;
 pub(super) const PREPARED_MAX: usize = 32;
 /// The prepared entries must fit in one promise, and in one recovery entry, which carries all their data.
 const PREPARED_BYTES_MAX: usize = MESSAGE_BYTES_MAX - 2 * METADATA_BYTES_MAX;
-/// Each recovery entry supersedes what was prepared before it. Honest recoveries would have to fail dozens of times
-/// to supersede this much.
-const SUPERSEDED_BYTES_MAX: usize = 1 << 30;
-/// A superseded entry counts as at least this large, which keeps the list of them short.
-const SUPERSEDED_BYTES_MIN: usize = 256 << 10;
 /// Bounds the size of a promise, and still covers all that the last few holders had in flight.
 const BUFFERED_SHOWN_MAX: usize = 8;
 
@@ -46,9 +41,7 @@ pub(super) fn may_prepare(entry: &LogEntry, state: ReplicaState, copy: &Replica)
     ensure(!state.partial, Obstacle::Partial)?;
     ensure(entry.version.epoch >= state.promised, Obstacle::Fenced(state.promised))?;
     if entry.is_recovery_entry() {
-        ensure(builds_on(entry, state, true) && entry.version > state.last, predecessor)?;
-        let superseded = copy.superseded.iter().map(|entry| entry.weight().max(SUPERSEDED_BYTES_MIN));
-        ensure(superseded.sum::<usize>() < SUPERSEDED_BYTES_MAX, Obstacle::Commit)
+        ensure(builds_on(entry, state, true) && entry.version > state.last, predecessor)
     } else {
         ensure(entry.prev == state.last, predecessor)?;
         let bytes: usize = copy.prepared.iter().map(|earlier| recovery_weight(earlier)).sum();
@@ -73,6 +66,24 @@ pub(super) fn builds_on(entry: &LogEntry, state: ReplicaState, is_confirmed: boo
     (entry.prev == committed || is_confirmed && entry.prev < committed)
         && committed < entry.version
         && is_near
+}
+
+/// The recovery entry with the version `committed`, if the prepared recovery entry of `copy` has adopted it.
+///
+/// A server keeps only its newest recovery entry, or failed recoveries would pile up without end. Yet an older one may be
+/// committed without the server knowing. Say that A to E accept R1, and then only A and B accept R2. A recovery that hears
+/// from C to F builds on R1, and if C fails, R1's fragments must come from A or B.
+///
+/// A and B do have them. Every recovery after a committed R1 either builds on R1 or later, or adopts R1 and repeats its
+/// change. So if a version is committed in an epoch between that of R2's `prev` and R2's own, R2 is that entry under a later
+/// version. This holds only on one chain, so the copy must be confirmed, as for [`builds_on`].
+pub(super) fn adopted_entry(copy: &Replica, committed: Version) -> Option<Arc<LogEntry>> {
+    let newest = copy.recovery_entry()?;
+    // Each adoption adds one to the sequence number. Checking that keeps false news from using the numbers up.
+    let lies_between = [|it: Version| it.epoch, |it: Version| it.seq]
+        .iter()
+        .all(|part| part(newest.prev) < part(committed) && part(committed) < part(newest.version));
+    lies_between.then(|| Arc::new(LogEntry { version: committed, ..(**newest).clone() }))
 }
 
 /// Whether a log entry's metadata is larger than any that the copy has now.

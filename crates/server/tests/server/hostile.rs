@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use sixfold_protocol::entry::{LogEntry, ReplicaState};
-use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
+use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
+use sixfold_protocol::message::{Data, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::validate::STEP_MAX;
-use sixfold_protocol::{FRAGMENT, InodeId, SetId, Version};
+use sixfold_protocol::{FRAGMENT, GrantId, InodeId, STRIPE, SetId, Version};
 use sixfold_server::Limits;
 
 use crate::rig::{INODE, Replies, Rig, answers, entry, granted, lock, recovery_entry};
@@ -139,4 +139,48 @@ fn entries_that_never_settle_take_only_so_much_memory() {
     // Log entries that are committed take no room.
     assert_eq!((0..50).map(|number| send(number, true)).max(), Some(50));
     assert_eq!((50..100).map(|number| send(number, false)).max(), Some(61));
+}
+
+/// The recovery entry that adopts the one before it, with one stripe.
+fn adopting(epoch: u64, grant: Option<GrantId>) -> LogEntry {
+    let mut entry = recovery_entry(grant);
+    entry.version = Version { epoch, seq: epoch, ..entry.version };
+    entry.change.runs.insert(0, vec![7; FRAGMENT].into());
+    LogEntry { redundancy: Redundancy::Whole([(0, vec![7; STRIPE].into())].into_iter().collect()), ..entry }
+}
+
+#[test]
+fn any_number_of_recoveries_may_fail_on_an_inode_and_take_the_room_of_one() {
+    let mut rig = Rig::new();
+    rig.hello(HONEST, HONEST);
+    let grant = granted(&rig.send(HONEST, lock(HONEST)));
+    for epoch in 1..=5000 {
+        rig.send(HONEST, append(adopting(epoch, grant), Version::ZERO));
+    }
+    assert_eq!(replica_state(&mut rig).last.epoch, 5000);
+    assert!(rig.server.stats().replica.store.held.unsettled_bytes < 2 * STRIPE as u64);
+}
+
+#[test]
+fn a_server_has_the_fragments_of_a_superseded_recovery_entry_that_turns_out_to_be_committed() {
+    let mut rig = rig();
+    let grant = granted(&rig.send(HONEST, lock(HONEST)));
+    (1..=3).for_each(|epoch| drop(rig.send(HONEST, append(adopting(epoch, grant), Version::ZERO))));
+    let at = adopting(2, grant).version;
+    rig.send(
+        HOSTILE,
+        Request::Inode(INODE, InodeRequest::Committed(Version { epoch: 1, seq: u64::MAX, ..at })),
+    );
+    assert_eq!(replica_state(&mut rig).committed, Version::ZERO);
+    rig.send(HONEST, Request::Inode(INODE, InodeRequest::Committed(at)));
+    let state = replica_state(&mut rig);
+    assert_eq!((state.committed, state.last.epoch), (at, 3));
+
+    let fetch = InodeRequest::Fetch { serial: 0, at, want: Want::Fragments(0..1) };
+    let replies = rig.send(HONEST, Request::Inode(INODE, fetch));
+    let [(_, Reply::Inode(_, InodeReply::Fetched(_, Some(Data::Fragments(range)))))] = &replies[..] else {
+        panic!("{replies:?}")
+    };
+    assert_eq!(range.version(0), Some(at.stripe_version()));
+    assert_eq!(range.fragments.get(0), Some(&[7; FRAGMENT][..]));
 }

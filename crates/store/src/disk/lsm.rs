@@ -2,8 +2,12 @@
 //!
 //! The library checks its manifest and every block that it reads. Its reads take no lock that a commit holds while
 //! syncing, which matters because the server waits for them. It compacts only when asked, so that can be a job.
+//!
+//! The library's errors do not say whether the files are at fault. A block that is too large to write and a block whose
+//! length has rotted give the same error, and so do a manifest that cannot be read and one that fails its checksum. So
+//! no error is reported as damage until the files have been read again, and found wrong.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,6 +15,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lsm_tree::compaction::{CompactionAction, Leveled};
 use lsm_tree::config::{LocatorPolicy, ManifestRecoveryMode, PinningPolicy};
+use lsm_tree::fs::{Fs, FsOpenOptions, StdFs};
+use lsm_tree::io::ErrorKind;
+use lsm_tree::verify::{IntegrityError, verify_integrity};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
 use parking_lot::Mutex;
 
@@ -32,8 +39,24 @@ pub(super) struct LsmIndex {
 
 impl LsmIndex {
     pub(super) fn open(folder: &Path) -> Result<Self> {
+        Self::open_on(Arc::new(StdFs), folder)
+    }
+
+    fn open_on(fs: Arc<dyn Fs>, folder: &Path) -> Result<Self> {
+        match Self::try_open(fs.clone(), folder) {
+            Err(error) if blames_the_files(&error) => read_every_file(&*fs, folder)?,
+            opened => return opened.map_err(failure),
+        }
+        Self::try_open(fs, folder).map_err(|error| match blames_the_files(&error) {
+            true => StoreError::Damaged(format!("the index cannot be opened: {error}")),
+            false => failure(error),
+        })
+    }
+
+    fn try_open(fs: Arc<dyn Fs>, folder: &Path) -> lsm_tree::Result<Self> {
         let sequence = SequenceNumberCounter::default();
         let tree = Config::new(folder, sequence.clone(), SequenceNumberCounter::default())
+            .with_shared_fs(fs)
             .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
             // With block indexes and filters in parts that share the cache, memory does not grow with the index.
             .index_block_partitioning_policy(PinningPolicy::all(true))
@@ -45,8 +68,7 @@ impl LsmIndex {
             // The store's folder is locked already, and a commit is too rare to need files made ahead by a thread.
             .with_directory_lock(false)
             .table_file_pool(0)
-            .open()
-            .map_err(reading)?;
+            .open()?;
         sequence.fetch_max(tree.get_highest_seqno().map_or(1, |last| last + 1));
         Ok(Self { tree, sequence, compacting: Mutex::new(()) })
     }
@@ -55,32 +77,52 @@ impl LsmIndex {
     fn compact_once(&self) -> Result<bool> {
         let _compacting = self.compacting.lock();
         let strategy = Arc::new(Leveled::default().with_table_target_size(FILE_BYTES));
-        Ok(self.tree.compact(strategy, self.sequence.get()).map_err(writing)?.action
-            != CompactionAction::Nothing)
+        let compacted = self.tree.compact(strategy, self.sequence.get());
+        Ok(compacted.map_err(|error| self.diagnose(error))?.action != CompactionAction::Nothing)
+    }
+
+    fn ingest(&self, batch: Batch) -> lsm_tree::Result<()> {
+        let mut ingestion = self.tree.ingestion()?;
+        for (key, value) in batch {
+            match value {
+                Some(value) => ingestion.write(key, value)?,
+                None => ingestion.write_tombstone(key)?,
+            }
+        }
+        ingestion.finish()
+    }
+
+    /// Explains a failed read or compaction, by checking each file against the checksum that it was written with. That
+    /// reads the whole index, but only a full disk lets the store go on after an error.
+    fn diagnose(&self, error: lsm_tree::Error) -> StoreError {
+        let failure = failure(error);
+        if failure.is_full() {
+            return failure;
+        }
+        let is_damage = |finding: &IntegrityError| match finding {
+            IntegrityError::IoError { error, .. } => error.kind() == ErrorKind::NotFound,
+            other => matches!(other, IntegrityError::SstFileCorrupted { .. }),
+        };
+        let damage = verify_integrity(&self.tree).errors.into_iter().find(is_damage);
+        damage.map_or(failure, |finding| StoreError::Damaged(format!("in the index, {finding}")))
     }
 }
 
 impl Index for LsmIndex {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.tree.get(key, SeqNo::MAX).map_err(reading)?.map(Bytes::from))
+        Ok(self.tree.get(key, SeqNo::MAX).map_err(|error| self.diagnose(error))?.map(Bytes::from))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
-        let rows = self.tree.range(keys, SeqNo::MAX, None).map(Guard::into_inner);
-        Box::new(rows.map(|row| row.map(|(key, value)| (key.into(), value.into())).map_err(reading)))
+        Box::new(self.tree.range(keys, SeqNo::MAX, None).map(|row| {
+            let (key, value) = row.into_inner().map_err(|error| self.diagnose(error))?;
+            Ok((key.into(), value.into()))
+        }))
     }
 
     fn commit(&self, batch: Batch) -> Result<()> {
         while self.tree.l0_run_count() >= RUNS_MAX && self.compact_once()? {}
-        let mut ingestion = self.tree.ingestion().map_err(writing)?;
-        for (key, value) in batch {
-            match value {
-                Some(value) => ingestion.write(key, value),
-                None => ingestion.write_tombstone(key),
-            }
-            .map_err(writing)?;
-        }
-        ingestion.finish().map_err(writing)
+        self.ingest(batch).map_err(failure)
     }
 
     fn compact(&self) -> Result<()> {
@@ -89,39 +131,49 @@ impl Index for LsmIndex {
     }
 }
 
-/// A read that failed for want of permission, memory or descriptors is no reason to give up on the files. The
-/// library keeps only the kind of an error, and files `EIO` under `Other`.
-fn reading(error: lsm_tree::Error) -> StoreError {
-    match writing(error) {
-        StoreError::Io(error)
-            if error.kind() == ErrorKind::Other && error.to_string().contains("(os error 5)") =>
-        {
-            StoreError::Damaged(error.to_string())
-        }
-        other => other,
+/// An error that leaves the files as good as they were.
+fn failure(error: lsm_tree::Error) -> StoreError {
+    match error {
+        lsm_tree::Error::Io(error) => StoreError::Io(error.into()),
+        // A crash would leave either the old index or the new, whole, and the next commit writes a fresh manifest.
+        lsm_tree::Error::InstallOutcomeUnknown(cause) => failure(*cause),
+        other => StoreError::Bug(format!("the index's library has failed: {other}")),
     }
 }
 
-/// A write that fails leaves the old index as good as it was. A compaction also reads, and so may find damage.
-fn writing(error: lsm_tree::Error) -> StoreError {
+/// Whether the library would not open the index because a file is missing, cut short, or fails a check. A limit, another
+/// version's format, and any error that a later release of the library adds are not of that kind.
+fn blames_the_files(error: &lsm_tree::Error) -> bool {
     use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    use lsm_tree::Error::*;
     match error {
-        lsm_tree::Error::Io(error) => match io::Error::from(error) {
-            error if matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) => {
-                StoreError::Damaged(format!("the index cannot be read: {error}"))
-            }
-            error => StoreError::Io(error),
-        },
-        // A crash would leave either the old index or the new, whole, and the next commit writes a fresh manifest.
-        lsm_tree::Error::InstallOutcomeUnknown(cause) => writing(*cause),
-        other => StoreError::Damaged(format!("the index cannot be read: {other}")),
+        // An offset that has rotted makes a seek fail with `EINVAL`.
+        Io(error) => matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof),
+        ChecksumMismatch { .. } | ManifestFrameChecksumMismatch { .. } | TornManifestEditLog { .. } => true,
+        ManifestFooterInvalid(_) | ManifestSectionInvalid(_) | Unrecoverable => true,
+        InvalidHeader(_) | InvalidTag(_) | InvalidTrailer => true,
+        _ => false,
     }
+}
+
+/// Fails if the disk does, with the error that the library may have hidden.
+fn read_every_file(fs: &dyn Fs, folder: &Path) -> io::Result<()> {
+    for entry in fs.read_dir(folder)? {
+        if entry.is_dir {
+            read_every_file(fs, &entry.path)?;
+        } else {
+            io::copy(&mut fs.open(&entry.path, &FsOpenOptions::new().read(true))?, &mut io::sink())?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs;
     use std::os::unix::fs::FileExt;
+
+    use lsm_tree::fs::{Fault, FaultFs, FaultOp, FaultRule};
 
     use super::*;
 
@@ -138,6 +190,48 @@ mod tests {
         (0..=300).for_each(|commit| index.commit([(vec![1], value(commit))].into()).unwrap());
         drop(index);
         assert_eq!(LsmIndex::open(folder.path()).unwrap().get(&[1]).unwrap(), value(300));
+    }
+
+    #[test]
+    fn a_row_beyond_the_librarys_limit_is_not_taken_for_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        let failure = index.commit([(vec![1], Some(vec![0; 257 << 20].into()))].into()).unwrap_err();
+        assert!(!matches!(failure, StoreError::Damaged(_)), "{failure}");
+    }
+
+    /// Fails each call that the library makes of the file system: that call alone, or all of its kind from then on.
+    #[test]
+    fn no_failed_system_call_is_taken_for_damage_or_loses_a_row() {
+        use ErrorKind::{InvalidInput, Other, StorageFull, TooManyOpenFiles};
+        use FaultOp::{Metadata, Open, Read, ReadAt, Rename, SyncAll, SyncData, SyncDirectory, Write};
+        let row = |key: u8| Batch::from([(vec![key], Some(Bytes::from(vec![key])))]);
+        let ops = [Open, Read, ReadAt, Metadata, Write, Rename, SyncAll, SyncData, SyncDirectory];
+        let faults = [
+            (Other, 1),
+            (Other, u64::MAX),
+            (InvalidInput, 1),
+            (TooManyOpenFiles, u64::MAX),
+            (StorageFull, 1),
+        ];
+        for (op, (kind, times)) in ops.into_iter().flat_map(|op| faults.map(|fault| (op, fault))) {
+            for skip in 0..24 {
+                let (folder, fs) = (tempfile::tempdir_in("/dev/shm").unwrap(), Arc::new(FaultFs::new(StdFs)));
+                let folder = folder.path();
+                let index = LsmIndex::open_on(fs.clone(), folder).unwrap();
+                (1..4).for_each(|key| index.commit(row(key)).unwrap());
+                drop(index);
+                fs.injector().arm(FaultRule::new(op, Fault::Error(kind)).skip(skip).times(times));
+                let outcome = LsmIndex::open_on(fs.clone(), folder).and_then(|index| {
+                    rows(&index, 1..4).and_then(|_| index.commit(row(4))).and_then(|()| index.compact())
+                });
+                let case = format!("{kind:?} in {op:?} after {skip}, {times} times: {outcome:?}");
+                assert!(!matches!(outcome, Err(StoreError::Damaged(_))), "{case}");
+                fs.injector().clear();
+                let index = LsmIndex::open_on(fs, folder).expect(&case);
+                assert!((1..4).all(|key| index.get(&[key]).unwrap().is_some()), "{case}");
+            }
+        }
     }
 
     #[test]

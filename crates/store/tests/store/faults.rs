@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 use sixfold_disk::MemoryDisk;
 use sixfold_protocol::entry::{Change, FragmentRange};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::Space;
 use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant};
-use sixfold_store::{Disk, FileName, Job, Options, Patch, Store, StoreError, WalRecord};
+use sixfold_store::{Disk, FileName, Index, Job, Options, Patch, Store, StoreError, WalRecord};
 
 use crate::model::stripes_of;
 use crate::support::*;
@@ -155,6 +156,40 @@ fn unsynced_fragments_that_a_restart_has_shown_survive_a_power_cut() {
         assert_eq!(open(&disk).replica(FILE).unwrap().replica_state.last, version(2));
         disk.power_cut(seed);
     }
+}
+
+#[test]
+fn a_read_that_fails_at_a_restart_stops_the_store_and_discards_nothing() {
+    use FileName::{Identity, Segment, Superblock, Wal};
+    for file in [Identity, Superblock, Wal(true), Segment(0)] {
+        for errno in [Errno::IO, Errno::MFILE, Errno::NOMEM, Errno::INVAL] {
+            let (disk, store, jobs) = accepting_bulk();
+            jobs.into_iter().for_each(|job| drop(job.run()));
+            drop(store);
+            disk.fail_reads(Some((file, errno.raw_os_error())));
+            let refusal = Store::open(disk.clone(), IDENTITY, Options::default()).err();
+            assert!(matches!(refusal, Some(StoreError::Io(_))), "{errno} in {file}: {refusal:?}");
+            disk.fail_reads(None);
+            let mut store = open(&disk);
+            assert_eq!(store.superblock().loss, None);
+            assert_eq!(store.replica(FILE).unwrap().replica_state.last, version(2));
+        }
+    }
+}
+
+/// Only a bug can have written a row that passes its checksum and means nothing.
+#[test]
+fn a_row_that_makes_no_sense_stops_the_store_and_discards_nothing() {
+    let (disk, mut store, mut now) = new();
+    sync(&mut store, FILE, WalRecord::Learn(write(1, 0..1)));
+    rest(&mut store, &mut now);
+    drop(store);
+    let (key, good) = disk.scan(vec![0]..vec![u8::MAX]).next().unwrap().unwrap();
+    let set_row = |value| disk.commit([(key.to_vec(), Some(value))].into()).unwrap();
+    set_row("nonsense".into());
+    assert!(Store::open(disk.clone(), IDENTITY, Options::default()).is_err());
+    set_row(good);
+    assert_eq!(committed(&mut open(&disk), FILE), version(1));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use sixfold_disk::MemoryDisk;
-use sixfold_protocol::entry::Change;
+use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
 use sixfold_store::{FolderDisk, Identity, Options, Store, StoreError, WalRecord};
@@ -166,4 +166,25 @@ fn a_key_that_the_index_cannot_hold_is_an_error_in_a_folder_and_in_memory_alike(
         rest(&mut store, &mut Instant(0));
         assert_eq!(committed(&mut store, FILE), Version::ZERO);
     }
+}
+
+/// Together these entries are more than the index's library can hold in a row.
+#[test]
+fn ten_of_the_largest_recovery_entries_on_one_inode_cost_the_store_nothing() {
+    let (folder, stripes) = (filled(), bytes::Bytes::from(vec![7; 28 << 20]));
+    let mut store = open(&folder);
+    let recovery_entry = |epoch| LogEntry {
+        version: Version { epoch, ..version(1) },
+        prev: Version::ZERO,
+        redundancy: Redundancy::Whole([(0, stripes.clone())].into_iter().collect()),
+        ..(*write(1, 0..1)).clone()
+    };
+    let inode = InodeId(1 << 40);
+    (1..=10).for_each(|epoch| store.log(inode, WalRecord::Accept(recovery_entry(epoch).into())).unwrap());
+    rest(&mut store, &mut Instant(0));
+    drop(store);
+    let mut store = open(&folder);
+    assert_eq!(store.superblock().loss, None);
+    assert_eq!(store.replica(inode).unwrap().replica_state.last.epoch, 10);
+    assert!(inodes().all(|inode| committed(&mut store, inode) == version(1)));
 }

@@ -80,7 +80,13 @@ impl Model {
     pub(crate) fn after(mut self, inode: InodeId, record: &WalRecord) -> Self {
         self.exists = true;
         match record {
-            WalRecord::Accept(entry) => self.entries.push(entry.clone()),
+            WalRecord::Accept(entry) => {
+                let replaced = self.entries.iter().position(|earlier| earlier.is_recovery_entry());
+                if let Some(replaced) = replaced.filter(|_| entry.is_recovery_entry()) {
+                    self.entries.truncate(replaced);
+                }
+                self.entries.push(entry.clone())
+            }
             WalRecord::Committed(version) => {
                 self.way_to(*version).iter().flatten().for_each(|entry| self.commit(entry))
             }

@@ -23,6 +23,10 @@ pub const DECIDABLE: Promise = "a recovery waits only when it must";
 /// Four servers have the fragments of whatever a repair copies, or a recovery that must decide builds on.
 pub const DECODABLE: Promise = "the committed version can be decoded";
 
+/// A server keeps only its newest recovery entry, and takes from it the change of an earlier one that was committed.
+pub const REPEATED: Promise =
+    "a recovery entry repeats whatever is decided in an epoch between its base's and its own";
+
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LogEntries {
@@ -49,6 +53,8 @@ pub enum Flaw {
     NoFencing,
     /// A server that accepts a recovery entry throws away the log entries that were prepared.
     RecoveryEntryDiscardsPrepared,
+    /// A server makes no use of the recovery entry for which it has dropped an earlier one.
+    AdoptedEntryIsLost,
     /// A server that learns a committed version drops a prepared recovery entry from a later epoch.
     LearningDropsRecoveryEntry,
     /// A server that could learn a decided recovery entry in one step makes its copy partial instead.
@@ -105,11 +111,17 @@ impl Model for LogEntries {
         // Repair is one step here. In truth every server that lacks a committed version may be partial.
         let targets = decided
             .filter(|id| self.is_committed(log, id) || self.has(Flaw::RepairToUncommittedRecoveryEntry));
-        let sources = |id| state.servers_where(|server| log.has_fragments(server.disk, id)).count();
+        let sources = |id| state.servers_where(|server| self.can_supply(log, server.disk, id)).count();
         require(targets.iter().all(|id| sources(id) >= DATA_FRAGMENTS), DECODABLE)?;
         for earlier in decided.iter() {
             let later = decided.filter(|id| log.version(id) > log.version(earlier));
             require(later.iter().chain(tips.iter()).all(|id| stands(earlier, id)), ONE_CHAIN)?;
+        }
+        for (earlier, later) in
+            decided.iter().flat_map(|earlier| log.ids().map(move |later| (earlier, later)))
+        {
+            let change = |id: Id| (log[id].kind, log[id].prev, log[id].writes);
+            require(!log.repeats(later, earlier) || change(later) == change(earlier), REPEATED)?;
         }
         let Some((shown, absent)) = state.read else { return Ok(()) };
         let agrees = |tip| stands(shown, tip) && !absent.iter().any(|id| log[tip].writes.has(id));
@@ -130,6 +142,11 @@ impl LogEntries {
         self.flaw == Some(flaw)
     }
 
+    /// Whether a disk has the fragments of a committed version, once it has heard that the version is committed.
+    fn can_supply(&self, log: &Log, disk: Disk, id: Id) -> bool {
+        log.has_fragments(disk, id) || log.repeats(disk.last, id) && !self.has(Flaw::AdoptedEntryIsLost)
+    }
+
     /// Tries a recovery with every quorum, and returns the versions that they would keep.
     fn try_recoveries(&self, state: &State) -> Result<Set, Promise> {
         let enough =
@@ -144,7 +161,7 @@ impl LogEntries {
                 require(may_wait, DECIDABLE)?;
                 continue;
             };
-            let sources = || disks().filter(|&disk| state.log.has_fragments(disk, verdict.prev)).count();
+            let sources = || disks().filter(|&disk| self.can_supply(&state.log, disk, verdict.prev)).count();
             require(may_wait || sources() >= DATA_FRAGMENTS, DECODABLE)?;
             tips = tips.with(verdict.tip);
         }
@@ -245,7 +262,10 @@ impl LogEntries {
                 next.step(format_args!("server {number} hears that {id} is committed"), |state| {
                     state.server(number).disk = self.hear(log, id, server.disk);
                 });
-            } else if self.is_decided(log, id) && !log.has_fragments(server.disk, id) {
+            } else if self.is_decided(log, id)
+                && !log.has_fragments(server.disk, id)
+                && !log.repeats(server.disk.last, id)
+            {
                 next.step(format_args!("server {number} learns recovery entry {id}"), |state| {
                     state.server(number).disk = self.hear(log, id, server.disk);
                     state.log.count_accept(id);
@@ -271,7 +291,9 @@ impl LogEntries {
             None
         } else if log.is_recovery_entry(id) {
             let replaced = disk.superseded.iter().chain(log.prepared(disk).iter());
-            let superseded = replaced.filter(|_| !self.has(Flaw::RecoveryEntryDiscardsPrepared)).collect();
+            let is_kept =
+                |&id: &Id| !log.is_recovery_entry(id) && !self.has(Flaw::RecoveryEntryDiscardsPrepared);
+            let superseded = replaced.filter(is_kept).collect();
             let fits = log.version(disk.committed) >= log.version(prev);
             fits.then_some(Disk { last: id, promised: epoch, superseded, ..disk })
         } else {

@@ -84,6 +84,14 @@ impl Log {
             .collect()
     }
 
+    /// Whether a server whose last entry is `last` would take it for a repeat of `id`, on hearing that `id` is committed.
+    pub(super) fn repeats(&self, last: Id, id: Id) -> bool {
+        let (prev, middle, newest) = (self[self[last].prev], self[id], self[last]);
+        self.is_recovery_entry(last)
+            && (prev.epoch + 1..newest.epoch).contains(&middle.epoch)
+            && (prev.seq + 1..newest.seq).contains(&middle.seq)
+    }
+
     /// Whether a disk has the fragments of a version, or has gone on to a later committed one.
     pub(super) fn has_fragments(&self, disk: Disk, id: Id) -> bool {
         self.version(disk.committed) >= self.version(id)
@@ -109,7 +117,7 @@ pub struct Disk {
     pub last: Id,
     /// It accepts nothing from an earlier epoch.
     pub promised: u8,
-    /// Log entries that a recovery entry has superseded. They count for nothing, but it still has their fragments.
+    /// Ordinary entries that a recovery entry has superseded. They count for nothing, but it still has their fragments.
     pub superseded: Set,
 }
 

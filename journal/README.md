@@ -10,6 +10,7 @@ combiner; [words](words.md) translates them.
 |---|---|
 | [takeover](takeover.md) | What a new holder does with a dead one's records, and why seals became barriers |
 | [salvage](salvage.md) | Why the operator chooses what a salvage keeps, writing off instead of erasing, and a store that was called healed too soon |
+| [failed-recoveries](failed-recoveries.md) | Recovery entries that piled up in one row, and why a server needs only the newest |
 | [wrong-folders](wrong-folders.md) | Empty and old folders on several servers: generations, forks, the quarantine and the salvage |
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
 | [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |
@@ -57,6 +58,8 @@ combiner; [words](words.md) translates them.
 | [false-errors](false-errors.md) | An `EIO` with every server up, and decoding errors that passed for absence |
 | [store-log](store-log.md), [store-heap](store-heap.md), [store-table](store-table.md) | One server's disk |
 | [formats](formats.md) | An index used through its public interface, stored forms that can gain a field, and the bits of an inode's id |
+| [setting-aside](setting-aside.md) | Telling damage from a limit or a bug, when the library does not |
+| [ruined-inodes](ruined-inodes.md) | Garbage collection that one inode could stop, and turns in place of workers |
 | [reclaiming](reclaiming.md) | `ENOSPC` on a disk full of dead cells, and why a writer now waits |
 | [long-outages](long-outages.md) | Tombstones that starved every other chore, and tidying at a cost that does not grow |
 | [volume-changes](volume-changes.md) | Commands that check first, ask, and can be run again |

@@ -235,8 +235,6 @@ pub const TOMBSTONE_POLL: Duration = millis(500);
 pub const GC_ROUND: Duration = millis(250);
 /// Each of the six servers waits this much longer than the one before it, so that usually only one does the work.
 pub const GC_STAGGER: Duration = millis(400);
-/// How often garbage collection checks whether its workers have taken up the last batch.
-pub const GC_BATCH_POLL: Duration = millis(5);
 /// How long garbage collection leaves an unsettled inode to its client.
 pub const GC_GRACE: Timeout = Timeout::new(2500, 16);
 /// How long a job that found the disk full waits before it is tried again.

@@ -3,8 +3,12 @@
 //! The replica finds the unsettled inodes, and inspects each twice. This module decides what the two inspections mean.
 //! Every step is an ordinary operation that checks the inode again under its lock, so a step that comes late, or that
 //! two servers take, does no harm.
+//!
+//! A step that needs a ruined inode waits for many seconds, and fails. So the steps on one inode run side by side, and each
+//! is under way only once at a time. A file whose intents never resolve is thus still rid of a dead client's locks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -13,29 +17,64 @@ use sixfold_fs::inode::{InodeState, Life};
 use sixfold_fs::ops::{CollectOrphan, Hold, RevokeFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_protocol::query::Inspected;
-use sixfold_protocol::{InodeId, READ_QUORUM};
+use sixfold_protocol::{InodeId, OpId, READ_QUORUM};
 use sixfold_replica::{Abandoned, Collector, View};
 
 pub(crate) struct GarbageCollector {
     client: Client,
+    under_way: Mutex<BTreeSet<(InodeId, Step)>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Recover,
+    CollectOrphan,
+    RevokeFileLocks,
+    Resolve(OpId),
+    Conclude(OpId),
 }
 
 impl GarbageCollector {
     pub(crate) fn new(client: Client) -> Self {
-        Self { client }
+        Self { client, under_way: Mutex::default() }
+    }
+
+    /// Takes a step unless it is under way already. The result is 1 if it has succeeded, and otherwise 0.
+    fn begin<'a, F>(&'a self, inode: InodeId, step: Step, work: F) -> Option<BoxFuture<'a, u64>>
+    where
+        F: Future<Output = sixfold_fs::Result<()>> + Send + 'a,
+    {
+        let under_way = || self.under_way.lock().expect("nothing panics under this lock");
+        let is_new = under_way().insert((inode, step));
+        is_new.then(|| {
+            async move {
+                let result = work.await;
+                under_way().remove(&(inode, step));
+                u64::from(result.is_ok())
+            }
+            .boxed()
+        })
     }
 
     async fn collect(&self, Abandoned { inode, then, now }: &Abandoned, views: &[View]) -> u64 {
-        let (client, inode, mut done) = (&self.client, *inode, 0);
+        let (client, inode) = (&self.client, *inode);
         let (before, after) = (state(inode, then), state(inode, now));
+        let (mut done, mut steps) = (0, Vec::new());
         let peers = || views.iter().map(|(_, view)| view);
-        if has_stuck_tail(then, now) {
-            done += u64::from(client.apply(inode, Hold { recover: true }).await.is_ok());
+        if has_stuck_tail(then, now)
+            && let Some(recovery) =
+                self.begin(inode, Step::Recover, client.apply(inode, Hold { recover: true }))
+        {
+            done += recovery.await;
         }
         // A client's open reference may have reached only some of the servers, so any one of them can keep the file.
         if stays_nameless(&before, &after) && !now.referenced && peers().all(|view| !view.referenced) {
             let was_born = after.life != Life::Unborn;
-            done += u64::from(client.apply(inode, CollectOrphan { was_born }).await.is_ok());
+            steps.extend(self.begin(
+                inode,
+                Step::CollectOrphan,
+                client.apply(inode, CollectOrphan { was_born }),
+            ));
         }
         // A client that one server cannot hear may be alive, so silence needs five witnesses. A client's own word that it
         // has given a lock up needs none.
@@ -46,15 +85,27 @@ impl GarbageCollector {
         let absent = now.metadata.locks.iter().filter(|lock| is_absent(&lock.client)).copied();
         let revoked: BTreeSet<_> = absent.chain(now.given_up.iter().copied()).collect();
         if !revoked.is_empty() {
-            done += u64::from(client.apply(inode, RevokeFileLocks(revoked)).await.is_ok());
+            steps.extend(self.begin(
+                inode,
+                Step::RevokeFileLocks,
+                client.apply(inode, RevokeFileLocks(revoked)),
+            ));
         }
-        for intent in after.intents.iter().filter(|intent| before.intents.contains(intent)) {
-            done += u64::from(resolve_abandoned(client, inode, intent).await.is_ok());
+        for intent in lasting(&before.intents, &after.intents, |intent| intent.tx) {
+            steps.extend(self.begin(
+                inode,
+                Step::Resolve(intent.tx),
+                resolve_abandoned(client, inode, intent),
+            ));
         }
-        // A directory can be left with many transaction records at once. Concluded together, they share log entries.
-        let records = after.tx_records.iter().filter(|record| before.tx_records.contains(record));
-        let concluded = join_all(records.map(|record| conclude(client, inode, record.clone(), true))).await;
-        done + concluded.iter().flatten().count() as u64
+        for record in lasting(&before.tx_records, &after.tx_records, |record| record.tx) {
+            steps.extend(self.begin(
+                inode,
+                Step::Conclude(record.tx),
+                conclude(client, inode, record.clone(), true),
+            ));
+        }
+        done + join_all(steps).await.into_iter().sum::<u64>()
     }
 }
 
@@ -69,8 +120,8 @@ impl Collector for GarbageCollector {
         has_stuck_tail(then, now)
             || stays_nameless(&before, &after) && !now.referenced
             || !(now.absent.is_empty() && now.given_up.is_empty())
-            || after.intents.iter().any(|intent| before.intents.contains(intent))
-            || after.tx_records.iter().any(|record| before.tx_records.contains(record))
+            || lasting(&before.intents, &after.intents, |intent| intent.tx).next().is_some()
+            || lasting(&before.tx_records, &after.tx_records, |record| record.tx).next().is_some()
     }
 
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64> {
@@ -82,6 +133,12 @@ impl Collector for GarbageCollector {
 /// because the operation that collects an orphan reads the state again.
 fn state(inode: InodeId, inspected: &Inspected) -> InodeState {
     InodeState::decode(inode, &inspected.metadata).unwrap_or_default()
+}
+
+/// The intents or transaction records that two inspections both show. An inode can have tens of thousands.
+fn lasting<'a, T: PartialEq>(then: &'a [T], now: &'a [T], tx: fn(&T) -> OpId) -> impl Iterator<Item = &'a T> {
+    let then: BTreeMap<OpId, &T> = then.iter().map(|part| (tx(part), part)).collect();
+    now.iter().filter(move |part| then.get(&tx(part)) == Some(part))
 }
 
 /// Whether a log entry has stayed prepared, or a recovery has got no further than its promise.

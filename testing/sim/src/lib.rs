@@ -18,6 +18,8 @@ mod ink;
 #[cfg(test)]
 mod outage;
 mod plan;
+#[cfg(test)]
+mod ruins;
 mod run;
 mod tally;
 mod trace;

@@ -169,12 +169,11 @@ impl Healer {
     /// The copy of a peer that does not vote on the inode shows as partial, and so is evidence of nothing.
     async fn inspect(&self, inodes: &[InodeId], enough: fn(&[View]) -> bool) -> Vec<Vec<View>> {
         let mut all = vec![Vec::new(); inodes.len()];
-        let ask = |server| self.ask(server, Query::Inspect(inodes.to_vec()));
+        let ask = |server| self.inspect_on(server, inodes);
         let mut answers: FuturesUnordered<_> = self.others().into_iter().map(ask).collect();
         while !all.iter().all(|views| enough(views))
-            && let Some(answer) = answers.next().await
+            && let Some((server, inspected)) = answers.next().await
         {
-            let Some((server, Answer::Inspected(inspected))) = answer else { continue };
             let local = self.local();
             for (views, mut view) in all.iter_mut().zip(inspected) {
                 view.replica_state.partial |=
@@ -183,5 +182,18 @@ impl Healer {
             }
         }
         all
+    }
+
+    /// What one server knows of the inodes, up to the first that it gives no answer for. An answer ends where its message
+    /// is full, so the rest are asked for again, or a few inodes with huge metadata would hide all that follow them.
+    async fn inspect_on(&self, server: ServerId, inodes: &[InodeId]) -> (ServerId, Vec<Inspected>) {
+        let mut inspected = Vec::new();
+        while let Some(rest @ [_, ..]) = inodes.get(inspected.len()..)
+            && let Some((_, Answer::Inspected(more))) = self.ask(server, Query::Inspect(rest.to_vec())).await
+            && !more.is_empty()
+        {
+            inspected.extend(more);
+        }
+        (server, inspected)
     }
 }

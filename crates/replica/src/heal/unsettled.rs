@@ -8,16 +8,21 @@
 //! The cost follows how much changes, and not how much waits. An inode joins a queue when the store says that it has
 //! become unsettled. If it only waits for a program to close it, as an open file with a lock or without a name does, it
 //! leaves the queue until an open reference on it ends. Tombstones have [a queue of their own](super::tombstones).
+//!
+//! Work on an inode can wait for ever, as when its intent names a primary that a faulty writer has ruined, and any number
+//! of inodes can name that primary. So no fixed number of workers would be enough. Instead each inode gets a short turn,
+//! and work that outlasts its turn goes on in the background.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, select};
+use futures::{StreamExt, stream};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{INSPECT_MAX, Inspected};
-use sixfold_protocol::timing::{GC_BATCH_POLL, GC_ROUND, GC_STAGGER};
+use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
 use sixfold_protocol::{InodeId, Instant, Version, WRITE_QUORUM};
 
 use super::repair::is_forgotten;
@@ -25,8 +30,10 @@ use super::{Healer, View};
 use crate::Result;
 use crate::node::Local;
 
-/// How many inodes are worked on at once. One that waits for another set holds up only its own worker.
-const WORKERS_MAX: usize = 32;
+/// How many inodes have their turns at once.
+const TURNS_MAX: usize = 32;
+/// A turn is this many times shorter than the grace period, and so grows with it under overload.
+const TURNS_PER_GRACE_PERIOD: u32 = 50;
 /// How many inodes one round takes from each of its sources.
 const DUE_MAX: usize = 8 * INSPECT_MAX;
 
@@ -40,6 +47,8 @@ pub trait Collector: Send + Sync {
 
     /// Finishes that work by ordinary operations, and returns how many succeeded. What fails is found again. This
     /// server's copy is up to date, and `views` has those of at least four peers.
+    ///
+    /// An earlier call for the same inode may still be waiting. The steps that it has begun must not be begun again.
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64>;
 }
 
@@ -62,13 +71,6 @@ struct Queue {
     order: BTreeSet<(Instant, InodeId)>,
     /// How far the queue has read through the inodes that were unsettled before this server started.
     unread_from: Option<InodeId>,
-}
-
-/// The abandoned inodes that are ready to be finished, and how many workers there are.
-#[derive(Default)]
-struct Workers {
-    ready: VecDeque<(Abandoned, Vec<View>)>,
-    count: usize,
 }
 
 impl Queue {
@@ -137,7 +139,7 @@ impl Queue {
 
 impl Healer {
     pub(super) async fn watch_unsettled(self, collector: Arc<dyn Collector>) {
-        let (inspections, order, workers): (_, _, Arc<Mutex<Workers>>) = Default::default();
+        let (inspections, order) = Default::default();
         let mut queue = Queue { collector, inspections, order, unread_from: Some(InodeId(0)) };
         loop {
             self.peers.sleep(GC_ROUND).await;
@@ -147,29 +149,28 @@ impl Healer {
                 let batch: Vec<Abandoned> = due.drain(..due.len().min(INSPECT_MAX)).collect();
                 let inodes: Vec<InodeId> = batch.iter().map(|abandoned| abandoned.inode).collect();
                 let views = self.inspect(&inodes, |_| false).await;
-                workers.lock().ready.extend(batch.into_iter().zip(views));
-                self.start_workers(&workers, &queue.collector);
-                while !workers.lock().ready.is_empty() {
-                    self.peers.sleep(GC_BATCH_POLL).await;
-                }
+                let turn = grace_period / TURNS_PER_GRACE_PERIOD;
+                let take_turn =
+                    |(abandoned, views)| self.take_turn(queue.collector.clone(), abandoned, views, turn);
+                stream::iter(batch.into_iter().zip(views)).for_each_concurrent(TURNS_MAX, take_turn).await;
             }
         }
     }
 
-    fn start_workers(&self, shared: &Arc<Mutex<Workers>>, collector: &Arc<dyn Collector>) {
-        let mut workers = shared.lock();
-        for _ in 0..workers.ready.len().min(WORKERS_MAX - workers.count) {
-            workers.count += 1;
-            self.spawn(self.clone().work(shared.clone(), collector.clone()));
-        }
-    }
-
-    async fn work(self, workers: Arc<Mutex<Workers>>, collector: Arc<dyn Collector>) {
-        let next = || workers.lock().ready.pop_front();
-        while let Some((abandoned, views)) = next() {
-            self.settle(&*collector, &abandoned, &views).await;
-        }
-        workers.lock().count -= 1;
+    /// Starts to settle an inode, and returns once that is done or `turn` has passed.
+    async fn take_turn(
+        &self,
+        collector: Arc<dyn Collector>,
+        abandoned: Abandoned,
+        views: Vec<View>,
+        turn: Duration,
+    ) {
+        let (healer, (done, is_done)) = (self.clone(), oneshot::channel());
+        self.spawn(async move {
+            healer.settle(&*collector, &abandoned, &views).await;
+            _ = done.send(());
+        });
+        select(is_done, self.peers.sleep(turn)).await;
     }
 
     /// Has the collector finish an inode's work, unless the inode only looks abandoned because this copy is out of date.

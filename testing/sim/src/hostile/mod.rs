@@ -191,6 +191,23 @@ impl Attacker {
         self.send(server, Request::Inode(inode, InodeRequest::Forward(Box::new(forward))));
     }
 
+    /// Tells the servers in `slots` that an inode's first log entry is committed, and has given the inode this state.
+    #[cfg(test)]
+    pub(crate) fn plant(
+        &mut self,
+        inode: InodeId,
+        term: u64,
+        slots: std::ops::Range<usize>,
+        state: &InodeState,
+    ) {
+        let version = Version { epoch: 0, seq: 1, term: TermId(term) };
+        let change = Change { metadata: state.encode(), ..Change::default() };
+        let (prev, members, redundancy) = (Version::ZERO, [None; SET_SIZE], Redundancy::None);
+        let entry = Arc::new(LogEntry { version, prev, members, change, redundancy });
+        let append = Request::Inode(inode, InodeRequest::Append { entry, committed: version });
+        slots.for_each(|slot| self.send(SetId(0).server(slot), append.clone()));
+    }
+
     /// Ends its sessions.
     pub fn leave(&mut self) {
         SetId(0).servers().for_each(|server| self.actions.push(Action::Send(server, Request::Goodbye)));

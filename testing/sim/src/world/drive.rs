@@ -75,8 +75,13 @@ impl Drive {
 
     /// Leaves little room or none, as if another program had taken it.
     pub(crate) fn fill(&mut self) {
+        let bytes = self.rng.scale(1 << 10..256 << 10);
+        self.leave_only(bytes);
+    }
+
+    pub(crate) fn leave_only(&mut self, free_bytes: u64) {
         self.has_misbehaved = true;
-        self.disk.set_capacity(self.disk.used_bytes(|_| true) + self.rng.scale(1 << 10..256 << 10));
+        self.disk.set_capacity(self.disk.used_bytes(|_| true) + free_bytes);
     }
 
     pub(crate) fn fix(&mut self) {

@@ -1,0 +1,220 @@
+//! An inode that cannot be settled, for a while or for ever, must cost the other inodes nothing.
+//!
+//! Garbage collection tries such an inode again and again. No fault in the seeds lasts long enough to show what the tries
+//! add up to.
+
+use std::ops::Range;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sixfold_fs::inode::{Attrs, Edit, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, Primary};
+use sixfold_fs::{Client, Error, Locking, NewInode};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::{ClientId, InodeId, OpId, SET_SIZE, SetId, WallTime};
+
+use crate::hostile::Attacker;
+use crate::plan::{Plan, Scenario};
+use crate::trace::{Detail, Trace};
+use crate::world::{NodeId, Stop, World};
+
+/// The longest that a file lock may outlast its client.
+const KEPT_OUT_MAX: Duration = Duration::from_secs(10);
+const MORTAL: NodeId = SET_SIZE;
+const SURVIVOR: NodeId = SET_SIZE + 1;
+
+struct Scene(World);
+
+impl Scene {
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed).fork();
+        let plan = Plan { scenario: Scenario::Calm, sets: 1, clears: false, ..Plan::draw(&mut rng) };
+        let mut scene = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
+        [MORTAL, SURVIVOR].iter().for_each(|_| _ = scene.0.add_node(None, Locking::Eager));
+        scene.pass(2 * LEASE_MAX);
+        scene
+    }
+
+    fn pass(&mut self, time: Duration) {
+        let end = self.0.now() + time;
+        while self.0.step(end) {}
+    }
+
+    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> T {
+        let client = self.0.client(node).expect("the client is running");
+        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
+        client.spawn(async move { _ = answer.send(call.await) });
+        let limit = self.0.now() + 12 * KEPT_OUT_MAX;
+        loop {
+            match answered.try_recv() {
+                Ok(answer) => return answer,
+                Err(_) => assert!(self.0.step(limit), "a call hangs"),
+            }
+        }
+    }
+
+    fn create(&mut self, name: &'static str) -> InodeId {
+        let new = NewInode { kind: Kind::File, mode: 0, uid: 0, gid: 0, device: 0, target: "".into() };
+        self.call(MORTAL, async move |client| client.create(InodeId::ROOT, name.into(), new).await).unwrap().0
+    }
+
+    fn try_lock(&mut self, node: NodeId, file: InodeId) -> bool {
+        self.call(node, async move |client| {
+            let owner = FileLockOwner { client: client.id(), token: 1, flock: false };
+            let lock = FileLock { owner, bytes: 0..1, exclusive: true, pid: 0, serial: 0 };
+            client.try_file_lock(file, lock).await.unwrap().is_none()
+        })
+    }
+
+    /// Gives four servers one history of an inode and two another, so that no write to it ever finds five.
+    fn ruin(&mut self, inode: InodeId) {
+        for (term, slots) in [(1, 0..4), (2, 4..SET_SIZE)] {
+            self.plant(inode, term, slots, &linked(Vec::new()));
+        }
+    }
+
+    fn plant(&mut self, inode: InodeId, term: u64, slots: Range<usize>, state: &InodeState) {
+        self.0.attack_with(Role::Client, |attacker, _| attacker.plant(inode, term, slots, state));
+    }
+
+    /// Has `MORTAL` die with a lock on a file, and with another file open that has no name. Both must be cleared away.
+    fn assert_collection_goes_on(&mut self, locked: InodeId) {
+        let orphan = self.create("orphan");
+        let _open = self.0.client(MORTAL).map(|client| [locked, orphan].map(|file| client.open(file)));
+        self.call(MORTAL, async |client| client.unlink(InodeId::ROOT, "orphan".into()).await).unwrap();
+        assert!(self.try_lock(MORTAL, locked));
+        self.pass(Duration::from_secs(1));
+        self.0.stop(MORTAL, Stop::Crash);
+        self.pass(KEPT_OUT_MAX);
+        assert!(self.try_lock(SURVIVOR, locked), "a dead client's lock has not been freed");
+        self.pass(KEPT_OUT_MAX);
+        let stat = self.call(SURVIVOR, async move |client| client.stat(orphan).await);
+        assert!(matches!(stat, Err(Error::Gone(_))), "the orphan is still there: {stat:?}");
+    }
+}
+
+fn attackers(number: u64) -> InodeId {
+    let inode = InodeId::new((1 << 41) + number, SetId(0), false);
+    assert!(Attacker::owns(inode));
+    inode
+}
+
+/// A file that has a name, so that garbage collection keeps it.
+fn linked(intents: Vec<Intent>) -> InodeState {
+    let attrs = Attrs { links: 1, ..Attrs::new(Kind::File, 0o777, WallTime(0)) };
+    InodeState { life: Life::Alive(attrs), intents, ..InodeState::default() }
+}
+
+fn intents(count: u64, primary: InodeId, edit: &Edit) -> Vec<Intent> {
+    let intent = |counter| Intent {
+        tx: OpId { client: ClientId(1), counter },
+        primaries: vec![Primary { inode: primary, seen: 0 }],
+        edits: vec![edit.clone()],
+        time: WallTime(0),
+    };
+    (0..count).map(intent).collect()
+}
+
+/// Leaves intents that name a ruined inode as their primary, and after a while has a client die.
+fn wait_for_a_ruined_inode(inodes: u64, intents_each: u64, time: Duration) {
+    let (mut scene, ruined) = (Scene::new(0), attackers(0));
+    let locked = scene.create("locked");
+    scene.ruin(ruined);
+    let state = linked(intents(intents_each, ruined, &Edit::RequireOwner));
+    (1..=inodes).for_each(|number| scene.plant(attackers(number), 1, 0..SET_SIZE, &state));
+    scene.pass(time);
+    scene.assert_collection_goes_on(locked);
+}
+
+#[test]
+fn an_inode_with_many_intents_that_wait_for_a_ruined_inode_holds_up_no_other_garbage() {
+    wait_for_a_ruined_inode(1, 500, Duration::from_secs(150));
+}
+
+#[test]
+fn many_inodes_that_wait_for_a_ruined_inode_hold_up_no_other_garbage() {
+    wait_for_a_ruined_inode(500, 1, Duration::from_secs(10));
+}
+
+#[test]
+fn a_dead_clients_lock_is_freed_on_a_file_whose_intents_wait_for_a_ruined_inode() {
+    let (mut scene, ruined, locked) = (Scene::new(0), attackers(0), attackers(1));
+    scene.ruin(ruined);
+    scene.plant(locked, 1, 0..SET_SIZE, &linked(intents(100, ruined, &Edit::HeedReservations("a".into()))));
+    scene.pass(Duration::from_secs(5));
+    scene.assert_collection_goes_on(locked);
+}
+
+/// Peers answer about only as many inodes as fit in half a message.
+#[test]
+fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
+    let mut scene = Scene::new(0);
+    let birth =
+        Edit::Birth { attrs: Attrs::new(Kind::Symlink, 0, WallTime(0)), target: vec![1; 4000].into() };
+    let huge = linked(intents(300, InodeId::new(1, SetId(7), false), &birth));
+    let nameless = Attrs { links: 0, ..Attrs::new(Kind::File, 0, WallTime(0)) };
+    let orphan = InodeState { life: Life::Alive(nameless), ..InodeState::default() };
+    // After a restart, inodes whose fragments lie alike are due in the same round, in the order of their ids.
+    let inodes = (0..).map(attackers).filter(|inode| inode.fragment_index(0) == 0);
+    let inodes: Vec<InodeId> = inodes.take(16).collect();
+    let (&last, others) = inodes.split_last().unwrap();
+    for &inode in others {
+        scene.plant(inode, 1, 0..SET_SIZE, &huge);
+        scene.pass(Duration::from_millis(200));
+    }
+    scene.plant(last, 1, 0..SET_SIZE, &orphan);
+    scene.pass(Duration::from_secs(1));
+    (0..SET_SIZE).for_each(|server| scene.0.stop(server, Stop::Crash));
+    (0..SET_SIZE).for_each(|server| scene.0.start(server));
+    scene.pass(KEPT_OUT_MAX);
+    scene.pass(KEPT_OUT_MAX);
+    let stat = scene.call(SURVIVOR, async move |client| client.stat(last).await);
+    assert!(matches!(stat, Err(Error::Gone(_))), "the orphan is still there: {stat:?}");
+}
+
+#[test]
+fn recoveries_that_fail_for_want_of_room_pile_nothing_up_and_leave_the_file_usable() {
+    const BYTES: usize = 64 << 10;
+    for (seed, full) in [(0, 2), (1, 2), (2, 3), (3, 3)] {
+        let mut scene = Scene::new(seed);
+        let file = scene.create("file");
+        let write =
+            move |byte| async move |client: Client| client.write(file, 0, vec![byte; BYTES].into()).await;
+        // The store's reserve is a share of the disk's size.
+        for offset in (0..16).map(|mib| mib << 20) {
+            let fill = async move |client: Client| client.write(file, offset, vec![1; 1 << 20].into()).await;
+            scene.call(MORTAL, fill).unwrap();
+        }
+        scene.pass(KEPT_OUT_MAX);
+        // The servers notice that they are full, and the writer does not hear of it.
+        let pairs: Vec<_> = (0..full).map(|server| (server, MORTAL)).collect();
+        scene.0.network.block(&pairs);
+        (0..full).for_each(|server| scene.0.drive(server).leave_only(100 << 10));
+        scene.pass(Duration::from_millis(120));
+        let client = scene.0.client(MORTAL).unwrap();
+        client.clone().spawn(async move { _ = write(2)(client).await });
+        scene.pass(Duration::from_millis(100));
+        scene.0.stop(MORTAL, Stop::Crash);
+
+        scene.pass(Duration::from_secs(120));
+        let stats = (0..SET_SIZE).map(|server| scene.0.server(server).stats());
+        let (recoveries, held) = stats.fold((0, 0), |(recoveries, held), stats| {
+            (recoveries + stats.client.log.recoveries, stats.replica.store.held.unsettled_bytes.max(held))
+        });
+        assert!(recoveries > 10, "seed {seed}: only {recoveries} recoveries were tried");
+        assert!(held < 3 * BYTES as u64, "seed {seed}: {recoveries} recoveries have left {held} bytes");
+
+        (0..full).for_each(|server| scene.0.drive(server).fix());
+        scene.pass(KEPT_OUT_MAX);
+        let read = move |client: Client| async move { client.read(file, 0, BYTES).await };
+        let seen: Bytes = scene.call(SURVIVOR, read).unwrap();
+        assert!(seen == vec![1; BYTES] || seen == vec![2; BYTES], "seed {seed}");
+        scene.call(SURVIVOR, write(3)).unwrap();
+    }
+}

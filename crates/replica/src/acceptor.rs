@@ -6,7 +6,7 @@
 //! 3. [`Acceptor::log_before_reply`] appends the entry to the write-ahead log, and holds its acknowledgement back.
 //! 4. [`Acceptor::acknowledge_synced`] sends the acknowledgement once the store has synced the entry.
 //!
-//! The acceptor guarantees that it accepts an entry only under the grant that the entry names, and never from an epoch
+//! The acceptor guarantees that it accepts an entry only under a grant that its sender holds, and never from an epoch
 //! before its promise. No acknowledgement or promise leaves before it would survive a power cut.
 
 mod buffer;
@@ -76,15 +76,17 @@ impl Acceptor {
         locks: &mut LockTable,
         link: LinkId,
         inode: InodeId,
-        entry: Arc<LogEntry>,
+        mut entry: Arc<LogEntry>,
         committed: Version,
     ) -> Result<()> {
-        // Grants are easy to guess, and the real holder would take this entry's acknowledgement for that of its own.
+        // Grants are easy to guess, also before they are issued. Whoever holds this one, now or later, would take the
+        // entry's acknowledgement for that of its own. So an entry keeps its grant only if its sender holds that grant.
         let grant = grant_of(cx, &entry);
-        if locks.writer(inode, grant).is_some_and(|holder| holder != link) {
-            return Ok(());
+        if locks.writer(inode, grant) == Some(link) {
+            locks.count_unaccepted(inode, grant, 1);
+        } else {
+            Arc::make_mut(&mut entry).members[cx.peering.id().slot()] = None;
         }
-        locks.count_unaccepted(inode, grant, 1);
         self.receive(cx, locks, inode, Some(entry), committed)
     }
 

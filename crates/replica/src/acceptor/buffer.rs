@@ -17,6 +17,8 @@ use crate::stalls::is_slow;
 /// Roughly what an empty buffer and one committed version take in memory.
 const INODE_BYTES: usize = 512;
 const VERSION_BYTES: usize = 64;
+/// Far more entries than the last few holders of a lock can have left uncommitted.
+const UNCOMMITTED_MAX: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Buffer {
@@ -85,10 +87,13 @@ impl Buffer {
         self.entries.get(&version)
     }
 
-    /// The log entries that may still be waiting for an acknowledgement.
+    /// The log entries that may still be waiting for an acknowledgement, oldest first. These are searched at every
+    /// arrival, so only the newest few count: a writer that buffered thousands would otherwise hold the server up.
     pub(super) fn uncommitted(&self) -> impl Iterator<Item = &Arc<LogEntry>> {
         let newest = self.committed.last().copied().unwrap_or_default();
-        self.entries.range((Excluded(newest), Unbounded)).map(|(_, entry)| entry)
+        let mut newer = self.entries.range((Excluded(newest), Unbounded));
+        let after = newer.nth_back(UNCOMMITTED_MAX).map_or(newest, |(version, _)| *version);
+        self.entries.range((Excluded(after), Unbounded)).map(|(_, entry)| entry)
     }
 
     pub(super) fn remove(&mut self, version: Version) {

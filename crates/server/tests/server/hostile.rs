@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use sixfold_protocol::entry::{LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::message::{Data, InodeReply, InodeRequest, Reply, Request, Want};
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::validate::STEP_MAX;
-use sixfold_protocol::{FRAGMENT, GrantId, InodeId, STRIPE, SetId, Version};
+use sixfold_protocol::validate::{OPEN_REFS_MAX, STEP_MAX};
+use sixfold_protocol::{FRAGMENT, GrantId, InodeId, STRIPE, SetId, TermId, Version};
 use sixfold_server::Limits;
 
 use crate::rig::{INODE, Replies, Rig, answers, entry, granted, lock, recovery_entry};
@@ -54,6 +55,64 @@ fn nobody_writes_or_gets_a_promise_under_another_sessions_grant() {
     rig.send(HOSTILE, append(entry(Version::ZERO, Some(grant)), Version::ZERO));
     rig.send(HOSTILE, Request::Inode(INODE, InodeRequest::RequestPromise { grant, epoch: 5 }));
     assert_eq!(replica_state(&mut rig), ReplicaState::default());
+}
+
+#[test]
+fn an_entry_under_a_grant_that_is_yet_to_be_issued_is_not_accepted_for_its_holder() {
+    let mut rig = rig();
+    let last = granted(&rig.send(HOSTILE, lock_on(0))).unwrap();
+    let next = GrantId { serial: last.serial + 1, ..last };
+    let forged = entry(Version::ZERO, Some(next));
+    rig.send(HOSTILE, append(forged.clone(), Version::ZERO));
+    assert_eq!(granted(&rig.send(HONEST, lock(HONEST))), Some(next));
+    // Any news of the inode makes the server look at its buffer again.
+    rig.send(HOSTILE, Request::Inode(INODE, InodeRequest::Committed(Version::ZERO)));
+    assert_eq!(replica_state(&mut rig), ReplicaState::default());
+
+    let version = Version { term: TermId(HONEST), ..forged.version };
+    rig.send(HONEST, append(LogEntry { version, ..forged }, Version::ZERO));
+    assert_eq!(replica_state(&mut rig).last, version);
+}
+
+/// The processor time that a server spends on these requests, which other load on the machine does not change.
+fn cost(requests: Vec<Request>) -> Duration {
+    let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let mut rig = Rig::new();
+    rig.hello(HOSTILE, HOSTILE);
+    let before = spent();
+    requests.into_iter().for_each(|request| assert_eq!(refusal(&rig.send(HOSTILE, request)), None));
+    spent() - before
+}
+
+/// A table that searches all its keys for each new one is hundreds of times slower in these tests.
+fn assert_costs_alike(chosen: Vec<Request>, ordinary: Vec<Request>) {
+    let (chosen, ordinary) = (cost(chosen), cost(ordinary));
+    assert!(chosen < 10 * ordinary, "the chosen keys took {chosen:?}, and ordinary ones {ordinary:?}");
+}
+
+#[test]
+fn open_references_that_collide_in_an_unkeyed_hash_cost_no_more_than_others() {
+    // FxHash multiplies by a constant, of which this is the inverse.
+    const INVERSE: u64 = 0x7814_94a5_5daa_ed0d;
+    let open_refs = |factor: u64| {
+        let inodes = Vec::from_iter((1..=100_000u64).map(|it| InodeId((it << 9).wrapping_mul(factor))));
+        let message = |add: &[InodeId]| Request::OpenRef { add: add.into(), remove: Vec::new() };
+        inodes.chunks(OPEN_REFS_MAX).map(message).collect()
+    };
+    assert_costs_alike(open_refs(INVERSE), open_refs(1));
+}
+
+#[test]
+fn entries_that_are_buffered_for_one_inode_cost_no_more_than_for_many() {
+    let entries = |inodes: u64| {
+        let append = |seq| {
+            let entry = entry(Version { seq, ..Version::ZERO }, None).into();
+            let inode = InodeId::new(1 + seq % inodes, SetId(0), false);
+            Request::Inode(inode, InodeRequest::Append { entry, committed: Version::ZERO })
+        };
+        (1..50_000).map(append).collect()
+    };
+    assert_costs_alike(entries(1), entries(50_000));
 }
 
 #[test]

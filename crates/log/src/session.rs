@@ -194,9 +194,12 @@ impl Sessions {
         self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
     }
 
-    /// The error to give if the set has been short of servers for too long.
-    pub(crate) fn outage(&self, set: SetId, mode: Mode, now: Instant) -> Option<LogError> {
-        let since = self.short_since[usize::from(set.0)][mode as usize]?;
+    /// The error for a call that began at `began`, if the set has been short of servers for too long since then.
+    ///
+    /// The length of the outage before the call counts for nothing. The servers may have come back a moment before the
+    /// call, and this client not have reconnected yet.
+    pub(crate) fn outage(&self, set: SetId, mode: Mode, began: Instant, now: Instant) -> Option<LogError> {
+        let since = self.short_since[usize::from(set.0)][mode as usize]?.max(began);
         let down = self.down(set);
         let mut rejections =
             set.servers().filter_map(|server| Some((server, self[server].rejected.clone()?)));

@@ -74,8 +74,7 @@ pub const HANGS_AFTER: Duration = secs(5);
 pub const RECONNECT_AFTER: Duration = millis(200);
 /// The pause after two rejections in a row, so that a farm with a revoked credential does not keep the servers busy.
 pub const REAPPLY_AFTER: Duration = secs(5);
-/// Calls wait this long for a set that is short of servers, which rides out a restart. After that, calls are refused at
-/// once.
+/// Each call waits this long for a set that is short of servers, which rides out a restart.
 pub const OUTAGE_GRACE: Duration = secs(5);
 /// Higher latencies stretch no timeout further, so that a recalled holder releases before the servers revoke its
 /// grants.

@@ -1,6 +1,8 @@
 //! A server stays down while a great deal waits, and the others must go on tidying up at no greater cost.
 //!
-//! The seeds delete a few dozen files. These tests have as many as a farm deletes in a quarter of an hour, and they
+//! A client's calls must also ride out the end of an outage, however long it was.
+//!
+//! The seeds delete a few dozen files. The tests of tidying have as many as a farm deletes in a quarter of an hour, and they
 //! count work, not time: the rows that the servers read from their tables, and the inodes that they ask about.
 
 use std::sync::mpsc;
@@ -11,8 +13,8 @@ use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Locking, NewInode, Open};
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::timing::OPEN_REF_LEASE;
-use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
+use sixfold_protocol::timing::{OPEN_REF_LEASE, OUTAGE_GRACE};
+use sixfold_protocol::{InodeId, LogError, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
 use sixfold_store::{FileName, Identity, Options, Store, WalRecord};
 
 use crate::plan::{Plan, Scenario};
@@ -229,4 +231,31 @@ fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes
             _ => assert!(is_deleted(&mut outage, file)),
         }
     }
+}
+
+#[test]
+fn a_call_just_after_a_long_outage_waits_for_its_client_to_reconnect() {
+    // The client's tries to reconnect come in rounds, and the outage may end at any point of one.
+    for millis in (35_000..39_000).step_by(250) {
+        let mut outage = Outage::with_tombstones(0);
+        let node = outage.add_client();
+        let (file, _open) = outage.call(node, async |client| create_and_open(&client, &"file".into()).await);
+        (0..AWAY).for_each(|server| outage.world.pause(server));
+        outage.pass(Duration::from_millis(millis));
+        (0..AWAY).for_each(|server| outage.world.resume(server));
+        outage.call(node, async move |client| client.append(file, "line".into()).await).unwrap();
+    }
+}
+
+#[test]
+fn a_call_in_the_middle_of_a_long_outage_fails_after_its_own_wait() {
+    let mut outage = Outage::with_tombstones(0);
+    let node = outage.add_client();
+    outage.call(node, async |client| client.stat(InodeId::ROOT).await).unwrap();
+    outage.world.stop(0, Stop::PowerCut);
+    outage.pass(35 * SECOND);
+    let began = outage.world.now();
+    let refused = outage.call(node, async |client| client.set_attrs(InodeId::ROOT, Default::default()).await);
+    assert!(matches!(refused, Err(Error::Log(LogError::ReadOnly { .. }))), "{refused:?}");
+    assert!((outage.world.now() - began).abs_diff(OUTAGE_GRACE) < SECOND / 2);
 }

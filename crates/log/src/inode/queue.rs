@@ -150,7 +150,8 @@ impl<S: StateMachine> Queue<S> {
         if self.iter().any(lacks_servers) {
             self.note_failed_attempt(cx.now);
         }
-        let outage = |cx: &Context, call: &Call<S>| cx.sessions.outage(set, call.mode(), cx.now);
+        let outage =
+            |cx: &Context, call: &Call<S>| cx.sessions.outage(set, call.mode(), call.arrived_at, cx.now);
         while let Some(index) = self.calls.iter().position(|call| {
             (cx.now >= self.deadline(call, cx.now) || outage(cx, call).is_some())
                 && cx.now >= call.forwarded_until

@@ -86,4 +86,5 @@ combiner; [words](words.md) translates them.
 | [random-histories](random-histories.md) | Random system calls on several real mounts, checked against a model |
 | [posix](posix.md) | pjdfstest, fsx, git, SQLite and the rest |
 | [hostile-peers](hostile-peers.md) | One message that killed six servers: checking all input in one place, quotas, and an attacker for the simulator |
+| [peers-keys](peers-keys.md) | Colliding keys, a guessed grant, a false count and a flooded log; and the wait after a long outage |
 | [fuzzing](fuzzing.md) | The decoder, the servers and the log reader |

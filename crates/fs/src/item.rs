@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_protocol::item::Key;
-use sixfold_protocol::{ClientId, InodeId};
+use sixfold_protocol::{ClientId, InodeId, wire};
 
 use crate::inode::Kind;
 
@@ -26,6 +26,18 @@ pub struct DirEntry {
     pub inode: InodeId,
     /// The inode's type, which never changes.
     pub kind: Kind,
+}
+
+impl DirEntry {
+    /// Decodes a stored entry, unless no honest client could have made it. Any writer can store any bytes, and a mount
+    /// hands the id to the kernel, for which 0, 1 and the ids of aliases have other meanings.
+    pub(crate) fn decode(value: &[u8]) -> Option<Self> {
+        wire::decode(value).ok().filter(|&Self { inode, kind }| {
+            inode > InodeId::ROOT
+                && !inode.is_permission_lock()
+                && inode.is_directory() == (kind == Kind::Directory)
+        })
+    }
 }
 
 /// The families of item. Their numbers are stored.

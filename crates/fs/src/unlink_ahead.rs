@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use parking_lot::Mutex;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::timing::UNLINK_RATE_OVER;
-use sixfold_protocol::{InodeId, Instant, wire};
+use sixfold_protocol::{InodeId, Instant};
 
 use crate::Client;
 use crate::inode::Edit;
@@ -80,7 +80,7 @@ impl UnlinkAhead {
     fn look_ahead(&self, client: &Client, dir: InodeId, from: Key, pace: usize) {
         let count = (2 * pace).clamp(AHEAD_MIN, AHEAD_MAX);
         let next = client.cached_items(dir, from..Family::DirEntry.keys().end, count);
-        let next = next.iter().filter_map(|value| Some(wire::decode::<DirEntry>(value).ok()?.inode));
+        let next = next.iter().filter_map(|value| Some(DirEntry::decode(value)?.inode));
         next.clone().take(1).for_each(|first| self.0.lock().expect(first));
         let speculation = client.speculation();
         let is_brisk = speculation.is_worth_guessing(client, pace);

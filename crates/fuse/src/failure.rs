@@ -59,7 +59,7 @@ fn errno(error: &Error) -> Errno {
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
         Error::Gone(_) | Error::GroupChanged => Errno::ESTALE,
-        Error::Log(LogError::Full(_) | LogError::Reclaiming(_)) => Errno::ENOSPC,
+        Error::NoInodeNumbers | Error::Log(LogError::Full(_) | LogError::Reclaiming(_)) => Errno::ENOSPC,
         Error::Log(LogError::ReadOnly { .. } | LogError::LostData { is_readable: true, .. }) => Errno::EROFS,
         Error::FileLockLost(_) | Error::Conflict(_) | Error::Log(_) => Errno::EIO,
     }

@@ -1,16 +1,13 @@
-//! What every subcommand needs from its process: logs, signals, and a way to end.
+//! What every subcommand needs from its process: signals, output, and a way to end.
 
 use std::io::{self, IsTerminal, Write};
 use std::time::Instant;
-use std::{env, panic, process, thread};
+use std::{panic, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 /// Begins the last message of a process that fails. `sixfold dev` looks for it in a node's log.
 pub(crate) const ERROR_PREFIX: &str = "sixfold: error: ";
@@ -36,16 +33,6 @@ pub(crate) fn abort_on_panic() {
             process::abort();
         }
     }));
-}
-
-pub(crate) fn start_logging(level: LevelFilter) {
-    let chosen = env::var("SIXFOLD_LOG").ok().and_then(|filter| {
-        filter.parse().inspect_err(|error| eprintln!("sixfold: ignoring SIXFOLD_LOG: {error}")).ok()
-    });
-    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(level));
-    // A log on a full disk must not take the node down with it.
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    tracing_subscriber::registry().with(lines).with(filter).init();
 }
 
 /// Succeeds if the operator answers yes. A script is never kept waiting for an answer, and gets the `advice` instead.

@@ -17,7 +17,6 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::SockRef;
 
-use crate::fault::FaultLog;
 use crate::handshake::Handshake;
 use crate::system::raise_file_limit;
 use crate::timing::{HANDSHAKE_MAX, TICK};
@@ -61,8 +60,7 @@ pub(crate) fn start(
     listener.set_nonblocking(true)?;
     poll.registry().register(&mut SourceFd(&listener.as_raw_fd()), LISTENER, Interest::READABLE)?;
     let (waker, watched) = (Waker::new(poll.registry(), LISTENER)?, Arc::downgrade(&is_open));
-    let (callers, log) = Default::default();
-    let acceptor = Acceptor { poll, listener, endpoint, callers, last: LISTENER, log };
+    let acceptor = Acceptor { poll, listener, endpoint, callers: BTreeMap::new(), last: LISTENER };
     thread::Builder::new().name("acceptor".into()).spawn(move || acceptor.run(&watched, admit))?;
     Ok(Accepting { waker, is_open: Some(is_open) })
 }
@@ -74,7 +72,6 @@ struct Acceptor {
     /// Tokens only rise, so the oldest caller comes first.
     callers: BTreeMap<Token, Caller>,
     last: Token,
-    log: FaultLog,
 }
 
 struct Caller {
@@ -107,16 +104,14 @@ impl Acceptor {
         for _ in 0..ACCEPTS_MAX {
             match self.listener.accept() {
                 Ok((socket, address)) => {
-                    self.add(socket, address).unwrap_or_else(|fault| self.log.note(address, &fault));
+                    self.add(socket, address).unwrap_or_else(|fault| fault.log(address));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // Any other error most likely means that the process has no descriptors left.
                 Err(error) if self.make_room() => tracing::debug!(%error, "dropped a caller for another"),
                 Err(error) => {
-                    if self.log.allows_line() {
-                        tracing::error!(%error, "cannot accept connections");
-                    }
+                    tracing::error!(%error, "cannot accept connections");
                     return false;
                 }
             }
@@ -160,16 +155,15 @@ impl Acceptor {
             SockRef::from(handshake.socket()).set_linger(None)?;
             handshake.finish()
         });
-        finished.map(|channel| (channel, address)).inspect_err(|fault| self.log.note(address, fault)).ok()
+        finished.map(|channel| (channel, address)).inspect_err(|fault| fault.log(address)).ok()
     }
 
     /// Drops the callers whose handshakes have taken too long.
     fn tick(&mut self) {
-        self.log.tick();
         while let Some(oldest) = self.callers.first_entry()
             && oldest.get().since.elapsed() >= HANDSHAKE_MAX
         {
-            self.log.note(oldest.remove().address, &Fault::Silent);
+            Fault::Silent.log(oldest.remove().address);
         }
     }
 }

@@ -5,9 +5,6 @@ use std::net::SocketAddr;
 
 use rustls::{AlertDescription, CertificateError};
 
-/// The most lines that one thread logs about callers in a second.
-const LINES_MAX: u64 = 10;
-
 /// Why a connection could not be made, or has ended.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
@@ -43,6 +40,14 @@ impl Fault {
     pub(crate) fn closed() -> Self {
         io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection").into()
     }
+
+    /// Logs that this fault has ended the connection of the caller at `address`.
+    pub(crate) fn log(&self, address: SocketAddr) {
+        match self {
+            Self::Io(cause) => tracing::debug!(%address, %cause, "connection ended"),
+            cause => tracing::warn!(%address, %cause, "dropped a connection"),
+        }
+    }
 }
 
 impl From<rustls::Error> for Fault {
@@ -52,34 +57,6 @@ impl From<rustls::Error> for Fault {
             rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)
             | rustls::Error::AlertReceived(AlertDescription::UnknownCA) => Self::UnknownAuthority,
             error => Self::Tls(error),
-        }
-    }
-}
-
-/// Logs why callers were dropped, at a limited rate, so that a flood of callers cannot fill the log.
-#[derive(Default)]
-pub(crate) struct FaultLog {
-    lines: u64,
-}
-
-impl FaultLog {
-    pub(crate) fn note(&mut self, address: SocketAddr, cause: &Fault) {
-        if matches!(cause, Fault::Io(_)) {
-            tracing::debug!(%address, %cause, "connection ended");
-        } else if self.allows_line() {
-            tracing::warn!(%address, %cause, "dropped a connection");
-        }
-    }
-
-    pub(crate) fn allows_line(&mut self) -> bool {
-        self.lines += 1;
-        self.lines <= LINES_MAX
-    }
-
-    /// Reports how many lines were left out, and allows new ones.
-    pub(crate) fn tick(&mut self) {
-        if let count @ 1.. = std::mem::take(&mut self.lines).saturating_sub(LINES_MAX) {
-            tracing::warn!(count, "dropped more connections");
         }
     }
 }

@@ -19,7 +19,6 @@ use sixfold_machine::{Action, Event, LinkId};
 
 use self::standby::Standbys;
 use crate::channel::TURN_BYTES;
-use crate::fault::FaultLog;
 use crate::pipe::Pipe;
 use crate::policy::ServerId;
 use crate::quota::Share;
@@ -69,7 +68,6 @@ pub(crate) struct Links<P: Policy> {
     unflushed: Vec<LinkId>,
     /// An event for each link that has failed, until the machine is given it.
     ended: Vec<Event<P::Messages>>,
-    log: FaultLog,
 }
 
 fn token(id: LinkId) -> Token {
@@ -92,7 +90,6 @@ impl<P: Policy> Links<P> {
             readable: VecDeque::new(),
             unflushed: Vec::new(),
             ended: Vec::new(),
-            log: FaultLog::default(),
         }
     }
 
@@ -249,7 +246,6 @@ impl<P: Policy> Links<P> {
             silent.extend((link.silent_ticks == Some(SILENT_TICKS_MAX)).then_some(id));
         }
         silent.into_iter().for_each(|id| self.fail(id, &Fault::Silent));
-        self.log.tick();
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -367,7 +363,7 @@ impl<P: Policy> Links<P> {
                 self.ended.push(Event::Lost(server));
             }
             Peer::Caller(address, _) => {
-                self.log.note(address, fault);
+                fault.log(address);
                 self.ended.extend(link.silent_ticks.is_none().then_some(Event::Closed(id)));
                 if let Fault::Refused(reason) = fault {
                     link.pipe.push(|buffer| self.policy.encode(Outgoing::Refusal(reason.clone()), buffer));

@@ -19,6 +19,8 @@ mod ink;
 mod outage;
 mod plan;
 #[cfg(test)]
+mod ruined_inodes;
+#[cfg(test)]
 mod ruins;
 mod run;
 mod tally;

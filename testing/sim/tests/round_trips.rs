@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_disk::MemoryDisk;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
-use sixfold_fs::item::Family;
+use sixfold_fs::item::{DirEntry, Family, XATTR_BYTES_MAX};
 use sixfold_fs::ops::{self, CollectOrphan, Decide, Prune, RevokeFileLocks, Write};
 use sixfold_fs::{Client, Config, Error, Locking, LogError, NewInode, Rename};
 use sixfold_protocol::generation::{Greeting, Superblock};
@@ -45,6 +45,8 @@ struct Lockstep {
     file: InodeId,
     /// The servers are sent bytes that do not decode in place of every item of this family.
     spoiled: Option<u8>,
+    /// The servers are sent these items with every log entry.
+    forged: Vec<(Key, Option<Bytes>)>,
     /// While there is a list, client 1's requests for exclusive locks wait in it.
     delayed: Option<Vec<(ServerId, Request)>>,
 }
@@ -83,6 +85,7 @@ impl Lockstep {
             links,
             file: InodeId::ROOT,
             spoiled: None,
+            forged: Vec::new(),
             delayed: None,
         };
         world.pass(2 * LEASE_MAX);
@@ -164,6 +167,9 @@ impl Lockstep {
                 }
                 let Action::Send(server, mut request) = action else { continue };
                 self.spoiled.into_iter().for_each(|family| spoil(&mut request, family));
+                if let Request::Inode(_, InodeRequest::Append { entry, .. }) = &mut request {
+                    Arc::make_mut(entry).change.items.extend(self.forged.clone());
+                }
                 round.extend(kind(&request));
                 let is_exclusive = matches!(&request, Request::Inode(_, InodeRequest::Lock(lock)) if lock.mode == Mode::Exclusive);
                 if let Some(delayed) = self.delayed.as_mut().filter(|_| is_exclusive && links[0].0 % 2 == 1) {
@@ -673,6 +679,26 @@ fn an_entry_that_does_not_decode_is_an_error_and_no_free_name() {
     });
     assert_eq!(errors.0, [const { Some(Error::Log(LogError::Damaged(InodeId::ROOT))) }; 4]);
     assert_eq!(world.call(1, async |client, file| client.stat(file).await).0.unwrap().links, 1);
+}
+
+#[test]
+fn items_that_no_operation_could_have_stored_are_errors() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let entry = sixfold_protocol::wire::encode(&DirEntry { inode: world.file, kind: Kind::File });
+    let oversized = Some(Bytes::from(vec![1; XATTR_BYTES_MAX + 1]));
+    world.forged = vec![
+        // A listing cannot resume after the last position.
+        (Family::DirEntry.key(&[u8::MAX; 9]), Some(entry.into())),
+        (Family::Target.key(&[]), oversized.clone()),
+        (Family::Xattr.key(b"user.a"), oversized),
+    ];
+    world.create("any".into());
+    world.forged.clear();
+    let errors = world.call(1, async |client, _| {
+        let (listed, target) = (client.list(InodeId::ROOT, 0).await, client.read_link(InodeId::ROOT).await);
+        [listed.err(), target.err(), client.xattr(InodeId::ROOT, "user.a".into()).await.err()]
+    });
+    assert_eq!(errors.0, [const { Some(Error::Log(LogError::Damaged(InodeId::ROOT))) }; 3]);
 }
 
 /// Has a client execute one remote caller's append, and returns by how much that has made the file grow.

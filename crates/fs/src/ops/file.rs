@@ -15,7 +15,7 @@ use super::view::{refuse, wait_for};
 use super::{Operation, Step, View};
 use crate::identity::Identity;
 use crate::inode::{Attrs, Edit, InodeState};
-use crate::item::Family;
+use crate::item::{Family, TARGET_BYTES_MAX};
 use crate::{Conflict, Error};
 
 const STRIPE_BYTES: u64 = STRIPE as u64;
@@ -248,7 +248,7 @@ impl Operation for ReadLink {
 
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
         inode.attrs()?;
-        Ok(inode.item(&Family::Target.key(&[]))?.ok_or(Error::Invalid)?)
+        Ok(inode.bounded_item(&Family::Target.key(&[]), TARGET_BYTES_MAX)?.ok_or(Error::Invalid)?)
     }
 }
 

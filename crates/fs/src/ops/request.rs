@@ -1,5 +1,6 @@
 //! An operation with its caller and its conditions, and the state machine that runs it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -33,7 +34,7 @@ pub struct Request {
     /// The transactions that had intents when a read of a directory was first tried. The read waits for no later
     /// ones, or a busy directory would starve it.
     #[serde(skip)]
-    earlier: Option<Vec<OpId>>,
+    earlier: Option<BTreeSet<OpId>>,
     /// The transaction that the operation waits for, and since when.
     #[serde(skip)]
     blocker: Option<(OpId, Instant)>,
@@ -85,7 +86,7 @@ impl Request {
         if object.id().is_directory() && self.earlier.is_none() && !self.op.properties().is_write {
             self.earlier = Some(state.intents.iter().map(|intent| intent.tx).collect());
         }
-        self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_deref()))
+        self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))
     }
 
     /// Resolves intents in a copy of the inode, and reads that copy.

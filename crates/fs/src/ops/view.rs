@@ -1,9 +1,12 @@
 //! An inode as one operation sees it.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 
+use bytes::Bytes;
 use sixfold_log::{Object, Stop};
 use sixfold_protocol::OpId;
+use sixfold_protocol::item::Key;
 
 use crate::identity::{Identity, Permissions};
 use crate::inode::{Attrs, Edit, InodeState, Intent, Kind, Life};
@@ -18,14 +21,14 @@ pub struct View<'a, 'b> {
     object: &'a mut Object<'b, InodeState>,
     identity: &'a Identity,
     /// If set, the only transactions that a read must wait for.
-    earlier: Option<&'a [OpId]>,
+    earlier: Option<&'a BTreeSet<OpId>>,
 }
 
 impl<'a, 'b> View<'a, 'b> {
     pub(super) fn new(
         object: &'a mut Object<'b, InodeState>,
         identity: &'a Identity,
-        earlier: Option<&'a [OpId]>,
+        earlier: Option<&'a BTreeSet<OpId>>,
     ) -> Self {
         Self { object, identity, earlier }
     }
@@ -66,6 +69,14 @@ impl<'a, 'b> View<'a, 'b> {
     /// The caller and this inode's permissions, ready to be checked.
     pub(super) fn permission(&self) -> Step<Check<'_>> {
         Ok(Check { caller: self.identity, file: Permissions::of(self.id(), &self.attrs()?) })
+    }
+
+    /// An item's value, if it has one. No operation stores more than `bytes_max` there, but a faulty leader can.
+    pub(super) fn bounded_item(&mut self, key: &Key, bytes_max: usize) -> Step<Option<Bytes>> {
+        match self.item(key)? {
+            Some(value) if value.len() > bytes_max => Err(self.damaged(key).into()),
+            value => Ok(value),
+        }
     }
 
     /// Stores new attributes, which moves the ctime.

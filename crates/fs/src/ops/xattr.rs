@@ -26,7 +26,7 @@ impl Operation for GetXattr {
 
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
         inode.permission()?.xattr(&self.0, Rights::READ)?;
-        Ok(inode.item(&Family::Xattr.key(&self.0))?.ok_or(Error::NoXattr)?)
+        Ok(inode.bounded_item(&Family::Xattr.key(&self.0), XATTR_BYTES_MAX)?.ok_or(Error::NoXattr)?)
     }
 }
 

@@ -1,21 +1,27 @@
-//! Real servers outlive a peer that sends what no client of ours would.
+//! Real servers and mounts outlive a peer that sends what no client of ours would.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use sixfold_cluster::{Access, Runtime};
-use sixfold_fs::ops::{self, GetXattr};
+use sixfold_cluster::{Access, Connection, Options, Runtime};
+use sixfold_fs::inode::{Attrs, Edit, Intent, Kind, Primary};
+use sixfold_fs::item::DirEntry;
+use sixfold_fs::ops::{self, GetXattr, Intend, Resolve, SetAttrs};
 use sixfold_fs::{Client, Config};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, InodeRequest, Reply, Request, Want};
-use sixfold_protocol::{ClientId, InodeId, Instant, OpId, SET_SIZE, Version};
+use sixfold_protocol::{
+    ClientId, FILE_BYTES_MAX, InodeId, Instant, OpId, SET_SIZE, ServerId, SetId, Version, WallTime,
+};
 use sixfold_transport::SystemClock;
 
-use crate::support::{Cluster, Node};
+use crate::support::{Cluster, Node, eventually};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The index's library cannot hold a key of over 65,535 bytes.
@@ -112,4 +118,116 @@ fn no_server_dies_of_a_fetch_with_an_oversized_key() {
         }
     });
     assert!(reason.contains("the length of a key is 70000"), "{reason}");
+}
+
+/// Connects to server 0 again and again, and sends requests without a hello.
+struct Flooder {
+    is_connected: bool,
+    ended: Sender<()>,
+}
+
+impl Machine<Sixfold> for Flooder {
+    fn handle(&mut self, event: Event) {
+        if let Event::Lost(_) = event {
+            self.is_connected = false;
+            _ = self.ended.send(());
+        }
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        if !std::mem::replace(&mut self.is_connected, true) {
+            actions.push(Action::Connect(ServerId(0)));
+            actions.extend((0..100).map(|_| Action::Send(ServerId(0), Request::Goodbye)));
+        }
+        Instant(u64::MAX)
+    }
+}
+
+#[test]
+fn requests_before_the_hello_do_not_flood_the_log() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (began, (ended, endings)) = (std::time::Instant::now(), mpsc::channel());
+    let flood = Runtime::start(Flooder { is_connected: false, ended }, &cluster.access(Role::ReadOnly));
+    (0..300).for_each(|_| endings.recv_timeout(PATIENCE).unwrap());
+    eventually("the log says that it has left lines out", || {
+        let lines = cluster.log(Node::Server(0)).matches("turned a client away").count();
+        assert!(lines as u64 <= 101 + began.elapsed().as_secs(), "{lines} lines");
+        cluster.log(Node::Server(0)).contains("suppressed=")
+    });
+    drop(flood);
+}
+
+/// Runs `work` on a client that may write.
+fn as_writer<F>(cluster: &Cluster, work: impl FnOnce(Client) -> F)
+where
+    F: Future<Output = sixfold_fs::Result<()>> + Send + 'static,
+{
+    let connection = Connection::open(&cluster.access(Role::Client), Options::default()).unwrap();
+    connection.block_on(work(connection.client().clone())).unwrap();
+    connection.close();
+}
+
+#[test]
+fn a_false_count_of_inode_numbers_fails_creates_and_says_why() {
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    fs::write(cluster.path(0, "file"), "before").unwrap();
+    as_writer(&cluster, async |client| {
+        let size = SetAttrs { size: Some(1 << 28), ..SetAttrs::default() };
+        client.set_attrs(InodeId::VOLUME, size).await.map(drop)
+    });
+    assert_eq!(fs::write(cluster.path(1, "new"), "").unwrap_err().kind(), ErrorKind::StorageFull);
+    assert!(cluster.log(Node::Client(1)).contains("no inode numbers left"));
+    fs::write(cluster.path(1, "file"), "after").unwrap();
+}
+
+/// Makes an edit of one inode, with none of the other parts of its transaction.
+async fn edit_alone(client: &Client, inode: InodeId, edit: Edit) -> sixfold_fs::Result<()> {
+    let (tx, primaries) = (client.new_id(), vec![Primary { inode, seen: 0 }]);
+    client.apply(inode, Intend(Intent { tx, primaries, edits: vec![edit], time: WallTime(0) })).await?;
+    client.apply(inode, Resolve { tx, committed: true }).await
+}
+
+async fn add_name(client: &Client, name: String, inode: InodeId, kind: Kind) -> sixfold_fs::Result<()> {
+    let to = Some(DirEntry { inode, kind });
+    edit_alone(client, InodeId::ROOT, Edit::Name { name: name.into(), from: None, to }).await
+}
+
+#[test]
+fn a_mount_outlives_inodes_whose_attributes_are_absurd() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    as_writer(&cluster, async |client| {
+        let kinds = [Kind::File, Kind::Directory, Kind::Symlink, Kind::CharDevice];
+        let extremes = [(1, 0, i128::MIN), (u32::MAX, FILE_BYTES_MAX, i128::MAX)];
+        // Every kind of inode appears under the id of a file, and under that of a directory.
+        for number in 0..16 {
+            let (is_directory, (links, size, time)) = (number % 2 == 0, extremes[number / 2 % 2]);
+            let inode = InodeId::new((1 << 40) + number as u64, SetId(0), is_directory);
+            let plain = Attrs::new(kinds[number / 4], 0o7777, WallTime(time));
+            let attrs = Attrs { links, size, uid: links, device: u32::MAX, parent: inode, ..plain };
+            edit_alone(&client, inode, Edit::Birth { attrs, target: "\0".into() }).await?;
+            add_name(&client, number.to_string(), inode, kinds[usize::from(is_directory)]).await?;
+        }
+        Ok(())
+    });
+    let script = "ls -lR; for f in *; do head -c1 $f; tail -c1 ./$f/x; readlink $f; getfattr -d $f; \
+        dd if=/dev/zero of=$f count=1 oflag=append conv=notrunc,nocreat; chmod 700 $f; touch -h $f; ln $f l$f; \
+        mkdir $f/d; mv $f/d d$f; mv d$f $f/; flock -n $f true; truncate -cs 5 $f; mv $f m$f; rm -r m$f; done";
+    Command::new("sh").args(["-c", script]).current_dir(cluster.path(0, "")).output().unwrap();
+    fs::write(cluster.path(0, "after"), "").unwrap();
+}
+
+#[test]
+fn a_name_that_leads_to_no_possible_inode_gives_an_io_error() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let ids = [InodeId::VOLUME, InodeId::ROOT, InodeId::ROOT.permission_lock()];
+    as_writer(&cluster, async move |client| {
+        for inode in ids {
+            add_name(&client, inode.to_string(), inode, Kind::File).await?;
+        }
+        Ok(())
+    });
+    for inode in ids {
+        let error = fs::metadata(cluster.path(0, &inode.to_string())).unwrap_err();
+        assert_eq!(error.raw_os_error(), Some(libc::EIO), "inode {inode}");
+    }
 }

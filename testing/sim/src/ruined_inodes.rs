@@ -1,0 +1,77 @@
+//! An honest client uses the very inodes that a hostile writer is ruining.
+//!
+//! No answer about such an inode is wrong, so the seeds keep their clients away from them. Here any answer will do. No
+//! node may panic, and the world checks that no server ends an honest client's session.
+
+use std::pin::Pin;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rayon::prelude::*;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::ops::SetAttrs;
+use sixfold_fs::{Client, Locking, NewInode, Rename};
+use sixfold_protocol::access::Role;
+
+use crate::hostile::{Attacker, Forge};
+use crate::plan::{Plan, Scenario};
+use crate::trace::{Detail, Trace};
+use crate::world::World;
+
+/// Any call on the attacker's inodes. It gives whether it succeeded.
+fn any_call(client: Client, forge: &mut Forge) -> Pin<Box<dyn Future<Output = bool> + Send>> {
+    let [inode, other] = [(); 2].map(|()| forge.pick(&Attacker::inodes()[..4]));
+    let [name, to] = [(); 2].map(|()| Bytes::from(forge.pick(&["user.a", "user.b"])));
+    let (kind, offset, choice) = (forge.pick(&[Kind::File, Kind::Directory]), forge.any(), forge.below(16));
+    let (attrs, allocate, lock): (SetAttrs, _, _) = forge.any();
+    let new = NewInode { kind, mode: 0o777, uid: 0, gid: 0, device: 0, target: Bytes::new() };
+    Box::pin(async move {
+        match choice {
+            0 => client.read(inode, offset, 10_000).await.is_ok(),
+            1 => client.write(inode, offset, name).await.is_ok(),
+            2 => client.append(inode, name).await.is_ok(),
+            3 => client.set_attrs(inode, attrs).await.is_ok(),
+            4 => client.allocate(inode, allocate).await.is_ok(),
+            5 => client.read_link(inode).await.is_ok(),
+            6 => client.set_xattr(inode, name, to, None).await.is_ok(),
+            7 => client.try_file_lock(inode, lock).await.is_ok(),
+            8 => client.list(inode, 0).await.is_ok(),
+            9 => client.leased_lookup(inode, name).await.is_ok(),
+            10 | 11 => client.create(inode, name, new).await.is_ok(),
+            12 => client.link(other, inode, name).await.is_ok(),
+            13 => client.unlink(inode, name).await.is_ok(),
+            14 => client.rmdir(inode, name).await.is_ok(),
+            _ => client.rename(inode, name, other, to, Rename::Replace).await.is_ok(),
+        }
+    })
+}
+
+/// Returns how many calls succeeded.
+fn run(seed: u64) -> usize {
+    let mut rng = Rng::with_seed(seed);
+    let plan = Plan { scenario: Scenario::Attack(Role::Client), sets: 1, ..Plan::draw(&mut rng) };
+    let mut world = World::new(&plan, rng.fork(), Trace::new(Detail::Silent));
+    let nodes = [Locking::Eager, Locking::default()].map(|locking| world.add_node(None, locking));
+    let (inodes, (sender, results)) = (Attacker::inodes(), mpsc::channel());
+    while world.step(Duration::from_secs(3)) {}
+    for _ in 0..400 {
+        world.attack(Role::Client);
+        if rng.u8(..4) == 0 {
+            let (client, sender) = (world.client(nodes[rng.usize(..2)]).unwrap(), sender.clone());
+            let call =
+                any_call(client.clone(), &mut Forge::new(&mut |end| rng.usize(..end), &inodes, client.id()));
+            client.spawn(async move { _ = sender.send(call.await) });
+        }
+        let end = world.now() + Duration::from_millis(10);
+        while world.step(end) {}
+    }
+    results.try_iter().filter(|succeeded| *succeeded).count()
+}
+
+#[test]
+fn no_client_panics_or_loses_its_session_over_what_a_hostile_writer_has_stored() {
+    let succeeded: usize = (0..60).into_par_iter().map(run).sum();
+    assert!(succeeded > 100, "only {succeeded} calls found an inode that they could use");
+}

@@ -6,7 +6,9 @@
 //!
 //! `/proc` cannot show a caller from outside our PID namespace, nor the identity that the kernel has borrowed
 //! for a stacked file system. For those the kernel's own check stands in, as far as `KernelAttrs` shows that
-//! the kernel made it against the present permissions. Whatever is still in doubt is refused.
+//! the kernel made it against the present permissions. Whatever is still in doubt is refused. A borrowed identity
+//! usually has other ids than its thread, but overlayfs may lend root all the capabilities that root in a container
+//! lacks. So the kernel's check also stands in for a root whom its own capabilities do not let through.
 
 use std::fs;
 use std::ops::Range;
@@ -47,7 +49,10 @@ impl Caller {
 
     /// The caller's identity in full, as far as we can learn it ourselves.
     pub(crate) fn identity_without_kernel(self) -> Identity {
-        let privileges = if self.uid == 0 { self.privileges_at_hand() } else { self.read_privileges() };
+        let privileges = match self.privileges_at_hand() {
+            Privileges::Unread => self.read_privileges(),
+            privileges => privileges,
+        };
         Identity { uid: self.uid, gid: self.gid, privileges }
     }
 
@@ -60,8 +65,7 @@ impl Caller {
             Pid::from_raw(self.thread as i32).and_then(|it| rustix::thread::capabilities(Some(it)).ok());
         match sets {
             Some(sets) if sets.effective.bits() & Capability::ALL == Capability::ALL => Privileges::All,
-            // Root in a container has fewer, but overlayfs acts for it with those of whoever mounted that.
-            _ => Privileges::Vouched(Vec::new()),
+            _ => Privileges::Unread,
         }
     }
 
@@ -130,20 +134,22 @@ impl Callers {
     where
         F: Future<Output = Result<T>>,
     {
+        let mut refusal = None;
         loop {
             let identity = Identity { uid: caller.uid, gid: caller.gid, privileges: privileges.clone() };
-            let met = match work(self.client.acting_as(identity)).await {
-                Err(Error::Undetermined(met)) => met,
-                result => return result,
-            };
-            match &mut privileges {
-                Privileges::Unread => privileges = caller.read_privileges(),
-                Privileges::Vouched(passed)
-                    if passed.len() < VOUCHED_MAX && self.kernel.has_checked_against(met) =>
+            let result = work(self.client.acting_as(identity)).await;
+            match (&result, &mut privileges) {
+                (Err(Error::Undetermined(_)), Privileges::Unread) => privileges = caller.read_privileges(),
+                (Err(Error::Undetermined(met)), Privileges::Vouched(passed))
+                    if passed.len() < VOUCHED_MAX && self.kernel.has_checked_against(*met) =>
                 {
-                    passed.push(met);
+                    passed.push(*met);
                 }
-                _ => return Err(Error::Undetermined(met)),
+                (Err(Error::Denied | Error::NotPermitted), Privileges::Known(_)) if caller.uid == 0 => {
+                    (privileges, refusal) = (Privileges::Vouched(Vec::new()), result.err());
+                }
+                (Err(Error::Undetermined(_)), _) => return refusal.map_or(result, Err),
+                _ => return result,
             }
         }
     }

@@ -164,3 +164,35 @@ fn a_strangers_change_drops_a_set_group_id_bit_that_a_members_keeps() {
         done"#;
     assert_eq!(shell(&cluster.path(0, ""), script), "666 ".repeat(5) + &"2666 ".repeat(5));
 }
+
+#[test]
+fn root_in_a_container_keeps_its_rights_while_another_machine_changes_permissions() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let script = format!(
+        "install -d -m 700 -o {USER} -g {USER} 0/home
+        while [ ! -e 1/end ]; do chmod 750 1/home; chmod 700 1/home; done &
+        trap 'touch 0/end; wait' EXIT
+        setpriv --bounding-set -sys_admin,-dac_read_search sh -ec \
+            'cd 0/home; for round in $(seq 100); do echo >a; mv a b; mkdir c; rm -r b c; done'"
+    );
+    shell(&cluster.dir.join("mnt"), &script);
+}
+
+/// Overlayfs acts with the rights of whoever mounted it, and `/proc` shows only the caller's own.
+#[test]
+fn overlayfs_reads_for_a_root_that_has_no_capabilities() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let script = format!(
+        "mkdir -p mnt/0/lower/home top/home merged; echo text >mnt/0/lower/home/file
+        chown {USER}:{USER} mnt/0/lower/home; chmod 700 mnt/0/lower/home
+        unshare --mount sh -ec 'mount -t overlay overlay -o lowerdir=top:mnt/0/lower merged
+            setpriv --bounding-set -all cat merged/home/file'"
+    );
+    assert_eq!(shell(&cluster.dir, &script), "text\n");
+}

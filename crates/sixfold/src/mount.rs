@@ -1,14 +1,11 @@
 //! `sixfold mount`: one client, serving one mount point.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::io::Errno;
-use rustix::mount::{UnmountFlags, unmount};
 use sixfold_cluster::{Connection, Options};
 use sixfold_fs::Locking;
 use sixfold_protocol::access::Role;
@@ -65,7 +62,6 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     ask_for_priority(args.nice);
     let (access, at) = (args.access.load(Role::Client)?, args.at.display());
     let metrics = args.metrics.listen()?;
-    clear_dead_mount(&args.at)?;
     let cache_bytes = args.cache.map(|mebibytes| (mebibytes as usize) << 20);
     let connection =
         Connection::open(&access, Options { locking: args.locking, cache_bytes, name: at.to_string() })?;
@@ -101,20 +97,4 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     // failed while it was still on its way to an executor, and take effect afterwards.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
-}
-
-/// Removes the mount that a killed process has left at `at`, if there is one.
-pub(crate) fn clear_dead_mount(at: &Path) -> Result<()> {
-    // The kernel may answer a stat from its cache, but never a statfs.
-    while matches!(rustix::fs::statfs(at), Err(Errno::NOTCONN | Errno::CONNABORTED)) {
-        if unmount(at, UnmountFlags::DETACH).is_err() {
-            let status = Command::new("fusermount3").arg("-uz").arg(at).status();
-            ensure!(
-                status.is_ok_and(|status| status.success()),
-                "cannot remove the dead mount at {}; that takes root, or fusermount3",
-                at.display()
-            );
-        }
-    }
-    Ok(())
 }

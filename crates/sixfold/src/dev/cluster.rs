@@ -23,12 +23,12 @@ use sixfold_cluster::{Access, Connection, Options, Volume, replace_file};
 use sixfold_fs::Locking;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::ops::SetAttrs;
+use sixfold_fuse::{clear_dead_mount, is_dead_mount};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::random;
 
 use super::node::{self, Node};
-use crate::mount::clear_dead_mount;
 use crate::setup::AdminDir;
 use crate::survey::Survey;
 
@@ -161,7 +161,7 @@ impl Cluster {
         let [clients, servers] =
             [self.clients(), self.servers()].map(|nodes| Vec::from_iter(nodes.into_iter().filter(&chosen)));
         let unmounted = node::stop_all(&clients)
-            .and_then(|()| clients.iter().try_for_each(|client| clear_dead_mount(client.subject())));
+            .and_then(|()| clients.iter().try_for_each(|client| Ok(clear_dead_mount(client.subject())?)));
         unmounted.and(node::stop_all(&servers))
     }
 
@@ -169,8 +169,8 @@ impl Cluster {
     fn mount(&self, first: usize, clients: &[Node]) -> Result<()> {
         let first_place = self.count("server") + first;
         let locking = self.locking().to_string();
-        for client in clients.iter().filter(|client| !client.is_running()) {
-            clear_dead_mount(client.subject())?;
+        for client in clients.iter().filter(|client| !client.is_running() && !is_dead_mount(client.subject()))
+        {
             fs::create_dir_all(client.subject())
                 .with_context(|| format!("cannot make the mount point {}", client.subject().display()))?;
         }

@@ -1,0 +1,60 @@
+//! Removes or replaces the mount that a killed process has left behind.
+//!
+//! Calls on a dead mount fail with `ENOTCONN`, which is safe. The directory beneath it is not: programs there take the
+//! volume's files for missing, and write to the local disk. So root puts a new mount in place before the dead one goes.
+
+use std::path::Path;
+use std::process::Command;
+use std::{io, thread};
+
+use rustix::fs::CWD;
+use rustix::io::Errno;
+use rustix::mount::{
+    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount, open_tree,
+    unmount,
+};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use crate::MountError;
+
+/// Whether the process that served the mount at `at` is gone.
+pub fn is_dead_mount(at: &Path) -> bool {
+    // The kernel may answer a stat from its cache, but never a statfs.
+    matches!(rustix::fs::statfs(at), Err(Errno::NOTCONN | Errno::CONNABORTED))
+}
+
+/// Removes every dead mount at `at`.
+pub fn clear_dead_mount(at: &Path) -> Result<(), MountError> {
+    while is_dead_mount(at) {
+        let as_user = || Command::new("fusermount3").arg("-uz").arg(at).status().is_ok_and(|it| it.success());
+        if unmount(at, UnmountFlags::DETACH).is_err() && !as_user() {
+            return Err(MountError::DeadMount { at: at.into() });
+        }
+    }
+    Ok(())
+}
+
+/// Runs `mount`, which needs the directory `at` bare, in a mount namespace of its own. Then puts the new mount in the
+/// dead one's place. Only root can do this.
+pub(crate) fn replace<T: Send>(at: &Path, mount: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    let mount_apart = || {
+        // SAFETY: the thread goes on sharing the process's descriptors.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+        clear_dead_mount(at).map_err(io::Error::other)?;
+        let mounted = mount()?;
+        io::Result::Ok((
+            mounted,
+            open_tree(CWD, at, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)?,
+        ))
+    };
+    let (mounted, copy) =
+        thread::scope(|scope| scope.spawn(mount_apart).join().expect("mounting does not panic"))?;
+    let attach = |how| move_mount(&copy, "", CWD, at, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | how);
+    match attach(MoveMountFlags::MOVE_MOUNT_BENEATH) {
+        // Before Linux 6.5 a mount can only go on top, and the dead one stays under it.
+        Err(Errno::INVAL) => attach(MoveMountFlags::empty())?,
+        beneath => beneath.and_then(|()| unmount(at, UnmountFlags::DETACH))?,
+    }
+    Ok(mounted)
+}

@@ -21,6 +21,7 @@ combiner; [words](words.md) translates them.
 | [loans](loans.md) | What the kernel may remember, and the gap that this leaves |
 | [no-loans](no-loans.md) | Two ways in which that gap was wider than we had said, and why the kernel now remembers nothing |
 | [nodes](nodes.md) | Renames that the kernel answered by itself, and directories that it had in two places |
+| [names-in-use](names-in-use.md) | Workarounds that made the kernel drop live names and detach mounts, and what still rests on the order of its requests |
 | [file-locks](file-locks.md) | Fencing a machine that has lost a file lock, and freeing a lock whose unlock cannot be saved |
 | [dead-relays](dead-relays.md) | A dead client's write that lands late, and how a failed call still stays as first seen |
 | [sizes](sizes.md) | A newer kernel that hid a file's true size, and how it is made to show it |

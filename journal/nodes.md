@@ -4,6 +4,8 @@ FUSE calls the kernel's inodes **nodes**, and the mount chooses one in each answ
 asking again. The functions named here are in `fs/namei.c`, `fs/dcache.c` and `fs/fuse/dir.c`. We read recent versions of them, though not the very one that
 we ran, which was Linux 7.3.
 
+[names-in-use](names-in-use.md) has since changed when a lookup gets an alias or is told that a name is missing.
+
 ## A rename with two winners
 
 A rename looks up its source and then its target. If both are one node, the kernel returns success and sends no request. That is right for two hard links.

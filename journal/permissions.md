@@ -46,7 +46,7 @@ A FUSE request has a user, a group and a thread, and no more.
 | Anybody else, for a lookup, open, write or change of attributes | Nothing at first. The rules have three values, and fail as undetermined if the verdict depends on the rest. Then `/proc/TID/status` |
 | The same, for a change of names | `/proc/TID/status` at once, since a refused transaction costs records |
 | A caller with capabilities in a user namespace | Also its `uid_map` and `gid_map`. They count only for files whose ids are mapped |
-| A caller outside the mount's PID namespace, one whose ids in `/proc` are not its request's (overlayfs), or root with fewer capabilities | The kernel's verdict, if its copy is known to equal the permissions that the operation meets. Otherwise the call is refused |
+| A caller outside the mount's PID namespace, one whose ids in `/proc` are not its request's (overlayfs), or [root whom its own capabilities do not let through](names-in-use.md#root-in-a-container) | The kernel's verdict, if its copy is known to equal the permissions that the operation meets. Otherwise the call is refused |
 
 Trying with no groups first, and again only after a denial, would be wrong: mode 0606 denies a member what it grants to a stranger.
 We cache nothing by thread, because a server such as Samba changes its groups between two calls. The thread cannot be gone or

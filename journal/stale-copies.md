@@ -33,6 +33,7 @@ We had hoped for one remedy, and there are three, because the table offers no si
 - **The size may be too large** at an `open`: a thread of the mount makes an empty `chown`, as it does for permissions. An `lseek` holds the inode's lock, so there the thread repeats `statx` until the copy matches.
   This happens only after a truncation that this node has not been told of by a `SETATTR`.
 - **The link count may be too low,** and `/proc` shows that the caller is in `link`: that one lookup gets a new node. Nothing is opened through it. If `/proc` shows nothing and the count may be zero, the file's node is replaced for good.
+  That [harmed running programs](names-in-use.md#link-counts), and the empty `chown` now serves here too.
 
 The randomized test of several mounts found one more. While a `truncate` on the same machine is under way, the kernel ignores a short read and fills the page with zeroes, which `sendfile` sent.
 A short read for the page cache now waits until the truncating thread has set the size.

@@ -13,6 +13,7 @@ mod permissions;
 mod refresher;
 mod size_notifier;
 mod sizes;
+mod submounts;
 mod syscall;
 mod tree;
 

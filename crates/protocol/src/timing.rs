@@ -274,8 +274,13 @@ pub const FILE_LOCK_POLL_MAX: Duration = millis(32);
 pub const PERMISSION_REFRESH_MAX: Duration = secs(1);
 /// A refresh of the size needs no lock that the caller holds. This limit is for a pool full of refreshes that do.
 pub const SIZE_REFRESH_MAX: Duration = secs(10);
-/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing shows
-/// when the repeat has ended, so it is assumed to last this long.
+/// How long a call waits for the kernel to follow another machine's move of a directory, which takes locks that local
+/// programs may hold all the time. After that the call gets an alias.
+pub const FOLLOW_MAX: Duration = millis(20);
+/// The same wait if the directory is open, since an alias could then not be opened.
+pub const FOLLOW_OPEN_MAX: Duration = millis(750);
+/// The kernel repeats a call only once after `ESTALE`, so the repeat must not risk a second `ESTALE`. Nothing tells
+/// the repeat from a later call with the same arguments, so it is assumed to last at most this long.
 pub const ESTALE_REPEAT_MAX: Duration = secs(5);
 /// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
 /// or a raise that such a caller may be holding up.

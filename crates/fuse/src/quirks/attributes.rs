@@ -2,15 +2,15 @@
 //!
 //! The kernel silently discards the attributes in a reply if a write to the file, or another reply, has finished
 //! since the request was sent (`fuse_change_attributes`). The program's call then goes on with the old copy. So
-//! before it replies, the mount makes sure that the kernel's copy of the size (`sizes`) and of the permissions
-//! (`permissions`) will not mislead that call.
+//! before it replies, the mount makes sure that the kernel's copy of the size (`sizes`), the permissions
+//! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::{FileAttr, INodeNo, Notifier};
 use futures::future::{Either, select};
@@ -21,7 +21,7 @@ use sixfold_fs::inode::Attrs;
 use sixfold_fs::{Client, Error};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::{PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
+use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
 
 use super::KernelTree;
 use super::permissions::{KernelPermissions, ReplyKind};
@@ -32,6 +32,7 @@ use super::syscall::Syscall;
 use crate::attrs::file_attr;
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
+use crate::ops::Place;
 
 /// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
 pub(crate) struct KernelAttrs {
@@ -67,7 +68,9 @@ impl KernelAttrs {
         notifier: Notifier,
         connection: Connection,
     ) -> io::Result<()> {
-        _ = self.refresher.set(Refresher::new(mount_point, connection.clone())?);
+        let refresher = Refresher::new(mount_point, connection.clone())?;
+        self.tree.attach(refresher.device());
+        _ = self.refresher.set(refresher);
         self.sizes.attach(SizeNotifier::new(device.into(), notifier, connection));
         Ok(())
     }
@@ -93,6 +96,35 @@ impl KernelAttrs {
         let attr = self.node_attr(node, inode, attrs, began).await;
         self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
         attr
+    }
+
+    /// Holds a thread back, if it has asked the kernel to move a directory's node and has not been seen to reach that
+    /// node, until the refresher has made the move. The thread's repeat of its call then needs no alias.
+    ///
+    /// `looking_up` is the name that the thread is asking for. The refresher would wait for that name in the kernel.
+    pub(crate) async fn ensure_move(&self, thread: u32, looking_up: Option<&Place>) {
+        if self.is_refresher(thread) {
+            return self.tree.allow_moves(thread);
+        }
+        if let Some((place, is_open)) = self.tree.take_doubtful_move(thread, looking_up) {
+            let limit = if is_open { FOLLOW_OPEN_MAX } else { FOLLOW_MAX };
+            self.refresh_within(limit, place.dir, place.node, Goal::Child(place.name)).await;
+        }
+    }
+
+    /// Makes the kernel count every link of the file that the thread has found last, if the thread's call depends on that.
+    ///
+    /// This follows every lookup, whatever its result. A `link` looks up its new name only after it has waited for that
+    /// name's directory, and an `unlink` may have lowered the count meanwhile.
+    pub(crate) async fn ensure_links(&self, thread: u32) {
+        if let Some(file) = self.tree.undercounted_file(thread)
+            && !self.is_refresher(thread)
+            && Syscall::of(thread, &self.client).await.is_none_or(|call| call.uses_link_count())
+            && self.refresh(file.inode, file.node, Goal::Links).await.is_none()
+        {
+            // Another try would fail too, and would hold up every lookup.
+            self.tree.with_link_count(file.node, |count| count.note_exact(file.links));
+        }
     }
 
     /// The reply to a request that has made a name. The kernel checks no permission by this reply.
@@ -131,6 +163,7 @@ impl KernelAttrs {
         thread: u32,
         is_for_open_file: bool,
     ) -> Result<FileAttr> {
+        self.ensure_move(thread, None).await;
         let created = self.created.lock().remove(&thread).filter(|attr| attr.ino == node);
         match (self.read_attrs(inode, node, thread, is_for_open_file).await, created) {
             (Err(Failure::Volume(Error::Gone(_))), Some(attr)) => {
@@ -323,12 +356,29 @@ impl KernelAttrs {
 
     /// Gives the permissions that the kernel has afterwards, unless the refresh fails or takes too long.
     async fn refresh(&self, inode: InodeId, node: INodeNo, goal: Goal) -> Option<Permissions> {
-        let limit = if goal == Goal::Permissions { PERMISSION_REFRESH_MAX } else { SIZE_REFRESH_MAX };
+        let limit = if matches!(goal, Goal::Permissions | Goal::Links) {
+            PERMISSION_REFRESH_MAX
+        } else {
+            SIZE_REFRESH_MAX
+        };
+        self.refresh_within(limit, inode, node, goal.clone()).await.unwrap_or_else(|| {
+            tracing::warn!(%inode, ?goal, "waited {limit:?} for the kernel to take an inode's attributes");
+            None
+        })
+    }
+
+    /// Gives nothing if the time runs out.
+    async fn refresh_within(
+        &self,
+        limit: Duration,
+        inode: InodeId,
+        node: INodeNo,
+        goal: Goal,
+    ) -> Option<Option<Permissions>> {
         let refresh = self.refresher.get()?.refresh(inode, node, self.handles.path(inode), goal);
         let Either::Left((taken, _)) = select(pin!(refresh), pin!(self.client.sleep(limit))).await else {
-            tracing::warn!(%inode, ?goal, "waited {limit:?} for the kernel to take an inode's attributes");
             return None;
         };
-        taken
+        Some(taken)
     }
 }

@@ -1,12 +1,14 @@
-//! Each thread's latest requests, which show what its lookups are for.
+//! Each thread's latest requests, which show what its lookups are for, and whether its call is being repeated.
 //!
-//! The kernel answers some renames without asking. It reports success if both names lead to one node, and
-//! `EINVAL` or `ENOTEMPTY` if its own tree has one name above the other. Both can be wrong once another machine
-//! has moved something, so a lookup must know whether it belongs to a rename.
-//!
+//! **A rename's target.** The kernel answers some renames without asking. It reports success if both names lead to
+//! one node (`vfs_rename`), and `EINVAL` or `ENOTEMPTY` if its own tree has one name above the other (`lock_rename`).
+//! Both can be wrong once another machine has moved something, so a lookup must know whether it belongs to a rename.
 //! No request says so, but their order does. The kernel checks a directory's permissions just before it looks a
-//! name up there, and since the kernel caches no attributes, that check is a `GETATTR`. A rename checks both its
-//! directories first, and then looks up the source and the target with no request in between.
+//! name up there, and with `default_permissions` that check is a `GETATTR`. A rename checks both its directories
+//! first, and then looks up the source and the target with no request in between. Only [`Context`] rests on this order.
+//!
+//! **A repeat.** After `ESTALE` the kernel repeats a system call, but only once (`retry_estale`). So the mount may risk
+//! `ESTALE` in the first try and not in the second, and keeps a [`Risk`] for a call that has taken that risk.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -18,6 +20,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::ESTALE_REPEAT_MAX;
 
+use super::syscall::Syscall;
 use crate::ops::Place;
 
 /// The kernel gives this number for every thread outside the mount's process namespace.
@@ -35,6 +38,8 @@ pub(super) struct Lookup {
     pub(super) place: Place,
     pub(super) inode: InodeId,
     pub(super) node: INodeNo,
+    pub(super) links: u32,
+    pub(super) began: Instant,
 }
 
 /// What a thread's history says about its next lookup.
@@ -44,10 +49,18 @@ pub(super) struct Context {
     pub(super) source: Option<Lookup>,
     /// The rename's other directory, if it has two. The caller then holds the kernel's rename lock.
     pub(super) other_dir: Option<INodeNo>,
-    /// The kernel may be asked to move a directory's node here from another parent.
-    pub(super) may_move: bool,
     /// The thread is [`HIDDEN`], so nothing is known, and any lookup may be for a rename.
     pub(super) is_hidden: bool,
+}
+
+/// A system call that has met `ESTALE`, or may have.
+#[derive(Clone)]
+pub(super) struct Risk {
+    /// The call, unless `/proc` hides it. The thread's requests belong to it until `/proc` shows another.
+    pub(super) call: Option<Syscall>,
+    pub(super) at: Instant,
+    /// A lookup that has asked the kernel to move a directory's node, while nothing shows how that has ended.
+    pub(super) pending_move: Option<Lookup>,
 }
 
 #[derive(Default)]
@@ -64,10 +77,9 @@ struct ThreadHistory {
     lookups: VecDeque<Lookup>,
     /// How many of `lookups` came after that `GETATTR`.
     lookups_since_getattr: usize,
-    /// The newest lookup asked the kernel to move a node from another parent.
-    is_moving: bool,
-    /// When one of the thread's calls last met `ESTALE`, which the kernel answers by repeating the call.
-    repeated_at: Option<Instant>,
+    /// The last that the thread found of anything but a directory. In a `link`, that is the file to be linked.
+    file: Option<Lookup>,
+    risk: Option<Risk>,
 }
 
 impl RequestHistory {
@@ -79,59 +91,63 @@ impl RequestHistory {
             history.lookups.remove(index);
             history.lookups_since_getattr -= usize::from(index < history.lookups_since_getattr);
         }
-        history.is_moving = false;
         if thread == HIDDEN {
             return Context { is_hidden: true, ..Context::default() };
         }
         let source = history.lookups.front().filter(|_| history.lookups_since_getattr > 0);
         let other_dir =
             source.map(|lookup| lookup.place.node).or(history.checked).filter(|dir| *dir != place.node);
-        let may_move = source.is_none() && other_dir.is_none() && !history.may_be_repeating();
-        Context { source: source.cloned(), other_dir, may_move, is_hidden: false }
+        Context { source: source.cloned(), other_dir, is_hidden: false }
     }
 
-    pub(super) fn note_lookup(&mut self, thread: u32, lookup: Lookup, is_moving: bool) {
+    pub(super) fn note_lookup(&mut self, thread: u32, lookup: Lookup) {
         let history = self.of(thread);
+        if !lookup.inode.is_directory() {
+            history.file = Some(lookup.clone());
+        }
         history.lookups.truncate(if thread == HIDDEN { HIDDEN_LOOKUPS_MAX } else { LOOKUPS_MAX } - 1);
         history.lookups.push_front(lookup);
         history.lookups_since_getattr = (history.lookups_since_getattr + 1).min(history.lookups.len());
-        history.is_moving = is_moving;
     }
 
-    /// Notes a `GETATTR`, and returns the move that it confirms, if any. A thread whose move has succeeded
-    /// goes on to the node that was moved. One whose move has failed starts its path again.
-    pub(super) fn note_getattr(&mut self, thread: u32, node: INodeNo) -> Option<Lookup> {
+    pub(super) fn note_getattr(&mut self, thread: u32, node: INodeNo) {
         let history = self.of(thread);
         (history.checked, history.lookups_since_getattr) = (Some(node), 0);
-        let lookup = history.lookups.front().filter(|_| std::mem::take(&mut history.is_moving))?;
-        if lookup.node != node {
-            history.repeated_at = Some(Instant::now());
-            return None;
-        }
-        Some(lookup.clone())
     }
 
-    pub(super) fn note_repeat(&mut self, thread: u32) {
-        self.of(thread).repeated_at = Some(Instant::now());
+    /// Notes that the thread's call will look nothing more up.
+    pub(super) fn end_call(&mut self, thread: u32) {
+        let history = self.of(thread);
+        (history.file, history.risk) = (None, None);
     }
 
-    pub(super) fn may_be_repeating(&mut self, thread: u32) -> bool {
-        self.of(thread).may_be_repeating()
+    pub(super) fn last_file(&self, thread: u32) -> Option<Lookup> {
+        self.by_thread.get(&thread)?.file.clone()
     }
 
-    /// Lets the thread's next lookup ask for a move, although an earlier one has failed.
-    pub(super) fn allow_moves(&mut self, thread: u32) {
-        self.of(thread).repeated_at = None;
+    pub(super) fn set_risk(&mut self, thread: u32, risk: Option<Risk>) {
+        self.of(thread).risk = risk;
     }
 
-    /// The node that the kernel has in hand for a name that this thread is removing or renaming.
-    pub(super) fn found_at(&self, thread: u32, place: &Place) -> Option<INodeNo> {
-        self.by_thread
-            .get(&thread)?
-            .lookups
-            .iter()
-            .find(|lookup| lookup.place == *place)
-            .map(|lookup| lookup.node)
+    pub(super) fn risk(&self, thread: u32) -> Option<Risk> {
+        self.by_thread.get(&thread)?.risk.clone().filter(|risk| risk.at.elapsed() < ESTALE_REPEAT_MAX)
+    }
+
+    /// Ends the thread's risk, if its pending move is of this node.
+    pub(super) fn take_move(&mut self, thread: u32, node: INodeNo) -> Option<Lookup> {
+        let is_of_node = |risk: &mut Risk| risk.pending_move.as_ref().is_some_and(|it| it.node == node);
+        self.by_thread.get_mut(&thread)?.risk.take_if(is_of_node)?.pending_move
+    }
+
+    /// Whether the thread has just come to this node by a name, and not by `.`, `..` or a descriptor.
+    pub(super) fn has_just_found(&self, thread: u32, node: INodeNo) -> bool {
+        let last = self.by_thread.get(&thread).and_then(|history| history.lookups.front());
+        last.is_some_and(|lookup| lookup.node == node && lookup.began.elapsed() < ESTALE_REPEAT_MAX)
+    }
+
+    /// What the kernel has in hand for a name that this thread is removing or renaming.
+    pub(super) fn found_at(&self, thread: u32, place: &Place) -> Option<Lookup> {
+        self.by_thread.get(&thread)?.lookups.iter().find(|lookup| lookup.place == *place).cloned()
     }
 
     fn of(&mut self, thread: u32) -> &mut ThreadHistory {
@@ -140,12 +156,6 @@ impl RequestHistory {
             self.prune_at = 2 * self.by_thread.len();
         }
         self.by_thread.entry(thread).or_default()
-    }
-}
-
-impl ThreadHistory {
-    fn may_be_repeating(&self) -> bool {
-        self.repeated_at.is_some_and(|at| at.elapsed() < ESTALE_REPEAT_MAX)
     }
 }
 
@@ -162,7 +172,7 @@ mod tests {
 
     fn lookup(dir: u64, name: &'static str, node: u64) -> Lookup {
         let place = Place { dir: InodeId(dir), node: INodeNo(dir), name: name.into() };
-        Lookup { place, inode: InodeId(node), node: INodeNo(node) }
+        Lookup { place, inode: InodeId(node), node: INodeNo(node), links: 1, began: Instant::now() }
     }
 
     #[test]
@@ -172,9 +182,9 @@ mod tests {
             history.begin_lookup(THREAD, &target.place).source.map(|lookup| lookup.node)
         };
         history.note_getattr(THREAD, INodeNo(3));
-        history.note_lookup(THREAD, lookup(3, "a", 6), false);
+        history.note_lookup(THREAD, lookup(3, "a", 6));
         assert_eq!(source(&mut history), Some(INodeNo(6)));
-        history.note_lookup(THREAD, target.clone(), false);
+        history.note_lookup(THREAD, target.clone());
         assert_eq!(source(&mut history), Some(INodeNo(6)), "the kernel may ask for the target twice");
         history.note_getattr(THREAD, INodeNo(3));
         assert_eq!(source(&mut history), None);
@@ -183,9 +193,9 @@ mod tests {
     #[test]
     fn a_thread_that_lives_is_remembered_however_many_others_come_and_go() {
         let (mut history, thread) = (RequestHistory::default(), std::process::id());
-        history.note_lookup(thread, lookup(3, "a", 6), false);
+        history.note_lookup(thread, lookup(3, "a", 6));
         // No thread's number is as high as these.
-        (1 << 23..).take(10 * PRUNE_AT_MIN).for_each(|other| _ = history.note_getattr(other, INodeNo(3)));
+        (1 << 23..).take(10 * PRUNE_AT_MIN).for_each(|other| history.note_getattr(other, INodeNo(3)));
         assert!(history.by_thread.len() <= PRUNE_AT_MIN);
         assert!(history.begin_lookup(thread, &lookup(3, "b", 6).place).source.is_some());
     }

@@ -4,6 +4,9 @@
 //! zero. The copy can be too low, because the kernel silently discards the attributes in a reply if a write to the
 //! file, or another reply, has finished since the request was sent. So the kernel may have any count that it was
 //! told since the last reply that it cannot discard.
+//!
+//! A `link`, an `unlink` or a rename that has found a file whose count may be too low waits, in its lookups, until the
+//! `refresher` has made the kernel take the present count.
 
 use std::time::Instant;
 
@@ -44,9 +47,5 @@ impl LinkCount {
 
     pub(super) fn may_be_below(&self, links: u32) -> bool {
         self.has_lost_a_link || self.min < links
-    }
-
-    pub(super) fn may_be_zero(&self) -> bool {
-        self.min == 0
     }
 }

@@ -5,9 +5,14 @@
 //! where the first would make the kernel give a wrong answer:
 //!
 //! - The lookup is for the target of a rename whose source has the first node, so the kernel would skip the rename.
-//! - The lookup is for a `link` or an `unlink`, and the kernel's link count may be or become zero (`link_count`).
 //! - The inode is a directory that another machine has given a new parent, and the kernel cannot follow. To move a
-//!   node the kernel *tries* for its rename lock, and fails the call with `ESTALE` if any thread holds that lock.
+//!   node the kernel *tries* for its rename lock and the old parent's lock, and fails the call with `ESTALE` if any
+//!   thread holds one (`__d_unalias`).
+//!
+//! If the kernel has a name already, any answer but that name's node makes the kernel drop the name, show it as deleted
+//! in `/proc`, and detach every mount beneath it (`d_invalidate`). So an alias is given for a name only after another
+//! machine has moved something. A directory's first node stays the one that lookups are offered, so that its users
+//! follow the move at the next lookup. The alias takes over only if a program may be keeping it.
 
 use std::hash::BuildHasher;
 use std::sync::LazyLock;
@@ -27,7 +32,7 @@ const ALIAS_MIN: u64 = 1 << 63;
 /// The nodes that the kernel remembers, other than the root.
 #[derive(Default)]
 pub(super) struct Nodes {
-    /// The oldest first.
+    /// The first that is not retired is the one that lookups are offered.
     by_inode: HashMap<InodeId, Vec<Node>>,
     aliases: HashMap<INodeNo, InodeId>,
     aliases_made: u64,
@@ -62,6 +67,8 @@ struct Directory {
     may_have_moved: bool,
     /// When this machine last renamed the directory. A lookup that began earlier is no news of its place.
     renamed_at: Option<Instant>,
+    /// When the kernel last handed back a lookup of the node.
+    forgotten_at: Option<Instant>,
     opens: u32,
 }
 
@@ -73,8 +80,10 @@ pub(super) struct Found<'a> {
     pub(super) context: &'a Context,
     /// A node that the kernel wrongly has above the other directory of this rename.
     pub(super) false_ancestor: Option<INodeNo>,
-    /// The file's link count, if the caller is in `link` and some node may have a lower one.
-    pub(super) links_needed: Option<u32>,
+    /// The kernel may be asked to move a directory's node here from another parent.
+    pub(super) may_move: bool,
+    /// The caller may keep a directory's node, as its working directory or as a mount point.
+    pub(super) may_keep: bool,
     /// The node must be a new one, which no later lookup gets.
     pub(super) is_private: bool,
 }
@@ -82,7 +91,16 @@ pub(super) struct Found<'a> {
 impl<'a> Found<'a> {
     /// An answer that puts no condition on the node.
     pub(super) fn plain(place: &'a Place, inode: InodeId, began: Instant, context: &'a Context) -> Self {
-        Self { place, inode, began, context, false_ancestor: None, links_needed: None, is_private: false }
+        Self {
+            place,
+            inode,
+            began,
+            context,
+            false_ancestor: None,
+            may_move: false,
+            may_keep: false,
+            is_private: false,
+        }
     }
 }
 
@@ -95,6 +113,9 @@ impl Nodes {
     /// node from another parent, which must then be [confirmed](Self::confirm_move).
     pub(super) fn enter(&mut self, found: &Found) -> (INodeNo, bool) {
         let number = self.choose(found).filter(|_| !found.is_private).unwrap_or_else(|| self.add(found));
+        if found.may_keep && !self.is_open_as_other(number) {
+            self.prefer(number);
+        }
         let node = self.get_mut(number).expect("the node was just chosen or added");
         node.is_retired = found.is_private;
         node.lookups += 1;
@@ -118,30 +139,35 @@ impl Nodes {
         (number, dir.may_have_moved)
     }
 
-    fn choose(&self, found: &Found) -> Option<INodeNo> {
-        let mut usable = self.of(found.inode).iter().filter(|node| self.is_usable(node, found));
-        let rank = |node: &&Node| node.directory().map(|dir| (dir.opens > 0, dir.place == *found.place));
-        let chosen = if found.inode.is_directory() { usable.max_by_key(rank) } else { usable.next() };
-        chosen.map(|node| node.number)
-    }
-
-    fn is_usable(
+    fn choose(
         &self,
-        node: &Node,
-        Found { place, began, context, false_ancestor, links_needed, .. }: &Found,
-    ) -> bool {
-        let may_be_source = context.is_hidden && node.hidden_at.as_deref().is_some_and(|name| name != *place);
+        Found { place, inode, began, context, false_ancestor, may_move, .. }: &Found,
+    ) -> Option<INodeNo> {
+        let may_be_source =
+            |node: &Node| context.is_hidden && node.hidden_at.as_deref().is_some_and(|name| name != *place);
+        let is_usable =
+            |node: &&Node| !node.is_retired && !may_be_source(node) && *false_ancestor != Some(node.number);
+        let mut usable = self.of(*inode).iter().filter(is_usable);
         // The kernel refuses to move a node beneath itself, with `ELOOP`.
         let can_move =
-            || context.may_move && self.path_up(place.node).all(|lookup| lookup.node != node.number);
-        let fits = |dir: &Directory| dir.was_renamed_since(*began) || !dir.needs_move(place) || can_move();
-        !node.is_retired
-            && !may_be_source
-            && *false_ancestor != Some(node.number)
-            && match &node.kind {
-                NodeKind::Directory(dir) => fits(dir),
-                NodeKind::Other(file) => !links_needed.is_some_and(|links| file.links.may_be_below(links)),
-            }
+            |node: &Node| *may_move && self.path_up(place.node).all(|(above, _)| above != node.number);
+        let fits = |node: &Node| {
+            node.directory().is_none_or(|dir| dir.was_renamed_since(*began) || !dir.needs_move(place))
+        };
+        let first = usable.next().filter(|node| fits(node) || can_move(node));
+        first.or_else(|| usable.find(|node| fits(node))).map(|node| node.number)
+    }
+
+    /// Whether the kernel may have the node that lookups of this directory are offered under another parent.
+    pub(super) fn needs_move(&self, inode: InodeId, place: &Place) -> bool {
+        let first = self.of(inode).iter().find(|node| !node.is_retired);
+        first.and_then(Node::directory).is_some_and(|dir| dir.needs_move(place))
+    }
+
+    /// Makes this the node that lookups are offered.
+    pub(super) fn prefer(&mut self, number: INodeNo) {
+        let nodes = self.by_inode.get_mut(&self.inode(number));
+        nodes.into_iter().for_each(|nodes| nodes.sort_by_key(|node| node.number != number));
     }
 
     fn add(&mut self, &Found { place, inode, .. }: &Found) -> INodeNo {
@@ -157,6 +183,7 @@ impl Nodes {
                 place: place.clone(),
                 may_have_moved: false,
                 renamed_at: None,
+                forgotten_at: None,
                 opens: 0,
             })
         } else {
@@ -168,7 +195,11 @@ impl Nodes {
 
     /// Counts the lookup that comes with the answer to a `link`.
     pub(super) fn enter_again(&mut self, number: INodeNo) {
-        self.get_mut(number).into_iter().for_each(|node| node.lookups += 1);
+        let Some(node) = self.get_mut(number) else { return };
+        node.lookups += 1;
+        if let NodeKind::Other(file) = &mut node.kind {
+            file.only_name = None;
+        }
     }
 
     /// Returns whether that was the node's last lookup.
@@ -177,6 +208,7 @@ impl Nodes {
         let Some(node) = self.get_mut(number) else { return true };
         node.lookups = node.lookups.saturating_sub(lookups);
         if node.lookups > 0 {
+            self.directory_mut(number).into_iter().for_each(|dir| dir.forgotten_at = Some(Instant::now()));
             return false;
         }
         self.aliases.remove(&number);
@@ -186,6 +218,12 @@ impl Nodes {
             self.by_inode.remove(&inode);
         }
         true
+    }
+
+    /// Whether the kernel has handed back a lookup of this directory's node since then.
+    pub(super) fn was_handed_back(&self, number: INodeNo, since: Instant) -> bool {
+        let dir = self.get(number).and_then(Node::directory);
+        dir.is_none_or(|dir| dir.forgotten_at.is_some_and(|at| at >= since))
     }
 
     pub(super) fn confirm_move(&mut self, Lookup { place, node, .. }: Lookup) {
@@ -218,39 +256,36 @@ impl Nodes {
         }
     }
 
-    pub(super) fn retire(&mut self, number: INodeNo) {
-        self.get_mut(number).into_iter().for_each(|node| node.is_retired = true);
-    }
-
     /// Counts an open of a directory, unless another of its nodes is open.
     pub(super) fn open_directory(&mut self, number: INodeNo) -> bool {
-        let is_open = |node: &Node| node.directory().is_some_and(|dir| dir.opens > 0);
-        let may_open = !self.of(self.inode(number)).iter().any(|node| node.number != number && is_open(node));
+        let may_open = !self.is_open_as_other(number);
         self.directory_mut(number).into_iter().for_each(|dir| dir.opens += u32::from(may_open));
         may_open
+    }
+
+    fn is_open_as_other(&self, number: INodeNo) -> bool {
+        let is_open = |node: &Node| node.directory().is_some_and(|dir| dir.opens > 0);
+        self.of(self.inode(number)).iter().any(|node| node.number != number && is_open(node))
     }
 
     pub(super) fn is_open_directory(&self, number: INodeNo) -> bool {
         self.get(number).and_then(Node::directory).is_some_and(|dir| dir.opens > 0)
     }
 
-    /// Whether this is a directory's node that any lookup may be given.
-    pub(super) fn is_shared_directory(&self, number: INodeNo) -> bool {
-        self.get(number).is_some_and(|node| node.directory().is_some() && !node.is_retired)
+    /// Whether more than one lookup may be given this node.
+    pub(super) fn is_shared(&self, number: INodeNo) -> bool {
+        self.get(number).is_some_and(|node| !node.is_retired)
     }
 
     pub(super) fn close_directory(&mut self, number: INodeNo) {
         self.directory_mut(number).into_iter().for_each(|dir| dir.opens = dir.opens.saturating_sub(1));
     }
 
-    /// A directory's node and those above it, as the kernel has them.
-    pub(super) fn path_up(&self, from: INodeNo) -> impl Iterator<Item = Lookup> {
-        let lookup = |node| {
-            let place = self.get(node)?.directory()?.place.clone();
-            Some(Lookup { place, inode: self.inode(node), node })
-        };
+    /// A directory's node and those above it, each with its name, as the kernel has them.
+    pub(super) fn path_up(&self, from: INodeNo) -> impl Iterator<Item = (INodeNo, &Place)> {
+        let step = |node| Some((node, &self.get(node)?.directory()?.place));
         // The limit ends a loop, which a move that was never confirmed can leave here.
-        std::iter::successors(lookup(from), move |below| lookup(below.place.node)).take(self.by_inode.len())
+        std::iter::successors(step(from), move |(_, below)| step(below.node)).take(self.by_inode.len())
     }
 
     /// Gives nothing for a directory.
@@ -259,16 +294,12 @@ impl Nodes {
         Some(&mut file.links)
     }
 
-    /// Whether the kernel has had a shared node of this file under any name but `place`.
-    pub(super) fn has_other_name(&self, inode: InodeId, place: &Place) -> bool {
-        self.of(inode).iter().any(|node| {
-            matches!(&node.kind, NodeKind::Other(file) if !node.is_retired && file.only_name != Some(hash_of(place)))
+    /// Whether the kernel may have this inode under this name now.
+    pub(super) fn may_have_at(&self, inode: InodeId, place: &Place) -> bool {
+        self.of(inode).iter().filter(|node| !node.is_retired).any(|node| match &node.kind {
+            NodeKind::Directory(dir) => dir.may_have_moved || dir.place == *place,
+            NodeKind::Other(file) => file.only_name.is_none_or(|name| name == hash_of(place)),
         })
-    }
-
-    /// The node that an ordinary lookup of a file gets, if it has one.
-    pub(super) fn current(&self, inode: InodeId) -> Option<INodeNo> {
-        self.of(inode).iter().find(|node| !node.is_retired).map(|node| node.number)
     }
 
     fn of(&self, inode: InodeId) -> &[Node] {
@@ -323,11 +354,11 @@ mod tests {
     }
 
     fn enter(nodes: &mut Nodes, place: &Place, inode: InodeId, context: &Context) -> (INodeNo, bool) {
-        nodes.enter(&Found::plain(place, inode, Instant::now(), context))
+        nodes.enter(&Found { may_move: true, ..Found::plain(place, inode, Instant::now(), context) })
     }
 
     fn ordinary() -> Context {
-        Context { may_move: true, ..Context::default() }
+        Context::default()
     }
 
     #[test]
@@ -343,13 +374,19 @@ mod tests {
     }
 
     #[test]
-    fn a_file_that_has_been_seen_under_two_names_has_another_name_at_both() {
-        let (mut nodes, file) = (Nodes::default(), InodeId::new(7, SetId(0), false));
-        let [a, b] = ["a", "b"].map(|name| at(INodeNo::ROOT, name));
-        enter(&mut nodes, &a, file, &ordinary());
-        assert_eq!([&a, &b].map(|name| nodes.has_other_name(file, name)), [false, true]);
-        enter(&mut nodes, &b, file, &ordinary());
-        assert_eq!([&a, &b].map(|name| nodes.has_other_name(file, name)), [true, true]);
+    fn a_directorys_alias_takes_over_only_if_its_caller_may_keep_it() {
+        for may_keep in [false, true] {
+            let (mut nodes, dir, context) = (Nodes::default(), InodeId::new(7, SetId(0), true), ordinary());
+            let (first, _) = enter(&mut nodes, &at(INodeNo::ROOT, "job"), dir, &context);
+            let new = at(INodeNo(9), "job");
+            let (alias, _) =
+                nodes.enter(&Found { may_keep, ..Found::plain(&new, dir, Instant::now(), &context) });
+            assert_ne!(alias, first);
+            assert_eq!(
+                enter(&mut nodes, &new, dir, &context),
+                if may_keep { (alias, false) } else { (first, true) }
+            );
+        }
     }
 
     #[test]

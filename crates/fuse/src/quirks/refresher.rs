@@ -1,4 +1,5 @@
-//! Makes the kernel take an inode's present permissions or size, by using the mount as a program would.
+//! Makes the kernel take an inode's present permissions, size or link count, or follow a directory to its new parent,
+//! by using the mount as a program would.
 //!
 //! `statx` can ask for fresh attributes, and can also show the kernel's copy without asking. If the copy is still
 //! old, a `chown` that changes nothing follows: the kernel keeps writers out during a `chown`, and always takes
@@ -14,23 +15,32 @@ use fuser::INodeNo;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
+use rustix::io::Errno;
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
+use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashSet;
+use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
+
+use super::submounts::Device;
 
 const THREADS_MAX: usize = 64;
 /// Each try fails only if yet another reply or write overtakes the try.
 const SIZE_TRIES_MAX: usize = 100;
 
 /// What the kernel must have afterwards.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) enum Goal {
     Permissions,
+    Links,
     Size,
     /// The size, for a caller that holds the inode's lock, which a `chown` would wait for.
     SizeWhileLocked,
+    /// The node of the subdirectory with this name. A program gets two tries at the locks for that, and the refresher
+    /// goes on trying for as long as it is waited for.
+    Child(Name),
 }
 
 pub(super) struct Refresher {
@@ -41,7 +51,7 @@ pub(super) struct Refresher {
 struct Shared {
     mount_point: PathBuf,
     /// The mount's device number. Something else may have been mounted in its place since.
-    device: (u32, u32),
+    device: Device,
     /// The threads that are using the mount now.
     threads: Mutex<HashSet<u32>>,
 }
@@ -93,6 +103,10 @@ impl Refresher {
         finished.await.ok()?
     }
 
+    pub(super) fn device(&self) -> Device {
+        self.shared.device
+    }
+
     pub(super) fn has_thread(&self, thread: u32) -> bool {
         self.shared.threads.lock().contains(&thread)
     }
@@ -129,18 +143,25 @@ impl Shared {
             return Err(io::ErrorKind::NotFound.into());
         }
         let force = || chownat(&file, "", None, None, AtFlags::EMPTY_PATH);
-        if job.goal == Goal::Permissions {
-            if look(AtFlags::STATX_DONT_SYNC)?.0 != present {
-                force()?;
-            }
-        } else if job.goal == Goal::SizeWhileLocked || force().is_err() {
-            // Once the copy matches a reply, the kernel discards every older reply that is still on its way.
-            let mut size = seen.stx_size;
-            for _ in 0..SIZE_TRIES_MAX {
-                if look(AtFlags::STATX_DONT_SYNC)?.1.stx_size == size {
-                    break;
+        match &job.goal {
+            Goal::Permissions if look(AtFlags::STATX_DONT_SYNC)?.0 == present => {}
+            Goal::Permissions | Goal::Links => force()?,
+            Goal::Size if force().is_ok() => {}
+            Goal::Size | Goal::SizeWhileLocked => {
+                // Once the copy matches a reply, the kernel discards every older reply that is still on its way.
+                let mut size = seen.stx_size;
+                for _ in 0..SIZE_TRIES_MAX {
+                    if look(AtFlags::STATX_DONT_SYNC)?.1.stx_size == size {
+                        break;
+                    }
+                    size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
                 }
-                size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
+            }
+            Goal::Child(name) => {
+                let stat = || statx(&file, &name[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS);
+                while stat().err() == Some(Errno::STALE) && !job.done.is_canceled() {
+                    thread::sleep(THREAD_POLL);
+                }
             }
         }
         Ok(look(AtFlags::STATX_DONT_SYNC)?.0)
@@ -170,6 +191,6 @@ fn open_node(mount_point: &Path, node: INodeNo) -> io::Result<OwnedFd> {
     }
 }
 
-fn device(seen: &Statx) -> (u32, u32) {
+fn device(seen: &Statx) -> Device {
     (seen.stx_dev_major, seen.stx_dev_minor)
 }

@@ -1,16 +1,20 @@
 //! Answers each lookup with a node from which the kernel will draw no wrong conclusion.
 
+use std::sync::OnceLock;
 use std::time::Instant;
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
-use sixfold_fs::inode::{Attrs, Kind};
+use sixfold_fs::inode::Attrs;
+use sixfold_fs::item::DirEntry;
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
+use sixfold_protocol::timing::THREAD_POLL;
 
-use super::history::{Context, Lookup, RequestHistory};
+use super::history::{Context, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::nodes::{Found, Nodes};
+use super::submounts::{self, Device};
 use super::syscall::Syscall;
 use crate::failure::Result;
 use crate::ops::Place;
@@ -20,11 +24,17 @@ pub(crate) struct KernelTree {
     client: Client,
     nodes: Mutex<Nodes>,
     history: Mutex<RequestHistory>,
+    device: OnceLock<Device>,
 }
 
 impl KernelTree {
     pub(crate) fn new(client: Client) -> Self {
-        Self { client, nodes: Mutex::default(), history: Mutex::default() }
+        Self { client, nodes: Mutex::default(), history: Mutex::default(), device: OnceLock::new() }
+    }
+
+    /// Supplies the mount's device number.
+    pub(super) fn attach(&self, device: Device) {
+        _ = self.device.set(device);
     }
 
     pub(crate) fn inode(&self, node: INodeNo) -> InodeId {
@@ -39,21 +49,76 @@ impl KernelTree {
         search: impl Future<Output = sixfold_fs::Result<(InodeId, Attrs)>>,
     ) -> Result<(INodeNo, InodeId, Attrs)> {
         let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
+        context.source.iter().for_each(|source| self.note_use(thread, source.node));
+        let is_repeat = self.is_repeat(thread).await;
         let (inode, attrs) = search.await?;
+        let mut found = Found::plain(place, inode, began, context);
         if let Some(source) = &context.source
-            && self.would_refuse_wrongly(source, inode, thread).await?
+            && !self.are_hard_links(source, place, inode, &attrs).await
         {
-            // The kernel then sends the rename, which examines both names at one moment.
-            return Err(Errno::ENOENT.into());
+            if self.may_hide_target(source, place, inode, thread).await? {
+                return Err(Errno::ENOENT.into());
+            }
+            // The kernel would skip a rename between equal nodes, and takes a replaced node for deleted.
+            found.is_private = source.inode == inode;
         }
-        let false_ancestor = self.false_ancestor(inode, context.other_dir).await?;
-        let links_needed = self.links_needed(inode, &attrs, thread).await;
-        let is_private = self.needs_private_node(inode, place, context, thread).await;
+        found.false_ancestor = self.false_ancestor(inode, context.other_dir).await?;
+        // A rename between two directories holds the lock that a move needs.
+        found.may_move = !is_repeat && !context.is_hidden && context.other_dir.is_none();
+        let mut call = None;
+        if self.nodes.lock().needs_move(inode, place) {
+            call = Syscall::of(thread, &self.client).await;
+            found.may_keep = !found.is_private && !call.as_ref().is_some_and(Syscall::keeps_no_node);
+        }
 
-        let found = Found { place, inode, began, context, false_ancestor, links_needed, is_private };
         let (node, is_moving) = self.nodes.lock().enter(&found);
-        self.history.lock().note_lookup(thread, Lookup { place: place.clone(), inode, node }, is_moving);
+        let lookup = Lookup { place: place.clone(), inode, node, links: attrs.links, began };
+        let mut history = self.history.lock();
+        if is_moving {
+            history.set_risk(
+                thread,
+                Some(Risk { call, at: Instant::now(), pending_move: Some(lookup.clone()) }),
+            );
+        }
+        history.note_lookup(thread, lookup);
         Ok((node, inode, attrs))
+    }
+
+    /// Whether the kernel may be repeating the thread's call after `ESTALE`.
+    ///
+    /// The kernel does not report whether it has moved a directory's node. So a call that asked for a move, and has not
+    /// [reached the node](Self::note_use), is taken to have failed. But the kernel has not tried the move if it has handed
+    /// the node back, as it does when it had another node under the name (`fuse_dentry_revalidate`).
+    async fn is_repeat(&self, thread: u32) -> bool {
+        let Some(mut risk) = self.history.lock().risk(thread) else { return false };
+        let mut is_repeat = Syscall::of(thread, &self.client).await == risk.call;
+        if is_repeat && let Some(lookup) = risk.pending_move.take() {
+            // The kernel queues its `FORGET` first, but may deliver its next lookup before that.
+            self.client.sleep(THREAD_POLL).await;
+            is_repeat = !self.nodes.lock().was_handed_back(lookup.node, risk.at);
+        }
+        self.history.lock().set_risk(thread, is_repeat.then_some(risk));
+        is_repeat
+    }
+
+    /// Where the thread has asked the kernel to move a node that it has not reached, and whether that node is open.
+    pub(super) fn take_doubtful_move(&self, thread: u32, unless_to: Option<&Place>) -> Option<(Place, bool)> {
+        let mut history = self.history.lock();
+        let mut risk = history.risk(thread)?;
+        let lookup = risk.pending_move.take_if(|lookup| Some(&lookup.place) != unless_to)?;
+        history.set_risk(thread, Some(risk));
+        Some((lookup.place, self.nodes.lock().is_open_directory(lookup.node)))
+    }
+
+    /// Lets the thread's next lookup ask for a move, although an earlier one has failed.
+    pub(super) fn allow_moves(&self, thread: u32) {
+        self.history.lock().set_risk(thread, None);
+    }
+
+    /// Notes that a thread has reached a node. This must be called in the order of the kernel's requests.
+    pub(crate) fn note_use(&self, thread: u32, node: INodeNo) {
+        let moved = self.history.lock().take_move(thread, node);
+        moved.into_iter().for_each(|lookup| self.nodes.lock().confirm_move(lookup));
     }
 
     /// The node for a name that a request has made, or has lost a race to make.
@@ -76,8 +141,7 @@ impl KernelTree {
 
     /// Notes a thread's `GETATTR`. This must be called in the order of the kernel's requests.
     pub(crate) fn note_getattr(&self, thread: u32, node: INodeNo) {
-        let moved = self.history.lock().note_getattr(thread, node);
-        moved.into_iter().for_each(|lookup| self.nodes.lock().confirm_move(lookup));
+        self.history.lock().note_getattr(thread, node);
     }
 
     /// Does nothing for a directory.
@@ -89,6 +153,13 @@ impl KernelTree {
         self.nodes.lock().link_count(node).map(work)
     }
 
+    /// The file that the thread has found last, if the kernel may count fewer links to it than that lookup did.
+    pub(super) fn undercounted_file(&self, thread: u32) -> Option<Lookup> {
+        let file = self.history.lock().last_file(thread)?;
+        (file.links > 0 && self.with_link_count(file.node, |count| count.may_be_below(file.links))?)
+            .then_some(file)
+    }
+
     /// Runs an `unlink` or an `rmdir`. `remove` is given the directory that it must find at `place`, if any.
     pub(crate) async fn remove<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
@@ -96,9 +167,9 @@ impl KernelTree {
         thread: u32,
         remove: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<()> {
-        let node = self.history.lock().found_at(thread, place);
-        self.remove_node(node, thread, remove).await?;
-        node.into_iter().for_each(|node| self.nodes.lock().note_removal(node, place));
+        let victim = self.in_hand(thread, place);
+        self.change_names(victim.as_ref(), &[], thread, remove).await?;
+        victim.into_iter().for_each(|victim| self.nodes.lock().note_removal(victim.node, place));
         Ok(())
     }
 
@@ -110,9 +181,10 @@ impl KernelTree {
         thread: u32,
         rename: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<()> {
-        let [source, target] = [from, to].map(|place| self.history.lock().found_at(thread, place));
-        self.remove_node(target.filter(|_| how == Rename::Replace), thread, rename).await?;
-        let mut nodes = self.nodes.lock();
+        let names = [from, to].map(|place| self.in_hand(thread, place));
+        self.change_names(names[1].as_ref().filter(|_| how == Rename::Replace), &names, thread, rename)
+            .await?;
+        let ([source, target], mut nodes) = (names.map(|name| Some(name?.node)), self.nodes.lock());
         source.into_iter().for_each(|node| nodes.note_rename(node, from, to));
         match target {
             Some(node) if how == Rename::Exchange => nodes.note_rename(node, to, from),
@@ -122,113 +194,130 @@ impl KernelTree {
         Ok(())
     }
 
-    /// After a success the kernel marks the directory node that it had found as dead, even if another machine has
-    /// meanwhile moved that directory away, and whoever is in the directory then gets `ENOENT`. So the change must
-    /// meet that very directory, or fail with `ESTALE`. The kernel repeats a call only once after `ESTALE`, so the
-    /// repeat removes whatever it meets, unless the node is open.
-    async fn remove_node<F: Future<Output = sixfold_fs::Result<()>>>(
+    fn in_hand(&self, thread: u32, place: &Place) -> Option<Lookup> {
+        let found = self.history.lock().found_at(thread, place);
+        found.inspect(|lookup| self.note_use(thread, lookup.node))
+    }
+
+    /// Runs a change of names, and answers `ESTALE` where the kernel would misread the true answer:
+    ///
+    /// - After a success the kernel marks the `victim` that it had found as dead, even if another machine has meanwhile
+    ///   moved that directory away, and whoever is in the directory then gets `ENOENT` (`vfs_rmdir`).
+    /// - After `ENOENT` the kernel drops both of a rename's `names`, although only one may be gone, and detaches the
+    ///   mounts beneath them (`fuse_rename_common`).
+    ///
+    /// The program would see a second `ESTALE`. So a repeat gets one only to spare an open directory or a mount.
+    async fn change_names<F: Future<Output = sixfold_fs::Result<()>>>(
         &self,
-        node: Option<INodeNo>,
+        victim: Option<&Lookup>,
+        names: &[Option<Lookup>],
         thread: u32,
-        remove: impl FnOnce(Option<InodeId>) -> F,
+        change: impl FnOnce(Option<InodeId>) -> F,
     ) -> Result<()> {
-        let expected = node.and_then(|node| {
-            self.with_link_count(node, LinkCount::begin_unlink);
-            let (is_repeat, nodes) = (self.history.lock().may_be_repeating(thread), self.nodes.lock());
-            let must_match = nodes.is_open_directory(node) || nodes.is_shared_directory(node) && !is_repeat;
-            must_match.then(|| nodes.inode(node))
+        let is_repeat = self.is_repeat(thread).await;
+        self.history.lock().end_call(thread);
+        let expected = victim.filter(|Lookup { node, inode, .. }| {
+            self.with_link_count(*node, LinkCount::begin_unlink);
+            let nodes = self.nodes.lock();
+            nodes.is_open_directory(*node) || inode.is_directory() && nodes.is_shared(*node) && !is_repeat
         });
-        let result = remove(expected).await;
-        if let Err(Error::Gone(_)) = result {
-            self.history.lock().note_repeat(thread);
+        match change(expected.map(|victim| victim.inode)).await {
+            Err(Error::NotFound) if self.is_any_live(names).await && (!is_repeat || self.has_submounts()) => {
+            }
+            Err(Error::Gone(_)) => {}
+            result => return Ok(result?),
         }
-        Ok(result?)
+        let call = Syscall::of(thread, &self.client).await;
+        self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now(), pending_move: None }));
+        Err(Errno::ESTALE.into())
+    }
+
+    async fn is_any_live(&self, names: &[Option<Lookup>]) -> bool {
+        for Lookup { place, inode, node, .. } in names.iter().flatten() {
+            if self.nodes.lock().is_shared(*node) && self.leads_to(place, *inode).await == Ok(true) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Fails with `ESTALE` if another node of the directory is open, since each node would grant an exclusive `flock`.
     /// The kernel then walks the path again, which may lead to the open node.
     pub(crate) fn open_directory(&self, node: INodeNo, thread: u32) -> Result<()> {
-        if self.nodes.lock().open_directory(node) {
-            return Ok(());
+        let (mut history, mut nodes) = (self.history.lock(), self.nodes.lock());
+        history.end_call(thread);
+        if !nodes.open_directory(node) {
+            return Err(Errno::ESTALE.into());
         }
-        self.history.lock().allow_moves(thread);
-        Err(Errno::ESTALE.into())
+        // Others who come by the same name must be able to open the directory too.
+        if history.has_just_found(thread, node) {
+            nodes.prefer(node);
+        }
+        Ok(())
     }
 
     pub(crate) fn close_directory(&self, node: INodeNo) {
         self.nodes.lock().close_directory(node);
     }
 
-    /// Whether the kernel would refuse a rename because of a target that may never have existed at the same time
-    /// as the source. The kernel refuses for `RENAME_NOREPLACE`, and if just one of the two is a directory.
-    async fn would_refuse_wrongly(&self, source: &Lookup, target: InodeId, thread: u32) -> Result<bool> {
+    /// Whether a rename's source and target were two names of one file at one moment. The kernel's own answer is then right.
+    async fn are_hard_links(&self, source: &Lookup, place: &Place, inode: InodeId, attrs: &Attrs) -> bool {
+        let (entry, names) = (DirEntry { inode, kind: attrs.kind }, [&source.place, place]);
+        source.inode == inode
+            && !inode.is_directory()
+            && attrs.links > 1
+            && self.client.both_lead_to(names.map(|place| (place.dir, place.name.clone())), entry).await
+                == Ok(true)
+    }
+
+    /// Whether to answer that a rename's target is missing, so that the kernel sends the rename, which examines both
+    /// names at one moment. The kernel would refuse by itself for `RENAME_NOREPLACE`, and if just one of the two is a
+    /// directory, although the target may have come only after the source went.
+    ///
+    /// A name that the kernel has is never hidden, because the kernel would detach the mounts beneath it. Such a
+    /// target was there before the source was looked up, so the refusal is wrong only if the target left and came back.
+    async fn may_hide_target(
+        &self,
+        source: &Lookup,
+        place: &Place,
+        target: InodeId,
+        thread: u32,
+    ) -> Result<bool> {
+        if source.inode != target && self.nodes.lock().may_have_at(target, place) {
+            return Ok(false);
+        }
         let would_refuse = match Syscall::of(thread, &self.client).await.and_then(|call| call.rename_flags())
         {
             Some(0) => source.inode.is_directory() != target.is_directory(),
             flags => flags == Some(libc::RENAME_NOREPLACE),
         };
-        Ok(would_refuse && (source.inode == target || !self.is_still_true(source).await?))
+        Ok(would_refuse && (source.inode == target || !self.leads_to(&source.place, source.inode).await?))
     }
 
     /// The node of `inode` that the kernel has above `dir`, if another machine has moved `dir` out from under it.
-    /// The kernel would refuse a rename between the two, as one that makes a loop.
+    /// The kernel would refuse a rename between the two, as one that makes a loop. An alias avoids that error, but
+    /// would detach any mount beneath the node.
     async fn false_ancestor(&self, inode: InodeId, dir: Option<INodeNo>) -> Result<Option<INodeNo>> {
         let Some(dir) = dir.filter(|_| inode.is_directory()) else { return Ok(None) };
-        let path: Vec<_> = self.nodes.lock().path_up(dir).collect();
-        let Some(top) = path.iter().position(|lookup| lookup.inode == inode) else { return Ok(None) };
-        for lookup in &path[..top] {
-            if !self.is_still_true(lookup).await? {
-                return Ok(Some(path[top].node));
+        let path: Vec<_> =
+            self.nodes.lock().path_up(dir).map(|(node, place)| (node, place.clone())).collect();
+        let Some(top) = path.iter().position(|(node, _)| self.inode(*node) == inode) else { return Ok(None) };
+        for (node, place) in &path[..top] {
+            if !self.leads_to(place, self.inode(*node)).await? {
+                return Ok((!self.has_submounts()).then_some(path[top].0));
             }
         }
         Ok(None)
     }
 
-    async fn is_still_true(&self, Lookup { place, inode, .. }: &Lookup) -> Result<bool> {
+    async fn leads_to(&self, place: &Place, inode: InodeId) -> sixfold_fs::Result<bool> {
         match self.client.entry(place.dir, &place.name).await {
             Err(Error::NotFound) => Ok(false),
-            entry => Ok(entry?.is_some_and(|entry| entry.inode == *inode)),
+            entry => Ok(entry?.is_some_and(|entry| entry.inode == inode)),
         }
     }
 
-    /// The link count that the node must have, if the caller is in `link` and the file's usual node may have less.
-    /// Other callers keep the usual node, and so share its page cache.
-    async fn links_needed(&self, inode: InodeId, attrs: &Attrs, thread: u32) -> Option<u32> {
-        let node = self.nodes.lock().current(inode)?;
-        self.with_link_count(node, |count| count.may_be_below(attrs.links))?.then_some(())?;
-        let Some(call) = Syscall::of(thread, &self.client).await else {
-            // Any call may be a `link`. But a FIFO or socket with a new node would be cut off from its users.
-            if attrs.kind == Kind::File && self.with_link_count(node, |count| count.may_be_zero())? {
-                self.nodes.lock().retire(node);
-            }
-            return None;
-        };
-        call.is_link().then_some(attrs.links)
-    }
-
-    /// Whether this lookup must get a node that no other thread has or ever will have. There are two cases:
-    ///
-    /// - A rename's target is the same inode as its source. The kernel would skip a rename between equal nodes, and
-    ///   after a success it takes the target's node for deleted.
-    /// - The caller is linking to a file, or removing one of its names, and the kernel has had the file under another
-    ///   name too. With a shared node, the removal of one name could count the node's links down to zero while a
-    ///   `link` from the other name is waiting for its directory, and the `link` would then fail with `ENOENT`.
-    async fn needs_private_node(
-        &self,
-        inode: InodeId,
-        place: &Place,
-        context: &Context,
-        thread: u32,
-    ) -> bool {
-        let has_other_name = || self.nodes.lock().has_other_name(inode, place);
-        match &context.source {
-            Some(source) => source.inode == inode || has_other_name(),
-            None => {
-                has_other_name()
-                    && Syscall::of(thread, &self.client)
-                        .await
-                        .is_some_and(|call| call.is_link() || call.is_unlink())
-            }
-        }
+    fn has_submounts(&self) -> bool {
+        self.device.get().is_some_and(|device| submounts::exist_on(*device))
     }
 }

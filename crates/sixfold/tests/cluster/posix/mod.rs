@@ -6,6 +6,7 @@ mod contents;
 mod directories;
 mod file_locks;
 mod hot;
+mod in_use;
 mod lost_creates;
 mod moves;
 mod outages;

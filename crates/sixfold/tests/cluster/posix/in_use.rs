@@ -1,0 +1,208 @@
+//! A file or directory that is in use keeps its identity, its path and the mounts beneath it.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use rustix::fs::{CWD, Mode, OFlags, RenameFlags, mkdir, openat, rename, renameat, renameat_with, rmdir};
+use rustix::io::Errno;
+use rustix::process::Signal;
+
+use super::{may_switch_user, shell};
+use crate::support::{Cluster, Node, eventually};
+
+fn cluster(script: &str) -> Cluster {
+    let cluster = Cluster::up("--sets 1");
+    shell(&cluster.path(0, ""), script);
+    cluster
+}
+
+/// A mount namespace, as a container has, with a tmpfs on a directory of the volume.
+struct Container(Child);
+
+impl Container {
+    fn start(scratch: &Path) -> Self {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--mount", "sh", "-c", r#"mount -t tmpfs scratch "$0" && echo && read end"#]);
+        let mut child = unshare.arg(scratch).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Self(child)
+    }
+
+    /// The namespace also has copies of other tests' mounts.
+    fn has_its_mount(&self, cluster: &Cluster) -> bool {
+        let mounts = fs::read_to_string(format!("/proc/{}/mountinfo", self.0.id())).unwrap();
+        let folder = format!("cluster-{}/", cluster.host);
+        mounts.lines().any(|line| line.contains(&folder) && line.contains(" tmpfs scratch "))
+    }
+}
+
+impl Drop for Container {
+    fn drop(&mut self) {
+        self.0.wait().unwrap();
+    }
+}
+
+/// Runs `work` while another thread repeats `disturb`.
+fn beside<T: Send>(disturb: impl Fn() + Sync, work: impl FnOnce() -> T + Send) -> T {
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                disturb();
+            }
+        });
+        let outcome = scope.spawn(work).join();
+        done.store(true, Ordering::Relaxed);
+        outcome.unwrap()
+    })
+}
+
+/// Holds a file or directory without opening it, as a shell holds its working directory.
+fn hold(path: &Path) -> OwnedFd {
+    rustix::fs::open(path, OFlags::PATH, Mode::empty()).unwrap()
+}
+
+fn shown_path(held: &OwnedFd) -> PathBuf {
+    fs::read_link(format!("/proc/self/fd/{}", held.as_raw_fd())).unwrap()
+}
+
+/// Has mount 0 `attempt` a rename between `job` and `done`, while mount 1 keeps making and removing `job`.
+fn lose_renames(scratch: &str, attempt: fn(&Path, &Path)) {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster(&format!("mkdir -p queue done/shot {scratch}"));
+    let container = Container::start(&cluster.path(0, scratch));
+    let [job, done, rival] =
+        [(0, "queue/job"), (0, "done"), (1, "queue/job")].map(|(mount, name)| cluster.path(mount, name));
+    let held = hold(&done);
+    let attempt = || {
+        attempt(&job, &done);
+        assert!(shown_path(&held).ends_with("done"), "{:?}", shown_path(&held));
+    };
+    // The rests keep the two mounts from falling into step.
+    let rest = || thread::sleep(Duration::from_micros(fastrand::u64(..2000)));
+    let come_and_go = |_| _ = (mkdir(&rival, Mode::RWXU), rest(), rmdir(&rival), rest());
+    beside(|| _ = (attempt(), rest()), || (0..200).for_each(come_and_go));
+    assert!(container.has_its_mount(&cluster));
+}
+
+/// This is the first call of `mv queue/job done`.
+#[test]
+fn a_lost_rename_that_may_not_replace_detaches_no_mount_beneath_its_target() {
+    lose_renames("done/shot/scratch", |job, done| {
+        let result = renameat_with(CWD, job, CWD, done, RenameFlags::NOREPLACE);
+        assert!(matches!(result, Err(Errno::EXIST | Errno::NOENT)), "{result:?}");
+    });
+}
+
+/// Linux 7.3 itself spares a name with a mount beneath it here, and earlier versions do not. So the mount lies elsewhere,
+/// and the name's path shows whether the kernel has dropped it.
+#[test]
+fn a_lost_rename_leaves_its_target_in_place() {
+    lose_renames("scratch", |job, done| assert!(rename(job, done).is_err()));
+}
+
+#[test]
+fn a_lost_exchange_leaves_its_source_in_place() {
+    lose_renames("scratch", |job, done| {
+        let exchange = || renameat_with(CWD, done, CWD, job, RenameFlags::EXCHANGE);
+        if exchange().is_ok() {
+            exchange().unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_rename_that_looks_like_a_loop_detaches_no_mount() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p outer/inner outer/scratch");
+    let container = Container::start(&cluster.path(0, "outer/scratch"));
+    let inner = hold(&cluster.path(0, "outer/inner"));
+    shell(&cluster.path(1, ""), "mv outer/inner .");
+    let move_in = || renameat(CWD, cluster.path(0, "outer"), &inner, "outer");
+    let first = move_in();
+    assert!(container.has_its_mount(&cluster));
+    assert_eq!(first, Err(Errno::INVAL));
+    fs::metadata(cluster.path(0, "inner")).unwrap();
+    assert_eq!(move_in(), Ok(()));
+    assert!(container.has_its_mount(&cluster));
+}
+
+#[test]
+fn a_working_directory_follows_a_move_whatever_first_uses_its_new_path() {
+    let cluster = cluster("mkdir queue running");
+    let uses = ["mkdir -p $new", "touch $new", "touch x; mv x $new", "mv $new $new-2; mv $new-2 $new"];
+    let is_wrong = |(job, first_use): &(usize, &str)| {
+        let [old, new] = ["queue", "running"].map(|dir| format!("{dir}/{job}"));
+        fs::create_dir(cluster.path(0, &old)).unwrap();
+        let held = hold(&cluster.path(0, &old));
+        rename(cluster.path(1, &old), cluster.path(1, &new)).unwrap();
+        shell(&cluster.path(0, ""), &format!("new={new}; {first_use}"));
+        let _opened = File::open(cluster.path(0, &new)).unwrap();
+        openat(&held, ".", OFlags::RDONLY, Mode::empty()).is_err() || !shown_path(&held).ends_with(new)
+    };
+    assert_eq!(uses.into_iter().enumerate().filter(is_wrong).collect::<Vec<_>>(), []);
+}
+
+/// The kernel follows a move only if nobody holds the lock of the old parent.
+#[test]
+fn an_open_directory_can_be_opened_at_its_new_path_while_its_old_parent_is_busy() {
+    let cluster = cluster("mkdir -p 0/job 1 2");
+    let _opened = File::open(cluster.path(0, "0/job")).unwrap();
+    let path = |mount, step: usize, name| cluster.path(mount, &format!("{}/{name}", step % 3));
+    let fails = |&step: &usize| {
+        rename(path(1, step, "job"), path(1, step + 1, "job")).unwrap();
+        let come_and_go = || fs::write(path(0, step, "note"), "").and(fs::remove_file(path(0, step, "note")));
+        beside(|| come_and_go().unwrap(), || File::open(path(0, step + 1, "job")).is_err())
+    };
+    assert_eq!((0..60).filter(fails).count(), 0);
+}
+
+#[test]
+fn a_running_program_keeps_its_path_whatever_is_done_to_its_other_links() {
+    let cluster = cluster("mkdir release; cp /bin/sleep release");
+    let script = r#"
+        release/sleep 600 >/dev/null & trap "kill $!" EXIT
+        until [[ $(readlink /proc/$!/exe) = */release/* ]]; do sleep 0.01; done
+        for step in 'cp -al release a; du a; cp -al release b' 'rm -r a; cp -al release a' \
+            'ln ../1/release/sleep ../1/c; rm c; ln release/sleep c' 'ln -f c release/sleep'; do
+          eval "$step" >/dev/null
+          basename "$(readlink /proc/$!/exe)"
+        done"#;
+    assert_eq!(shell(&cluster.path(0, ""), script), "sleep\n".repeat(4));
+}
+
+#[test]
+fn the_directory_beneath_a_dead_mount_never_shows_while_the_mount_is_replaced() {
+    if !may_switch_user() {
+        return;
+    }
+    let (cluster, has_shown) = (cluster("touch file"), AtomicBool::new(false));
+    cluster.kill([Node::Client(0)]);
+    let look = || {
+        let is_missing = rustix::fs::stat(cluster.path(0, "file")).map(drop) == Err(Errno::NOENT);
+        has_shown.fetch_or(is_missing, Ordering::Relaxed);
+    };
+    eventually("the mount is dead", || rustix::fs::statfs(cluster.path(0, "")).is_err());
+    // Paused servers draw the replacement out.
+    let servers = (0..6).map(Node::Server);
+    servers.clone().for_each(|server| cluster.pause(server));
+    thread::scope(|scope| {
+        scope.spawn(|| beside(look, || cluster.dev("start --mount 0").succeeded()));
+        thread::sleep(Duration::from_millis(500));
+        servers.for_each(|server| cluster.signal(server, Signal::CONT));
+    });
+    assert!(!has_shown.into_inner());
+    assert!(cluster.path(0, "file").exists());
+    cluster.dev("down").succeeded();
+    assert_eq!(fs::read_dir(cluster.path(0, "")).unwrap().count(), 0, "a mount was left behind");
+}

@@ -13,6 +13,7 @@ mod outages;
 mod permissions;
 mod programs;
 mod races;
+mod scenarios;
 mod stale_copies;
 mod unlinked;
 mod writes;

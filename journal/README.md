@@ -85,6 +85,7 @@ combiner; [words](words.md) translates them.
 | [simulator](simulator.md) | The real code in a world of faults, and bugs planted to test the test |
 | [fault-tests](fault-tests.md), [power-cuts](power-cuts.md) | Real processes, and real machines |
 | [random-histories](random-histories.md) | Random system calls on several real mounts, checked against a model |
+| [racing-programs](racing-programs.md) | git, rsync, tar and shells racing on several mounts, with a local disk as the judge |
 | [posix](posix.md) | pjdfstest, fsx, git, SQLite and the rest |
 | [hostile-peers](hostile-peers.md) | One message that killed six servers: checking all input in one place, quotas, and an attacker for the simulator |
 | [peers-keys](peers-keys.md) | Colliding keys, a guessed grant, a false count and a flooded log; and the wait after a long outage |

@@ -20,9 +20,9 @@ mod outage;
 mod plan;
 #[cfg(test)]
 mod ruined_inodes;
-#[cfg(test)]
-mod ruins;
 mod run;
+#[cfg(test)]
+mod stuck_garbage;
 mod tally;
 mod trace;
 #[cfg(test)]

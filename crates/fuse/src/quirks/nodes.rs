@@ -403,8 +403,10 @@ mod tests {
     #[test]
     fn a_node_lasts_until_the_kernel_has_forgotten_every_lookup() {
         let (mut nodes, dir) = (Nodes::default(), InodeId::new(7, SetId(0), true));
-        let [plain, alias, again] =
-            [3, 5, 5].map(|parent| enter(&mut nodes, &at(INodeNo(parent), "a"), dir, &Context::default()).0);
+        // The kernel may not be asked to move the node, so the second parent gets an alias.
+        let [plain, alias, again] = [3, 5, 5].map(|parent| {
+            nodes.enter(&Found::plain(&at(INodeNo(parent), "a"), dir, Instant::now(), &ordinary())).0
+        });
         assert!(plain != alias && alias == again);
         assert_eq!([plain, alias, alias].map(|node| nodes.forget(node, 1)), [true, false, true]);
         assert!(nodes.by_inode.is_empty() && nodes.aliases.is_empty());

@@ -66,6 +66,7 @@ combiner; [words](words.md) translates them.
 | [volume-changes](volume-changes.md) | Commands that check first, ask, and can be run again |
 | [metrics-server](metrics-server.md) | Idle sockets that silenced the metrics, and an alert that missed the worst case |
 | [runtime](runtime.md) | Sockets and threads |
+| [loopback](loopback.md) | A server's own clients reach it through queues in memory |
 | [transport](transport.md) | A transport that knows no message, a library for frames, forms on the wire, and a build in half the time |
 | [permissions](permissions.md) | Checking the caller where the operation runs, and keeping the kernel's copy current |
 | [write-flags-and-blocks](write-flags-and-blocks.md), [mount-options](mount-options.md) | `RWF_APPEND`, `st_blocks`, and what `mount -o` means |

@@ -1,5 +1,6 @@
 //! The runtime on real sockets, with a machine that does only what each test tells it to.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::LazyLock;
@@ -11,7 +12,7 @@ use sixfold_cluster::{Access, Authority, Runtime, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Hello, InodeRequest, Reply, Request};
-use sixfold_protocol::query::Query;
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::wire::READ_ONLY_BYTES_MAX;
 use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Version, VolumeId};
 use sixfold_transport::{ServerIo, SystemClock, listen};
@@ -362,4 +363,195 @@ fn only_an_administrator_or_a_server_is_believed_about_the_volume() {
     assert!(matches!(client.next(), Event::Reconfigured(1)));
     client.act([Action::Send(SERVER, Request::Goodbye)]);
     assert_eq!(server.next_caller(), link);
+}
+
+/// A [`Puppet`] as a server's delegate. A test cannot lock a delegate, so this one looks for new orders every millisecond.
+struct Delegate(Puppet, Receiver<Vec<Action>>);
+
+impl Machine<Sixfold> for Delegate {
+    fn handle(&mut self, event: Event) {
+        self.0.handle(event);
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        actions.extend(self.1.try_iter().flatten());
+        SystemClock.now() + Duration::from_millis(1)
+    }
+}
+
+/// A server with a delegate. Its volume gives it an address at which nobody listens, so it cannot call itself by a socket.
+struct Pair {
+    main: Node,
+    address: String,
+    orders: Sender<Vec<Action>>,
+    events: Receiver<Event>,
+}
+
+impl Pair {
+    fn start() -> Self {
+        let puppet = || {
+            let (events, receiver) = channel();
+            (Puppet { events, orders: Vec::new() }, receiver)
+        };
+        let ((main, main_events), (delegate, events)) = (puppet(), puppet());
+        let ((listener, address), (orders, receiver)) = (port(), channel());
+        let server = ServerIo::new(listener).delegate(Delegate(delegate, receiver), |_| false);
+        let runtime = server.start(main, &access(volume("127.0.0.1:9"), Role::Server(SERVER))).unwrap();
+        Self { main: Node { runtime, events: main_events }, address, orders, events }
+    }
+
+    fn delegate_acts(&self, actions: impl IntoIterator<Item = Action>) {
+        self.orders.send(actions.into_iter().collect()).unwrap();
+    }
+
+    fn delegate_hears(&self) -> Event {
+        self.events.recv_timeout(PATIENCE).expect("an event")
+    }
+
+    fn connect(&self) -> LinkId {
+        self.delegate_acts([Action::Connect(SERVER), Action::Send(SERVER, Request::Goodbye)]);
+        self.main.next_caller()
+    }
+}
+
+fn numbered(serial: u64) -> Action {
+    Action::Send(SERVER, Request::Query(serial, Query::Health))
+}
+
+#[test]
+fn both_machines_of_a_server_reach_it_in_order_without_a_socket() {
+    let pair = Pair::start();
+    let delegates = pair.connect();
+    pair.main.act([Action::Connect(SERVER), Action::Send(SERVER, Request::Goodbye)]);
+    let own = pair.main.next_caller();
+    assert_ne!(own, delegates);
+    for serial in 0..2000 {
+        pair.delegate_acts([numbered(serial)]);
+        pair.main.act([
+            numbered(serial),
+            Action::Reply(delegates, text(serial as usize)),
+            Action::Reply(own, text(serial as usize)),
+        ]);
+    }
+    let [mut from_delegate, mut from_main, mut to_main] = [0; 3];
+    for _ in 0..3 * 2000 {
+        let (count, number) = match pair.main.next() {
+            Event::Request(link, Request::Query(serial, _)) if link == delegates => {
+                (&mut from_delegate, serial)
+            }
+            Event::Request(link, Request::Query(serial, _)) if link == own => (&mut from_main, serial),
+            Event::Reply(SERVER, Reply::Rejected(text)) => (&mut to_main, text.len() as u64),
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(std::mem::replace(count, number + 1), number);
+    }
+    for length in 0..2000 {
+        assert!(matches!(pair.delegate_hears(), Event::Reply(SERVER, reply) if reply == text(length)));
+    }
+}
+
+#[test]
+fn a_connection_in_memory_ends_and_is_made_again_like_any_other() {
+    let pair = Pair::start();
+    let closed = pair.connect();
+    pair.main.act([Action::Reply(closed, text(5)), Action::Close(closed), Action::Reply(closed, text(6))]);
+    assert!(matches!(pair.delegate_hears(), Event::Reply(SERVER, reply) if reply == text(5)));
+    assert!(matches!(pair.delegate_hears(), Event::Lost(SERVER)));
+
+    pair.delegate_acts([numbered(1)]);
+    let dropped = pair.connect();
+    pair.delegate_acts([Action::Disconnect(SERVER), numbered(2)]);
+    assert!(matches!(pair.main.next(), Event::Closed(link) if link == dropped));
+
+    // The main machine answers a connection that the delegate has just replaced.
+    let replaced = pair.connect();
+    pair.main.runtime.with(|main| {
+        pair.delegate_acts([
+            Action::Connect(SERVER),
+            Action::Send(SERVER, Request::Goodbye),
+            Action::Connect(ServerId(1)),
+        ]);
+        assert!(matches!(pair.delegate_hears(), Event::Lost(ServerId(1))));
+        main.orders
+            .extend([Action::Reply(replaced, text(7)), Action::Close(replaced)].map(|it| (Instant(0), it)));
+    });
+    assert!(matches!(pair.main.next(), Event::Closed(link) if link == replaced));
+    let last = pair.main.next_caller();
+    assert!(closed < dropped && dropped < replaced && replaced < last);
+    pair.main.act([Action::Reply(last, text(8))]);
+    assert!(matches!(pair.delegate_hears(), Event::Reply(SERVER, reply) if reply == text(8)));
+}
+
+#[test]
+fn a_servers_own_requests_are_checked() {
+    let pair = Pair::start();
+    let link = pair.connect();
+    pair.delegate_acts([Action::Send(SERVER, Request::Query(1, Query::Compare(Vec::new()))), numbered(2)]);
+    assert!(matches!(pair.main.next(), Event::Closed(closed) if closed == link));
+    assert!(matches!(pair.delegate_hears(), Event::Lost(SERVER)));
+    assert_ne!(pair.connect(), link);
+}
+
+#[test]
+fn a_delegate_neither_waits_for_a_stuck_main_machine_nor_queues_for_it_without_limit() {
+    let pair = Pair::start();
+    let link = pair.connect();
+    pair.main.runtime.with(|_| {
+        let large = Request::OpenRef { add: vec![InodeId(u64::MAX); 100_000], remove: Vec::new() };
+        pair.delegate_acts((0..1000).map(numbered));
+        (0..100).for_each(|_| pair.delegate_acts([Action::Send(SERVER, large.clone())]));
+        assert!(matches!(pair.delegate_hears(), Event::Lost(SERVER)));
+    });
+    assert!(matches!(pair.main.next(), Event::Closed(closed) if closed == link));
+}
+
+#[test]
+fn a_delegate_hears_of_a_new_volume_from_its_own_server() {
+    let pair = Pair::start();
+    let newer = volume(&pair.address).with_sets_open();
+    assert_eq!(access(newer.clone(), Role::Admin).offer(SERVER).unwrap(), newer);
+    assert!(matches!(pair.delegate_hears(), Event::Reconfigured(1)));
+}
+
+/// Answers each request by sending the next number to every client that it has heard from.
+#[derive(Default)]
+struct Broadcaster {
+    sent: BTreeMap<LinkId, u64>,
+    actions: Vec<Action>,
+}
+
+impl Machine<Sixfold> for Broadcaster {
+    fn handle(&mut self, event: Event) {
+        let Event::Request(from, _) = event else { return };
+        self.sent.entry(from).or_default();
+        for (&link, sent) in &mut self.sent {
+            // A large message moves its link to a thread for streams, while others are on their way.
+            let padding = vec![0; if *sent == 200 + 300 * (link.0 % 4) { 1 << 20 } else { 0 }];
+            self.actions.push(Action::Reply(link, Reply::Answer(*sent, Answer::Buckets(padding))));
+            *sent += 1;
+        }
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        actions.append(&mut self.actions);
+        Instant(u64::MAX)
+    }
+}
+
+#[test]
+fn each_client_gets_the_delegates_messages_in_order_whichever_threads_run_it() {
+    let ((listener, address), main) = (port(), Puppet { events: channel().0, orders: Vec::new() });
+    let server = ServerIo::new(listener).delegate(Broadcaster::default(), |_| true);
+    let _running = server.start(main, &access(volume(&address), Role::Server(SERVER))).unwrap();
+    thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                let client = Node::client(&address);
+                for expected in 0..2000 {
+                    client.act([numbered(expected)]);
+                    assert!(matches!(client.next(), Event::Reply(_, Reply::Answer(number, _)) if number == expected));
+                }
+            });
+        }
+    });
 }

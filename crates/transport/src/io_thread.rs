@@ -49,7 +49,7 @@ pub(crate) struct Received<P: Policy> {
 }
 
 /// The index of the I/O thread that admitted this link, if one did.
-pub(crate) fn home_of(link: LinkId) -> Option<usize> {
+pub(crate) fn admitted_by(link: LinkId) -> Option<usize> {
     ((link.0 >> LINK_BITS) as usize).checked_sub(1)
 }
 

@@ -11,6 +11,7 @@
 //! | `frame`, `channel` | An authenticated socket carries encrypted frames |
 //! | `pipe`, `quota` | A channel never blocks, and its buffers are bounded |
 //! | `links` | One thread's connections turn frames into events, and actions into frames |
+//! | `loopback` | A server's own machines reach it through queues in memory |
 //! | `read_ahead`, `io_thread`, `io_threads` | Reading, writing and encryption happen outside the machine's mutex |
 //! | `runtime` | The threads and the mutex that run the machine |
 
@@ -23,6 +24,7 @@ mod handshake;
 mod io_thread;
 mod io_threads;
 mod links;
+mod loopback;
 mod pipe;
 mod policy;
 mod pool;

@@ -18,7 +18,7 @@ use crate::system::is_retransmitting;
 use crate::{Channel, FRAME_BYTES_MAX, Fault};
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
-const UNSENT_BYTES_MAX: usize = 2 * FRAME_BYTES_MAX;
+pub(crate) const UNSENT_BYTES_MAX: usize = 2 * FRAME_BYTES_MAX;
 
 static FRAMES_RECEIVED: AtomicU64 = AtomicU64::new(0);
 

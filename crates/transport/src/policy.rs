@@ -34,6 +34,18 @@ pub trait Policy: Clone + Send + Sync + 'static {
     /// The terms on which this node serves a new caller, if it serves that caller at all.
     fn admit(&self, peer: &str) -> Option<Caller<Self::Validator>>;
 
+    /// Which server this node is, if it is one.
+    fn own_id(&self) -> Option<ServerId<Self>>;
+
+    /// Checks the requests of one connection that this server makes to itself.
+    fn own_validator(&self) -> Self::Validator;
+
+    /// About how many bytes a request would take in a frame.
+    fn request_bytes(request: &Request<Self>) -> usize;
+
+    /// About how many bytes a reply would take in a frame.
+    fn reply_bytes(reply: &Reply<Self>) -> usize;
+
     /// Appends the contents of one frame to `buffer`.
     fn encode(&self, message: Outgoing<Self::Messages>, buffer: &mut Vec<u8>);
 
@@ -46,6 +58,13 @@ pub trait Policy: Clone + Send + Sync + 'static {
         validator: &mut Self::Validator,
         frame: &[u8],
     ) -> Result<Incoming<Request<Self>, Self>, Fault>;
+
+    /// Checks a request as [`decode_request`](Self::decode_request) does. `None` means that it is to be ignored.
+    fn check_request(
+        &self,
+        validator: &mut Self::Validator,
+        request: Request<Self>,
+    ) -> Result<Option<Request<Self>>, Fault>;
 
     /// Whether peers would believe this node about the membership. If so, it announces every version to them.
     fn announces_membership(&self) -> bool;

@@ -2,7 +2,17 @@
 //!
 //! Callers prove who they are at the [`acceptor`]. Clients then go to the [I/O threads](crate::io_threads), which give
 //! each request either to the server's main machine or to its **delegate**. The delegate has a runtime and a mutex of
-//! its own, so its requests do not wait while the main machine is busy. Both reply on the same links.
+//! its own, so its requests do not wait while the main machine is busy. Both reply on the same links, and both reach
+//! the main machine [in memory](crate::loopback) when they call their own server.
+//!
+//! # The order of messages
+//!
+//! **A client gets the delegate's messages in the order in which the delegate sent them, with no gap,** until its
+//! connection ends. So it does the main machine's, and each machine gets that client's requests in order. A machine
+//! posts its replies to the link's I/O thread before its mutex is unlocked, so no later run can overtake them.
+//! [`IoThreads::route`] keeps that order from there on.
+//!
+//! There is no order between the two machines. A request for the delegate may overtake an earlier one for the main machine.
 
 use std::io;
 use std::net::TcpListener;
@@ -11,8 +21,9 @@ use std::sync::Arc;
 use sixfold_machine::{Instant, Machine};
 
 use super::node::OnAdopt;
-use super::{Runtime, spawn_poller};
+use super::{Receivers, Runtime, spawn_poller};
 use crate::io_threads::IoThreads;
+use crate::loopback::Loopback;
 use crate::policy::{Action, Event};
 use crate::{Policy, acceptor};
 
@@ -55,9 +66,12 @@ impl<P: Policy> ServerIo<P> {
         let Self { listener, delegate, is_for_delegate, on_adopt } = self;
         let (io_threads, polls) = IoThreads::new(policy)?;
         let io_threads = Arc::new(io_threads);
-        let runtime = Runtime::start_with(machine, policy, io_threads.clone())?;
-        let delegate =
-            delegate.map(|machine| Runtime::start_with(machine, policy, io_threads.clone())).transpose()?;
+        let [main_end, delegate_end] =
+            policy.own_id().map_or([None, None], |id| Loopback::pair(id).map(Some));
+        let receivers = Arc::<Receivers>::default();
+        let runtime = Runtime::new(machine, policy, io_threads.clone(), main_end, receivers.clone())?;
+        let new = |machine| Runtime::new(machine, policy, io_threads.clone(), delegate_end, receivers);
+        let delegate = delegate.map(new).transpose()?;
 
         for (index, poll) in polls.into_iter().enumerate() {
             let (io_threads, main, delegate) =
@@ -88,6 +102,8 @@ impl<P: Policy> ServerIo<P> {
         let mut node = runtime.0.node.lock();
         node.serve(acceptor::start(listener, policy.endpoint().clone(), admit)?, on_adopt);
         drop(node);
+        runtime.with(|_| ());
+        delegate.inspect(|delegate| delegate.with(|_| ()));
         Ok(runtime)
     }
 }

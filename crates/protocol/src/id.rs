@@ -98,7 +98,7 @@ impl SetId {
 impl GroupId {
     const BITS: u32 = 14;
     /// How many groups each set starts with.
-    const PER_SET: u64 = (1 << Self::BITS) / SetId::COUNT_MAX as u64;
+    pub(crate) const PER_SET: u64 = (1 << Self::BITS) / SetId::COUNT_MAX as u64;
 
     /// The set that holds this group. The rule does not depend on the number of sets, so adding a set moves nothing.
     ///
@@ -106,6 +106,11 @@ impl GroupId {
     /// and no change to any id.
     pub fn set(self) -> SetId {
         SetId(self.0 % SetId::COUNT_MAX as u16)
+    }
+
+    /// This group's place among the groups of its set, from zero.
+    pub fn index_in_set(self) -> u16 {
+        self.0 / SetId::COUNT_MAX as u16
     }
 }
 
@@ -140,6 +145,11 @@ impl InodeId {
     /// The group that this inode belongs to for life.
     pub fn group(self) -> GroupId {
         GroupId((self.0 >> 1) as u16 % (1 << GroupId::BITS))
+    }
+
+    /// The inode's number. Inodes that one client makes in a row have consecutive numbers.
+    pub fn number(self) -> u64 {
+        (self.0 >> (GroupId::BITS + 1)) % Self::NUMBERS
     }
 
     /// The set that holds this inode.

@@ -10,17 +10,27 @@ use crate::generation::{Greeting, Loss};
 use crate::message::{Data, Participation, Space, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
-use crate::{BootId, ClientId, InodeId, Version};
+use crate::{BootId, ClientId, GroupId, InodeId, Version};
 
-/// Inodes fall into this many buckets, so that two servers can find where they differ.
-pub const BUCKETS: usize = 4096;
+/// A set's inodes fall into this many buckets, so that two servers can find where they differ.
+pub const BUCKETS: usize = GroupId::PER_SET as usize * BUCKETS_PER_GROUP as usize;
+
+const BUCKETS_PER_GROUP: u16 = 64;
+
+/// This many consecutive inode numbers share a bucket of their group.
+const NUMBERS_TOGETHER: u64 = 256;
 
 /// The most inodes that one [`Query::Inspect`] may ask about.
 pub const INSPECT_MAX: usize = 512;
 
-/// The bucket of an inode.
+/// The bucket of an inode. The index sorts by bucket, so this is part of the disk format.
+///
+/// Each group has a range of buckets to itself. Files that were made together share a bucket, and so are neighbours in
+/// the index, but a large directory fills all its group's buckets evenly. The numbers are hashed because each client's
+/// begin at a round number, which a remainder would send to the same bucket.
 pub fn bucket_of(inode: InodeId) -> u16 {
-    (inode.scatter() >> 32) as u16 % BUCKETS as u16
+    let hash = xxhash_rust::xxh3::xxh3_64(&(inode.number() / NUMBERS_TOGETHER).to_le_bytes());
+    inode.group().index_in_set() * BUCKETS_PER_GROUP + hash as u16 % BUCKETS_PER_GROUP
 }
 
 /// A question to one server.
@@ -150,5 +160,44 @@ impl Health {
             && self.loss.is_none()
             && self.finished_pass > 0
             && self.behind == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    fn file(group: u64, number: u64) -> InodeId {
+        InodeId(number << 15 | group << 1)
+    }
+
+    #[test]
+    fn each_group_of_a_set_has_a_range_of_buckets_to_itself() {
+        for set in [0, 255] {
+            for index in 0..64 {
+                let buckets = (0..1000).map(|number| bucket_of(file(index * 256 + set, number << 30)));
+                assert!(buckets.into_iter().all(|bucket| u64::from(bucket) / 64 == index));
+            }
+        }
+    }
+
+    #[test]
+    fn a_directory_of_a_million_files_fills_its_groups_buckets_evenly() {
+        for clients in [1, 600, 10_000] {
+            let mut sizes = BTreeMap::<u16, u64>::new();
+            for count in 0..1_000_000 {
+                let number = ((count % clients) << 20) + count / clients;
+                *sizes.entry(bucket_of(file(7, number))).or_default() += 1;
+            }
+            let largest = sizes.into_values().max().unwrap();
+            assert!(largest < 3 * 1_000_000 / 64 / 2, "{clients} clients make a bucket of {largest}");
+        }
+    }
+
+    #[test]
+    fn files_made_together_share_a_bucket() {
+        assert!((0..256).all(|count| bucket_of(file(7, (5 << 20) + count)) == bucket_of(file(7, 5 << 20))));
     }
 }

@@ -149,7 +149,7 @@ impl Writes<'_> {
         let rows = state.rows();
         for (key, had, has) in [
             (row::inode(inode), old_rows.inode, rows.inode),
-            (row::of(Kind::Tombstone, inode), old_rows.tombstone, rows.tombstone),
+            (row::tombstone(inode), old_rows.tombstone, rows.tombstone),
         ] {
             if had || has {
                 self.set::<format::InodeRow>(key, has.then(|| state.to_row(inode)).as_ref());

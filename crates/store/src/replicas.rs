@@ -255,7 +255,7 @@ impl Replicas {
 fn read_state(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Option<State>> {
     let mut row = storage.get::<format::InodeRow>(&row::inode(inode))?;
     if row.is_none() && has_tombstones {
-        row = storage.get::<format::InodeRow>(&row::of(row::Kind::Tombstone, inode))?;
+        row = storage.get::<format::InodeRow>(&row::tombstone(inode))?;
     }
     row.map(|row| state_in(row, inode)).transpose()
 }

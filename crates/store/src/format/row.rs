@@ -1,4 +1,7 @@
 //! The keys of the index. Numbers are big-endian, so that they sort.
+//!
+//! Inodes, items, spans and tombstones sort by [bucket](bucket_of) and then by inode. So a bucket is one range of each
+//! of those kinds, and so is a group, whose buckets are consecutive. The short lists of inodes sort by inode alone.
 
 use std::ops::Range;
 
@@ -20,9 +23,9 @@ pub(crate) enum Kind {
     Dead = 4,
     /// A bucket and an inode: an [`InodeRow`](super::InodeRow).
     Inode = 5,
-    /// An inode and an item's key: the item.
+    /// A bucket, an inode and an item's key: the item.
     Item = 6,
-    /// An inode and the stripe at which a span ends: the [`Span`](super::Span).
+    /// A bucket, an inode and the stripe at which a span ends: the [`Span`](super::Span).
     Span = 7,
     /// An inode whose prepared entries have bulk fragments, which a restart must check: the inode.
     Bulk = 8,
@@ -35,10 +38,14 @@ pub(crate) enum Kind {
 }
 
 /// The bytes before an item's key or a span's end.
-pub(crate) const INODE_PREFIX: usize = 1 + size_of::<InodeId>();
+pub(crate) const INODE_PREFIX: usize = 1 + size_of::<u16>() + size_of::<InodeId>();
 
-fn key(kind: Kind, first: &[u8], second: &[u8]) -> Vec<u8> {
-    [&[kind as u8], first, second].concat()
+fn key(kind: Kind, rest: &[u8]) -> Vec<u8> {
+    [&[kind as u8], rest].concat()
+}
+
+fn in_bucket(kind: Kind, inode: InodeId, rest: &[u8]) -> Vec<u8> {
+    [&[kind as u8][..], &bucket_of(inode).to_be_bytes(), &inode.0.to_be_bytes(), rest].concat()
 }
 
 pub(crate) fn all(kind: Kind) -> Range<Vec<u8>> {
@@ -46,36 +53,40 @@ pub(crate) fn all(kind: Kind) -> Range<Vec<u8>> {
 }
 
 pub(crate) fn mark() -> Vec<u8> {
-    key(Kind::Mark, &[], &[])
+    key(Kind::Mark, &[])
 }
 
 pub(crate) fn digest(bucket: u16) -> Vec<u8> {
-    key(Kind::Digest, &bucket.to_be_bytes(), &[])
+    key(Kind::Digest, &bucket.to_be_bytes())
 }
 
 /// The key of a row that is keyed by its inode alone.
 pub(crate) fn of(kind: Kind, inode: InodeId) -> Vec<u8> {
-    key(kind, &inode.0.to_be_bytes(), &[])
+    key(kind, &inode.0.to_be_bytes())
 }
 
 pub(crate) fn queued_tombstones(number: u64) -> Vec<u8> {
-    key(Kind::QueuedTombstones, &number.to_be_bytes(), &[])
+    key(Kind::QueuedTombstones, &number.to_be_bytes())
 }
 
 pub(crate) fn dead(block: u64) -> Vec<u8> {
-    key(Kind::Dead, &block.to_be_bytes(), &[])
+    key(Kind::Dead, &block.to_be_bytes())
 }
 
 pub(crate) fn inode(inode: InodeId) -> Vec<u8> {
-    key(Kind::Inode, &bucket_of(inode).to_be_bytes(), &inode.0.to_be_bytes())
+    in_bucket(Kind::Inode, inode, &[])
+}
+
+pub(crate) fn tombstone(inode: InodeId) -> Vec<u8> {
+    in_bucket(Kind::Tombstone, inode, &[])
 }
 
 pub(crate) fn bucket(bucket: u16) -> Range<Vec<u8>> {
-    key(Kind::Inode, &bucket.to_be_bytes(), &[])..key(Kind::Inode, &(bucket + 1).to_be_bytes(), &[])
+    key(Kind::Inode, &bucket.to_be_bytes())..key(Kind::Inode, &(bucket + 1).to_be_bytes())
 }
 
 pub(crate) fn item(inode: InodeId, item: &Key) -> Vec<u8> {
-    key(Kind::Item, &inode.0.to_be_bytes(), &item.0)
+    in_bucket(Kind::Item, inode, &item.0)
 }
 
 pub(crate) fn items(inode: InodeId, keys: &Range<Key>) -> Range<Vec<u8>> {
@@ -83,7 +94,7 @@ pub(crate) fn items(inode: InodeId, keys: &Range<Key>) -> Range<Vec<u8>> {
 }
 
 pub(crate) fn span(inode: InodeId, end: u64) -> Vec<u8> {
-    key(Kind::Span, &inode.0.to_be_bytes(), &end.to_be_bytes())
+    in_bucket(Kind::Span, inode, &end.to_be_bytes())
 }
 
 /// The spans of an inode that have `stripe` or later ones.
@@ -93,10 +104,29 @@ pub(crate) fn spans_from(inode: InodeId, stripe: u64) -> Range<Vec<u8>> {
 
 /// The inode whose span has this key, if it is the key of a span.
 pub(crate) fn span_owner(key: &[u8]) -> Option<InodeId> {
-    Some(InodeId(u64::from_be_bytes(*key.strip_prefix(&[Kind::Span as u8])?.first_chunk()?)))
+    let prefix = key.get(..INODE_PREFIX).filter(|prefix| prefix[0] == Kind::Span as u8)?;
+    Some(InodeId(u64::from_be_bytes(*prefix.last_chunk()?)))
 }
 
 /// The least key above this one.
 pub(crate) fn after(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_groups_rows_of_each_kind_are_one_range() {
+        let inodes =
+            (0..5000_u64).map(|count| InodeId((count * 77) << 15 | (count % 64 * 256 + 3) << 1 | count & 1));
+        let kinds: [fn(InodeId) -> Vec<u8>; _] =
+            [inode, tombstone, |id| item(id, &Key("name".into())), |id| span(id, id.scatter())];
+        for key_of in kinds {
+            let mut sorted = Vec::from_iter(inodes.clone());
+            sorted.sort_by_key(|id| key_of(*id));
+            assert!(sorted.is_sorted_by_key(|id| (id.group(), bucket_of(*id))));
+        }
+    }
 }

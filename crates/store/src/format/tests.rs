@@ -137,9 +137,15 @@ fn list_rows(listing: &mut Listing) {
     listing.value::<format::InodeRow>("inode", &inode_row());
     listing.value::<format::Span>("span", &span());
     listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
-    let by_inode =
-        [Kind::Unsettled, Kind::Bulk, Kind::Tombstone, Kind::Quarantined].map(|kind| row::of(kind, INODE));
-    let others = [row::mark(), row::digest(1), row::dead(2), row::inode(INODE), row::queued_tombstones(3)];
+    let by_inode = [Kind::Unsettled, Kind::Bulk, Kind::Quarantined].map(|kind| row::of(kind, INODE));
+    let others = [
+        row::mark(),
+        row::digest(1),
+        row::dead(2),
+        row::inode(INODE),
+        row::tombstone(INODE),
+        row::queued_tombstones(3),
+    ];
     for key in
         by_inode.into_iter().chain(others).chain([row::item(INODE, &Key("key".into())), row::span(INODE, 4)])
     {

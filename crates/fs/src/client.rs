@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sixfold_log::{Config, Leader, Way};
+use sixfold_log::{Config, Leader};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::timing::{ROOM_POLL, ROOM_WAIT_MAX};
@@ -24,7 +24,7 @@ use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request};
-use crate::permission_leases::PermissionLeases;
+
 use crate::speculation::Speculation;
 use crate::transaction::{self, Coordinator};
 use crate::unlink_ahead::UnlinkAhead;
@@ -47,7 +47,7 @@ pub struct Client {
 struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
-    permission_leases: PermissionLeases,
+
     speculation: Speculation,
     create_ahead: CreateAhead,
     unlink_ahead: UnlinkAhead,
@@ -84,14 +84,14 @@ impl Client {
         match at_once {
             Some(output) => output,
             // Boxed, so that a task is no larger than its usual path needs. A task is copied whole when it starts.
-            None => Box::pin(self.send(inode, request, Way::Any)).await?,
+            None => Box::pin(self.send(inode, request)).await?,
         }
         .try_into()
     }
 
     /// Like [`apply`](Self::apply), but it does not wait for room, and reports an intent that is in the way.
     pub(crate) async fn apply_once<O: Operation>(&self, inode: InodeId, op: O) -> Result<O::Output> {
-        self.send_once(inode, self.request(op), Way::Any).await?.try_into()
+        self.send_once(inode, self.request(op)).await?.try_into()
     }
 
     pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
@@ -100,10 +100,10 @@ impl Client {
 
     /// Runs a request, clearing away any abandoned transaction that blocks it, and waiting for room that is on its
     /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
-    pub(crate) async fn send(&self, inode: InodeId, request: Request, way: Way) -> Result<Output> {
+    pub(crate) async fn send(&self, inode: InodeId, request: Request) -> Result<Output> {
         let mut waited = Duration::ZERO;
         loop {
-            match self.send_once(inode, request.clone(), way).await {
+            match self.send_once(inode, request.clone()).await {
                 Err(Error::Conflict(Conflict::Blocked(intent))) => {
                     if let Some(output) =
                         Box::pin(transaction::get_past(self, inode, *intent, &request)).await?
@@ -126,10 +126,10 @@ impl Client {
     }
 
     /// A request is validated here too, because a server would end the session of a client that forwarded a bad one.
-    pub(crate) async fn send_once(&self, inode: InodeId, request: Request, way: Way) -> Result<Output> {
+    pub(crate) async fn send_once(&self, inode: InodeId, request: Request) -> Result<Output> {
         let role = if self.is_read_only() { Role::ReadOnly } else { Role::Admin };
         request.validate(Sender::new(role, self.id()))?;
-        self.leader.call(inode, request, way).await
+        self.leader.call(inode, request).await
     }
 
     pub(crate) fn count(&self, count: impl FnOnce(&mut Stats)) {
@@ -138,10 +138,6 @@ impl Client {
 
     pub(crate) fn file_locks(&self) -> &FileLocks {
         &self.shared.file_locks
-    }
-
-    pub(crate) fn permission_leases(&self) -> &PermissionLeases {
-        &self.shared.permission_leases
     }
 
     pub(crate) fn numbers(&self) -> &InodeNumbers {

@@ -29,8 +29,7 @@ pub struct InodeState {
     pub tx_records: Vec<TxRecord>,
     /// The locks that programs hold through `flock` and `fcntl`.
     pub file_locks: Vec<FileLock>,
-    /// How many permission leases have ever been given to trust the mode, owner and group.
-    pub leases_given: u64,
+
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,

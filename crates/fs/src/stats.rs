@@ -6,8 +6,7 @@ sixfold_log::counts! {
     log: sixfold_log::Stats;
     /// Calls that waited for the servers to free the space of overwritten or deleted data.
     waits_for_room,
-    /// Reads of a hot directory's permissions that a permission lease spared a round trip.
-    leased_stats,
+
     /// Renames that lost a race for a name, and waited their turn for it.
     reservations,
     /// Renames that were put to the vote of their two directories.

@@ -12,14 +12,14 @@ pub enum Locking {
     PerOp,
     /// Keep each lock until somebody else asks for it.
     Eager,
-    /// Like `Eager`, but hand operations on a contended inode to a server, which runs them in batches.
+    /// Hand operations to each inode's home and read under its leases, and keep the lock only of what this client keeps
+    /// changing alone.
     #[default]
-    Forward,
+    Home,
 }
 
 impl Locking {
-    const NAMES: [(Self, &str); 3] =
-        [(Self::PerOp, "per-op"), (Self::Eager, "eager"), (Self::Forward, "forward")];
+    const NAMES: [(Self, &str); 3] = [(Self::PerOp, "per-op"), (Self::Eager, "eager"), (Self::Home, "home")];
 }
 
 impl fmt::Display for Locking {
@@ -53,9 +53,9 @@ pub struct Config {
     pub locking: Locking,
     /// The server that this client runs in, if it does.
     pub host: Option<ServerId>,
-    /// The servers refuse writes from this client, so it leaves recoveries to their executors.
+    /// The servers refuse writes from this client, so it could not run a recovery, and uses homes whatever its `locking`.
     pub read_only: bool,
-    /// The most memory for cached stripes and items, and for kept locks.
+    /// The most memory for cached stripes and items, and for kept locks and leases.
     pub cache_bytes: usize,
 }
 

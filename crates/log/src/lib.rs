@@ -3,7 +3,11 @@
 //! An **object** is a little metadata, a sorted map of items, and a row of stripes. Six servers keep its log, and
 //! whoever holds its lock leads that log. A [`Leader`] runs each operation atomically and at most once: it takes the
 //! lock and keeps it, lets a [`StateMachine`] apply the operation to an [`Object`], and answers when five servers
-//! have the log entry. It recovers what a dead leader left, and forwards operations on a contended object to a server.
+//! have the log entry. It recovers what a dead leader left.
+//!
+//! The usual holder of a lock is the object's **home**, a leader inside one of its servers. Other clients forward their
+//! operations to the home, and read under the leases that it gives them. A client takes the lock itself when it keeps
+//! changing the object alone.
 //!
 //! A write goes from [`Leader::call`] through `engine.rs` to its object's leader in `inode/mod.rs`, which is the
 //! place to start reading.
@@ -13,10 +17,12 @@ mod call;
 mod client;
 mod config;
 mod engine;
+mod follow_ups;
 mod held_locks;
 mod ids;
 mod inode;
 mod inodes;
+mod lessor;
 mod object;
 mod open_refs;
 mod per_op;
@@ -29,11 +35,10 @@ mod state_machine;
 mod stats;
 mod tasks;
 
-pub use call::Way;
 pub use client::Leader;
 pub use config::{Config, Locking};
 pub use held_locks::HeldLocks;
 pub use object::{Object, Snapshot, ragged_ends, with_detached_object};
 pub use reply_cache::ExpiredReplies;
-pub use state_machine::{Answer, Data, Properties, StateMachine, Stop};
+pub use state_machine::{Answer, COPY_BYTES, Data, Properties, Reads, StateMachine, Stop};
 pub use stats::Stats;

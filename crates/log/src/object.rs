@@ -247,18 +247,34 @@ impl<'a, S: StateMachine> Object<'a, S> {
     }
 }
 
-/// What a read may see of an object without waiting for the log entries in flight, which may still fail.
+/// What a read may see of an object at once: all that no log entry in flight changes, or the parts under a read lease.
 pub struct Snapshot<'a, S> {
     pub(crate) id: InodeId,
-    pub(crate) cache: &'a Cache<S>,
+    pub(crate) latest: &'a S,
     pub(crate) committed: u64,
-    /// Absent if nothing is in flight. Otherwise the metadata from before those entries, if a read may still overtake them.
-    pub(crate) before_in_flight: Option<Option<&'a Metadata>>,
-    /// Whether a log entry in flight changes an item.
-    pub(crate) is_in_flight: &'a dyn Fn(&Key) -> bool,
+    pub(crate) state: KnownState<'a>,
+    pub(crate) item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
 }
 
-impl<S: StateMachine> Snapshot<'_, S> {
+/// Which committed state a read may be ordered at.
+pub(crate) enum KnownState<'a> {
+    Latest,
+    /// The one from before the log entries in flight, which may still fail.
+    Before(&'a Metadata),
+    /// Only the stable part of the latest state is current.
+    StablePart,
+    None,
+}
+
+impl<'a, S: StateMachine> Snapshot<'a, S> {
+    pub(crate) fn of_leased_parts(
+        id: InodeId,
+        state: &'a S,
+        item: &'a dyn Fn(&Key) -> Option<Option<&'a Bytes>>,
+    ) -> Self {
+        Self { id, latest: state, committed: u64::MAX, state: KnownState::StablePart, item }
+    }
+
     /// The object's id.
     pub fn id(&self) -> InodeId {
         self.id
@@ -269,22 +285,29 @@ impl<S: StateMachine> Snapshot<'_, S> {
         self.committed
     }
 
-    /// The latest state. The caller must know that the part which it uses is committed.
+    /// The latest state that this client knows. The caller must know that the part which it uses is committed and
+    /// current.
     pub fn latest(&self) -> &S {
-        &self.cache.state
+        self.latest
     }
 
     /// A committed state that a read may be ordered at, if there is one.
     pub fn state(&self) -> Option<Cow<'_, S>> {
-        match self.before_in_flight {
-            None => Some(Cow::Borrowed(self.latest())),
-            Some(before) => Some(Cow::Owned(S::load(self.id, before?))),
+        match self.state {
+            KnownState::Latest => Some(Cow::Borrowed(self.latest)),
+            KnownState::Before(metadata) => Some(Cow::Owned(S::load(self.id, metadata))),
+            KnownState::StablePart | KnownState::None => None,
         }
     }
 
-    /// An item's value or its absence, if the cache knows it and no log entry in flight changes it.
+    /// Like [`state`](Self::state), but all except the [stable part](sixfold_protocol::read_lease::Part) may be old.
+    pub fn stable_part(&self) -> Option<Cow<'_, S>> {
+        if let KnownState::StablePart = self.state { Some(Cow::Borrowed(self.latest)) } else { self.state() }
+    }
+
+    /// An item's value or its absence, if that is known, committed and current.
     pub fn item(&self, key: &Key) -> Option<Option<&Bytes>> {
-        self.cache.item(key).filter(|_| !(self.is_in_flight)(key))
+        (self.item)(key)
     }
 }
 

@@ -61,7 +61,8 @@ impl<S: StateMachine> PerOp<S> {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, id: InodeId, inode: &mut Inode<S>) {
-        inode.make_ready(cx);
+        inode.settle(cx);
+        inode.find_leader(cx);
         self.answer_if_unlocked(cx.now, inode);
         if inode.may_serve(cx) {
             self.term = inode.term();

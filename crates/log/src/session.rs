@@ -10,10 +10,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sixfold_protocol::machine::{Action, LinkId};
-use sixfold_protocol::message::{Hello, InodeRequest, Lease, Mode, Participation, Reply, Request, Space};
+use sixfold_protocol::message::{
+    Hello, InodeReply, InodeRequest, Lease, Mode, Participation, Reply, Request, Space,
+};
 use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE, PROBE_AFTER,
-    REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, Timeout, WITNESS_AFTER,
+    REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, Timeout, WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -46,6 +48,10 @@ pub(crate) struct Session {
     /// Counts connections. Whatever was granted under an earlier number is void.
     serial: u64,
     lease_until: Instant,
+    /// The deadline of all the read leases from the server's home.
+    read_leases_until: Instant,
+    /// From then on, a use of one of those leases asks for a renewal. Absent while one has been asked for.
+    renew_at: Option<Instant>,
     /// The server's steady clock in the pong that was least delayed, and ours when that pong arrived.
     clocks: Option<(Instant, Instant)>,
     /// The server's ticket clock when it last told us, and our steady clock when that arrived.
@@ -75,6 +81,11 @@ impl Session {
         self.is_reachable() && self.participation == Participation::Voting
     }
 
+    /// The number of the open session, and whether the server votes.
+    pub(crate) fn standing(&self) -> Option<(u64, bool)> {
+        Some((self.serial()?, self.participation == Participation::Voting))
+    }
+
     pub(crate) fn is_opening(&self) -> bool {
         self.state == State::Opening && !self.liveness.is_suspect()
     }
@@ -89,7 +100,7 @@ impl Session {
 
     /// A time that the server's clock has surely reached, even if it runs 3% slower than ours.
     pub(crate) fn their_time(&self, now: Instant) -> Option<Instant> {
-        self.clocks.map(|(theirs, ours)| theirs + (now - ours) / 32 * 31)
+        self.clocks.map(|(theirs, ours)| theirs + surely_within(now - ours))
     }
 
     pub(crate) fn latency(&self) -> &Latency {
@@ -98,6 +109,13 @@ impl Session {
 
     pub(crate) fn rejection(&self) -> Option<String> {
         self.rejected.clone()
+    }
+
+    /// A renewal replaces the deadline, even by an earlier one. The old deadline may rest on a session of the home's that
+    /// has ended, and under which the home's newest lease was not given.
+    fn note_renewal(&mut self, Lease { from, lasts }: Lease, now: Instant) {
+        let from = from.min(now);
+        (self.read_leases_until, self.renew_at) = (from + lasts, Some(from + lasts / 2));
     }
 
     fn has_room(&self) -> bool {
@@ -255,6 +273,30 @@ impl Sessions {
         self.config.host.map_or(LEASE_MAX, hosted).min(LEASE_MAX)
     }
 
+    /// On a home, when the fourth latest of its leases from its own set ends. Those four servers, the four that have
+    /// granted any leased inode, and any writer's five have a server in common, so nobody else can write before then.
+    pub(crate) fn own_leases_end(&self) -> Instant {
+        let Some(host) = self.config.host else { return Instant(0) };
+        let mut ends: [Instant; SET_SIZE] = std::array::from_fn(|slot| {
+            let session = &self[host.set().server(slot)];
+            if session.state == State::Open { session.lease_until } else { Instant(0) }
+        });
+        ends.sort_unstable();
+        ends[SET_SIZE - READ_QUORUM]
+    }
+
+    /// Whether the read leases that a home gave in `session` may be trusted now. Asks for a renewal if half of their time
+    /// has passed, so a client that does not use its leases sends nothing.
+    pub(crate) fn use_read_leases(&mut self, home: ServerId, session: Option<u64>, now: Instant) -> bool {
+        if session.is_none() || self[home].serial() != session {
+            return false;
+        }
+        if self.get(home).renew_at.take_if(|at| now >= *at).is_some() {
+            self.send(home, Request::RenewReadLeases(now));
+        }
+        now < self[home].read_leases_until
+    }
+
     /// Whether full disks would keep new data from reaching five servers.
     pub(crate) fn is_full(&self, set: SetId) -> bool {
         let fit = set.servers().filter(|&server| self[server].is_answering() && self[server].has_room());
@@ -319,6 +361,11 @@ impl Sessions {
         self.handle_heard(server, now);
         let session = self.get(server);
         match reply {
+            Reply::Inode(_, InodeReply::Leased(ref lease)) => {
+                session.note_renewal(lease.renewal, now);
+                return Some(reply);
+            }
+            Reply::Renewal(renewal) => session.note_renewal(renewal, now),
             Reply::Inode(..) | Reply::Answer(..) => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);

@@ -52,6 +52,16 @@ counts! {
     forwards_late,
     /// Operations taken on for other clients.
     executed,
+    /// Answers that told their client to take the lock.
+    locks_advised,
+    /// Messages that gave read leases.
+    leases_given,
+    /// Recalls of read leases.
+    leases_recalled,
+    /// Renewals of read leases that a client asked for by themselves.
+    renewals,
+    /// Reads that were answered under a read lease.
+    leased_reads,
     /// Log entries sent.
     entries,
     /// Log entries that did not reach five servers, so that their operations were tried again.

@@ -55,12 +55,12 @@ number!(
     TermId(u64), "{:016x}"
 );
 number!(
-    /// A placement group: inodes that are always on the same set, and would move to another together.
+    /// A placement group: inodes that are always on the same set and have the same home, and would move together.
     GroupId(u16), "{}"
 );
 number!(
     /// Names an object for ever. The log uses only its group, and the other parts are for the file system. From the
-    /// top, its bits are: one that is clear in every inode's id (permission locks and the mount's aliases set it), 48
+    /// top, its bits are: one that is clear in every inode's id (the mount's aliases set it), 48
     /// of a number that is never reused, 14 of its group, and one for a directory.
     InodeId(u64), "{}"
 );
@@ -100,6 +100,22 @@ impl GroupId {
     /// How many groups each set starts with.
     pub(crate) const PER_SET: u64 = (1 << Self::BITS) / SetId::COUNT_MAX as u64;
 
+    /// One of the groups that start on `set`. Consecutive numbers take those groups in turn.
+    pub fn new(set: SetId, number: u64) -> Self {
+        assert!(usize::from(set.0) < SetId::COUNT_MAX);
+        Self((number % Self::PER_SET) as u16 * SetId::COUNT_MAX as u16 + set.0)
+    }
+
+    /// The slots of the group's set, in the order in which they are its home: the first that answers is. Groups with the
+    /// same first choice differ in their second, so a dead server's work is shared by the other five.
+    pub fn homes(self) -> [usize; SET_SIZE] {
+        let index = usize::from(self.0) / SetId::COUNT_MAX;
+        std::array::from_fn(|rank| match rank {
+            0 => index % SET_SIZE,
+            _ => (index + 1 + (index / SET_SIZE + rank - 1) % (SET_SIZE - 1)) % SET_SIZE,
+        })
+    }
+
     /// The set that holds this group. The rule does not depend on the number of sets, so adding a set moves nothing.
     ///
     /// This is the only place that derives a set from an id. Moving groups will need a map that overrides the rule,
@@ -137,9 +153,13 @@ impl InodeId {
 
     /// The id of inode `number`, in one of the groups of `set`. Consecutive numbers take those groups in turn.
     pub fn new(number: u64, set: SetId, directory: bool) -> Self {
-        assert!(number < Self::NUMBERS && usize::from(set.0) < SetId::COUNT_MAX);
-        let group = number % GroupId::PER_SET * SetId::COUNT_MAX as u64 + u64::from(set.0);
-        Self((number << GroupId::BITS | group) << 1 | u64::from(directory))
+        Self::in_group(number, GroupId::new(set, number), directory)
+    }
+
+    /// The id of inode `number` in a given group.
+    pub fn in_group(number: u64, group: GroupId, directory: bool) -> Self {
+        assert!(number < Self::NUMBERS && group.0 < 1 << GroupId::BITS);
+        Self((number << GroupId::BITS | u64::from(group.0)) << 1 | u64::from(directory))
     }
 
     /// The group that this inode belongs to for life.
@@ -160,16 +180,6 @@ impl InodeId {
     /// Whether this inode is a directory.
     pub fn is_directory(self) -> bool {
         self.0 & 1 == 1
-    }
-
-    /// A directory's second lock, for what seldom changes: its name and permissions. No inode has this id.
-    pub fn permission_lock(self) -> Self {
-        Self(self.0 | 1 << 63)
-    }
-
-    /// Whether this is a [`permission_lock`](Self::permission_lock).
-    pub fn is_permission_lock(self) -> bool {
-        self == self.permission_lock()
     }
 
     /// An even spread of ids, the same on every machine.
@@ -250,9 +260,16 @@ mod tests {
     fn the_bits_of_an_inode_id_never_change() {
         let inode = InodeId::new(0xffff_ffff_ffc5, SetId(3), true);
         assert_eq!((inode.0, inode.group()), (0x7fff_ffff_ffe2_8a07, GroupId(5 * 256 + 3)));
-        assert!(inode.is_directory() && !inode.is_permission_lock());
-        assert_eq!((inode.set(), inode.permission_lock().set()), (SetId(3), SetId(3)));
+        assert!(inode.is_directory() && inode.set() == SetId(3));
         assert_eq!([InodeId::ROOT.group(), InodeId::VOLUME.group()], [GroupId(0); 2]);
+    }
+
+    #[test]
+    fn every_server_is_a_home_and_shares_a_dead_home_s_groups_with_the_others() {
+        let orders = Vec::from_iter((0..64).map(|number| GroupId::new(SetId(7), number).homes()));
+        assert!(orders.iter().all(|order| BTreeSet::from(*order) == (0..SET_SIZE).collect()));
+        let first_two = BTreeSet::from_iter(orders.iter().map(|order| (order[0], order[1])));
+        assert_eq!(first_two.len(), SET_SIZE * (SET_SIZE - 1));
     }
 
     #[test]

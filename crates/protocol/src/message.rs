@@ -15,6 +15,7 @@ use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
 use crate::item::{Key, Page};
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
+use crate::read_lease::{Part, ReadLease};
 use crate::{BootId, ClientId, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId};
 
 /// From a client to a server.
@@ -39,6 +40,8 @@ pub enum Request {
     Query(u64, Query),
     /// Replaces the list of advisory locks that this client still holds.
     HeldAdvisoryLocks(HeldAdvisoryLocks),
+    /// Asks the server's home to renew this client's read leases, as from this time on the client's clock.
+    RenewReadLeases(Instant),
 }
 
 /// The advisory locks that a client holds or is taking, by their serials.
@@ -120,8 +123,11 @@ pub enum InodeRequest {
     /// Tells a server that is behind to compare the inode with its peers and repair it at once, because a quorum needs
     /// it.
     CatchUp,
-    /// Asks the server's executor to run an operation.
+    /// Asks the server's home to run an operation.
     Forward(Box<Forward>),
+    /// Gives a read lease back, unless the home has given it again under a later serial than this one. It also answers
+    /// the recall with this serial.
+    ReturnLease(Part, u64),
     /// Reads from the version `at`.
     Fetch {
         /// A number for the answer.
@@ -142,8 +148,7 @@ pub struct Lock {
     pub ticket: Ticket,
     /// Whether others may hold it too.
     pub mode: Mode,
-    /// The client would rather forward its operations than queue for a contended lock.
-    pub prefers_forwarding: bool,
+
     /// Fragments that the client will need first. The grant brings them if they are in memory.
     pub fragments: Option<Needed>,
 }
@@ -181,6 +186,8 @@ pub struct Forward {
     /// A write must not start from this time on, by the executor's steady clock. After that its client may report it as
     /// failed.
     pub start_by: Instant,
+    /// If the client wants a read lease, the time on its own clock from which the lease's renewal counts.
+    pub lease_from: Option<Instant>,
 }
 
 /// What became of a [`Forward`].
@@ -190,20 +197,26 @@ pub enum Forwarded {
     Done {
         /// The committed answer, as the state machine encodes it.
         result: Bytes,
-        /// The inode is no longer contended, and the client would do better with the lock itself.
-        quiet: bool,
+        /// The client keeps changing the inode alone, and would do better with the lock itself.
+        take_lock: bool,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
         seen: Option<u64>,
     },
+    /// The read has not run, because the client has been sent a lease on the whole inode. This version was the latest
+    /// during the request, so the read may be answered from it even if the lease has ended since.
+    Leased(Version),
     /// The operation has not run, because its [`Forward::seen`] is missing or too old. The `seq` given here will do.
     BelowLowWaterMark(u64),
     /// The operation's time ran out while it waited behind other work.
     Late {
-        /// An earlier try may have run.
+        /// This try or an earlier one may have run.
         in_doubt: bool,
     },
-    /// The executor can make no progress on the inode. The operation may have run.
-    Declined,
+    /// The executor can make no progress on the inode.
+    Declined {
+        /// This try or an earlier one may have run.
+        in_doubt: bool,
+    },
 }
 
 /// The two kinds of lock.
@@ -274,6 +287,8 @@ pub enum Reply {
     Inode(InodeId, InodeReply),
     /// Answers the query with this number.
     Answer(u64, Answer),
+    /// Replaces the deadline of all the client's read leases from this server's home.
+    Renewal(Lease),
 }
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.
@@ -305,13 +320,16 @@ pub struct Space {
 pub enum InodeReply {
     /// The lock is the client's, as far as this server is concerned.
     Granted(TermId, Box<Grant>),
-    /// A request that prefers forwarding is turned away, because the lock is contended.
-    Hot(TermId),
+
     /// A request is turned away, because it would go ahead of one that has waited too long to be overtaken.
     /// The server's ticket clock shows this.
     TicketTooOld(TermId, Ticket),
     /// Answers the forwarded request with this number.
     Forwarded(u64, Forwarded),
+    /// The server's home gives a read lease.
+    Leased(Box<ReadLease>),
+    /// The server's home wants a read lease back. The answer is [`InodeRequest::ReturnLease`] with the same serial.
+    RecallLease(Part, u64),
     /// The server has caught up since it gave this grant.
     CaughtUp(Box<Grant>),
     /// Somebody waits for a grant that the client holds.

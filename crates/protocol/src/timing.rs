@@ -37,6 +37,11 @@ pub const fn outlasting(time: Duration) -> Duration {
     time.saturating_add(time.checked_div(32).unwrap())
 }
 
+/// How long one machine, whose clock may run 3% slower, can wait and be sure that `time` has not passed on another.
+pub const fn surely_within(time: Duration) -> Duration {
+    time.saturating_sub(time.checked_div(32).unwrap())
+}
+
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -48,7 +53,21 @@ const fn secs(count: u64) -> Duration {
 // Leases.
 
 /// Losing a server may hold other clients up for a second at most, so a client inside a server has a short lease.
-pub const HOSTED_LEASE: Timeout = Timeout::new(450, 3);
+pub const HOSTED_LEASE: Timeout = Timeout::new(600, 3);
+/// How often a client pings in each of its leases.
+pub const PINGS_PER_LEASE: u32 = 3;
+/// The same for a home that has given read leases. A read lease cannot outlast the home's own lease,
+/// so the more often the home pings, the less often its clients have to renew.
+pub const HOME_PINGS_PER_LEASE: u32 = 6;
+/// What one client has changed is not leased to another for this long. A lease that is recalled sooner would seldom
+/// have saved as much as it costs the writer.
+pub const LEASE_AFTER: Duration = secs(1);
+/// A client that has leases on only some parts of an inode asks again after this long, in case it can have the whole.
+pub const PART_LEASE_USED_FOR: Duration = secs(10);
+/// The longest that an answer waits for the leases on the inodes that it names.
+pub const FOLLOW_UP_MAX: Duration = millis(50);
+/// How often a home forgets the clients whose sessions have ended.
+pub const LESSEE_SWEEP_EVERY: Duration = secs(1);
 /// The longest that a client may trust its locks after asking a server whether they still stand.
 pub const LEASE_MAX: Duration = secs(2);
 /// A holder that has kept pinging but ignored a recall for this long loses its session.
@@ -110,8 +129,10 @@ pub const SILENCE_MAX: Duration = secs(30);
 
 // Forwarding.
 
-/// An inode is quiet once it has had only one caller, or no write, for this long.
-pub const QUIET_AFTER: Timeout = Timeout::new(1000, 6);
+/// A client has an inode to itself once no other has asked the inode's home for anything for this long.
+pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
+/// Writes that are further apart than this are occasional, and are left to the home.
+pub const WRITE_STREAK_GAP: Duration = secs(2);
 /// How long an executor may take to start a call.
 pub const START_WITHIN: Duration = millis(2400);
 /// A forwarded request can no longer start this long after it was sent, even if the executor's clock runs slow.
@@ -150,9 +171,6 @@ pub const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(secs(1));
 pub const GRANTS_GRACE: Timeout = Timeout::new(50, 2);
 /// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
 pub const TICKET_LEAD_MAX: Duration = secs(5);
-/// A client that has waited this long is in a queue of holders that each commit one log entry. An executor would commit
-/// all their calls in one, so the client leaves the queue even if it was told that the inode is quiet.
-pub const QUEUE_FOR: Timeout = Timeout::new(1000, 3);
 /// A call that has taken this long may be waiting for a server that has stopped.
 pub const HELD_UP: Duration = millis(100);
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
@@ -186,8 +204,6 @@ pub const PER_OP_UNLOCK_MAX: Duration = millis(300);
 pub const LOG_GAP_MAX: Duration = millis(50);
 /// A buffer is dropped when its copy has not moved on for this long, unless a repair may still use it.
 pub const BUFFERED_MAX: Duration = secs(4);
-/// Conflicts over a lock that are further apart than this do not make it hot.
-pub const COOL_AFTER: Duration = secs(1);
 /// A request may overtake a waiter whose ticket is younger than this, because the request may only have been slower on
 /// the network. This is also the most that a false ticket can delay anybody.
 pub const OVERTAKE_FOR: Duration = millis(100);
@@ -252,8 +268,6 @@ pub const ROOM_WAIT_MAX: Duration = secs(30);
 pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
-/// A client asks no more often than this, so that a change of permissions soon finds the count unchanged.
-pub const PERMISSION_LEASE_EVERY: Duration = secs(5);
 /// How long an intent waits for its call, and so how long it can hold up another machine's `stat`.
 pub const SPECULATION_MAX: Duration = millis(100);
 /// Two renames that both withdrew pause for different times, up to this much for each try so far.
@@ -330,6 +344,8 @@ const _: () = {
     );
     // Losing a server holds clients up for less than the promised second: they notice, and its executor's lease ends.
     assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
+    // A client that does not answer the recall of its read lease holds a write up for less than that second too.
+    assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);
     // The stages of the failure detector come in order, and a witness can speak before a server becomes suspect.
     assert!(ms(SILENT_AFTER.least) < ms(WITNESS_AFTER) && ms(WITNESS_AFTER) < ms(SUSPECT_AFTER.least));
     assert!(
@@ -350,10 +366,6 @@ const _: () = {
     assert!(ms(FREED_WITHIN) < ms(ROOM_WAIT_MAX));
     // A call is traced from its first tick, and an ordinary tick is not taken for a stopped process.
     assert!(ms(TRACE_AFTER) <= ms(LEADER_TICK) && ms(LEADER_TICK) < ms(TICK_GAP_MAX));
-    // A server explains a wait for a lock before the client leaves the queue, and before the call counts as slow.
-    assert!(
-        ms(SLOW_WAIT) < ms(QUEUE_FOR.least)
-            && ms(SLOW_WAIT) < ms(SLOW_REQUEST)
-            && ms(SLOW_REQUEST) < ms(STUCK_AFTER)
-    );
+    // A server explains a wait for a lock before the call counts as slow.
+    assert!(ms(SLOW_WAIT) < ms(SLOW_REQUEST) && ms(SLOW_REQUEST) < ms(STUCK_AFTER));
 };

@@ -46,6 +46,7 @@ use crate::stalls::Stalls;
 use crate::{Config, Result, Stats, operator, queries};
 
 const NOT_OPEN: &str = "the session is not open";
+const NO_HOME: &str = "a server's own clients use no home";
 
 pub(crate) struct Node {
     clock: Arc<dyn Clock>,
@@ -113,6 +114,7 @@ impl Node {
             }
             Request::HeldAdvisoryLocks(held) => self.sessions.update_advisory_locks(link, held),
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
+            Request::RenewReadLeases(_) => self.reject(link, NO_HOME.into()),
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }
         Ok(())
@@ -149,7 +151,7 @@ impl Node {
                 self.reads.fetch(&mut context!(self), link, serial, inode, at, want)?;
             }
             InodeRequest::CatchUp => self.backlog.want_if_room(inode, true),
-            InodeRequest::Forward(_) => self.reject(link, "a server's own clients do not forward".into()),
+            InodeRequest::Forward(_) | InodeRequest::ReturnLease(..) => self.reject(link, NO_HOME.into()),
         }
         Ok(())
     }
@@ -269,10 +271,13 @@ impl Node {
         if self.sessions.is_evicted(hello.client) {
             return self.turn_out(link);
         }
-        // A new session shows that the client has stopped trusting the grants of its earlier ones.
+        // A new session shows that the client has stopped trusting the grants of its earlier ones. But a home's clients
+        // may still trust the read leases that it gave under those grants, so its grants stay until their lease ends.
         for earlier in self.sessions.links_of(hello.client) {
             self.close(earlier);
-            self.locks.release_all(earlier, &mut self.outbox);
+            if hello.host.is_none() {
+                self.locks.release_all(earlier, &mut self.outbox);
+            }
         }
         if self.charge(link, hello.client.credential(), Resource::Sessions, 1) {
             self.sessions.add(link, hello, self.now);

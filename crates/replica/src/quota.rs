@@ -26,6 +26,8 @@ pub struct Limits {
     pub answer_bytes: usize,
     /// Bytes of forwarded operations and their results. One more is handed back as late, to be sent again.
     pub forward_bytes: usize,
+    /// Bytes of the home's cache and of its records of read leases, in all. The least recently used inodes go.
+    pub home_bytes: usize,
     /// Bytes of buffered entries and versions, from all peers together. The largest buffers lose their oldest.
     pub buffered_bytes: usize,
     /// Bytes in the metadata and prepared entries of unsettled inodes, in all. Beyond it, as on a full disk, the
@@ -49,6 +51,8 @@ impl Default for Limits {
             reads: 16_384,
             answer_bytes: 256 << 20,
             forward_bytes: 2 << 30,
+            // About 100,000 inodes, whose locks take each server of the set another 30 MB.
+            home_bytes: 512 << 20,
             buffered_bytes: 256 << 20,
             // A mount that streams to a file has 2 or 3 MiB prepared on each server.
             unsettled_bytes: 4 << 30,
@@ -69,6 +73,7 @@ impl Limits {
             reads: 1024,
             answer_bytes: 4 << 20,
             forward_bytes: 8 << 20,
+            home_bytes: 8 << 20,
             buffered_bytes: 1 << 20,
             unsettled_bytes: 256 << 20,
             wanted_repairs: 200,

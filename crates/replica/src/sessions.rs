@@ -3,7 +3,8 @@
 //! The guarantee is that a lease ends here only after it has ended for its client, across a restart too.
 //!
 //! A broken connection therefore frees nothing: the client may not know of the break, and may still trust its cache.
-//! The session's grants go when its lease has run out, or when the client shows by a new session that it does know.
+//! The session's grants go when its lease has run out, or when a client other than a home shows by a new session that
+//! it does know.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

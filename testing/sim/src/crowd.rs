@@ -71,7 +71,7 @@ impl Crowd {
         let (network_micros, disk_micros, clears) = (400, 1000, false);
         let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, clears, ..drawn };
         let mut world = World::new(&plan, rng, Trace::new(Detail::Silent));
-        let nodes: Vec<_> = (0..clients).map(|_| world.add_node(None, Locking::Forward)).collect();
+        let nodes: Vec<_> = (0..clients).map(|_| world.add_node(None, Locking::Home)).collect();
         let programs = nodes
             .iter()
             .flat_map(|&node| {

@@ -90,7 +90,7 @@ impl Plan {
         }
         if leased_stats {
             // Permission leases are given only for hot directories, and only to clients that keep looking.
-            plan.lockings.fill(Locking::Forward);
+            plan.lockings.fill(Locking::Home);
             let others = plan.moves.len();
             plan.moves.extend(
                 [
@@ -219,7 +219,7 @@ const AIMED: &[(&[Fault], Bait)] = &[
     (&[Fault::Crash, Fault::TwoDown, Fault::Forget(Damage::LostSyncs)], Bait::RecoveryEntry),
 ];
 
-const LOCKINGS: &[Locking] = &[Locking::PerOp, Locking::Eager, Locking::Forward, Locking::Forward];
+const LOCKINGS: &[Locking] = &[Locking::PerOp, Locking::Eager, Locking::Home, Locking::Home];
 
 impl Scenario {
     pub(crate) fn has(&self, fault: Fault) -> bool {

@@ -39,7 +39,7 @@ impl Scene {
         let mut rng = Rng::with_seed(seed).fork();
         let plan = Plan { scenario: Scenario::Calm, sets: 1, clears: false, ..Plan::draw(&mut rng) };
         let mut world = World::new(&plan, rng.fork(), Trace::new(Detail::Silent));
-        [HOLDER, WAITER].iter().for_each(|_| _ = world.add_node(None, Locking::Forward));
+        [HOLDER, WAITER].iter().for_each(|_| _ = world.add_node(None, Locking::Home));
         let mut scene = Self { world, rng, file: InodeId::ROOT, _open: None };
         scene.pass(2 * LEASE_MAX);
         let create = async |client: Client, root| {

@@ -235,7 +235,7 @@ fn to_all(kinds: &[&'static str]) -> Round {
 
 #[test]
 fn under_a_kept_lock_a_write_is_one_round_trip_and_leaves_the_index_alone() {
-    for locking in [Locking::Eager, Locking::Forward] {
+    for locking in [Locking::Eager, Locking::Home] {
         let mut world = Lockstep::new(locking);
         let index_writes = world.index_writes();
         for length in [STRIPE, 64 * STRIPE].repeat(10) {
@@ -270,6 +270,7 @@ fn an_executor_keeps_only_the_end_of_a_log() {
             confirmed: serial,
             seen: Some(0),
             start_by,
+            lease_from: None,
         };
         world.clients[0].execute(LinkId(0), world.file, forward, request);
         world.pass(10 * ROUND);
@@ -311,7 +312,7 @@ fn looking_again_at_what_has_not_changed_sends_nothing() {
         assert_eq!(client.stat(file).await.unwrap().size, 3 * STRIPE as u64);
         assert_eq!(client.read(file, 0, 4 * STRIPE).await.unwrap(), vec![7; 3 * STRIPE]);
     };
-    for locking in [Locking::Eager, Locking::Forward] {
+    for locking in [Locking::Eager, Locking::Home] {
         let mut world = Lockstep::new(locking);
         assert!(!world.call(1, look).1.is_empty());
         world.call(0, look);
@@ -324,7 +325,7 @@ fn looking_again_at_what_has_not_changed_sends_nothing() {
 
 #[test]
 fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
-    let mut world = Lockstep::new(Locking::Forward);
+    let mut world = Lockstep::new(Locking::Home);
     let (small, megabyte) = (world.file, 256 * STRIPE);
     world.file = world.create("large".into());
     (0..12).for_each(|index| drop(world.write(0, index * megabyte, megabyte)));
@@ -338,7 +339,7 @@ fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
 
 #[test]
 fn a_lock_is_not_kept_for_long_after_its_last_use() {
-    let mut world = Lockstep::new(Locking::Forward);
+    let mut world = Lockstep::new(Locking::Home);
     let stat = async |client: Client, file| client.stat(file).await.unwrap();
     for (seconds, rounds) in [(200, vec![]), (200, vec![]), (400, vec![to_all(&["lock"])])] {
         world.round_takes = 100 * ROUND;
@@ -349,7 +350,7 @@ fn a_lock_is_not_kept_for_long_after_its_last_use() {
 
 #[test]
 fn the_lock_of_a_deleted_file_is_given_up_at_once() {
-    let mut world = Lockstep::new(Locking::Forward);
+    let mut world = Lockstep::new(Locking::Home);
     world.call(0, async |client, _| client.unlink(InodeId::ROOT, NAME).await).0.unwrap();
     world.pass(LEASE_MAX);
     let rounds = world
@@ -360,7 +361,7 @@ fn the_lock_of_a_deleted_file_is_given_up_at_once() {
 
 #[test]
 fn orphan_collection_meant_for_an_unborn_file_spares_an_unlinked_one() {
-    let mut world = Lockstep::new(Locking::Forward);
+    let mut world = Lockstep::new(Locking::Home);
     let collect_orphan_late = async |client: Client, file| {
         client.unlink(InodeId::ROOT, NAME).await?;
         assert_eq!(client.stat(file).await?.links, 0);
@@ -372,7 +373,7 @@ fn orphan_collection_meant_for_an_unborn_file_spares_an_unlinked_one() {
 
 #[test]
 fn clearing_a_directory_uses_speculative_intents_and_a_spared_file_keeps_its_link() {
-    let mut world = Lockstep::new(Locking::Forward);
+    let mut world = Lockstep::new(Locking::Home);
     let dir = world.create_kind(InodeId::ROOT, "dir".into(), Kind::Directory);
     (0..40).for_each(|number| _ = world.create_kind(dir, format!("{number}").into(), Kind::File));
     let clear = async move |client: Client, _| {
@@ -396,7 +397,7 @@ fn clearing_a_directory_uses_speculative_intents_and_a_spared_file_keeps_its_lin
 
 #[test]
 fn filling_a_directory_uses_speculative_intents_and_each_file_has_its_own_time_and_mode() {
-    let mut world = Lockstep::new(Locking::Forward);
+    let mut world = Lockstep::new(Locking::Home);
     for number in 0..20 {
         let mode = if number == 10 { 0o600 } else { 0o644 };
         let new = NewInode { kind: Kind::File, mode, uid: 0, gid: 0, device: 0, target: Bytes::new() };
@@ -560,7 +561,7 @@ fn move_between_directories(world: &mut Lockstep) -> ([InodeId; 2], Vec<Round>) 
 
 #[test]
 fn under_kept_locks_a_move_between_directories_is_one_round_trip() {
-    let (_, rounds) = move_between_directories(&mut Lockstep::new(Locking::Forward));
+    let (_, rounds) = move_between_directories(&mut Lockstep::new(Locking::Home));
     assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
 }
 

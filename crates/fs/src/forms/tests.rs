@@ -69,7 +69,7 @@ fn states() -> Vec<u8> {
         intents: vec![intent()],
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
         file_locks: vec![LOCK],
-        leases_given: 2,
+
         permissions_changed_after: Some(3),
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
@@ -111,7 +111,6 @@ fn answers() -> Vec<u8> {
         Conflict::Outdated,
         Conflict::BelowAbortWatermark(1),
         Conflict::Busy,
-        Conflict::PermissionLeases(2),
         Conflict::Blocked(Box::new(intent())),
         Conflict::FileLock(Box::new(LOCK)),
     ];

@@ -6,11 +6,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{Data, Properties, Snapshot, ragged_ends};
+use sixfold_log::{COPY_BYTES, Data, Properties, Reads, Snapshot, ragged_ends};
+use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, OpId, STRIPE, WallTime};
 
+use super::directory::entries_if_few;
 use super::view::{refuse, wait_for};
 use super::{Operation, Step, View};
 use crate::identity::Identity;
@@ -40,6 +42,29 @@ impl Operation for Stat {
     }
 }
 
+/// Like [`Stat`], but only the type, mode, owner and group are sure to be current.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct StatPermissions;
+
+impl Operation for StatPermissions {
+    type Output = Attrs;
+    const PROPERTIES: Properties = Properties::READ;
+    no_limits!();
+
+    /// A walk asks for a directory's permissions, and then looks a name up in it.
+    fn reads(&self, state: &InodeState) -> Reads {
+        Reads { items: entries_if_few(state), part: Some(Part::Stable), follow_up: None }
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        Ok(inode.attrs()?.shown())
+    }
+
+    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
+        snapshot.stable_part()?.attrs().map(Attrs::shown)
+    }
+}
+
 /// Like [`Stat`], without waiting for this transaction, which the caller knows has not committed.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct StatBefore(pub OpId);
@@ -66,7 +91,12 @@ impl Operation for Read {
 
     fn properties(&self) -> Properties {
         let bytes = self.0.end.saturating_sub(self.0.start) as usize;
-        Properties { data: Data::Read(self.0.clone()), bytes, reply_bytes: bytes, ..Self::PROPERTIES }
+        Properties {
+            data: Data::Read(self.0.clone()),
+            bytes,
+            reply_bytes: bytes.max(COPY_BYTES),
+            ..Self::PROPERTIES
+        }
     }
 
     fn validate(&self, _: Sender) -> Checked {
@@ -136,8 +166,6 @@ pub struct SetAttrs {
     pub drop_set_id: bool,
     /// The size is set through a file that was opened for writing, which settled the right to do so.
     pub is_through_open_file: bool,
-    /// This many of the inode's permission leases are known to have ended. The client fills it in.
-    pub leases_ended: u64,
 }
 
 /// A new time for a file.
@@ -153,13 +181,17 @@ impl Operation for SetAttrs {
     type Output = Attrs;
     const PROPERTIES: Properties = Properties::WRITE;
     // The leader masks the mode, and the mount clamps a time to what the kernel can hold.
-    no_limits!(mode, uid, gid, size, atime, mtime, drop_set_id, is_through_open_file, leases_ended);
+    no_limits!(mode, uid, gid, size, atime, mtime, drop_set_id, is_through_open_file);
+
+    fn changes(&self) -> Vec<Part> {
+        Vec::from_iter((self.changes_permissions() || self.drop_set_id).then_some(Part::Stable))
+    }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
-        // The check comes first, so that a stranger can neither end permission leases nor pause a directory.
+        // The check comes first, so that a stranger cannot pause a directory.
         let mode = inode.permission()?.set_attrs(self)?;
-        let changes_permissions = self.mode.is_some() || self.uid.is_some() || self.gid.is_some();
-        if changes_permissions {
+
+        if self.changes_permissions() {
             self.wait_for_users_of_permissions(inode)?;
         }
         // The answer shows the link count, which an intent may be about to change.
@@ -179,7 +211,7 @@ impl Operation for SetAttrs {
             mtime: self.mtime.map_or(attrs.mtime, time),
             ..attrs
         };
-        if changes_permissions {
+        if self.changes_permissions() {
             inode.state_mut().permissions_changed_after = Some(inode.seq());
         }
         Ok(inode.store_attrs(attrs).shown())
@@ -187,16 +219,16 @@ impl Operation for SetAttrs {
 }
 
 impl SetAttrs {
+    fn changes_permissions(&self) -> bool {
+        self.mode.is_some() || self.uid.is_some() || self.gid.is_some()
+    }
+
     /// Holds a `chmod` or `chown` up while a client may still act on the old permissions.
     ///
     /// A rename that this directory has let through may not have committed yet, and must not do so after a `chmod`
     /// that forbids it. So the `chmod` waits for it, but only once no others can begin, or it might wait for ever.
     fn wait_for_users_of_permissions(&self, inode: &View) -> Step<()> {
-        let state = inode.state();
-        if state.leases_given != self.leases_ended {
-            return refuse(Conflict::PermissionLeases(state.leases_given));
-        }
-        let is_paused = state.edits().any(|edit| *edit == Edit::PauseNames);
+        let is_paused = inode.state().edits().any(|edit| *edit == Edit::PauseNames);
         match inode.wait_for_intents(|edit| matches!(edit, Edit::Name { .. })) {
             Err(_) if !is_paused => refuse(Conflict::Busy),
             waited => waited,
@@ -246,26 +278,13 @@ impl Operation for ReadLink {
     const PROPERTIES: Properties = Properties::READ;
     no_limits!();
 
+    fn reads(&self, _: &InodeState) -> Reads {
+        Reads { items: Some(Family::Target.keys()), ..Reads::default() }
+    }
+
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
         inode.attrs()?;
         Ok(inode.bounded_item(&Family::Target.key(&[]), TARGET_BYTES_MAX)?.ok_or(Error::Invalid)?)
-    }
-}
-
-/// Counts one more permission lease, and gives the attributes whose mode, owner and group it covers.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct CountLease;
-
-impl Operation for CountLease {
-    type Output = Attrs;
-    /// Permission leases are asked for because a directory is hot, so they must not keep it hot.
-    const PROPERTIES: Properties = Properties { keeps_hot: false, ..Properties::IDEMPOTENT_WRITE };
-    no_limits!();
-
-    fn apply(&self, inode: &mut View) -> Step<Attrs> {
-        let attrs = inode.attrs()?;
-        inode.state_mut().leases_given = inode.state().leases_given.wrapping_add(1);
-        Ok(attrs.shown())
     }
 }
 

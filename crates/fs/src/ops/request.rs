@@ -5,20 +5,23 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{Object, Properties, Snapshot, StateMachine, Stop};
+use sixfold_log::{Object, Properties, Reads, Snapshot, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
 use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
-use super::{Op, OpForm, Operation, Output, Prune, Resolve, Step, View};
+use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, Step, View};
 use crate::identity::Identity;
-use crate::inode::{FileLockOwner, InodeState, Intent};
-use crate::item::Family;
+use crate::inode::{Edit, FileLockOwner, InodeState, Intent, Kind};
+use crate::item::{DirEntry, Family, entry_key};
 use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error, Result, forms};
+
+const SET_ID_BITS: u16 = 0o6000;
 
 /// What the log queues, forwards and runs.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -138,10 +141,38 @@ impl StateMachine for InodeState {
         self.attrs().is_some_and(|attrs| attrs.links == 0)
     }
 
-    fn properties(id: InodeId, request: &Request) -> Properties {
-        let properties = request.op.properties();
-        // A permission lock is of use only to the client that holds it.
-        Properties { may_forward: properties.may_forward && !id.is_permission_lock(), ..properties }
+    /// The stable part is the type, mode, owner and group of a live inode.
+    ///
+    /// An intent takes effect when its transaction commits, which happens on another inode. A file's set-id bits are
+    /// dropped by writes, which do not recall the stable part.
+    fn may_lease(&self, part: &Part) -> bool {
+        self.attrs().is_some_and(|attrs| match part {
+            Part::Whole => self.intents.is_empty() && self.tx_records.is_empty(),
+            Part::Stable => attrs.kind == Kind::Directory || attrs.mode & SET_ID_BITS == 0,
+            Part::Item(key) => {
+                !self.edits().any(|edit| matches!(edit, Edit::Name { name, .. } if entry_key(name) == *key))
+            }
+        })
+    }
+
+    fn properties(request: &Request) -> Properties {
+        request.op.properties()
+    }
+
+    fn changes(request: &Request) -> Vec<Part> {
+        request.op.changes()
+    }
+
+    fn reads(request: &Request, state: &Self) -> Reads {
+        request.op.reads(state)
+    }
+
+    fn named_by(item: &[u8]) -> Option<InodeId> {
+        wire::decode::<DirEntry>(item).ok().map(|entry| entry.inode)
+    }
+
+    fn follow_up() -> Request {
+        Request::new(Stat, Identity::default())
     }
 
     fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::Properties;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, METADATA_BYTES_MAX, Sender, count};
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, LogError, OpId, WallTime, wire};
 
@@ -41,7 +42,7 @@ pub struct Intend(pub Intent);
 
 impl Operation for Intend {
     type Output = ();
-    const PROPERTIES: Properties = Properties { is_step: true, ..Properties::WRITE };
+    const PROPERTIES: Properties = Properties { is_step: true, is_worth_a_lock: false, ..Properties::WRITE };
 
     fn properties(&self) -> Properties {
         Properties {
@@ -49,12 +50,17 @@ impl Operation for Intend {
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
             is_void_if_deleted: !self.0.is_vote(),
             skips_backpressure: self.0.is_vote(),
+            is_worth_a_lock: self.0.is_vote(),
             ..Self::PROPERTIES
         }
     }
 
     fn validate(&self, sender: Sender) -> Checked {
         sender.is("a transaction", self.0.tx.client).and_then(|()| validate::intent(&self.0))
+    }
+
+    fn changes(&self) -> Vec<Part> {
+        edited_names(&self.0.edits)
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
@@ -115,6 +121,10 @@ impl Operation for CommitEdits {
         let Self { record, edits, seen: _ } = self;
         sender.is("a transaction", record.tx.client)?;
         validate::tx_record(record).and_then(|()| validate::edits(record.tx, edits))
+    }
+
+    fn changes(&self) -> Vec<Part> {
+        edited_names(&self.edits)
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
@@ -236,6 +246,12 @@ impl Operation for AwaitTurn {
         let place = intents.iter().position(|intent| intent.tx == self.0).unwrap_or(0);
         wait_for(intents[..place].iter().find(|intent| intent.edits == intents[place].edits))
     }
+}
+
+/// A name's leases are recalled when its edit is intended, because the transaction may commit at any moment after that.
+fn edited_names(edits: &[Edit]) -> Vec<Part> {
+    let name = |edit: &Edit| if let Edit::Name { name, .. } = edit { Some(entry_key(name)) } else { None };
+    edits.iter().filter_map(name).map(Part::Item).collect()
 }
 
 /// Refuses a transaction that [`Decide`] may already have reported as aborted.

@@ -3,6 +3,7 @@
 use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
 use sixfold_protocol::FILE_BYTES_MAX;
+use sixfold_protocol::read_lease::Part;
 
 use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
@@ -32,10 +33,10 @@ pub struct Hold {
 
 impl Operation for Hold {
     type Output = ();
-    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+    const PROPERTIES: Properties = Properties { may_forward: false, ..Properties::IDEMPOTENT_WRITE };
 
     fn properties(&self) -> Properties {
-        Properties { needs_recovery: self.recover, may_forward: !self.recover, ..Self::PROPERTIES }
+        Properties { needs_recovery: self.recover, ..Self::PROPERTIES }
     }
     no_limits!(recover);
 
@@ -55,6 +56,10 @@ impl Operation for CollectOrphan {
     type Output = ();
     const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
     no_limits!(was_born);
+
+    fn changes(&self) -> Vec<Part> {
+        vec![Part::Stable]
+    }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let is_abandoned = match inode.state().life {

@@ -1,8 +1,9 @@
 //! Extended attributes.
 
+use crate::inode::InodeState;
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::Properties;
+use sixfold_log::{Properties, Reads};
 use sixfold_protocol::validate::{Checked, Sender, count};
 
 use super::{Operation, Step, View};
@@ -24,6 +25,10 @@ impl Operation for GetXattr {
         validate::name(&self.0)
     }
 
+    fn reads(&self, state: &InodeState) -> Reads {
+        ListXattrs.reads(state)
+    }
+
     fn apply(&self, inode: &mut View) -> Step<Bytes> {
         inode.permission()?.xattr(&self.0, Rights::READ)?;
         Ok(inode.bounded_item(&Family::Xattr.key(&self.0), XATTR_BYTES_MAX)?.ok_or(Error::NoXattr)?)
@@ -38,6 +43,10 @@ impl Operation for ListXattrs {
     type Output = Vec<Name>;
     const PROPERTIES: Properties = Properties { reply_bytes: XATTR_BYTES_MAX, ..Properties::READ };
     no_limits!();
+
+    fn reads(&self, _: &InodeState) -> Reads {
+        Reads { items: Some(Family::Xattr.keys()), ..Reads::default() }
+    }
 
     fn apply(&self, inode: &mut View) -> Step<Vec<Name>> {
         inode.attrs()?;

@@ -1,7 +1,7 @@
 //! Getting past the intent of a transaction whose client seems to have died.
 
 use futures::future::try_join_all;
-use sixfold_log::Way;
+
 use sixfold_protocol::InodeId;
 
 use crate::inode::{Intent, Primary};
@@ -54,7 +54,7 @@ async fn read_past(
         let verdicts = try_join_all(intents.iter().map(ask)).await?;
         let mut supposing = request.clone();
         supposing.verdicts.clone_from(&verdicts);
-        match client.send_once(inode, supposing, Way::Any).await {
+        match client.send_once(inode, supposing).await {
             Err(Error::Conflict(Conflict::Outdated)) => return Ok(None),
             Err(Error::Conflict(Conflict::Blocked(another))) => intents.push(*another),
             result => match last_round.replace((verdicts.clone(), result.clone())) {

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use sixfold_fs::Client;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::item::{DirEntry, Name};
@@ -31,6 +30,12 @@ impl Directories {
 
     /// Some of the entries after a position; none at the end.
     pub(crate) async fn list(self: Arc<Self>, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
+        let mut lines = self.dots(dir, after).await?;
+        lines.extend(self.client.list(dir, after).await?);
+        Ok(lines)
+    }
+
+    async fn dots(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
         let dot = |position, name, inode| Listed {
             position,
             name: Name::from_static(name),
@@ -43,7 +48,6 @@ impl Directories {
         if after < ABOVE {
             lines.push(dot(ABOVE, b"..", self.client.stat(dir).await?.parent));
         }
-        lines.extend(self.client.list(dir, after).await?);
         Ok(lines)
     }
 
@@ -53,16 +57,14 @@ impl Directories {
         self: Arc<Self>,
         dir: InodeId,
         after: u64,
-        room: usize,
+        mut room: usize,
     ) -> Result<Vec<Listed>> {
-        let fitting = self.clone().list(dir, after).await?.into_iter().scan(room, |room, line| {
-            *room = room.checked_sub(LINE_BYTES + line.name.len().next_multiple_of(8))?;
-            Some(line)
-        });
-        let lines: Vec<_> = fitting.collect();
-        // A file that cannot be reached, or has just gone, is still listed.
-        let entries = lines.iter().filter(|line| line.position > ABOVE);
-        join_all(entries.map(|line| self.client.stat(line.entry.inode))).await;
+        let mut fits = |line: &Listed| {
+            let left = room.checked_sub(LINE_BYTES + line.name.len().next_multiple_of(8));
+            left.map(|left| room = left).is_some()
+        };
+        let mut lines = Vec::from_iter(self.dots(dir, after).await?.into_iter().take_while(&mut fits));
+        lines.extend(self.client.list_with_attrs(dir, after, fits).await?);
         Ok(lines)
     }
 }

@@ -49,7 +49,8 @@ pub(super) fn run<S: StateMachine>(
     let (mut bytes, mut is_urgent) = (0, false);
     queue.offer_each(|mut call| {
         // Nothing can change a deleted inode, so a write to one needs no log entry.
-        let is_allowed = !call.is_write() || limits.may_write || object.is_deleted();
+        let is_allowed =
+            !call.is_write() || limits.may_write && call.is_clear_of_leases || object.is_deleted();
         let has_room = results.len() + deferrable.len() < limits.calls && bytes < BATCH_BYTES;
         if !(is_allowed && has_room && call.serial < limits.cutoff) {
             return Some(call);
@@ -79,6 +80,6 @@ pub(super) fn run<S: StateMachine>(
         None
     });
     let (changes, wants) = object.finish();
-    too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq)));
+    too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq), &[]));
     Ran { results, deferrable, changes, is_urgent, wants }
 }

@@ -22,11 +22,13 @@ use super::lock::Failed;
 use crate::cache::Cache;
 use crate::engine::Context;
 use crate::slow::Wait;
-use crate::{Data, StateMachine};
+use crate::{COPY_BYTES, Data, StateMachine};
 
 const FETCH_STRIPES: u64 = 256;
 /// How far ahead of a sequential reader the cache is filled, at most.
 const READ_AHEAD_MAX: u64 = 8 << 20;
+
+const SMALL_BYTES: u64 = COPY_BYTES as u64;
 
 pub(super) struct Fetches {
     inode: InodeId,
@@ -58,7 +60,7 @@ impl Fetches {
     }
 
     /// Starts to fetch whatever part of `want` is not on its way already.
-    pub(super) fn fetch(&mut self, cx: &mut Context, grants: &Grants, at: Version, want: Want) {
+    pub(super) fn fetch(&mut self, cx: &mut Context, grants: Option<&Grants>, at: Version, want: Want) {
         let Want::Fragments(stripes) = want else {
             if self.under_way.iter().all(|fetch| fetch.want != want) {
                 self.start(cx, grants, at, want, 1);
@@ -77,11 +79,17 @@ impl Fetches {
         }
     }
 
+    /// Whether a read under a lease should come straight from the servers, instead of passing the home.
+    pub(super) fn is_stream<S: StateMachine>(&self, cache: &Cache<S>, data: &Data) -> bool {
+        let (Data::Read(bytes), length) = (data, cache.metadata.length) else { return false };
+        is_bulk(bytes, length) || length > SMALL_BYTES && bytes.start == self.streak.end
+    }
+
     /// Keeps ahead of a sequential reader by eight times as much as it has read, unless the lock is about to go.
     pub(super) fn read_ahead<S: StateMachine>(
         &mut self,
         cx: &mut Context,
-        grants: &Grants,
+        grants: Option<&Grants>,
         cache: &Cache<S>,
         data: &Data,
     ) {
@@ -90,7 +98,7 @@ impl Fetches {
         // A read that has to wait comes here twice.
         let goes_on = streak.end == bytes.start || (streak.end == bytes.end && streak.start <= bytes.start);
         *streak = if goes_on { streak.start } else { bytes.start }..bytes.end;
-        if (streak.start < bytes.start || bytes.start == 0) && !grants.is_recalled() {
+        if (streak.start < bytes.start || bytes.start == 0) && !grants.is_some_and(Grants::is_recalled) {
             let reach = (streak.end.saturating_sub(streak.start).saturating_mul(8)).min(READ_AHEAD_MAX);
             // The end is rounded down to a whole step, so that small reads do not make small fetches.
             let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
@@ -101,16 +109,19 @@ impl Fetches {
         }
     }
 
-    fn start(&mut self, cx: &mut Context, grants: &Grants, at: Version, want: Want, servers: usize) {
+    fn start(&mut self, cx: &mut Context, grants: Option<&Grants>, at: Version, want: Want, servers: usize) {
         cx.stats.fetches += 1;
         let mut fetch =
             Fetch { serial: cx.ids.serial(), at, want, sent_at: cx.now, asked: Default::default() };
         let mut slots = self.inode.slots();
         if servers == 1 {
-            // Any server will do, so the clients spread out. Fragments come from the four that need no decoding.
+            // Any server will do, so a home asks its own and other clients spread out. Fragments come from the four that
+            // need no decoding.
             slots.rotate_left((cx.config.id.0 % SET_SIZE as u64) as usize);
+            slots.sort_by_key(|&slot| cx.config.host != Some(self.inode.set().server(slot)));
         }
-        slots.sort_by_key(|&slot| (!cx.session(self.inode, slot).is_answering(), !grants.is_in_sync(slot)));
+        let lags = |slot| grants.is_some_and(|grants| !grants.is_in_sync(slot));
+        slots.sort_by_key(|&slot| (!cx.session(self.inode, slot).is_answering(), lags(slot)));
         slots[..servers].iter().for_each(|&slot| fetch.ask(cx, self.inode, slot));
         self.under_way.push(fetch);
     }
@@ -214,6 +225,12 @@ impl Fetch {
             }),
         }
     }
+}
+
+/// Whether a read of an object that is `length` long is large, or likely to be the first of many.
+pub(super) fn is_bulk(bytes: &Range<u64>, length: u64) -> bool {
+    length > SMALL_BYTES
+        && (bytes.start == 0 || bytes.end.min(length).saturating_sub(bytes.start) > SMALL_BYTES)
 }
 
 /// The stripes that an operation will need, if they are few enough to come with the grants and so spare it a fetch.

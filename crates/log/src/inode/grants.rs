@@ -79,7 +79,7 @@ impl Grants {
 
     /// From now on a server is asked only in order to join a lock that is held already.
     pub(super) fn note_serving(&mut self) {
-        (self.request.prefers_forwarding, self.request.fragments) = (false, None);
+        self.request.fragments = None;
     }
 
     /// Asks every server that has not been asked in its present session. Such a server lacks the entries up to `missed`.

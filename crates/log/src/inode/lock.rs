@@ -7,9 +7,9 @@
 //! committed anything since. Writes do not rest on leases: a server refuses an entry whose grant it has revoked.
 
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::message::{self, Grant, InodeReply, InodeRequest, Mode, Needed};
+use sixfold_protocol::message::{self, Grant, InodeReply, Mode, Needed};
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::timing::{GRANTS_GRACE, QUEUE_FOR, TICKET_LEAD_MAX};
+use sixfold_protocol::timing::{GRANTS_GRACE, TICKET_LEAD_MAX};
 use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
 use super::fetch::Offers;
@@ -46,7 +46,6 @@ enum Phase {
 
 #[derive(Default)]
 struct Asking {
-    since: Instant,
     /// The metadata at each version that a grant has shown.
     metadata: Vec<(Version, Metadata)>,
     offers: Offers,
@@ -82,8 +81,6 @@ pub(super) enum Ending {
     BackOff,
     /// The term has come to nothing, which counts as a failed attempt.
     Fail,
-    /// The calls should go to an executor instead.
-    Hot,
 }
 
 /// An attempt has come to nothing.
@@ -95,20 +92,14 @@ impl Lock {
     }
 
     /// Begins a term. Its request replaces any older one at each server, so an upgrade needs no release.
-    pub(super) fn begin(
-        &mut self,
-        cx: &mut Context,
-        mode: Mode,
-        prefers_forwarding: bool,
-        fragments: Option<Needed>,
-    ) {
+    pub(super) fn begin(&mut self, cx: &mut Context, mode: Mode, fragments: Option<Needed>) {
         cx.stats.terms += 1;
         let ticket = *self.ticket.get_or_insert_with(|| cx.sessions.ticket(self.inode.set(), cx.now));
         let mode = self.mode_for(mode);
-        let request = message::Lock { term: cx.ids.term(), ticket, mode, prefers_forwarding, fragments };
+        let request = message::Lock { term: cx.ids.term(), ticket, mode, fragments };
         self.term = Some(Box::new(Term {
             grants: Grants::new(self.inode, request),
-            phase: Phase::Asking(Asking { since: cx.now, ..Asking::default() }),
+            phase: Phase::Asking(Asking::default()),
             handoff: Handoff::default(),
         }));
     }
@@ -142,8 +133,6 @@ impl Lock {
                 term.note_grant(slot, *grant);
             }
             InodeReply::CaughtUp(grant) if grants.holds(slot, grant.id) => term.note_grant(slot, *grant),
-            InodeReply::Hot(id) if id == grants.term() && is_asking => return Some(Ending::Hot),
-            InodeReply::Hot(id) if id == grants.term() => grants.ask_again(slot, grants.ticket()),
             InodeReply::TicketTooOld(id, clock) if id == grants.term() => {
                 cx.sessions.note_ticket_clock(self.inode.set().server(slot), clock, cx.now);
                 // Without a lead, a client whose requests are always slow to arrive would be refused for ever.
@@ -163,16 +152,23 @@ impl Lock {
             }
             reply => grants.handle_reply(slot, &reply),
         }
-        None
+        // The read leases must be recalled before the pong that follows a revocation can lead to a renewal.
+        self.has_lost_quorum(cx).then_some(Ending::Release)
+    }
+
+    /// Whether a term that is past asking has fewer than four grants left.
+    pub(super) fn has_lost_quorum(&mut self, cx: &Context) -> bool {
+        let Some(Term { grants, phase, .. }) = self.term.as_deref_mut() else { return false };
+        grants.drop_ended_sessions(cx);
+        !matches!(phase, Phase::Asking(_)) && grants.held().count() < READ_QUORUM
     }
 
     /// Whether the term has lost its quorum, or is asking for a lock that is not `wanted` or with a stale ticket.
     pub(super) fn is_useless(&mut self, cx: &Context, wanted: bool) -> bool {
-        let Some(Term { grants, phase, .. }) = self.term.as_deref_mut() else { return false };
-        grants.drop_ended_sessions(cx);
-        if !matches!(phase, Phase::Asking(_)) {
-            return grants.held().count() < READ_QUORUM;
+        if self.has_lost_quorum(cx) {
+            return true;
         }
+        let Some(Term { grants, phase: Phase::Asking(_), .. }) = self.term.as_deref() else { return false };
         // The ticket clock starts again if a whole set does. A ticket from before would stay last in the queue.
         let outdated = cx.has_quorum(self.inode, Mode::Shared)
             && grants.ticket() > cx.sessions.ticket(self.inode.set(), cx.now) + 2 * TICKET_LEAD_MAX;
@@ -283,10 +279,12 @@ impl Lock {
 
     pub(super) fn release(&mut self, cx: &mut Context, confirm: bool) {
         if self.term.take().is_some() {
-            cx.sessions.send_to_all(self.inode, InodeRequest::Release { confirm });
+            let (lessor, out) = &mut cx.lessor();
+            lessor.release(out, self.inode, confirm);
         }
     }
 
+    /// Gives up this client's place in the queue, once no call is left that waited for the lock.
     pub(super) fn forget_ticket(&mut self) {
         self.ticket = None;
     }
@@ -323,11 +321,6 @@ impl Lock {
     /// Whether there is a term that has yet to serve, or is about to end.
     pub(super) fn is_in_transition(&self) -> bool {
         self.term.is_some() && (!self.is_serving() || self.is_recalled())
-    }
-
-    pub(super) fn has_queued_too_long(&self, cx: &Context) -> bool {
-        matches!(self.term.as_deref(), Some(Term { phase: Phase::Asking(asking), .. })
-            if cx.is_overdue(QUEUE_FOR, self.inode, asking.since))
     }
 
     /// What keeps the lock from serving calls that need `mode`, if anything does.

@@ -44,6 +44,19 @@ impl<S: StateMachine> Queue<S> {
         self.calls.iter()
     }
 
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Call<S>> {
+        self.calls.iter_mut()
+    }
+
+    pub(super) fn push_back(&mut self, call: Call<S>) {
+        self.calls.push_back(call);
+    }
+
+    /// Puts back calls that were taken out for a moment. They go ahead of the rest.
+    pub(super) fn put_back(&mut self, calls: Vec<Call<S>>) {
+        calls.into_iter().rev().for_each(|call| self.calls.push_front(call));
+    }
+
     pub(super) fn push(&mut self, call: Call<S>) {
         if call.properties.jumps_queue { self.calls.push_front(call) } else { self.calls.push_back(call) }
     }
@@ -123,16 +136,16 @@ impl<S: StateMachine> Queue<S> {
             self.recent_failures(cx.now).is_some_and(|run| run.end - run.start >= START_WITHIN / 2);
         let mut any_late = false;
         self.calls.retain(|call| {
-            if call.remote_caller().is_none() {
+            if call.is_own() {
                 return true;
             }
             let reply = match (cx.has_quorum(self.inode, call.mode()), cx.now >= call.deadline) {
                 (true, false) => return true,
                 (true, true) if !is_failing => Forwarded::Late { in_doubt: call.in_doubt },
-                _ => Forwarded::Declined,
+                _ => Forwarded::Declined { in_doubt: call.in_doubt },
             };
             any_late |= matches!(reply, Forwarded::Late { .. });
-            call.hand_back(cx, reply);
+            call.hand_back(cx, reply, &[]);
             false
         });
         any_late
@@ -165,7 +178,7 @@ impl<S: StateMachine> Queue<S> {
                 None if disks_hang || cx.now >= call.deadline => LogError::Stalled(inode),
                 None => LogError::Undecided { inode, down },
             };
-            call.answer(cx, Err(error.into()), None);
+            call.answer(cx, Err(error.into()), None, &[]);
         }
     }
 

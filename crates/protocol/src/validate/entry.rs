@@ -83,7 +83,7 @@ pub(super) fn stripes(stripes: &Range<u64>, count_max: u64) -> Checked {
     range("a number of stripes", stripes, count_max)
 }
 
-fn runs<const UNIT: usize>(runs: &Runs<UNIT>) -> Checked {
+pub(super) fn runs<const UNIT: usize>(runs: &Runs<UNIT>) -> Checked {
     ensure(runs.is_well_formed(), "runs of fragments overlap, or are not whole")?;
     runs.spans().try_for_each(|span| stripes(&span, u64::MAX))
 }

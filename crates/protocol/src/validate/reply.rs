@@ -4,14 +4,16 @@
 //! receiver, or from making it send something for which another server would end its session. Versions, clocks
 //! and counts may have any value, and the arithmetic on them saturates.
 
-use super::entry::{entry, extents, fragment_range, item_key, key, metadata, stripes};
-use super::request::{buckets, greeting, lease, usage};
+use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
+use super::request::{buckets, greeting, lease, part, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
 use crate::query::{Answer, INSPECT_MAX, Inspected};
+
+use crate::read_lease::{Covered, ReadLease};
 
 /// Checks a reply from a server of `set`.
 pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
@@ -22,6 +24,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::Space(Space { total_bytes: _, free_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
         Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _ } => lease(given),
+        Reply::Renewal(given) => lease(given),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(about)),
         Reply::Answer(_, given) => answer::<P>(set, given),
     }
@@ -34,7 +37,9 @@ fn text(text: &str) -> Checked {
 fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
     match reply {
         InodeReply::Granted(_, given) | InodeReply::CaughtUp(given) => grant::<P>(given),
-        InodeReply::Hot(_) | InodeReply::Recall(_, _) | InodeReply::Revoked(_) => Ok(()),
+        InodeReply::Leased(given) => read_lease::<P>(given),
+        InodeReply::RecallLease(recalled, _) => part(recalled),
+        InodeReply::Recall(_, _) | InodeReply::Revoked(_) => Ok(()),
         InodeReply::TicketTooOld(_, _) | InodeReply::Released | InodeReply::Accepted(_) => Ok(()),
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),
@@ -61,17 +66,35 @@ fn promise<P: Payloads>(
 /// The leader checks an answer as it decodes it.
 fn forwarded(forwarded: &Forwarded) -> Checked {
     match forwarded {
-        Forwarded::Done { result: _, quiet: _, seen: _ } => Ok(()),
-        Forwarded::BelowLowWaterMark(_) | Forwarded::Late { in_doubt: _ } | Forwarded::Declined => Ok(()),
+        Forwarded::Done { result: _, take_lock: _, seen: _ } | Forwarded::Leased(_) => Ok(()),
+        Forwarded::BelowLowWaterMark(_)
+        | Forwarded::Late { in_doubt: _ }
+        | Forwarded::Declined { in_doubt: _ } => Ok(()),
     }
+}
+
+fn read_lease<P: Payloads>(
+    ReadLease { serial: _, renewal, seen: _, metadata: leased, covered }: &ReadLease,
+) -> Checked {
+    lease(renewal)?;
+    metadata::<P>(leased)?;
+    match covered {
+        Covered::Whole { version: _, items, stripes } => {
+            items.iter().try_for_each(|(start, items)| key(start, 1).and_then(|()| page(items)))?;
+            runs(stripes)
+        }
+        Covered::Stable(item) => item.iter().try_for_each(|(item, _)| item_key(item)),
+    }
+}
+
+fn page(Page { items, end }: &Page) -> Checked {
+    key(end, 1)?;
+    items.iter().try_for_each(|(item, _)| item_key(item))
 }
 
 fn data(data: &Data) -> Checked {
     match data {
-        Data::Items(Page { items, end }) => {
-            key(end, 1)?;
-            items.iter().try_for_each(|(item, _)| item_key(item))
-        }
+        Data::Items(items) => page(items),
         Data::Fragments(fragments) => fragment_range(fragments),
         Data::Extents(listed, _) => extents(listed),
     }

@@ -11,6 +11,7 @@ use crate::message::{
     Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
 use crate::query::{BUCKETS, INSPECT_MAX, Query};
+use crate::read_lease::Part;
 use crate::timing::LEASE_MAX;
 use crate::{ClientId, SetId};
 
@@ -46,7 +47,7 @@ impl Validator {
         let checked = match request {
             Request::Hello(hello) => self.hello(hello),
             Request::Ping(asked) => lease(asked),
-            Request::Goodbye => Ok(()),
+            Request::Goodbye | Request::RenewReadLeases(_) => Ok(()),
             Request::OpenRef { add, remove } => [add, remove].into_iter().try_for_each(|inodes| {
                 count("the number of open references in a message", inodes.len(), OPEN_REFS_MAX)?;
                 inodes.iter().try_for_each(|inode| in_set(self.set, *inode))
@@ -100,6 +101,7 @@ fn inode_request<P: Payloads>(sender: Sender, request: &InodeRequest) -> Result<
             return Ok(Verdict::Ignore);
         }
         InodeRequest::Committed(_) | InodeRequest::CatchUp => {}
+        InodeRequest::ReturnLease(returned, _) => part(returned)?,
         InodeRequest::Forward(forwarded) => forward::<P>(sender, forwarded)?,
         InodeRequest::Fetch { serial: _, at: _, want: wanted } => want(wanted)?,
     }
@@ -107,10 +109,7 @@ fn inode_request<P: Payloads>(sender: Sender, request: &InodeRequest) -> Result<
 }
 
 /// A ticket names no client, and the server turns away one that would overtake a long wait.
-fn lock(
-    sender: Sender,
-    Lock { term: _, ticket: _, mode, prefers_forwarding: _, fragments }: &Lock,
-) -> Checked {
+fn lock(sender: Sender, Lock { term: _, ticket: _, mode, fragments }: &Lock) -> Checked {
     sender.needs(match mode {
         Mode::Shared => Role::ReadOnly,
         Mode::Exclusive => Role::Client,
@@ -125,9 +124,25 @@ fn lock(
 
 /// The executor shortens a deadline that is too far off, and `confirmed` bears only on the sender's cached reply.
 fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
-    let Forward { serial: _, id, op: forwarded, in_doubt: _, confirmed: _, seen: _, start_by: _ } = forward;
+    let Forward {
+        serial: _,
+        id,
+        op: forwarded,
+        in_doubt: _,
+        confirmed: _,
+        seen: _,
+        start_by: _,
+        lease_from: _,
+    } = forward;
     sender.is("a forwarded operation", id.client)?;
     P::check_op(forwarded, sender)
+}
+
+pub(super) fn part(part: &Part) -> Checked {
+    match part {
+        Part::Whole | Part::Stable => Ok(()),
+        Part::Item(item) => key(item, 0),
+    }
 }
 
 fn want(want: &Want) -> Checked {

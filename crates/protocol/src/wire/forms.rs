@@ -11,7 +11,7 @@ use sixfold_format::{Blob, Form, Malformed, Map, Set, Shared, Wide, forms};
 
 use crate::{
     FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, item, message, metadata, query,
-    runs, salvage, time,
+    read_lease, runs, salvage, time,
 };
 
 crate::encoded! {
@@ -27,7 +27,7 @@ forms! {
         0 Hello(0 hello: Hello), 1 Ping(0 lease: Lease), 2 Goodbye,
         3 OpenRef { 0 add: Vec<InodeId>, 1 remove: Vec<InodeId> },
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
-        6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks),
+        6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
     }
     struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
     struct Hello for message::Hello {
@@ -40,18 +40,27 @@ forms! {
         3 RequestPromise { 0 grant: GrantId, 1 epoch: u64 },
         4 Append { 0 entry: Shared<LogEntry>, 1 committed: Version }, 5 Committed(0 version: Version), 6 CatchUp,
         7 Forward(0 forward: Box<Forward>), 8 Fetch { 0 serial: u64, 1 at: Version, 2 want: Want },
+        9 ReturnLease(0 part: Part, 1 serial: u64),
     }
     struct Lock for message::Lock {
-        0 term: TermId, 1 ticket: Ticket, 2 mode: Mode, 3 prefers_forwarding: bool, 4 fragments: Option<Needed>,
+        0 term: TermId, 1 ticket: Ticket, 2 mode: Mode, 3 fragments: Option<Needed>,
     }
     enum Needed for message::Needed { 0 Stripes(0 stripes: Range<u64>), 1 Tail }
     struct Forward for message::Forward {
         0 serial: u64, 1 id: OpId, 2 op: Blob, 3 in_doubt: bool, 4 confirmed: u64, 5 seen: Option<u64>,
-        6 start_by: Instant,
+        6 start_by: Instant, 7 lease_from: Option<Instant>,
     }
     enum Forwarded for message::Forwarded {
-        0 Done { 0 result: Blob, 1 quiet: bool, 2 seen: Option<u64> }, 1 BelowLowWaterMark(0 mark: u64),
-        2 Late { 0 in_doubt: bool }, 3 Declined,
+        0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64> }, 1 BelowLowWaterMark(0 mark: u64),
+        2 Late { 0 in_doubt: bool }, 3 Declined { 0 in_doubt: bool }, 4 Leased(0 version: Version),
+    }
+    enum Part for read_lease::Part { 0 Whole, 1 Stable, 2 Item(0 key: Key) }
+    struct ReadLease for read_lease::ReadLease {
+        0 serial: u64, 1 renewal: Lease, 2 seen: Option<u64>, 3 metadata: Metadata, 4 covered: Covered,
+    }
+    enum Covered for read_lease::Covered {
+        0 Whole { 0 version: Version, 1 items: Option<(Key, Page)>, 2 stripes: Runs<STRIPE> },
+        1 Stable(0 item: Option<(Key, Option<Blob>)>),
     }
     enum Mode for message::Mode { 0 Shared, 1 Exclusive }
     enum Want for message::Want {
@@ -66,15 +75,16 @@ forms! {
         3 Pong { 0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
+        8 Renewal(0 lease: Lease),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool }
     enum InodeReply for message::InodeReply {
-        0 Granted(0 term: TermId, 1 grant: Box<Grant>), 1 Hot(0 term: TermId),
+        0 Granted(0 term: TermId, 1 grant: Box<Grant>), 1 Leased(0 lease: Box<ReadLease>),
         2 TicketTooOld(0 term: TermId, 1 ticket: Ticket), 3 Forwarded(0 serial: u64, 1 forwarded: Forwarded),
         4 CaughtUp(0 grant: Box<Grant>), 5 Recall(0 grant: GrantId, 1 waiter: Waiter), 6 Revoked(0 grant: GrantId),
         7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>), 9 Accepted(0 version: Version),
-        10 Fetched(0 serial: u64, 1 data: Option<Data>),
+        10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }
     struct Grant for message::Grant {

@@ -10,15 +10,13 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::runs::stripes_of;
-use sixfold_protocol::timing::{COOL_AFTER, DEAF_MAX, GATHER_FOR, OVERTAKE_FOR};
+use sixfold_protocol::timing::{DEAF_MAX, GATHER_FOR, OVERTAKE_FOR};
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
 
 use crate::Result;
 use crate::context::Context;
 use crate::stalls::is_slow;
 
-/// A lock is hot after this many conflicts, each within [`COOL_AFTER`] of the one before.
-const HOT_CONFLICTS: u8 = 3;
 /// The line about a slow lock names this many of its holders.
 const HOLDERS_NAMED_MAX: usize = 3;
 
@@ -30,8 +28,7 @@ pub(super) struct Queue {
     /// Boxed, because a B-tree node has room for eleven holders and most locks have one.
     holders: BTreeMap<LinkId, Box<Holder>>,
     waiters: BTreeMap<(Place, LinkId), Asked>,
-    conflicts: u8,
-    conflict_at: Instant,
+
     /// The copy has moved on without the holders' doing, and they have not been told.
     is_caught_up: bool,
 }
@@ -39,8 +36,7 @@ pub(super) struct Queue {
 struct Asked {
     request: Lock,
     client: ClientId,
-    /// The client runs inside a server, and may be executing others' operations.
-    by_server: bool,
+
     /// Since when the request has waited, or has held the lock.
     since: Instant,
     is_reported_slow: bool,
@@ -82,26 +78,9 @@ impl Queue {
         request: Lock,
         ticket_now: Ticket,
     ) -> std::result::Result<(), InodeReply> {
-        let conflicts = self.would_keep_waiting(request.mode);
-        // However many readers queue together, they take the lock from a writer only once.
-        let joins_readers =
-            request.mode == Mode::Shared && self.waiters.values().next_back().is_some_and(Asked::is_shared);
-        if conflicts && !joins_readers {
-            let streak = if cx.now - self.conflict_at < COOL_AFTER { self.conflicts } else { 0 };
-            (self.conflicts, self.conflict_at) = (streak.saturating_add(1), cx.now);
-        }
-        if conflicts
-            && request.prefers_forwarding
-            && (self.conflicts >= HOT_CONFLICTS || self.is_with_a_server())
-        {
-            cx.stats.turned_away += 1;
-            return Err(InodeReply::Hot(request.term));
-        }
-        let hello = cx.sessions.hello(link).expect("only an open session can ask for a lock");
-        let (client, by_server) = (hello.client, hello.host.is_some());
-        let asked =
-            Asked { request, client, by_server, since: cx.now, is_reported_slow: false, recalled_at: None };
-        if conflicts && self.would_jump(asked.place(), ticket_now, cx.now) {
+        let client = cx.sessions.hello(link).expect("only an open session can ask for a lock").client;
+        let asked = Asked { request, client, since: cx.now, is_reported_slow: false, recalled_at: None };
+        if self.would_jump(asked.place(), ticket_now, cx.now) && self.would_keep_waiting(asked.request.mode) {
             cx.stats.tickets_refused += 1;
             return Err(InodeReply::TicketTooOld(asked.request.term, ticket_now));
         }
@@ -289,12 +268,6 @@ impl Queue {
     /// Readers that came in the same batch are still waiters, but they are in no other reader's way.
     fn would_keep_waiting(&self, mode: Mode) -> bool {
         !self.admits(mode) || self.waiters.values().any(|asked| mode == Mode::Exclusive || !asked.is_shared())
-    }
-
-    /// Whether a client inside a server holds the lock or waits for it.
-    fn is_with_a_server(&self) -> bool {
-        let holder = self.holders.values().next().map(|holder| &holder.asked);
-        holder.into_iter().chain(self.waiters.values()).any(|asked| asked.by_server)
     }
 
     fn oldest_waiter(&self) -> Option<Place> {

@@ -1,41 +1,13 @@
-//! Which requests that prefer forwarding count as a fight, and how far a client can bend the queue.
+//! How far a client can bend the queue.
 
 use std::time::Duration;
 
 use sixfold_protocol::Ticket;
-use sixfold_protocol::machine::{Event, LinkId, Machine};
-use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Reply, Request};
 use sixfold_protocol::timing::{DEAF_MAX, LEASE_MAX};
 
 use crate::rig::{INODE, Rig, granted, lock};
-
-/// How many of ten requests that prefer forwarding that arrive together are turned away.
-fn turned_away(rig: &mut Rig, mode: Mode) -> usize {
-    (10..20).for_each(|client| drop(rig.hello(client, client)));
-    for client in 10..20 {
-        let mut request = lock(client);
-        if let Request::Inode(_, InodeRequest::Lock(lock)) = &mut request {
-            (lock.mode, lock.prefers_forwarding) = (mode, true);
-        }
-        rig.server.handle(Event::Request(LinkId(client), request));
-    }
-    let replies = rig.pass(Duration::ZERO);
-    replies.iter().filter(|(_, reply)| matches!(reply, Reply::Inode(_, InodeReply::Hot(_)))).count()
-}
-
-#[test]
-fn a_crowd_of_readers_is_no_fight_even_behind_a_writer() {
-    assert_eq!(turned_away(&mut Rig::new(), Mode::Shared), 0);
-    let mut rig = Rig::new();
-    rig.hello(1, 1);
-    rig.send(1, lock(1));
-    assert_eq!(turned_away(&mut rig, Mode::Shared), 0);
-}
-
-#[test]
-fn a_crowd_of_writers_is_a_fight() {
-    assert_eq!(turned_away(&mut Rig::new(), Mode::Exclusive), 7);
-}
 
 /// What the server's ticket clock shows, by a ping that also renews the lease on `link`.
 fn ticket_now(rig: &mut Rig, link: u64) -> Option<Ticket> {

@@ -144,7 +144,7 @@ impl Rig {
 
 pub(crate) fn lock(client: u64) -> Request {
     let (term, ticket) = (TermId(client), Ticket(0));
-    let lock = Lock { term, ticket, mode: Mode::Exclusive, prefers_forwarding: false, fragments: None };
+    let lock = Lock { term, ticket, mode: Mode::Exclusive, fragments: None };
     Request::Inode(INODE, InodeRequest::Lock(lock))
 }
 

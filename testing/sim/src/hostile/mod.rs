@@ -78,7 +78,7 @@ impl Attacker {
 
     /// Whether an inode is one that no honest client uses.
     pub fn owns(inode: InodeId) -> bool {
-        !inode.is_permission_lock() && inode >= InodeId::new(FIRST_NUMBER, SetId(0), false)
+        inode >= InodeId::new(FIRST_NUMBER, SetId(0), false)
     }
 
     /// Shows it an honest request. A real attacker would have to guess, but ids and grants are no secrets.
@@ -147,12 +147,7 @@ impl Attacker {
                 let ticket = Ticket(forge.pick(&[0, u64::MAX, u64::MAX / 2]));
                 self.send_to_all(
                     honest,
-                    InodeRequest::Lock(Lock {
-                        ticket,
-                        mode: Mode::Shared,
-                        prefers_forwarding: false,
-                        ..forge.any()
-                    }),
+                    InodeRequest::Lock(Lock { ticket, mode: Mode::Shared, ..forge.any() }),
                 );
             }
             12 => self.meddle(forge, honest),
@@ -184,6 +179,7 @@ impl Attacker {
             op: ops::Request::new(op, Default::default()).encode(),
             in_doubt: false,
             confirmed: 0,
+            lease_from: None,
             seen: None,
             start_by: Instant(u64::MAX),
         };
@@ -413,13 +409,7 @@ impl Attacker {
 }
 
 fn lock(mode: Mode) -> InodeRequest {
-    InodeRequest::Lock(Lock {
-        term: TermId(0),
-        ticket: Ticket(u64::MAX),
-        mode,
-        prefers_forwarding: false,
-        fragments: None,
-    })
+    InodeRequest::Lock(Lock { term: TermId(0), ticket: Ticket(u64::MAX), mode, fragments: None })
 }
 
 /// Any write, or any read. An input that has run out gives the same operation for ever, so the tries are few.

@@ -27,7 +27,7 @@ const CONTEST_MAX: Duration = Duration::from_millis(1500);
 impl Run {
     /// Draws how the clients lock, and whether some others send false tickets.
     pub(super) fn play_contest(&mut self) -> Verdict {
-        let locking = self.rng.pick(&[Locking::PerOp, Locking::Eager, Locking::Eager, Locking::Forward]);
+        let locking = self.rng.pick(&[Locking::PerOp, Locking::Eager, Locking::Eager, Locking::Home]);
         let false_ticket = self.rng.pick(&[None, None, Some(Ticket(0)), Some(Ticket(u64::MAX))]);
         self.contest(locking, false_ticket)
     }
@@ -102,7 +102,7 @@ mod tests {
 
     #[test]
     fn the_latest_possible_ticket_costs_no_other_client_a_write() {
-        check_calm_runs(10, |run| run.contest(Locking::Forward, Some(Ticket(u64::MAX))));
+        check_calm_runs(10, |run| run.contest(Locking::Home, Some(Ticket(u64::MAX))));
     }
 
     #[test]

@@ -70,7 +70,16 @@ mod tests {
         for serial in [1, 2] {
             let (op, confirmed, start_by) =
                 (Request::new(Hold { recover: false }, Default::default()).encode(), 0, Instant(0));
-            let forward = Forward { serial, id, op, in_doubt: false, confirmed, seen: Some(0), start_by };
+            let forward = Forward {
+                serial,
+                id,
+                op,
+                in_doubt: false,
+                confirmed,
+                seen: Some(0),
+                start_by,
+                lease_from: None,
+            };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             forwards.note_sent(InodeId::ROOT, &forward, sent, deadline);
         }
@@ -80,10 +89,10 @@ mod tests {
 
     #[test]
     fn a_forwarded_request_that_has_been_answered_excuses_nothing() {
-        assert_eq!(last_start(1, Forwarded::Declined), Some(4));
-        assert_eq!(last_start(2, Forwarded::Declined), Some(3));
+        assert_eq!(last_start(1, Forwarded::Declined { in_doubt: true }), Some(4));
+        assert_eq!(last_start(2, Forwarded::Declined { in_doubt: true }), Some(3));
         assert_eq!(
-            last_start(2, Forwarded::Done { result: Default::default(), quiet: false, seen: None }),
+            last_start(2, Forwarded::Done { result: Default::default(), take_lock: false, seen: None }),
             None
         );
     }

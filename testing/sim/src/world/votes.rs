@@ -65,10 +65,12 @@ impl Votes {
                 Ok(Ok(Output::Done(())) | Err(Error::Log(LogError::Unknown { .. }))) => {}
                 _ => vote.tries.clear(),
             },
-            Forwarded::Late { in_doubt: false } | Forwarded::BelowLowWaterMark(_) => {
-                _ = vote.tries.remove(&Some(serial))
-            }
-            Forwarded::Late { in_doubt: true } | Forwarded::Declined => {}
+            Forwarded::Late { in_doubt: false }
+            | Forwarded::Declined { in_doubt: false }
+            | Forwarded::BelowLowWaterMark(_) => _ = vote.tries.remove(&Some(serial)),
+            Forwarded::Late { in_doubt: true }
+            | Forwarded::Declined { in_doubt: true }
+            | Forwarded::Leased(_) => {}
         }
     }
 
@@ -97,10 +99,13 @@ mod tests {
 
     #[test]
     fn a_vote_that_was_never_sent_never_started_or_was_refused_does_not_count() {
-        let done =
-            |answer| Forwarded::Done { result: InodeState::encode_answer(&answer), quiet: false, seen: None };
-        assert!(counts(1, done(Ok(Output::Done(())))) && counts(1, Forwarded::Declined));
-        assert!(!counts(0, Forwarded::Declined));
+        let done = |answer| Forwarded::Done {
+            result: InodeState::encode_answer(&answer),
+            take_lock: false,
+            seen: None,
+        };
+        assert!(counts(1, done(Ok(Output::Done(())))) && counts(1, Forwarded::Declined { in_doubt: true }));
+        assert!(!counts(0, Forwarded::Declined { in_doubt: true }));
         assert!(!counts(2, done(Err(Error::Conflict(sixfold_fs::Conflict::Outdated)))));
         assert!(!counts(1, Forwarded::Late { in_doubt: false }));
         assert!(counts(2, Forwarded::Late { in_doubt: false }));

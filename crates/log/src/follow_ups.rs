@@ -1,0 +1,80 @@
+//! Answers that wait at a home, so that they arrive behind leases on the inodes that they name.
+//!
+//! A lookup is nearly always followed by a `stat` of what it found. So the home itself makes a **follow-up** call on that
+//! inode, which gives the client a lease if it can, and the client's `stat` then costs no request.
+
+use std::collections::BTreeMap;
+
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::Reply;
+use sixfold_protocol::timing::FOLLOW_UP_MAX;
+use sixfold_protocol::{ClientId, InodeId, Instant};
+
+use crate::lessor::Asked;
+use crate::session::Sessions;
+
+#[derive(Default)]
+pub(crate) struct FollowUps {
+    /// The calls that have yet to be made.
+    wanted: Vec<(InodeId, FollowUp)>,
+    /// By their numbers, so the oldest is first.
+    held: BTreeMap<u64, Held>,
+    count: u64,
+}
+
+/// For whom a follow-up call is made.
+#[derive(Clone, Copy)]
+pub(crate) struct FollowUp {
+    /// The number of the answer that waits for the call.
+    answer: u64,
+    pub(crate) client: ClientId,
+    pub(crate) asked: Asked,
+}
+
+struct Held {
+    link: LinkId,
+    reply: Reply,
+    awaited: usize,
+    until: Instant,
+}
+
+impl FollowUps {
+    /// Holds `reply` back until a follow-up call has ended on each of `inodes`, of which there must be some.
+    pub(crate) fn hold(
+        &mut self,
+        reply: Reply,
+        inodes: &[InodeId],
+        (client, asked): (ClientId, Asked),
+        now: Instant,
+    ) {
+        self.count += 1;
+        self.wanted
+            .extend(inodes.iter().map(|&inode| (inode, FollowUp { answer: self.count, client, asked })));
+        let held = Held { link: asked.link, reply, awaited: inodes.len(), until: now + FOLLOW_UP_MAX };
+        self.held.insert(self.count, held);
+    }
+
+    pub(crate) fn poll_wanted(&mut self) -> Option<(InodeId, FollowUp)> {
+        self.wanted.pop()
+    }
+
+    pub(crate) fn note_ended(&mut self, sessions: &mut Sessions, follow_up: FollowUp) {
+        let is_last = |_: &u64, held: &mut Held| {
+            held.awaited -= 1;
+            held.awaited == 0
+        };
+        for (_, held) in self.held.extract_if(follow_up.answer..=follow_up.answer, is_last) {
+            sessions.reply(held.link, held.reply);
+        }
+    }
+
+    /// Sends the answers that have waited long enough, since a named inode may be locked by a client that is dead.
+    /// Returns when the next one is due.
+    pub(crate) fn run(&mut self, sessions: &mut Sessions, now: Instant) -> Option<Instant> {
+        while let Some(oldest) = self.held.first_entry().filter(|oldest| now >= oldest.get().until) {
+            let Held { link, reply, .. } = oldest.remove();
+            sessions.reply(link, reply);
+        }
+        self.held.values().next().map(|held| held.until)
+    }
+}

@@ -1,0 +1,186 @@
+//! The home's side of one inode's read leases: which to give, what to send with them, and which a write must recall.
+//!
+//! An inode that others have not changed lately is leased whole. The home then does not run the read, but sends a copy of
+//! what the read needs, and the client runs this read and later ones on that copy. Of an inode that is changing, the home
+//! runs the read itself, and leases only the stable part and the one item that the read asked about.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_protocol::item::{Key, Page};
+use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
+use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
+use sixfold_protocol::runs::{Stripes, stripes_of};
+use sixfold_protocol::{ClientId, InodeId, STRIPE};
+
+use super::Inode;
+use super::fetch::is_bulk;
+use crate::call::Call;
+use crate::engine::Context;
+use crate::lessor::Asked;
+use crate::{Answer, COPY_BYTES, Data, Object, Reads, StateMachine};
+
+/// The most items that come with a lease.
+const COPIED_ITEMS_MAX: usize = 512;
+/// The most inodes that one answer follows up.
+const FOLLOW_UPS_MAX: usize = 256;
+
+impl<S: StateMachine> Inode<S> {
+    /// Recalls the leases that the waiting writes conflict with. A write does not start until its recalls are over, so
+    /// its deadline still bounds when it can take effect.
+    pub(super) fn recall_leases(&mut self, cx: &mut Context) {
+        let inode = self.id;
+        let is_leased = cx.lessor.has_leased(inode);
+        let (lessor, out) = &mut cx.lessor();
+        let mut is_whole_clear = None;
+        for call in self.queue.iter_mut().filter(|call| call.is_write() && !call.is_clear_of_leases) {
+            let mut is_clear = true;
+            if is_leased {
+                is_clear = *is_whole_clear.get_or_insert_with(|| lessor.recall(out, inode, &Part::Whole));
+                call.changes.iter().for_each(|part| is_clear &= lessor.recall(out, inode, part));
+            }
+            call.is_clear_of_leases = is_clear;
+        }
+    }
+
+    /// Answers the remote reads that can have a lease on the whole inode. Returns those whose copy is being fetched,
+    /// which must stay out of the queue while it is served.
+    pub(super) fn lease_whole(&mut self, cx: &mut Context) -> Vec<Call<S>> {
+        let mut fetching = Vec::new();
+        if self.queue.iter().all(|call| call.lessee().is_none()) {
+            return fetching;
+        }
+        let is_leasable = self.may_lease(cx, &Part::Whole);
+        for _ in 0..self.queue.len() {
+            let Some(call) = self.queue.take(1).next() else { break };
+            let lessee =
+                call.lessee().filter(|&lessee| is_leasable && self.is_worth(cx, &Part::Whole, lessee));
+            let Some((_, asked)) = lessee else {
+                match call.is_follow_up() {
+                    true => call.hand_back(cx, Forwarded::Declined { in_doubt: false }, &[]),
+                    false => self.queue.push_back(call),
+                }
+                continue;
+            };
+            let reads = S::reads(&call.op, &self.cache.state);
+            match self.copy(cx, &reads, &call.properties.data) {
+                Some(covered) => {
+                    self.give(cx, asked, self.cache.metadata.clone(), covered);
+                    call.hand_back(cx, Forwarded::Leased(self.cache.version), &self.named(&reads));
+                }
+                None => fetching.push(call),
+            }
+        }
+        fetching
+    }
+
+    /// What a read needs of the inode, or `None` if some of that must first be fetched.
+    fn copy(&mut self, cx: &mut Context, reads: &Reads, data: &Data) -> Option<Covered> {
+        let (version, bytes) = (self.cache.version, copied_bytes(data, self.cache.metadata.length));
+        let committed = self.pipeline.committed().seq;
+        let mut object = Object::new(self.id, (cx.now, cx.wall), cx.sessions, committed, &mut self.cache);
+        let items = reads.items.clone().map(|keys| {
+            let items = object.items(keys.clone(), COPIED_ITEMS_MAX).ok()?;
+            Some((keys.start, page(items, keys.end)))
+        });
+        let data = object.read(bytes.clone());
+        for want in object.finish().1 {
+            self.fetches.fetch(cx, self.lock.grants(), version, want);
+        }
+        let mut stripes = Stripes::default();
+        stripes.insert(bytes.start / STRIPE as u64, data.ok()?);
+        Some(Covered::Whole { version, items: items.map_or(Some(None), |page| page.map(Some))?, stripes })
+    }
+
+    /// Gives a call its answer. A remote read of an inode that is changing gets leases on the parts that are not.
+    pub(super) fn answer(&mut self, cx: &mut Context, call: Call<S>, answer: Answer<S>) {
+        let mut named = Vec::new();
+        if let Some(lessee) = call.lessee() {
+            let reads = S::reads(&call.op, &self.cache.state);
+            reads.part.iter().for_each(|part| self.lease_parts(cx, part, lessee));
+            named = self.named(&reads);
+        }
+        call.answer(cx, answer, self.seen(), &named);
+    }
+
+    fn lease_parts(&mut self, cx: &mut Context, part: &Part, lessee: (ClientId, Asked)) {
+        let mut is_leasable = |part| self.is_worth(cx, part, lessee) && self.may_lease(cx, part);
+        if !is_leasable(&Part::Stable) {
+            return;
+        }
+        let item = match part {
+            Part::Item(key) if is_leasable(part) => {
+                self.cache.item(key).map(|value| (key.clone(), value.cloned()))
+            }
+            _ => None,
+        };
+        if let Some(metadata) = self.pipeline.committed_metadata(cx.now, &self.cache) {
+            self.give(cx, lessee.1, metadata.clone(), Covered::Stable(item));
+        }
+    }
+
+    /// Whether a lease on a part would be safe. That takes four unexpired grants (rule 2), and no change to the part
+    /// that is waiting, in flight or intended (rule 7).
+    fn may_lease(&mut self, cx: &Context, part: &Part) -> bool {
+        let changes =
+            |call: &Call<S>| call.is_write() && (*part == Part::Whole || call.changes.contains(part));
+        let is_settled = *part != Part::Whole || self.pipeline.is_empty() && !self.pipeline.has_deferred();
+        self.lock.is_undisturbed(cx)
+            && is_settled
+            && self.cache.state.may_lease(part)
+            && !self.queue.iter().chain(self.pipeline.calls()).any(changes)
+    }
+
+    /// Whether a lease should go to this client, if it is safe.
+    fn is_worth(&self, cx: &Context, part: &Part, (client, asked): (ClientId, Asked)) -> bool {
+        !self.usage.is_changing(part, client, cx.now)
+            && cx.lessor.may_give(self.id, part, asked.link, cx.now)
+            && cx.lessor.bytes() < cx.config.cache_bytes
+    }
+
+    fn give(&self, cx: &mut Context, asked: Asked, metadata: Metadata, covered: Covered) {
+        let parts = match &covered {
+            Covered::Whole { .. } => [Some(Part::Whole), None],
+            Covered::Stable(item) => {
+                [Some(Part::Stable), item.as_ref().map(|(key, _)| Part::Item(key.clone()))]
+            }
+        };
+        let (lessor, out) = &mut cx.lessor();
+        let (serial, renewal) = lessor.give(out, self.id, parts.into_iter().flatten(), asked);
+        let lease = ReadLease { serial, renewal, seen: self.seen(), metadata, covered };
+        cx.sessions.reply(asked.link, Reply::Inode(self.id, InodeReply::Leased(Box::new(lease))));
+    }
+
+    /// The inodes that a read's caller will look at next, as far as they have this home.
+    fn named(&self, reads: &Reads) -> Vec<InodeId> {
+        let items = reads.follow_up.iter().flat_map(|keys| self.cache.items(keys).0.take(FOLLOW_UPS_MAX));
+        let named = items.filter_map(|(_, value)| S::named_by(value));
+        named.filter(|inode| inode.group() == self.id.group()).collect()
+    }
+}
+
+/// The whole stripes that come with a lease: all of a small object, those that a small read touches, and no bulk.
+fn copied_bytes(data: &Data, length: u64) -> Range<u64> {
+    let bytes = match data {
+        Data::Read(_) if length <= COPY_BYTES as u64 => 0..length,
+        Data::Read(bytes) if !is_bulk(bytes, length) => bytes.start.min(length)..bytes.end.min(length),
+        _ => 0..0,
+    };
+    let stripes = stripes_of(bytes);
+    stripes.start * STRIPE as u64..stripes.end * STRIPE as u64
+}
+
+/// As many of `items` as may come with a lease. They are all that there is up to `end`, unless there are very many.
+fn page(mut items: Vec<(Key, Bytes)>, mut end: Key) -> Page {
+    let mut bytes = 0;
+    let mut is_beyond = |(key, value): &(Key, Bytes)| {
+        bytes += key.0.len() + value.len();
+        bytes > COPY_BYTES
+    };
+    let beyond = items.iter().position(&mut is_beyond).unwrap_or(COPIED_ITEMS_MAX - 1);
+    if let Some((first_left_out, _)) = items.drain(beyond.min(items.len())..).next() {
+        end = first_left_out;
+    }
+    Page { items, end }
+}

@@ -1,0 +1,125 @@
+//! What a home knows of who has been using an inode. It decides what is worth leasing, and who should take the lock.
+//!
+//! Nothing here bears on safety.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sixfold_protocol::read_lease::Part;
+use sixfold_protocol::timing::{ALONE_AFTER, LEASE_AFTER, START_WITHIN, WRITE_STREAK_GAP};
+use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
+
+use crate::cache::Cache;
+use crate::call::Call;
+use crate::engine::Context;
+use crate::{Data, StateMachine};
+
+/// Moving the lock costs about two writes through the home, so a file that is written once or twice stays there.
+const STREAK_MIN: u32 = 3;
+/// Of data that remote callers append to, a home keeps this many bytes. Readers follow the end.
+const TAIL_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Usage {
+    /// Every call, and every recall of the lock.
+    calls: Lately,
+    /// Every write, and every recall of the lock.
+    writes: Lately,
+    /// The writes to each part but the whole.
+    parts: BTreeMap<Part, Lately>,
+    prune_at: Instant,
+    /// How many writes the last caller has made in a row, and when it made the last.
+    streak: (u32, Instant),
+    /// Callers whose calls were handed back as late will have sent them again by then.
+    expects_until: Instant,
+    /// If remote callers have appended, the stripe from which the cache may still have what they wrote.
+    appended_from: Option<u64>,
+}
+
+/// Until when the last client's use counts as recent, and until when any other's does.
+#[derive(Default)]
+struct Lately {
+    last: Option<ClientId>,
+    last_until: Instant,
+    others_until: Instant,
+}
+
+impl Lately {
+    fn note(&mut self, client: Option<ClientId>, now: Instant, counts_for: Duration) {
+        if std::mem::replace(&mut self.last, client) != client {
+            self.others_until = self.last_until;
+        }
+        self.last_until = now + counts_for;
+    }
+
+    fn has_others_than(&self, client: ClientId, now: Instant) -> bool {
+        now < if self.last == Some(client) { self.others_until } else { self.last_until }
+    }
+}
+
+impl Usage {
+    /// Notes a remote caller's `call`. Returns whether that caller keeps changing the inode alone.
+    pub(super) fn note_call<S: StateMachine>(
+        &mut self,
+        cx: &Context,
+        inode: InodeId,
+        call: &Call<S>,
+    ) -> bool {
+        let (client, now) = (call.id.client, cx.now);
+        if self.calls.last != Some(client) || now - self.streak.1 > WRITE_STREAK_GAP {
+            self.streak.0 = 0;
+        }
+        // Under load, writers that wait for a slow log entry send nothing, but have not gone away.
+        self.calls.note(Some(client), now, cx.sessions.allow(ALONE_AFTER, inode.set(), now));
+        if call.is_write() {
+            self.note_write(client, &call.changes, now);
+        }
+        if call.properties.is_worth_a_lock {
+            self.streak = (self.streak.0.saturating_add(1), now);
+        }
+        if call.properties.data == Data::Append {
+            self.appended_from.get_or_insert(0);
+        }
+        self.streak.0 >= STREAK_MIN && !self.calls.has_others_than(client, now)
+    }
+
+    fn note_write(&mut self, client: ClientId, parts: &[Part], now: Instant) {
+        self.writes.note(Some(client), now, LEASE_AFTER);
+        if now >= self.prune_at {
+            self.prune_at = now + LEASE_AFTER;
+            self.parts.retain(|_, writes| now < writes.last_until);
+        }
+        for part in parts {
+            self.parts.entry(part.clone()).or_default().note(Some(client), now, LEASE_AFTER);
+        }
+    }
+
+    /// Notes that some client has taken the lock from the home, most likely in order to write.
+    pub(super) fn note_handoff(&mut self, now: Instant) {
+        self.calls.note(None, now, ALONE_AFTER.least());
+        self.writes.note(None, now, LEASE_AFTER);
+    }
+
+    /// Whether a lease on a part would probably be recalled at once, and so only delay a writer (rule 9).
+    pub(super) fn is_changing(&self, part: &Part, reader: ClientId, now: Instant) -> bool {
+        let writes = if *part == Part::Whole { Some(&self.writes) } else { self.parts.get(part) };
+        writes.is_some_and(|writes| writes.has_others_than(reader, now))
+    }
+
+    pub(super) fn note_late_caller(&mut self, now: Instant) {
+        self.expects_until = now + START_WITHIN;
+    }
+
+    /// Whether a place in the lock's queue is worth keeping even though no call waits.
+    pub(super) fn expects_callers(&self, now: Instant) -> bool {
+        now < self.expects_until
+    }
+
+    /// Forgets old appended data, so that a server's memory does not follow the length of a hot file.
+    pub(super) fn shed_old_appends<S: StateMachine>(&mut self, cache: &mut Cache<S>) {
+        if let Some(from) = &mut self.appended_from {
+            let kept_from = cache.metadata.length.saturating_sub(TAIL_BYTES) / STRIPE as u64;
+            cache.forget_stripes(std::mem::replace(from, kept_from)..kept_from);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! A client's side of one inode's read leases: keeping them, reading under them, and giving them back.
+//!
+//! A lease is trusted only in the session that it came in, and only before that home's deadline. A passed deadline
+//! suspends a lease, and a renewal revives it (rule 4).
+//!
+//! The copy under a lease on the whole inode is the inode's ordinary cache. So a client has either that lease or a lock
+//! term, and never both.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::message::InodeRequest;
+use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
+use sixfold_protocol::timing::PART_LEASE_USED_FOR;
+use sixfold_protocol::{InodeId, Instant};
+
+use super::Inode;
+use crate::call::Call;
+use crate::engine::Context;
+use crate::{Object, Snapshot, StateMachine, Stop};
+
+/// The most items of one inode that a client has leases on.
+const ITEMS_MAX: usize = 256;
+/// Roughly the memory of one of them.
+const ITEM_BYTES: usize = 200;
+
+/// The leases that one home has given on an inode.
+pub(super) struct Leases<S> {
+    inode: InodeId,
+    slot: usize,
+    session: Option<u64>,
+    /// That of the latest lease. Every earlier lease has arrived too.
+    serial: u64,
+    is_whole: bool,
+    /// A state whose stable part is current, and when it came.
+    stable: Option<(S, Instant)>,
+    items: BTreeMap<Key, Option<Bytes>>,
+}
+
+impl<S: StateMachine> Leases<S> {
+    /// Whether the leases may be trusted at this moment. Asking counts as using them, and so has them renewed.
+    fn stand(&self, cx: &mut Context) -> bool {
+        cx.sessions.use_read_leases(self.inode.set().server(self.slot), self.session, cx.now)
+    }
+
+    fn read_parts(&self, now: Instant, op: &S::Op) -> Option<S::Output> {
+        let (state, _) = self.stable.as_ref().filter(|(_, since)| now - *since < PART_LEASE_USED_FOR)?;
+        let item = &|key: &Key| self.items.get(key).map(Option::as_ref);
+        S::read_at_once(op, &Snapshot::of_leased_parts(self.inode, state, item))
+    }
+
+    /// Stops trusting a part, and returns whether there was a lease on it.
+    fn end(&mut self, part: &Part) -> bool {
+        match part {
+            Part::Whole => std::mem::take(&mut self.is_whole),
+            Part::Stable => {
+                self.items.clear();
+                self.stable.take().is_some()
+            }
+            Part::Item(key) => self.items.remove(key).is_some(),
+        }
+    }
+
+    fn give_back(&mut self, cx: &mut Context, part: Part) {
+        if self.end(&part) && cx.session(self.inode, self.slot).serial() == self.session {
+            cx.sessions.send_about(self.inode, self.slot, InodeRequest::ReturnLease(part, self.serial));
+        }
+    }
+
+    fn give_all_back(mut self, cx: &mut Context) {
+        let items = Vec::from_iter(self.items.keys().cloned().map(Part::Item));
+        items.into_iter().chain([Part::Stable, Part::Whole]).for_each(|part| self.give_back(cx, part));
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        size_of::<Self>() + self.items.len() * ITEM_BYTES
+    }
+}
+
+impl<S: StateMachine> Inode<S> {
+    pub(super) fn handle_lease(&mut self, cx: &mut Context, slot: usize, lease: ReadLease) {
+        let ReadLease { serial, renewal: _, seen, metadata, covered } = lease;
+        let (inode, session) = (self.id, cx.session(self.id, slot).serial());
+        if self.leases.as_ref().is_some_and(|old| (old.slot, old.session) != (slot, session)) {
+            self.give_leases_back(cx);
+        }
+        let items = BTreeMap::new();
+        let new = || Box::new(Leases { inode, slot, session, serial, is_whole: false, stable: None, items });
+        let leases = self.leases.get_or_insert_with(new);
+        leases.serial = serial;
+        self.forwards.note_seen(seen);
+        let is_cache_in_use = self.lock.term().is_some() || !self.pipeline.is_empty();
+        match covered {
+            Covered::Stable(item) => {
+                leases.stable = Some((S::load(inode, &metadata), cx.now));
+                if let Some(first) = leases.items.keys().next().filter(|_| leases.items.len() >= ITEMS_MAX) {
+                    // The serial of the new lease would give that lease back too, so it must be another item.
+                    if item.as_ref().is_some_and(|(key, _)| key != first) {
+                        leases.give_back(cx, Part::Item(first.clone()));
+                    }
+                }
+                leases.items.extend(item);
+            }
+            Covered::Whole { version, items, stripes } => {
+                leases.is_whole = true;
+                if !is_cache_in_use {
+                    if self.cache.version != version || self.cache.is_blank() {
+                        self.fetches.cancel();
+                        self.cache = crate::cache::Cache::new(inode, version, metadata);
+                    }
+                    items.into_iter().for_each(|(start, page)| self.cache.fill_items(start, page));
+                    stripes.iter().for_each(|(first, bytes)| self.cache.fill_stripes(first, bytes.clone()));
+                }
+            }
+        }
+        if is_cache_in_use {
+            self.give_leases_back(cx);
+        }
+    }
+
+    /// Stops trusting a part that the home in `slot` has recalled. The engine sends the answer.
+    pub(super) fn handle_lease_recall(&mut self, slot: usize, part: &Part) {
+        if let Some(leases) = self.leases.as_mut().filter(|leases| leases.slot == slot) {
+            leases.end(part);
+        }
+    }
+
+    /// Gives back the leases that the waiting writes conflict with, which spares those writes a recall.
+    pub(super) fn give_back_for_writes(&mut self, cx: &mut Context) {
+        let Some(leases) = &mut self.leases else { return };
+        for call in self.queue.iter().filter(|call| call.is_write()) {
+            call.changes.iter().chain([&Part::Whole]).for_each(|part| leases.give_back(cx, part.clone()));
+        }
+    }
+
+    pub(super) fn give_leases_back(&mut self, cx: &mut Context) {
+        self.leases.take().into_iter().for_each(|leases| leases.give_all_back(cx));
+    }
+
+    /// Answers a read on the spot, if a lease covers it and the copy has what it needs.
+    pub(super) fn read_leased_at_once(&mut self, cx: &mut Context, op: &S::Op) -> Option<S::Output> {
+        let leases = self.leases.as_ref().filter(|leases| leases.stand(cx))?;
+        let from_whole = leases.is_whole.then(|| self.pipeline.read_past(cx.now, &self.cache, op)).flatten();
+        from_whole.or_else(|| leases.read_parts(cx.now, op)).inspect(|_| cx.stats.leased_reads += 1)
+    }
+
+    /// Runs the waiting reads that the copy of the whole inode can answer. Returns those that wait for a fetch from the
+    /// servers, which must stay out of the queue while it is forwarded.
+    ///
+    /// A read that has once found the lease standing keeps that version, which was the latest at a moment during the
+    /// read. Otherwise a fetch that takes longer than a lease lasts could never be used.
+    pub(super) fn read_leased(&mut self, cx: &mut Context) -> Vec<Call<S>> {
+        let mut fetching = Vec::new();
+        let is_wanted = |call: &Call<S>| call.wants_lease && !call.properties.needs_home;
+        if self.lock.term().is_some() || self.cache.is_blank() || !self.pipeline.is_empty() {
+            return fetching;
+        }
+        let is_leased = self.queue.iter().any(is_wanted)
+            && self.leases.as_ref().is_some_and(|leases| leases.is_whole && leases.stand(cx));
+        for _ in 0..self.queue.len() {
+            let Some(mut call) = self.queue.take(1).next() else { break };
+            let has_version = call.leased_version.take() == Some(self.cache.version);
+            if !(has_version || is_leased && is_wanted(&call)) {
+                self.queue.push_back(call);
+                continue;
+            }
+            let (version, committed) = (self.cache.version, self.seen().unwrap_or(0));
+            let mut object = Object::new(self.id, (cx.now, cx.wall), cx.sessions, committed, &mut self.cache);
+            let (step, wants) = (S::apply(&mut call.op, &mut object), object.finish().1);
+            let is_direct = has_version || self.fetches.is_stream(&self.cache, &call.properties.data);
+            if matches!(step, Err(Stop::Missing)) && is_direct {
+                wants.into_iter().for_each(|want| self.fetches.fetch(cx, None, version, want));
+            }
+            if !matches!(step, Err(Stop::Missing)) || is_direct {
+                self.fetches.read_ahead(cx, None, &self.cache, &call.properties.data);
+            }
+            let answer = match step {
+                Ok(output) => Ok(output),
+                Err(Stop::Failed(error)) => Err(error),
+                Err(Stop::Missing) if is_direct => {
+                    call.leased_version = Some(version);
+                    fetching.push(call);
+                    continue;
+                }
+                Err(stop) => {
+                    call.wants_lease = matches!(stop, Stop::Missing);
+                    self.queue.push_back(call);
+                    continue;
+                }
+            };
+            cx.stats.leased_reads += 1;
+            call.answer(cx, answer, None, &[]);
+        }
+        fetching
+    }
+
+    /// Leaves to the home the reads whose version the servers could not give this client.
+    pub(super) fn stop_fetching_leased(&mut self) {
+        self.fetches.cancel();
+        for call in self.queue.iter_mut().filter(|call| call.leased_version.is_some()) {
+            (call.leased_version, call.wants_lease) = (None, false);
+        }
+    }
+
+    /// Whether a read of the state would cost no request, if the leases are renewed.
+    pub(crate) fn is_cached(&self) -> bool {
+        self.is_ours() || self.leases.as_ref().is_some_and(|leases| leases.is_whole)
+    }
+}

@@ -1,0 +1,279 @@
+//! A home's record of the read leases that it has given, and their recall.
+//!
+//! The guarantee is that a client stops trusting a part of an inode before any log entry changes that part. The other
+//! five servers know nothing of read leases, so the home alone keeps them within the life of its own lock. The rules have
+//! the numbers that they have in `docs/PROTOCOL.md`, which gives the race that each prevents.
+//!
+//! All of one client's leases share a deadline, which a **renewal** sets. Leases, recalls and renewals leave through one
+//! outbox and on one connection, so a renewal cannot overtake a recall (rule 3).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Reply};
+use sixfold_protocol::read_lease::Part;
+use sixfold_protocol::timing::{LEASE_MAX, surely_within};
+use sixfold_protocol::{InodeId, Instant};
+
+use crate::Stats;
+use crate::session::Sessions;
+
+/// Roughly the memory of one [`Record`], and of an inode's first.
+const RECORD_BYTES: usize = 200;
+const INODE_BYTES: usize = 800;
+
+#[derive(Default)]
+pub(crate) struct Lessor {
+    lessees: BTreeMap<LinkId, Lessee>,
+    inodes: BTreeMap<InodeId, Records>,
+    /// The inodes whose lock terms have ended, but whose grants are kept until their recalls are over.
+    releasing: BTreeMap<InodeId, Releasing>,
+    /// The same inodes, by when their last recall runs out.
+    release_times: BTreeSet<(Instant, InodeId)>,
+    /// How many records `inodes` has.
+    count: usize,
+    serial: u64,
+}
+
+/// One session of a client that has been given a lease or a renewal.
+#[derive(Default)]
+struct Lessee {
+    /// By then every renewal that the client has been sent has run out.
+    trusts_until: Instant,
+    /// The serial of each recall that the client has not answered, and when that recall runs out.
+    unanswered: VecDeque<(u64, Instant)>,
+}
+
+type Records = BTreeMap<(Part, LinkId), Record>;
+
+/// A lease that its client may still trust.
+struct Record {
+    serial: u64,
+    /// If the lease has been recalled, when the recall runs out.
+    recalled_until: Option<Instant>,
+}
+
+struct Releasing {
+    /// The serial of the last recall sent to each client that has yet to answer.
+    awaited: BTreeMap<LinkId, u64>,
+    at: Instant,
+}
+
+/// A client's request for a lease or a renewal.
+#[derive(Clone, Copy)]
+pub(crate) struct Asked {
+    pub(crate) link: LinkId,
+    /// When the client sent the request, by its own clock.
+    pub(crate) from: Instant,
+    /// When the request arrived, by the home's clock. That was no earlier.
+    pub(crate) arrived_at: Instant,
+}
+
+/// What the lessor needs from the rest of the engine.
+pub(crate) struct Outlet<'a> {
+    pub(crate) sessions: &'a mut Sessions,
+    pub(crate) stats: &'a mut Stats,
+    pub(crate) now: Instant,
+}
+
+fn of(part: &Part) -> RangeInclusive<(Part, LinkId)> {
+    (part.clone(), LinkId(0))..=(part.clone(), LinkId(u64::MAX))
+}
+
+impl Lessor {
+    /// A new deadline for a client's leases. It passes no later than the home's own (rule 1).
+    pub(crate) fn renew(&mut self, out: &mut Outlet, asked: Asked) -> Lease {
+        let lessee = self.lessees.entry(asked.link).or_default();
+        if lessee.is_in_arrears(out.now) {
+            return Lease { from: asked.from, lasts: Duration::ZERO };
+        }
+        let until = out.sessions.own_leases_end();
+        lessee.trusts_until = lessee.trusts_until.max(until);
+        Lease { from: asked.from, lasts: surely_within(until - asked.arrived_at).min(LEASE_MAX) }
+    }
+
+    /// Whether a client may be given a lease. It may not while it owes the answer to a recall of that lease, or to any
+    /// recall that has run out (rule 6).
+    pub(crate) fn may_give(&self, inode: InodeId, part: &Part, link: LinkId, now: Instant) -> bool {
+        self.record(inode, part, link).is_none_or(|record| record.recalled_until.is_none())
+            && self.lessees.get(&link).is_none_or(|lessee| !lessee.is_in_arrears(now))
+    }
+
+    /// Records leases that the caller is about to send, and returns their serial and the renewal that must go with
+    /// them (rule 2).
+    pub(crate) fn give(
+        &mut self,
+        out: &mut Outlet,
+        inode: InodeId,
+        parts: impl IntoIterator<Item = Part>,
+        asked: Asked,
+    ) -> (u64, Lease) {
+        assert!(!self.releasing.contains_key(&inode), "a lease is given only in a lock term");
+        self.serial += 1;
+        out.stats.leases_given += 1;
+        let records = self.inodes.entry(inode).or_default();
+        for part in parts {
+            let record = Record { serial: self.serial, recalled_until: None };
+            self.count += usize::from(records.insert((part, asked.link), record).is_none());
+        }
+        (self.serial, self.renew(out, asked))
+    }
+
+    /// Recalls the leases on a part, unless that has been done. Returns whether all those recalls are over, so that a
+    /// log entry may change the part (rule 7).
+    pub(crate) fn recall(&mut self, out: &mut Outlet, inode: InodeId, part: &Part) -> bool {
+        let Self { inodes, lessees, serial, .. } = self;
+        let Some(records) = inodes.get_mut(&inode) else { return true };
+        let over = records.extract_if(of(part), |(_, link), record| {
+            let until = *record.recalled_until.get_or_insert_with(|| {
+                *serial += 1;
+                let lessee = lessees.get_mut(link);
+                lessee.map_or(out.now, |lessee| lessee.recall(out, *link, inode, part.clone(), *serial))
+            });
+            out.now >= until
+        });
+        let over = over.count();
+        let is_clear = records.range(of(part)).next().is_none();
+        self.count -= over;
+        self.tidy(inode);
+        is_clear
+    }
+
+    /// Recalls every lease on an inode, and gives up the home's grants once those recalls are over (rules 5 and 7).
+    pub(crate) fn release(&mut self, out: &mut Outlet, inode: InodeId, confirm: bool) {
+        let mut releasing = Releasing { awaited: BTreeMap::new(), at: out.now };
+        let records = self.inodes.remove(&inode).unwrap_or_default();
+        self.count -= records.len();
+        // A lease on an item ends with the lease on the stable part, and needs no recall of its own.
+        for (part, link) in records.into_keys().take_while(|(part, _)| *part <= Part::Stable) {
+            let Some(lessee) = self.lessees.get_mut(&link) else { continue };
+            self.serial += 1;
+            let until = lessee.recall(out, link, inode, part, self.serial);
+            if out.now < until {
+                releasing.awaited.insert(link, self.serial);
+                releasing.at = releasing.at.max(until);
+            }
+        }
+        if releasing.awaited.is_empty() {
+            return out.sessions.send_to_all(inode, InodeRequest::Release { confirm });
+        }
+        self.release_times.insert((releasing.at, inode));
+        self.releasing.insert(inode, releasing);
+    }
+
+    /// Ends a lease that its client has given back, unless the home has given it again meanwhile (rule 6).
+    pub(crate) fn handle_return(
+        &mut self,
+        sessions: &mut Sessions,
+        link: LinkId,
+        inode: InodeId,
+        (part, serial): (Part, u64),
+    ) {
+        if let Some(lessee) = self.lessees.get_mut(&link) {
+            lessee.unanswered.pop_front_if(|(oldest, _)| *oldest == serial);
+        }
+        if self.record(inode, &part, link).is_some_and(|record| record.serial <= serial) {
+            self.inodes.entry(inode).or_default().remove(&(part, link));
+            self.count -= 1;
+            self.tidy(inode);
+        }
+        if let Some(releasing) = self.releasing.get_mut(&inode)
+            && releasing.awaited.get(&link) == Some(&serial)
+        {
+            releasing.awaited.remove(&link);
+            if releasing.awaited.is_empty() {
+                self.finish_release(sessions, inode);
+            }
+        }
+    }
+
+    /// Gives up the grants of an inode whose last recall has run out, and returns that inode.
+    pub(crate) fn poll_released(&mut self, out: &mut Outlet) -> Option<InodeId> {
+        let &(_, inode) = self.release_times.first().filter(|(at, _)| out.now >= *at)?;
+        self.finish_release(out.sessions, inode);
+        Some(inode)
+    }
+
+    fn finish_release(&mut self, sessions: &mut Sessions, inode: InodeId) {
+        if let Some(releasing) = self.releasing.remove(&inode) {
+            self.release_times.remove(&(releasing.at, inode));
+            sessions.send_to_all(inode, InodeRequest::Release { confirm: false });
+        }
+    }
+
+    /// Drops the records of leases on items once no lease on the stable part is left for them to rest on.
+    fn tidy(&mut self, inode: InodeId) {
+        let Some(records) = self.inodes.get_mut(&inode) else { return };
+        if records.range(of(&Part::Stable)).next().is_none() {
+            self.count -= records.extract_if((Part::Stable, LinkId(0)).., |_, _| true).count();
+        }
+        if records.is_empty() {
+            self.inodes.remove(&inode);
+        }
+    }
+
+    /// Forgets the clients whose sessions have ended, once their renewals have run out. A closed connection alone ends
+    /// nothing, because the client may not know of it (rule 6). Their records go when they are next recalled.
+    pub(crate) fn forget_lessees(&mut self, now: Instant, is_open: impl Fn(LinkId) -> bool) {
+        self.lessees.retain(|link, lessee| now < lessee.trusts_until || is_open(*link));
+    }
+
+    /// Whether the home may still hold grants from a lock term that has ended. A new request would replace those grants.
+    pub(crate) fn is_releasing(&self, inode: InodeId) -> bool {
+        self.releasing.contains_key(&inode)
+    }
+
+    pub(crate) fn has_leased(&self, inode: InodeId) -> bool {
+        self.inodes.contains_key(&inode)
+    }
+
+    pub(crate) fn has_given(&self, inode: InodeId, part: &Part, link: LinkId) -> bool {
+        self.record(inode, part, link).is_some()
+    }
+
+    /// Whether a client other than the one on `link` is using a lease on an inode's stable part.
+    pub(crate) fn has_other_lessee(&self, inode: InodeId, link: LinkId, now: Instant) -> bool {
+        let is_active = |link| self.lessees.get(link).is_some_and(|lessee| now < lessee.trusts_until);
+        let mut records = self.inodes.get(&inode).into_iter().flat_map(|all| all.range(of(&Part::Stable)));
+        records.any(|((_, other), _)| *other != link && is_active(other))
+    }
+
+    fn record(&self, inode: InodeId, part: &Part, link: LinkId) -> Option<&Record> {
+        self.inodes.get(&inode)?.get(&(part.clone(), link))
+    }
+
+    pub(crate) fn leased_inodes(&self) -> Vec<InodeId> {
+        self.inodes.keys().copied().collect()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.inodes.is_empty()
+    }
+
+    /// Roughly the memory that the leases take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.inodes.len() * INODE_BYTES + self.count * RECORD_BYTES
+    }
+
+    /// When [`poll_released`](Self::poll_released) is next due.
+    pub(crate) fn wake_at(&self) -> Option<Instant> {
+        self.release_times.first().map(|(at, _)| *at)
+    }
+}
+
+impl Lessee {
+    /// Sends a recall, and returns when it runs out: when every renewal that was sent before it has (rule 6).
+    fn recall(&mut self, out: &mut Outlet, link: LinkId, inode: InodeId, part: Part, serial: u64) -> Instant {
+        out.stats.leases_recalled += 1;
+        out.sessions.reply(link, Reply::Inode(inode, InodeReply::RecallLease(part, serial)));
+        self.unanswered.push_back((serial, self.trusts_until));
+        self.trusts_until
+    }
+
+    /// Such a client gets no renewal, so a client that does not answer delays writers only once.
+    fn is_in_arrears(&self, now: Instant) -> bool {
+        self.unanswered.front().is_some_and(|(_, until)| now >= *until)
+    }
+}

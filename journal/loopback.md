@@ -1,14 +1,14 @@
 # A server reaches itself without a socket
 
-Each server contains two clients: the executor, and the one that heals. Both called their own server as they call the
-other five, over TCP and TLS. So a sixth of the executor's messages were encoded, encrypted, passed through the kernel, decrypted
+Each server contains two clients: the home, and the one that heals. Both called their own server as they call the
+other five, over TCP and TLS. So a sixth of the home's messages were encoded, encrypted, passed through the kernel, decrypted
 and decoded, to arrive in the same process. Once a server is the usual holder of its inodes' locks, nearly every operation pays that.
 
 ## The options
 
 | Option | Verdict |
 |---|---|
-| The executor calls the replica's functions | It would no longer be an ordinary lock holder, whose session can expire and whose grants can be revoked. The safety of forwarding rests on that. It would also hold two mutexes |
+| The home calls the replica's functions | It would no longer be an ordinary lock holder, whose session can expire and whose grants can be revoked. The safety of forwarding rests on that. It would also hold two mutexes |
 | A Unix socket without TLS | Saves only the encryption |
 | Queue tasks on the other machine, as the I/O threads do | A full queue makes the sender wait for the receiver's mutex. To keep messages in order they must be queued under the sender's mutex, so two full queues would deadlock |
 | **A connection in memory** | Built, in [loopback.rs](../crates/transport/src/loopback.rs). The others were only reasoned about |
@@ -18,16 +18,16 @@ machine, and runs the receiver if that is free, or else wakes the receiver's net
 
 ## What a socket had been doing for us
 
-- **Checking requests.** The validator ignores some log entries instead of refusing them. If the executor's own replica
+- **Checking requests.** The validator ignores some log entries instead of refusing them. If the home's own replica
   skipped the check, it would accept an entry that the other five ignore. So it is still run.
 - **A limit.** A connection with 64 MiB unread is dropped. Sizing a message is a good part of encoding it, so the first 256 in a queue are not
   counted. The bound is therefore 256 messages and 64 MiB.
-- **Keeping the executor clear of a stuck disk.** The replica may block on a read of its index. If the executor's network thread ran the
+- **Keeping the home clear of a stuck disk.** The replica may block on a read of its index. If the home's network thread ran the
   replica, it would stop reading the other five servers' replies, which are enough to commit. That one thread therefore always wakes
   the replica's thread, which is the same hop as before. I/O threads and disk threads run both machines.
 - **Copying.** An item read from the index shares the memory of its whole block. Decoding used to copy it. Now the store does, or
-  the executor's cache would keep a block for each small item and count only the item.
-- **News of the volume.** The executor heard of new addresses from its own server. The main machine now passes them on.
+  the home's cache would keep a block for each small item and count only the item.
+- **News of the volume.** The home heard of new addresses from its own server. The main machine now passes them on.
 
 ## What it gained
 
@@ -47,7 +47,7 @@ The two socket writes are gone, as expected, and with them 4% of the system call
 over 100, and has no counter of instructions. Our first runs counted for each write at a fixed rate, and showed little, because the size of
 the batches varied more than the saving. Messages in memory are not counted among the messages that a server receives.
 
-## The order of the executor's messages
+## The order of the home's messages
 
-Read leases need a client to get the executor's messages in order, although several threads run the executor and a link can move between I/O
+Read leases need a client to get the home's messages in order, although several threads run the home and a link can move between I/O
 threads. That held already. [server_io.rs](../crates/transport/src/runtime/server_io.rs) now says why, and a test has four clients check it while their links move.

@@ -78,6 +78,6 @@ It would also fail a write in the moment between the return of the fourth server
 - **A writer can put any number of inodes in one anti-entropy bucket,** since the bucket is a public hash of the id. A server lists a bucket whole, under its mutex,
   and beyond about 350,000 inodes refuses to, which stops every pass. The cure is to list buckets in pages. A key would not do, unless six stores shared a secret that no client has.
 - Some lists are searched in full, whatever their keys, and only a quota bounds them: a server's sessions, a lock's waiters, an inode's intents, and the
-  requests and fetches that an executor has under way for one inode.
+  requests and fetches that a home has under way for one inode.
 - A name can lead into a set that does not exist, and the mount then keeps trying to reach that set. With all 255 such sets, an idle mount used 1% of a core,
   and 300 small overwrites took 1.7 s instead of 1.1 s, in one run.

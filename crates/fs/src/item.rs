@@ -33,9 +33,7 @@ impl DirEntry {
     /// hands the id to the kernel, for which 0, 1 and the ids of aliases have other meanings.
     pub(crate) fn decode(value: &[u8]) -> Option<Self> {
         wire::decode(value).ok().filter(|&Self { inode, kind }| {
-            inode > InodeId::ROOT
-                && !inode.is_permission_lock()
-                && inode.is_directory() == (kind == Kind::Directory)
+            inode > InodeId::ROOT && inode < InodeId::END && inode.is_directory() == (kind == Kind::Directory)
         })
     }
 }

@@ -48,7 +48,6 @@ pub(crate) fn set_attrs(changes: SetAttr, drop_set_id: bool, is_through_open_fil
         mtime: changes.mtime.map(set_time),
         drop_set_id,
         is_through_open_file,
-        ..SetAttrs::default()
     }
 }
 

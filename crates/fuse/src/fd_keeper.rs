@@ -1,6 +1,6 @@
 //! Keeps the calls on a killed mount waiting until nothing that it sent can take effect any more.
 //!
-//! A change that is on its way to an executor outlives its client for a while. If the call failed at once, another
+//! A change that is on its way to a home outlives its client for a while. If the call failed at once, another
 //! machine could read the file, miss the change, and see the change appear later. The kernel fails a mount's calls
 //! only when the last descriptor of its device is closed. So a small process, the fd keeper, holds one too.
 

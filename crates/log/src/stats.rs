@@ -44,11 +44,11 @@ counts! {
     terms,
     /// Locks given up because somebody else waited.
     handoffs,
-    /// Operations handed to an executor.
+    /// Operations handed to a home.
     forwarded,
     /// Forwarded operations that had to be tried again elsewhere.
     forwards_failed,
-    /// Forwarded operations that had to be sent again, because the executor was too busy to start them in time.
+    /// Forwarded operations that had to be sent again, because the home was too busy to start them in time.
     forwards_late,
     /// Operations taken on for other clients.
     executed,

@@ -151,6 +151,9 @@ impl InodeId {
     /// Inode numbers are below this.
     pub const NUMBERS: u64 = 1 << (62 - GroupId::BITS);
 
+    /// No inode has this id or a higher one. A mount uses those for its own ends.
+    pub const END: Self = Self(1 << 63);
+
     /// The id of inode `number`, in one of the groups of `set`. Consecutive numbers take those groups in turn.
     pub fn new(number: u64, set: SetId, directory: bool) -> Self {
         Self::in_group(number, GroupId::new(set, number), directory)

@@ -167,7 +167,7 @@ impl Needed {
     pub const STRIPES_MAX: u64 = 4;
 }
 
-/// An operation that a client hands to an executor.
+/// An operation that a client hands to a home.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Forward {
     /// A number for the answer.
@@ -183,7 +183,7 @@ pub struct Forward {
     /// The `seq` of a log entry of this inode that was committed before any try that may have run. A write that has
     /// none is not run: it is answered with [`Forwarded::BelowLowWaterMark`].
     pub seen: Option<u64>,
-    /// A write must not start from this time on, by the executor's steady clock. After that its client may report it as
+    /// A write must not start from this time on, by the home's steady clock. After that its client may report it as
     /// failed.
     pub start_by: Instant,
     /// If the client wants a read lease, the time on its own clock from which the lease's renewal counts.
@@ -212,7 +212,7 @@ pub enum Forwarded {
         /// This try or an earlier one may have run.
         in_doubt: bool,
     },
-    /// The executor can make no progress on the inode.
+    /// The home can make no progress on the inode.
     Declined {
         /// This try or an earlier one may have run.
         in_doubt: bool,

@@ -133,20 +133,20 @@ pub const SILENCE_MAX: Duration = secs(30);
 pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
 /// Writes that are further apart than this are occasional, and are left to the home.
 pub const WRITE_STREAK_GAP: Duration = secs(2);
-/// How long an executor may take to start a call.
+/// How long a home may take to start a call.
 pub const START_WITHIN: Duration = millis(2400);
-/// A forwarded request can no longer start this long after it was sent, even if the executor's clock runs slow.
+/// A forwarded request can no longer start this long after it was sent, even if the home's clock runs slow.
 pub const FORWARD_OVER_AFTER: Duration = millis(3000);
-/// An executor that answers pings but not this call is given up on.
+/// A home that answers pings but not this call is given up on.
 pub const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
-/// A call that has waited this long is a sign of overload. It stays with a silent executor until their session ends,
-/// and then pauses for up to as long again, so that the clients do not all reach the next executor together.
+/// A call that has waited this long is a sign of overload. It stays with a silent home until their session ends,
+/// and then pauses for up to as long again, so that the clients do not all reach the next home together.
 pub const CROWDED_AFTER: Duration = secs(1);
 /// A limit on that pause. In a set with low latency, the call has more likely waited for a dead holder.
 pub const DISPERSE_FOR: Timeout = Timeout::new(1000, 100);
 /// The limit on that pause at any latency.
 pub const DISPERSE_MAX: Duration = secs(10);
-/// How long an executor that has declined a call is passed over.
+/// How long a home that has declined a call is passed over.
 pub const SHUN_FOR: Duration = secs(2);
 /// A server that answers a ping in this time can take more.
 pub const QUICK_PING: Duration = millis(100);
@@ -334,7 +334,7 @@ const _: () = {
     assert!(ms(START_WITHIN) + ms(OVERTAKE_MAX) <= 2500);
     // A forwarded write that has been reported as failed can no longer start.
     assert!(ms(outlasting(START_WITHIN)) < ms(FORWARD_OVER_AFTER));
-    // An executor hands a late call back before its client gives the executor up.
+    // A home hands a late call back before its client gives the home up.
     assert!(ms(FORWARD_OVER_AFTER) < ms(ANSWER_WITHIN.least));
     // A recalled holder releases its lock before the servers end its session.
     assert!(
@@ -342,7 +342,7 @@ const _: () = {
             && most(TURN_MAX) < ms(DEAF_MAX)
             && most(PARTIAL_LOCK_MAX) < ms(DEAF_MAX)
     );
-    // Losing a server holds clients up for less than the promised second: they notice, and its executor's lease ends.
+    // Losing a server holds clients up for less than the promised second: they notice, and its home's lease ends.
     assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.
     assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);

@@ -20,7 +20,7 @@ use sixfold_protocol::query::Answer;
 use sixfold_protocol::timing::{ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, SILENCE_MAX, outlasting};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 
-/// The client of each open session. The server's executor reads this from its own thread.
+/// The client of each open session. The server's home reads this from its own thread.
 #[derive(Clone, Default)]
 pub struct OpenSessions(Arc<Mutex<HashMap<LinkId, ClientId>>>);
 

@@ -55,8 +55,8 @@ struct Claimed {
     exclusive: bool,
     seconds: f64,
     servers: usize,
-    /// The holder is one of a server's own clients, usually its executor.
-    executor: bool,
+    /// The holder is one of a server's own clients, usually its home.
+    home: bool,
     /// The client has not renewed its lease for longer than a lease lasts.
     silent: bool,
 }
@@ -141,7 +141,7 @@ fn merge(callers: &Callers, mut claims: Vec<Claim>) -> Vec<Of<Claimed>> {
             exclusive: claim.mode == Mode::Exclusive,
             seconds: claim.time.as_secs_f64(),
             servers,
-            executor: caller.is_some_and(|caller| caller.host.is_some()),
+            home: caller.is_some_and(|caller| caller.host.is_some()),
             silent: caller.is_some_and(|caller| caller.silent > LEASE_MAX),
         };
         Of::new(callers, claim.client, claimed)
@@ -176,11 +176,10 @@ impl fmt::Display for Report {
         }
         section(f, "Its lock, which a holder keeps until another asks", &self.claims, |claim| {
             let (verb, time) = (if claim.held { "has held" } else { "has waited" }, seconds(claim.seconds));
-            let executor =
-                if claim.executor { "; it runs the operations that others forward to it" } else { "" };
+            let home = if claim.home { "; it runs the operations that others forward to it" } else { "" };
             let silent = if claim.silent { "; it has gone silent" } else { "" };
             let (purpose, servers) = (purpose(claim.exclusive), claim.servers);
-            format!("{verb} for {time}, to {purpose}, on {servers} servers{executor}{silent}")
+            format!("{verb} for {time}, to {purpose}, on {servers} servers{home}{silent}")
         })?;
         section(f, "Programs' file locks", &self.file_locks, |Locked { call, exclusive, pid, bytes }| {
             let end = if bytes.end > FILE_BYTES_MAX { "the end".into() } else { bytes.end.to_string() };

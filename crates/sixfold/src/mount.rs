@@ -94,7 +94,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         .recv()?
         .unwrap_or_else(|| unmounter.unmount().inspect(|()| drop(ended.recv_timeout(TIDY_WITHIN))));
     // `close` would drop the tasks, and so fail their system calls at once. A forwarded write could then be reported as
-    // failed while it was still on its way to an executor, and take effect afterwards.
+    // failed while it was still on its way to a home, and take effect afterwards.
     connection.leave();
     outcome.with_context(|| format!("the mount at {at} did not end cleanly"))
 }

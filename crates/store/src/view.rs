@@ -80,7 +80,7 @@ impl<'a> View<'a> {
         let mut items = BTreeMap::new();
         if shows_index {
             let rows = self.storage.scan(row::items(self.inode, &keys));
-            // A row shares the memory of its whole block of the index, which the executor's cache would then keep.
+            // A row shares the memory of its whole block of the index, which the home's cache would then keep.
             let copy = Bytes::copy_from_slice;
             let rows = rows.map(|row| {
                 row.map(|(key, value)| (Key(copy(&key[row::INODE_PREFIX..])), Some(copy(&value))))

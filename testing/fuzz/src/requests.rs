@@ -12,7 +12,7 @@ use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::validate::{Validator, Verdict};
 use sixfold_protocol::{BootId, ClientId, CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
-use sixfold_server::{Config, Executor, Limits, Server};
+use sixfold_server::{Config, Home, Limits, Server};
 use sixfold_sim::hostile::{Attacker, Choose, Forge};
 use sixfold_store::{FolderDisk, Identity, Options, Store};
 use tempfile::TempDir;
@@ -24,7 +24,7 @@ const STEPS_MAX: usize = 48;
 const PAUSES_MILLIS: [u64; 8] = [0, 0, 0, 1, 1, 60, 600, 3000];
 /// Work that a lie has made endless goes on at the next step.
 const ROUNDS_MAX: usize = 40;
-/// Machines are numbered: the servers, their executors, and then the attacker.
+/// Machines are numbered: the servers, their homes, and then the attacker.
 const ATTACKER: usize = 2 * SET_SIZE;
 
 /// How far an input got, so that a test can tell that the fuzzer still reaches the servers' insides.
@@ -32,7 +32,7 @@ const ATTACKER: usize = 2 * SET_SIZE;
 pub struct Reached {
     /// Log entries that a server took under a grant.
     pub entries_accepted: u64,
-    /// Operations that an executor took.
+    /// Operations that a home took.
     pub forwards: u64,
     /// Checkpoints, which write to the index.
     pub checkpoints: u64,
@@ -65,7 +65,7 @@ struct Link {
 struct Set {
     clock: Arc<ManualClock>,
     servers: Vec<Server>,
-    executors: Vec<Executor>,
+    homes: Vec<Home>,
     attacker: Attacker,
     /// The open connections.
     links: BTreeMap<LinkId, Link>,
@@ -101,13 +101,13 @@ impl Set {
             let client = sixfold_fs::Config { host: Some(server), ..sixfold_fs::Config::new(VOLUME, 1, id) };
             Server::new(Config { client, boot: BootId(0), limits: Limits::tiny() }, store, clock.clone())
         });
-        let (servers, executors) = servers.collect();
+        let (servers, homes) = servers.collect();
         let attacker = Attacker::new(principal(ATTACKER, role), Limits::tiny());
         let (links, calls, actions) = Default::default();
         let mut set = Self {
             clock,
             servers,
-            executors,
+            homes,
             attacker,
             links,
             calls,
@@ -164,7 +164,7 @@ impl Set {
             }
             assert!(server.failure().is_none(), "server {machine} has stopped: {:?}", server.failure());
         } else {
-            self.executors[machine - SET_SIZE].run(&mut actions);
+            self.homes[machine - SET_SIZE].run(&mut actions);
         }
         self.actions.extend(actions.into_iter().map(|action| (machine, action)));
     }
@@ -188,9 +188,7 @@ impl Set {
                 let Some(&id) = self.calls.get(&(machine, server)) else { return };
                 let Some(link) = self.links.get_mut(&id) else { return };
                 match (link.validator.judge::<InodeState>(&request), Event::Request(id, request)) {
-                    (Verdict::Allow, event) if Executor::wants(&event) => {
-                        self.executors[server.slot()].handle(event)
-                    }
+                    (Verdict::Allow, event) if Home::wants(&event) => self.homes[server.slot()].handle(event),
                     (Verdict::Allow, event) => self.servers[server.slot()].handle(event),
                     (Verdict::Ignore, _) => {}
                     (Verdict::Refuse(invalid), event) => {
@@ -228,7 +226,7 @@ impl Set {
             _ if self.calls.get(&(caller, server)) != Some(&id) => {}
             ATTACKER => self.attacker.handle(event),
             ..SET_SIZE => self.servers[caller].handle(event),
-            _ => self.executors[caller - SET_SIZE].handle(event),
+            _ => self.homes[caller - SET_SIZE].handle(event),
         }
     }
 

@@ -1,8 +1,8 @@
 //! Forwarded operations: a write operation happens at most once, and what its client was told stays true.
 //!
-//! One client sends one write operation to each executor in turn, for as long as it hears nothing. Any of them
+//! One client sends one write operation to each home in turn, for as long as it hears nothing. Any of them
 //! may pause anywhere, and take the lock at any time. The client taking the lock itself is just one
-//! more executor. The six servers are reduced to what [`entries`](crate::entries) shows of them: a new
+//! more home. The six servers are reduced to what [`entries`](crate::entries) shows of them: a new
 //! holder keeps or drops the log entry in flight, once and for all.
 
 use crate::search::{Model, Next, Promise, require};
@@ -20,8 +20,8 @@ const PRUNES_MAX: u8 = 2;
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug)]
 pub struct Forward {
-    /// How many executors the write operation may be sent to.
-    pub executors: usize,
+    /// How many homes the write operation may be sent to.
+    pub homes: usize,
     /// A rule to break.
     pub flaw: Option<Flaw>,
 }
@@ -76,7 +76,7 @@ struct Inode {
 }
 
 #[derive(Clone, Copy, Default, Hash)]
-struct Executor {
+struct Home {
     cache: Inode,
     /// It has a copy of the write operation and has not answered it.
     queued: bool,
@@ -95,7 +95,7 @@ pub struct State {
     /// The holder's uncommitted entry.
     in_flight: Option<Inode>,
     /// Those that the write operation has been sent to come first.
-    executors: Vec<Executor>,
+    homes: Vec<Home>,
     sent: usize,
     told: Option<Answer>,
     /// How many times a later read saw the write operation applied.
@@ -105,11 +105,11 @@ pub struct State {
 impl State {
     /// Commits a change by the holder.
     fn commit(&mut self, inode: Inode) {
-        (self.committed, self.executors[self.holder].cache, self.in_flight) = (inode, inode, None);
+        (self.committed, self.homes[self.holder].cache, self.in_flight) = (inode, inode, None);
     }
 
     fn answer(&mut self, answer: Answer) {
-        let holder = &mut self.executors[self.holder];
+        let holder = &mut self.homes[self.holder];
         (holder.queued, holder.answer) = (false, Some(answer));
     }
 }
@@ -118,7 +118,7 @@ impl Model for Forward {
     type State = State;
 
     fn start(&self) -> State {
-        State { executors: vec![Executor::default(); self.executors], ..State::default() }
+        State { homes: vec![Home::default(); self.homes], ..State::default() }
     }
 
     fn steps(&self, state: &State, next: &mut Next<State>) {
@@ -126,16 +126,16 @@ impl Model for Forward {
             None => self.client_steps(state, next),
             Some(_) => self.read_steps(state, next),
         }
-        for number in 0..self.executors {
+        for number in 0..self.homes {
             for (verb, outcome) in [("keeps", state.in_flight), ("drops", None)] {
-                next.step(format_args!("executor {number} takes over, and {verb} the tail"), |state| {
+                next.step(format_args!("home {number} takes over, and {verb} the tail"), |state| {
                     state.holder = number;
                     state.commit(outcome.unwrap_or(state.committed));
                 });
             }
             if number < state.sent {
-                next.step(format_args!("the deadline passes at executor {number}"), |state| {
-                    state.executors[number].expired = true;
+                next.step(format_args!("the deadline passes at home {number}"), |state| {
+                    state.homes[number].expired = true;
                 });
             }
         }
@@ -165,43 +165,43 @@ impl Forward {
     }
 
     fn client_steps(&self, state: &State, next: &mut Next<State>) {
-        if state.sent < self.executors {
-            next.step(format_args!("the client sends to executor {}", state.sent), |state| {
+        if state.sent < self.homes {
+            next.step(format_args!("the client sends to home {}", state.sent), |state| {
                 let is_afresh = state.sent == 0 || self.has(Flaw::RetryNamesNewerEntry);
-                let seen = if is_afresh { state.committed.low_water_mark } else { state.executors[0].seen };
-                state.executors[state.sent] = Executor { queued: true, seen, ..state.executors[state.sent] };
+                let seen = if is_afresh { state.committed.low_water_mark } else { state.homes[0].seen };
+                state.homes[state.sent] = Home { queued: true, seen, ..state.homes[state.sent] };
                 state.sent += 1;
             });
         }
-        let copies = &state.executors[..state.sent];
-        for (number, executor) in copies.iter().enumerate() {
-            if let Some(answer) = executor.answer
+        let copies = &state.homes[..state.sent];
+        for (number, home) in copies.iter().enumerate() {
+            if let Some(answer) = home.answer
                 && (number + 1 == state.sent || self.has(Flaw::HeedEarlierCopy))
             {
                 next.step(format_args!("the client hears {answer:?}"), |state| state.told = Some(answer));
             }
         }
-        if copies.iter().all(|executor| executor.expired) || self.has(Flaw::FailBeforeDeadline) {
+        if copies.iter().all(|home| home.expired) || self.has(Flaw::FailBeforeDeadline) {
             next.step(format_args!("the client reports failure"), |state| state.told = Some(Answer::Unknown));
         }
     }
 
     fn read_steps(&self, state: &State, next: &mut Next<State>) {
         let settled = state.in_flight.is_none() || self.has(Flaw::ReadPastEntryInFlight);
-        for (number, executor) in state.executors.iter().enumerate() {
+        for (number, home) in state.homes.iter().enumerate() {
             if state.seen.is_none() && settled && (number == state.holder || self.has(Flaw::ReadWithoutLease))
             {
-                next.step(format_args!("executor {number} answers a read"), |state| {
-                    state.seen = Some(executor.cache.applied);
+                next.step(format_args!("home {number} answers a read"), |state| {
+                    state.seen = Some(home.cache.applied);
                 });
             }
         }
     }
 
     fn holder_steps(&self, state: &State, next: &mut Next<State>) {
-        let (inode, holder) = (state.committed, state.executors[state.holder]);
+        let (inode, holder) = (state.committed, state.homes[state.holder]);
         if holder.queued && !holder.expired {
-            next.step(format_args!("executor {} runs the write operation", state.holder), |state| {
+            next.step(format_args!("home {} runs the write operation", state.holder), |state| {
                 self.run(state)
             });
         }
@@ -232,7 +232,7 @@ impl Forward {
         match inode.reply_cache {
             ReplyCache::Listed(answer) if looks => state.answer(answer),
             ReplyCache::Confirmed if looks => state.answer(Answer::Unknown),
-            _ if state.executors[state.holder].seen < inode.low_water_mark => state.answer(Answer::Unknown),
+            _ if state.homes[state.holder].seen < inode.low_water_mark => state.answer(Answer::Unknown),
             _ if inode.possible => {
                 let reply_cache = ReplyCache::Listed(Answer::Done);
                 state.in_flight = Some(Inode { applied: inode.applied + 1, reply_cache, ..inode });

@@ -6,7 +6,7 @@
 //! - [`leases`]: a cache is current while its lock is trusted, whichever servers restart.
 //! - [`read_leases`]: so is a mount's copy under a lease from the inode's home, which holds the lock.
 //! - [`entries`]: committed entries survive any recovery, and a lost disk.
-//! - [`forward`]: a write operation that is sent to several executors happens at most once.
+//! - [`forward`]: a write operation that is sent to several homes happens at most once.
 //! - [`names`]: transactions are atomic, and keep the tree a tree.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch

@@ -22,7 +22,7 @@ fn main() -> ExitCode {
 }
 
 fn search_all() -> Result<(), Counterexample> {
-    run(Forward { executors: 4, flaw: None })?;
+    run(Forward { homes: 4, flaw: None })?;
     run(ReadLeases { mounts: 1, in_flight: 4, faults: None, flaw: None })?;
     run(ReadLeases { mounts: 2, in_flight: 2, faults: Some(1), flaw: None })?;
     for impatient in [false, true] {

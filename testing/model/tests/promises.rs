@@ -141,7 +141,7 @@ fn every_rule_about_the_queue_is_needed() {
 
 #[test]
 fn a_forwarded_write_happens_at_most_once_and_stays_as_first_seen() {
-    holds(Forward { executors: 3, flaw: None });
+    holds(Forward { homes: 3, flaw: None });
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn every_rule_about_forwarding_is_needed() {
         (ReadPastEntryInFlight, READ_IS_FINAL),
         (ReadWithoutLease, READ_IS_FINAL),
     ] {
-        breaks(Forward { executors: 2, flaw: Some(flaw) }, promise);
+        breaks(Forward { homes: 2, flaw: Some(flaw) }, promise);
     }
 }
 

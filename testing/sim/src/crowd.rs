@@ -196,8 +196,8 @@ impl Crowd {
         (0..SET_SIZE).for_each(|server| self.world.slow_down(server, message_time));
     }
 
-    /// Pauses the log's executor, and says for each program whether it ends a routine in the next second.
-    fn gets_past_a_paused_executor(&mut self) -> Vec<bool> {
+    /// Pauses the log's home, and says for each program whether it ends a routine in the next second.
+    fn gets_past_a_paused_home(&mut self) -> Vec<bool> {
         self.world.pause(self.log.slots()[0]);
         // What it had answered already is still on its way.
         self.work(20 * MILLISECOND);
@@ -231,9 +231,9 @@ fn a_forwarded_request_that_is_late_again_and_again_keeps_waiting() {
     crowd.finish();
 }
 
-/// The first executor is silent for seconds. A second that was would make an outage.
+/// The first home is silent for seconds. A second that was would make an outage.
 #[test]
-fn a_crowd_that_swamps_one_executor_does_not_swamp_the_next() {
+fn a_crowd_that_swamps_one_home_does_not_swamp_the_next() {
     let mut crowd = Crowd::new(60, &[Routine::Append, Routine::Append, Routine::Follow].repeat(32));
     crowd.slow_down_servers(MILLISECOND);
     crowd.work(150 * SECOND);
@@ -241,10 +241,10 @@ fn a_crowd_that_swamps_one_executor_does_not_swamp_the_next() {
 }
 
 #[test]
-fn a_client_with_hundreds_of_forwarded_requests_gets_past_a_paused_executor_within_a_second() {
+fn a_client_with_hundreds_of_forwarded_requests_gets_past_a_paused_home_within_a_second() {
     let mut crowd = Crowd::new(4, &[Routine::Append; 250]);
     crowd.work(SECOND / 4);
-    assert!(!crowd.gets_past_a_paused_executor().contains(&false));
+    assert!(!crowd.gets_past_a_paused_home().contains(&false));
     crowd.finish();
 }
 
@@ -331,7 +331,7 @@ fn with_one_server_down_a_hiccup_of_another_is_waited_for() {
 }
 
 #[test]
-fn a_client_that_has_just_lost_packets_gets_past_a_paused_executor_within_a_second() {
+fn a_client_that_has_just_lost_packets_gets_past_a_paused_home_within_a_second() {
     for calm in (0..30).map(|tenths| tenths * SECOND / 10) {
         let mut crowd = Crowd::after_lost_packets();
         let cut_off = crowd.programs[0].done;
@@ -339,23 +339,23 @@ fn a_client_that_has_just_lost_packets_gets_past_a_paused_executor_within_a_seco
             crowd.work(MILLISECOND);
         }
         crowd.work(calm);
-        assert!(crowd.gets_past_a_paused_executor()[0], "after {calm:?} of calm");
+        assert!(crowd.gets_past_a_paused_home()[0], "after {calm:?} of calm");
     }
 }
 
 /// Its long wait was not for a crowd, so it has no reason to be patient.
 #[test]
-fn a_call_that_was_itself_cut_off_gets_past_a_paused_executor_within_a_second() {
+fn a_call_that_was_itself_cut_off_gets_past_a_paused_home_within_a_second() {
     for calm in (0..60).map(|step| step * 20 * MILLISECOND) {
         let mut crowd = Crowd::after_lost_packets();
         crowd.work(calm);
-        assert!(crowd.gets_past_a_paused_executor()[0], "after {calm:?} of calm");
+        assert!(crowd.gets_past_a_paused_home()[0], "after {calm:?} of calm");
     }
 }
 
 /// The waiter must not take its long wait for an overload, and pause as long again.
 #[test]
-fn a_dead_holder_and_then_a_paused_executor_delay_a_waiter_for_under_7_seconds() {
+fn a_dead_holder_and_then_a_paused_home_delay_a_waiter_for_under_7_seconds() {
     for run in 0..200 {
         // Each number of clients gives the last one other pauses.
         let (others, paused_after) = (1 + run as usize % 20, (1100 + 6 * run) * MILLISECOND);

@@ -254,7 +254,7 @@ fn under_a_kept_lock_a_write_is_one_round_trip_and_leaves_the_index_alone() {
 }
 
 #[test]
-fn an_executor_keeps_only_the_end_of_a_log() {
+fn a_home_keeps_only_the_end_of_a_log() {
     const LINE: u64 = 100_000;
     let mut world = Lockstep::new(Locking::Eager);
     for serial in 0..30 {
@@ -703,18 +703,25 @@ fn items_that_no_operation_could_have_stored_are_errors() {
 }
 
 /// Has a client execute one remote caller's append, and returns by how much that has made the file grow.
-fn forward_an_append(world: &mut Lockstep, executor: usize, in_doubt: bool) -> u64 {
-    let size =
-        |world: &mut Lockstep| world.call(executor, async |it, file| it.stat(file).await).0.unwrap().size;
+fn forward_an_append(world: &mut Lockstep, home: usize, in_doubt: bool) -> u64 {
+    let size = |world: &mut Lockstep| world.call(home, async |it, file| it.stat(file).await).0.unwrap().size;
     let before = size(world);
     let request = ops::Request::new(
         Write { offset: None, data: "line".into(), drop_set_id: false },
         Default::default(),
     );
     let (id, start_by) = (OpId { client: ClientId(9), counter: 1 }, world.time.now() + LEASE_MAX);
-    let forward =
-        Forward { serial: 0, id, op: request.encode(), in_doubt, confirmed: 0, seen: Some(0), start_by };
-    world.clients[executor].execute(LinkId(0), world.file, forward, request);
+    let forward = Forward {
+        serial: 0,
+        id,
+        op: request.encode(),
+        in_doubt,
+        confirmed: 0,
+        seen: Some(0),
+        start_by,
+        lease_from: None,
+    };
+    world.clients[home].execute(LinkId(0), world.file, forward, request);
     world.pass(20 * ROUND);
     size(world) - before
 }

@@ -27,7 +27,7 @@ use super::link_count::LinkCount;
 use crate::ops::Place;
 
 /// Far above any inode's id.
-const ALIAS_MIN: u64 = 1 << 63;
+const ALIAS_MIN: u64 = InodeId::END.0;
 
 /// The nodes that the kernel remembers, other than the root.
 #[derive(Default)]

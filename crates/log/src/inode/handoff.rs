@@ -42,7 +42,7 @@ impl Handoff {
             // A recall dies with the server that sent it. The cutoff must go too, or newer calls would never run.
             (self.cutoff, self.recalled_at) = (None, None);
         } else if self.cutoff.is_none() {
-            // The queue is not in order of arrival if a call has come back from an executor.
+            // The queue is not in order of arrival if a call has come back from a home.
             let mut calls = Vec::from_iter(queue.iter().filter(|call| call.blocked_by.is_none()));
             calls.sort_by_key(|call| call.serial);
             let mut bytes = 0;

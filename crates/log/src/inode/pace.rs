@@ -1,8 +1,8 @@
-//! Slow start for forwarded requests, after an executor has been lost.
+//! Slow start for forwarded requests, after a home has been lost.
 //!
-//! An executor may have fallen silent only because too many calls came at once. If every client then sent them all to
+//! A home may have fallen silent only because too many calls came at once. If every client then sent them all to
 //! the next, two servers would be silent, which is an outage. So the calls go in windows, each with a ping behind it.
-//! The next window leaves when the executor has been heard, and is larger only if the ping was quick.
+//! The next window leaves when the home has been heard, and is larger only if the ping was quick.
 
 use sixfold_protocol::timing::QUICK_PING;
 use sixfold_protocol::{Instant, ServerId};
@@ -14,13 +14,13 @@ const WINDOW_MIN: usize = 2;
 
 #[derive(Default)]
 pub(super) enum Pace {
-    /// No executor has been lost since all waiting calls last went out together.
+    /// No home has been lost since all waiting calls last went out together.
     #[default]
     Free,
-    /// An executor has been lost, and nothing has been sent since.
+    /// A home has been lost, and nothing has been sent since.
     Wary,
     /// Calls are waiting behind this window.
-    Behind { window: usize, executor: ServerId, sent_at: Instant },
+    Behind { window: usize, home: ServerId, sent_at: Instant },
 }
 
 impl Pace {
@@ -29,7 +29,7 @@ impl Pace {
         let session = &cx.sessions[server];
         let window = match *self {
             Self::Free => waiting,
-            Self::Behind { window, executor, sent_at } if executor == server => {
+            Self::Behind { window, home, sent_at } if home == server => {
                 if !session.has_spoken_since(sent_at) {
                     return 0;
                 }
@@ -38,7 +38,7 @@ impl Pace {
             _ => WINDOW_MIN,
         };
         *self = match window < waiting {
-            true => Self::Behind { window, executor: server, sent_at: cx.now },
+            true => Self::Behind { window, home: server, sent_at: cx.now },
             false => Self::Free,
         };
         window.min(waiting)

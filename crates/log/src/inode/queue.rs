@@ -129,7 +129,7 @@ impl<S: StateMachine> Queue<S> {
         failing.map_or(call.deadline, |deadline| deadline.min(call.deadline))
     }
 
-    /// Hands back the remote callers' calls whose time is up, or for which this executor reaches too few servers.
+    /// Hands back the remote callers' calls whose time is up, or for which this home reaches too few servers.
     /// Returns whether any was merely late, and so will be sent again.
     pub(super) fn decline_remote_callers(&mut self, cx: &mut Context) -> bool {
         let is_failing =
@@ -153,7 +153,7 @@ impl<S: StateMachine> Queue<S> {
 
     /// Fails this client's own calls that have waited too long, or for which the set has too few servers.
     ///
-    /// A call does not fail while an executor may still start a copy of it. Otherwise a write could appear after
+    /// A call does not fail while a home may still start a copy of it. Otherwise a write could appear after
     /// its caller had been told that it failed, and had read that it was absent.
     pub(super) fn expire(&mut self, cx: &mut Context) {
         let (inode, set) = (self.inode, self.inode.set());

@@ -13,7 +13,7 @@ use sixfold_protocol::time::Peak;
 use sixfold_protocol::timing::{BACKPRESSURE_MAX, QUEUE_MAX, SPIKE_MIN, Timeout};
 use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 
-/// In a busy set, the executor of the hottest inode may have a queue this many times as long as the other servers'.
+/// In a busy set, the home of the hottest inode may have a queue this many times as long as the other servers'.
 /// A server that is further behind than that is treated as faulty.
 const SKEW_MAX: u32 = 4;
 /// A spike in latency begins when pings become this many times slower, and ends when they become as much quicker.

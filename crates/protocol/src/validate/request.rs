@@ -122,7 +122,7 @@ fn lock(sender: Sender, Lock { term: _, ticket: _, mode, fragments }: &Lock) -> 
     }
 }
 
-/// The executor shortens a deadline that is too far off, and `confirmed` bears only on the sender's cached reply.
+/// The home shortens a deadline that is too far off, and `confirmed` bears only on the sender's cached reply.
 fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
     let Forward {
         serial: _,

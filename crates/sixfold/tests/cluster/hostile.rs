@@ -220,7 +220,7 @@ fn a_mount_outlives_inodes_whose_attributes_are_absurd() {
 #[test]
 fn a_name_that_leads_to_no_possible_inode_gives_an_io_error() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
-    let ids = [InodeId::VOLUME, InodeId::ROOT, InodeId::ROOT.permission_lock()];
+    let ids = [InodeId::VOLUME, InodeId::ROOT, InodeId::END];
     as_writer(&cluster, async move |client| {
         for inode in ids {
             add_name(&client, inode.to_string(), inode, Kind::File).await?;

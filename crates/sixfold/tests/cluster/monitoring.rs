@@ -73,7 +73,7 @@ fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
     let prometheus = Prometheus::start(&cluster);
     let await_data = |query: &str| {
         eventually(&format!("{query} has data"), || {
-            // A new file each time, for the lock of a hot one would stay with its executor.
+            // A new file each time, for the lock of a hot one would stay with its home.
             let name = fastrand::u64(..).to_string();
             fs::write(cluster.path(0, &name), "work").unwrap();
             fs::read(cluster.path(1, &name)).unwrap();

@@ -78,7 +78,7 @@ impl World {
 
     /// A flood asks for four times a limit. The honest clients together have less than twice it.
     pub(super) fn check_footprint(&self, node: NodeId) {
-        let (Some(Process::Server(server, executor)), Some(_)) = (&self.nodes[node].process, &self.attacker)
+        let (Some(Process::Server(server, home)), Some(_)) = (&self.nodes[node].process, &self.attacker)
         else {
             return;
         };
@@ -91,7 +91,7 @@ impl World {
             ("buffered bytes", buffered_bytes, limits.buffered_bytes),
             ("wanted repairs", wanted_repairs, limits.wanted_repairs),
             ("evictions", evictions, limits.evictions),
-            ("bytes of forwarded requests", executor.unanswered_bytes(), limits.forward_bytes),
+            ("bytes of forwarded requests", home.unanswered_bytes(), limits.forward_bytes),
         ] {
             assert!(kept <= 3 * limit, "server {node} keeps {kept} {what}, and the limit is {limit}");
         }

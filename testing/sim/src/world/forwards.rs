@@ -1,4 +1,4 @@
-//! The write operations that one node has handed to executors, and has had no answer to.
+//! The write operations that one node has handed to homes, and has had no answer to.
 //!
 //! Only these may still start once the node has died.
 
@@ -17,7 +17,7 @@ struct Unanswered {
     inode: InodeId,
     write_op: Op,
     sent: Duration,
-    /// The true time at which its executor's clock passes its deadline.
+    /// The true time at which its home's clock passes its deadline.
     deadline: Duration,
 }
 

@@ -9,7 +9,7 @@ use sixfold_fs::{Client, Config};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::machine::{Action, Event, Machine};
 use sixfold_protocol::{BootId, ClientId, CredentialId, Instant, ServerId, Ticket};
-use sixfold_server::{Executor, Limits, Server};
+use sixfold_server::{Home, Limits, Server};
 use sixfold_store::{Format, Identity, Options, Store};
 
 use super::clock::MachineClock;
@@ -22,29 +22,29 @@ use crate::tally::Tally;
 
 pub(super) enum Process {
     Client(Client),
-    Server(Box<Server>, Executor),
+    Server(Box<Server>, Home),
 }
 
-/// An executor has connections of its own. To the network, it calls each server by an id with this bit set.
-const BY_EXECUTOR: u16 = 1 << 15;
+/// A home has connections of its own. To the network, it calls each server by an id with this bit set.
+const BY_HOME: u16 = 1 << 15;
 
 /// The node that a call to `server` reaches.
 pub(super) fn node_of(server: ServerId) -> NodeId {
-    usize::from(server.0 & !BY_EXECUTOR)
+    usize::from(server.0 & !BY_HOME)
 }
 
 impl Process {
     pub(super) fn handle(&mut self, mut event: Event) {
         match self {
             Self::Client(client) => client.handle(event),
-            Self::Server(server, executor) => {
+            Self::Server(server, home) => {
                 if let Event::Reply(called, _) | Event::Lost(called) = &mut event
-                    && called.0 & BY_EXECUTOR != 0
+                    && called.0 & BY_HOME != 0
                 {
-                    called.0 &= !BY_EXECUTOR;
-                    executor.handle(event);
-                } else if Executor::wants(&event) {
-                    executor.handle(event);
+                    called.0 &= !BY_HOME;
+                    home.handle(event);
+                } else if Home::wants(&event) {
+                    home.handle(event);
                 } else {
                     server.handle(event);
                 }
@@ -55,19 +55,19 @@ impl Process {
     fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
         match self {
             Self::Client(client) => client.run(actions),
-            Self::Server(server, executor) => {
+            Self::Server(server, home) => {
                 let (server_due, from) = (server.run(actions), actions.len());
-                let executor_due = executor.run(actions);
+                let home_due = home.run(actions);
                 for action in &mut actions[from..] {
                     if let Action::Connect(called)
                     | Action::Send(called, _)
                     | Action::Disconnect(called)
                     | Action::Suspect { server: called, .. } = action
                     {
-                        called.0 |= BY_EXECUTOR;
+                        called.0 |= BY_HOME;
                     }
                 }
-                server_due.min(executor_due)
+                server_due.min(home_due)
             }
         }
     }
@@ -172,9 +172,9 @@ impl Node {
         let store = Store::open_or_format(self.drive.disk.clone(), identity, Options::tiny(), format);
         let config =
             sixfold_server::Config { client: config, boot: BootId(rng.u32(..)), limits: self.limits };
-        let (server, executor) =
+        let (server, home) =
             Server::new(config, store.map_err(|error| error.to_string())?, self.clock.clone());
-        self.process = Some(Process::Server(Box::new(server), executor));
+        self.process = Some(Process::Server(Box::new(server), home));
         Ok(())
     }
 

@@ -32,7 +32,7 @@ pub(crate) enum Bait {
     Promise,
     RecoveryEntry,
     Forward,
-    /// An executor's answer.
+    /// A home's answer.
     Forwarded,
     /// A request by a server that is repairing itself.
     Copy,

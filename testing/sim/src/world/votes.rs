@@ -1,6 +1,6 @@
 //! The votes that one node may have laid.
 //!
-//! A rename between two directories needs both. So a vote that a dead node left with an executor can make its
+//! A rename between two directories needs both. So a vote that a dead node left with a home can make its
 //! rename happen late only if the other vote had left that node too, and had not been refused.
 
 use std::collections::{BTreeMap, BTreeSet};

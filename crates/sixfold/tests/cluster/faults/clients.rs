@@ -14,8 +14,8 @@ use super::history::MOUNT_DIED;
 use super::load::{BUSY, Load};
 use crate::support::{Cluster, Node};
 
-/// With no executor, the clients themselves hold every lock.
-const MODES: [&str; 2] = ["--locking eager", "--locking forward"];
+/// Under eager locking alone, the clients themselves hold every lock.
+const MODES: [&str; 2] = ["--locking eager", "--locking home"];
 
 #[test]
 fn the_others_carry_on_as_clients_are_killed() {

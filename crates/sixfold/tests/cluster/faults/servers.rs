@@ -9,7 +9,7 @@ use super::load::{BUSY, COLD, Load};
 use super::{cluster_for_load, revive};
 use crate::support::Node;
 
-/// Going round the set also hits the executor of every hot file.
+/// Going round the set also hits the home of every hot file.
 #[test]
 fn no_call_fails_while_each_server_in_turn_is_killed() {
     let cluster = cluster_for_load("");
@@ -22,7 +22,7 @@ fn no_call_fails_while_each_server_in_turn_is_killed() {
     load.check();
 }
 
-/// A paused executor wakes with operations that have been run elsewhere since.
+/// A paused home wakes with operations that have been run elsewhere since.
 #[test]
 fn no_call_fails_or_happens_twice_while_each_server_in_turn_is_paused() {
     let cluster = cluster_for_load("");

@@ -18,7 +18,7 @@ pub(super) enum Kind {
     Append,
     /// A row of a file, whose stripes it shares with other writers' rows.
     Row,
-    /// A file overwritten in one call, too large for an executor to take.
+    /// A file overwritten in one call, too large for a home to take.
     Bulk,
     /// A name onto which each version is renamed.
     Name,

@@ -73,7 +73,7 @@ fn a_stat_of_a_hot_inode_is_never_stale() {
 }
 
 #[test]
-fn files_that_a_crowd_reads_through_executors_are_never_stale() {
+fn files_that_a_crowd_reads_through_homes_are_never_stale() {
     const MOUNTS: usize = 10;
     let cluster = Cluster::up(&format!("--sets 1 --mounts {MOUNTS}"));
     fs::create_dir(cluster.path(0, "dir")).unwrap();

@@ -1,7 +1,7 @@
 //! The client inside a server that runs the operations forwarded to it.
 //!
-//! The executor is a machine of its own, with its own connections, and all that it shares with its server is the list of
-//! open sessions. So it can have a thread to itself, and a hot file does not wait even for its executor's server: its
+//! The home is a machine of its own, with its own connections, and all that it shares with its server is the list of
+//! open sessions. So it can have a thread to itself, and a hot file does not wait even for its home's server: its
 //! log entries need only the five quickest.
 
 use std::collections::hash_map::Entry;
@@ -18,8 +18,8 @@ use sixfold_replica::{Limits, OpenSessions};
 /// Roughly the memory that the smallest forwarded request takes, if it is the first for its inode.
 const FORWARD_BYTES: usize = 4096;
 
-/// A server's executor. Its replies go out on that server's links.
-pub struct Executor {
+/// A server's home. Its replies go out on that server's links.
+pub struct Home {
     client: Client,
     sessions: OpenSessions,
     refusals: Vec<Action>,
@@ -37,7 +37,7 @@ fn weight(forward: &Forward, request: &ops::Request) -> usize {
     FORWARD_BYTES + 2 * wire::size(forward) + request.op.properties().reply_bytes
 }
 
-impl Executor {
+impl Home {
     pub(crate) fn new(client: Client, set: SetId, sessions: OpenSessions, limits: Limits) -> Self {
         client.connect(set);
         let (refusals, unanswered, forward_bytes) = Default::default();
@@ -67,7 +67,7 @@ impl Executor {
         }
     }
 
-    /// Whether an event from one of the server's links is for its executor instead.
+    /// Whether an event from one of the server's links is for its home instead.
     pub fn wants(event: &Event) -> bool {
         let Event::Request(_, request) = event else { return false };
         matches!(
@@ -97,7 +97,7 @@ impl Executor {
     }
 }
 
-impl Machine<Sixfold> for Executor {
+impl Machine<Sixfold> for Home {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Request(link, Request::Inode(inode, InodeRequest::Forward(forward))) => {

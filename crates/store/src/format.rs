@@ -21,7 +21,7 @@ use crate::{Identity, checkpoint, record, replicas, span, state, wal_batch};
 pub(crate) type Migration = fn(&dyn Disk, Identity) -> Result<()>;
 
 /// The first version that can be read.
-pub(crate) const OLDEST_FORMAT: u32 = 5;
+pub(crate) const OLDEST_FORMAT: u32 = 6;
 /// One migration for each version after [`OLDEST_FORMAT`], in order.
 pub(crate) const MIGRATIONS: &[Migration] = &[];
 /// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.

@@ -20,7 +20,7 @@ use crate::fsck::Vandal;
 use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, sixfold};
 
 /// The first format from which every later one must migrate.
-const OLDEST_FORMAT: u32 = 5;
+const OLDEST_FORMAT: u32 = 6;
 /// One tree was checkpointed, and the other was only in the WAL when the servers were killed.
 const TREES: [&str; 2] = ["checkpointed", "logged"];
 const FAR: u64 = 1 << 33;
@@ -140,15 +140,20 @@ fn a_stored_volume_of_each_format_is_served_in_full_and_takes_new_writes() {
 }
 
 #[test]
-fn a_folder_of_format_4_is_refused_clearly_and_left_alone() {
-    let cluster = unpack(4);
-    let before = contents(&cluster.data(0));
-    for flag in ["", "--format", "--format=new"] {
-        let line =
-            format!("server --id 0 --listen {}:{BASE_PORT} --volume {{}} --data {{}} {flag}", cluster.host);
-        let ran = sixfold(&line, &[&cluster.volume_file(), &cluster.data(0)]);
-        ran.failed_with(&["has format 4", "left as it is", "copy its files to a new volume"]);
-        assert!(contents(&cluster.data(0)) == before, "with {flag:?}");
+fn a_folder_of_an_older_format_is_refused_clearly_and_left_alone() {
+    for format in 4..OLDEST_FORMAT {
+        let cluster = unpack(format);
+        let before = contents(&cluster.data(0));
+        for flag in ["", "--format", "--format=new"] {
+            let line = format!(
+                "server --id 0 --listen {}:{BASE_PORT} --volume {{}} --data {{}} {flag}",
+                cluster.host
+            );
+            let ran = sixfold(&line, &[&cluster.volume_file(), &cluster.data(0)]);
+            let format = format!("has format {format}");
+            ran.failed_with(&[&format, "left as it is", "copy its files to a new volume"]);
+            assert!(contents(&cluster.data(0)) == before, "{format}, with {flag:?}");
+        }
     }
 }
 

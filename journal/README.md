@@ -27,6 +27,8 @@ combiner; [words](words.md) translates them.
 | [sizes](sizes.md) | A newer kernel that hid a file's true size, and how it is made to show it |
 | [stale-copies](stale-copies.md) | Sizes and link counts that the kernel discards, how it is made to take them, and what it leaves no way to fix |
 | [permits](permits.md) | Checking a hot directory's permissions without a round trip |
+| [homes](homes.md) | One server as the usual holder of each lock, and when a mount takes the lock instead |
+| [read-leases](read-leases.md) | What a mount keeps under a lease, which parts are leased, and how a write finds its conflicts |
 | [state-machine](state-machine.md) | Parting the file system from the log: opaque state, typed operations, and what they cost |
 
 ## Speed

@@ -180,9 +180,14 @@ impl Files {
         Ok((self.handles.open(inode), kernel::OPEN_FLAGS))
     }
 
-    /// Checks that the caller may open the inode, and gives its size. Later reads and writes rest on this check.
+    /// Checks that the caller may open the inode. Later reads and writes rest on this check. It gives the size, which is
+    /// current if a file is opened for reading.
     async fn check_open(&self, inode: InodeId, flags: OpenFlags, caller: Caller) -> Result<u64> {
-        let attrs = match self.client.leased_stat(inode).await {
+        let attrs = match flags.acc_mode() {
+            OpenAccMode::O_WRONLY => self.client.permissions(inode).await,
+            _ => self.client.leased_stat(inode).await,
+        };
+        let attrs = match attrs {
             // The file has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
             // kernel's one retry.
             Err(Error::Gone(_)) => return Ok(0),

@@ -34,6 +34,8 @@ use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::ops::Place;
 
+const WAIT_STEPS: u32 = 8;
+
 /// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
 pub(crate) struct KernelAttrs {
     client: Client,
@@ -376,9 +378,13 @@ impl KernelAttrs {
         goal: Goal,
     ) -> Option<Option<Permissions>> {
         let refresh = self.refresher.get()?.refresh(inode, node, self.handles.path(inode), goal);
-        let Either::Left((taken, _)) = select(pin!(refresh), pin!(self.client.sleep(limit))).await else {
-            return None;
+        // A pause of the mount stops the refresher too. It must use up one step of the wait, and not all of it.
+        let wait = async {
+            for _ in 0..WAIT_STEPS {
+                self.client.sleep(limit / WAIT_STEPS).await;
+            }
         };
+        let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
         Some(taken)
     }
 }

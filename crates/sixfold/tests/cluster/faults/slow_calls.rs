@@ -34,7 +34,7 @@ fn pause_two_servers(cluster: &Cluster, meanwhile: impl FnOnce() + Send) {
 
 #[test]
 fn a_write_names_the_paused_servers_that_it_waited_for() {
-    let cluster = Cluster::up("--sets 1");
+    let cluster = Cluster::up("--sets 1 --locking eager");
     let mut file = File::create(cluster.path(0, "file")).unwrap();
     file.write_all(b"first").unwrap();
     let inode = format!("inode={} ", file.metadata().unwrap().ino());

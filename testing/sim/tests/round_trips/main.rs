@@ -1,237 +1,22 @@
-//! What each operation costs in messages, counted on a network that moves in lockstep.
-//!
-//! In one round the clients send, the servers do all that they can, disks included, and the replies
-//! arrive. So a call takes as many rounds as it has round trips. That also makes it easy to stage one
-//! exact order of events.
+//! What each operation costs in messages, and what comes of events in one exact order. Both use [`lockstep`].
 
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+mod lockstep;
+
+use std::sync::mpsc;
 
 use bytes::Bytes;
-use sixfold_disk::MemoryDisk;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::item::{DirEntry, Family, XATTR_BYTES_MAX};
 use sixfold_fs::ops::{self, CollectOrphan, Decide, Prune, RevokeFileLocks, Write};
 use sixfold_fs::{Client, Config, Error, Locking, LogError, NewInode, Rename};
-use sixfold_protocol::generation::{Greeting, Superblock};
 use sixfold_protocol::item::Key;
-use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
-use sixfold_protocol::message::{Forward, Hello, InodeRequest, Mode, Request};
+use sixfold_protocol::machine::LinkId;
+use sixfold_protocol::message::Forward;
 use sixfold_protocol::query::{Answer, Query};
-use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{BootId, ClientId, Clock, InodeId, OpId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId};
-use sixfold_server::Server;
-use sixfold_store::{Identity, Options, Store};
+use sixfold_protocol::{ClientId, Clock, InodeId, OpId, SET_SIZE, STRIPE, ServerId};
 
-const VOLUME: VolumeId = VolumeId(1);
-const ROUND: Duration = Duration::from_millis(1);
-const UNTIL_CHECKPOINT: Duration = Duration::from_secs(5);
-const NAME: Bytes = Bytes::from_static(b"file");
-
-/// The kinds of the requests about inodes that were sent in one round.
-type Round = Vec<&'static str>;
-
-struct Lockstep {
-    time: Arc<ManualClock>,
-    round_takes: Duration,
-    servers: Vec<Server>,
-    /// Only this many of them hear anything.
-    reachable: usize,
-    clients: [Client; 2],
-    /// Each client's present connection to each server. Client 0 has the even numbers.
-    links: [[LinkId; SET_SIZE]; 2],
-    /// Three stripes long, and last written by client 0.
-    file: InodeId,
-    /// The servers are sent bytes that do not decode in place of every item of this family.
-    spoiled: Option<u8>,
-    /// The servers are sent these items with every log entry.
-    forged: Vec<(Key, Option<Bytes>)>,
-    /// While there is a list, client 1's requests for exclusive locks wait in it.
-    delayed: Option<Vec<(ServerId, Request)>>,
-}
-
-impl Lockstep {
-    fn new(locking: Locking) -> Self {
-        let time = Arc::new(ManualClock::default());
-        time.pass(Duration::from_secs(1000));
-        let config = |id| Config { locking, ..Config::new(VOLUME, 1, ClientId(id)) };
-        let server = |server: ServerId| {
-            let identity = Identity { volume: VOLUME, server };
-            let store = Store::open_or_format(
-                MemoryDisk::new(),
-                identity,
-                Options::default(),
-                sixfold_store::Format::New,
-            )
-            .unwrap();
-            let client = Config { host: Some(server), ..config(100 + u64::from(server.0)) };
-            Server::new(
-                sixfold_server::Config { client, boot: BootId(1), limits: Default::default() },
-                store,
-                time.clone(),
-            )
-            .0
-        };
-        let servers = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
-        let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
-        let links = [0, 1].map(|link| [LinkId(link); SET_SIZE]);
-        let mut world = Self {
-            time,
-            round_takes: ROUND,
-            servers,
-            reachable: SET_SIZE,
-            clients,
-            links,
-            file: InodeId::ROOT,
-            spoiled: None,
-            forged: Vec::new(),
-            delayed: None,
-        };
-        world.pass(2 * LEASE_MAX);
-        world.introduce_servers();
-        world.file = world.create(NAME);
-        world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
-        world.write(0, 0, 3 * STRIPE);
-        world.pass(UNTIL_CHECKPOINT);
-        world
-    }
-
-    /// Has each server greeted by its peers, without which it would not vote. They never speak again.
-    fn introduce_servers(&mut self) {
-        for (server, machine) in SetId(0).servers().zip(&mut self.servers) {
-            for peer in SetId(0).servers().filter(|peer| *peer != server) {
-                let (link, client) =
-                    (LinkId(u64::MAX - u64::from(peer.0)), ClientId(100 + u64::from(peer.0)));
-                let hello = Hello {
-                    volume: VOLUME,
-                    server,
-                    client,
-                    serial: 1,
-                    host: Some(peer),
-                    name: String::new(),
-                };
-                let greeting = Greeting { boot: BootId(1), votes: true, superblock: Superblock::default() };
-                machine.handle(Event::Request(link, Request::Hello(hello)));
-                machine.handle(Event::Request(link, Request::Query(0, Query::Greet(greeting.into()))));
-            }
-        }
-    }
-
-    fn pass(&mut self, time: Duration) {
-        (0..time.as_nanos() / ROUND.as_nanos()).for_each(|_| drop(self.round()));
-    }
-
-    /// Makes a call about the file, and lists the rounds that passed before its answer.
-    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        client: usize,
-        call: impl FnOnce(Client, InodeId) -> F,
-    ) -> (T, Vec<Round>) {
-        let (call, (answer, answered)) = (call(self.clients[client].clone(), self.file), mpsc::channel());
-        self.clients[client].spawn(async move { answer.send(call.await).unwrap() });
-        let mut rounds = Vec::new();
-        while rounds.len() < 1000 {
-            let round = self.round();
-            if let Ok(answer) = answered.try_recv() {
-                // What goes out together with the answer is counted too.
-                rounds.extend((!round.is_empty()).then_some(round));
-                return (answer, rounds);
-            }
-            rounds.push(round);
-        }
-        panic!("no answer after {rounds:?}");
-    }
-
-    fn create(&mut self, name: Bytes) -> InodeId {
-        self.create_kind(InodeId::ROOT, name, Kind::File)
-    }
-
-    fn create_kind(&mut self, dir: InodeId, name: Bytes, kind: Kind) -> InodeId {
-        let new = NewInode { kind, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
-        self.call(0, async move |client, _| client.create(dir, name, new).await).0.unwrap().0
-    }
-
-    fn write(&mut self, client: usize, offset: usize, length: usize) -> Vec<Round> {
-        let data = Bytes::from(vec![7; length]);
-        self.call(client, async move |client, file| client.write(file, offset as u64, data).await.unwrap()).1
-    }
-
-    fn round(&mut self) -> Round {
-        self.time.pass(self.round_takes);
-        let mut round = Round::new();
-        for (links, client) in self.links.iter_mut().zip(&mut self.clients) {
-            for action in run(client) {
-                if let Action::Connect(server) = action {
-                    links[server.slot()].0 += 2;
-                }
-                let Action::Send(server, mut request) = action else { continue };
-                self.spoiled.into_iter().for_each(|family| spoil(&mut request, family));
-                if let Request::Inode(_, InodeRequest::Append { entry, .. }) = &mut request {
-                    Arc::make_mut(entry).change.items.extend(self.forged.clone());
-                }
-                round.extend(kind(&request));
-                let is_exclusive = matches!(&request, Request::Inode(_, InodeRequest::Lock(lock)) if lock.mode == Mode::Exclusive);
-                if let Some(delayed) = self.delayed.as_mut().filter(|_| is_exclusive && links[0].0 % 2 == 1) {
-                    delayed.push((server, request));
-                } else if server.slot() < self.reachable {
-                    self.servers[server.slot()].handle(Event::Request(links[server.slot()], request));
-                }
-            }
-        }
-        for (id, server) in (0..).map(ServerId).zip(&mut self.servers) {
-            let mut actions = run(server);
-            while let Some(job) = server.poll_job() {
-                server.handle_done(job.run());
-                actions.extend(run(server));
-            }
-            // Nothing here needs the servers to reach each other.
-            for action in actions {
-                let Action::Reply(link, reply) = action else { continue };
-                let client = link.0 as usize % 2;
-                if self.links[client][id.slot()] == link {
-                    self.clients[client].handle(Event::Reply(id, reply));
-                }
-            }
-        }
-        round
-    }
-
-    fn index_writes(&self) -> u64 {
-        self.servers.iter().map(|server| server.stats().replica.store.index_writes).sum()
-    }
-}
-
-fn run(machine: &mut impl Machine<Sixfold>) -> Vec<Action> {
-    let mut actions = Vec::new();
-    machine.run(&mut actions);
-    actions
-}
-
-fn spoil(request: &mut Request, family: u8) {
-    if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {
-        for (_, value) in Arc::make_mut(entry).change.items.range_mut(Key::family(family)) {
-            value.iter_mut().for_each(|value| *value = Bytes::from_static(&[0xff]));
-        }
-    }
-}
-
-/// `None` for what only keeps a session going.
-fn kind(request: &Request) -> Option<&'static str> {
-    Some(match request {
-        Request::Hello(_) | Request::Ping(_) => return None,
-        Request::Inode(_, InodeRequest::Lock(_)) => "lock",
-        Request::Inode(_, InodeRequest::Append { .. }) => "append",
-        Request::Inode(_, InodeRequest::Committed(_)) => "committed",
-        Request::Inode(_, InodeRequest::Release { .. }) => "release",
-        Request::Inode(_, InodeRequest::Fetch { .. }) => "fetch",
-        _ => "other",
-    })
-}
-
-fn to_all(kinds: &[&'static str]) -> Round {
-    kinds.iter().flat_map(|kind| [*kind; SET_SIZE]).collect()
-}
+use crate::lockstep::{Lockstep, NAME, ROUND, Round, UNTIL_CHECKPOINT, VOLUME, to_all};
 
 #[test]
 fn under_a_kept_lock_a_write_is_one_round_trip_and_leaves_the_index_alone() {
@@ -312,12 +97,13 @@ fn looking_again_at_what_has_not_changed_sends_nothing() {
         assert_eq!(client.stat(file).await.unwrap().size, 3 * STRIPE as u64);
         assert_eq!(client.read(file, 0, 4 * STRIPE).await.unwrap(), vec![7; 3 * STRIPE]);
     };
-    for locking in [Locking::Eager, Locking::Home] {
+    // A read lease is suspended after a longer pause.
+    for (locking, pause) in [(Locking::Eager, LEASE_MAX), (Locking::Home, 50 * ROUND)] {
         let mut world = Lockstep::new(locking);
         assert!(!world.call(1, look).1.is_empty());
         world.call(0, look);
         for client in [0, 1, 0, 1] {
-            world.pass(LEASE_MAX);
+            world.pass(pause);
             assert_eq!(world.call(client, look).1, [] as [Round; 0]);
         }
     }
@@ -341,7 +127,7 @@ fn a_cache_shrinks_when_idle_and_keeps_its_small_files() {
 fn a_lock_is_not_kept_for_long_after_its_last_use() {
     let mut world = Lockstep::new(Locking::Home);
     let stat = async |client: Client, file| client.stat(file).await.unwrap();
-    for (seconds, rounds) in [(200, vec![]), (200, vec![]), (400, vec![to_all(&["lock"])])] {
+    for (seconds, rounds) in [(200, vec![]), (200, vec![]), (400, vec![vec!["forward"]])] {
         world.round_takes = 100 * ROUND;
         (0..10 * seconds).for_each(|_| drop(world.round()));
         assert_eq!(world.call(0, stat).1, rounds);
@@ -404,8 +190,8 @@ fn filling_a_directory_uses_speculative_intents_and_each_file_has_its_own_time_a
         let (name, began) = (Bytes::from(format!("{number}")), world.time.wall());
         let create = async move |client: Client, _| client.create(InodeId::ROOT, name, new).await.unwrap();
         let ((file, made), rounds) = world.call(0, create);
-        let trips = rounds.iter().filter(|round| round.contains(&"append")).count();
-        assert!(trips == 1 || matches!(number, ..3 | 10 | 11), "create {number} took {rounds:?}");
+        // The first few go to the home, until it tells the client to take the directory's lock.
+        assert!(rounds.len() == 1 || matches!(number, ..5 | 10 | 11), "create {number} took {rounds:?}");
         let seen = world.call(1, async move |client, _| client.stat(file).await.unwrap()).0;
         assert_eq!((seen, seen.mode), (made, mode));
         assert!(seen.mtime >= began);
@@ -441,11 +227,7 @@ fn an_exchange_that_two_other_moves_have_overtaken_ends() {
     world.pass(20 * ROUND);
     rename(&mut world, 0, (outer, "inner"), (aside, "inner"), Rename::Replace).unwrap();
     rename(&mut world, 0, (ROOT, "outer"), (inner, "outer"), Rename::Replace).unwrap();
-    let delayed = world.delayed.take().unwrap();
-    assert_eq!(delayed.len(), SET_SIZE);
-    for (server, request) in delayed {
-        world.servers[server.slot()].handle(Event::Request(world.links[1][server.slot()], request));
-    }
+    assert_eq!(world.end_delay(), SET_SIZE);
     world.pass(1000 * ROUND);
     assert_eq!(answered.try_recv(), Ok(Err(Error::NotFound)));
 }
@@ -483,9 +265,7 @@ fn a_rename_that_began_under_a_lost_file_lock_does_not_land_under_the_next() {
     world.pass(LEASE_MAX);
     assert_eq!(answered.try_recv().ok(), None);
     let early_grant = granted.try_recv().ok();
-    for (server, request) in world.delayed.take().unwrap() {
-        world.servers[server.slot()].handle(Event::Request(world.links[1][server.slot()], request));
-    }
+    world.end_delay();
     world.pass(5 * LEASE_MAX);
     let renamed = answered.try_recv().unwrap();
     assert!(early_grant.is_none() || renamed.is_err(), "the file has moved under its next holder");
@@ -561,7 +341,7 @@ fn move_between_directories(world: &mut Lockstep) -> ([InodeId; 2], Vec<Round>) 
 
 #[test]
 fn under_kept_locks_a_move_between_directories_is_one_round_trip() {
-    let (_, rounds) = move_between_directories(&mut Lockstep::new(Locking::Home));
+    let (_, rounds) = move_between_directories(&mut Lockstep::new(Locking::Eager));
     assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
 }
 

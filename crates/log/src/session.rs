@@ -111,11 +111,8 @@ impl Session {
         self.rejected.clone()
     }
 
-    /// A renewal replaces the deadline, even by an earlier one. The old deadline may rest on a session of the home's that
-    /// has ended, and under which the home's newest lease was not given.
-    fn note_renewal(&mut self, Lease { from, lasts }: Lease, now: Instant) {
-        let from = from.min(now);
-        (self.read_leases_until, self.renew_at) = (from + lasts, Some(from + lasts / 2));
+    pub(crate) fn awaits_renewal(&self) -> bool {
+        self.renew_at.is_none()
     }
 
     fn has_room(&self) -> bool {
@@ -362,10 +359,10 @@ impl Sessions {
         let session = self.get(server);
         match reply {
             Reply::Inode(_, InodeReply::Leased(ref lease)) => {
-                session.note_renewal(lease.renewal, now);
+                self.handle_renewal(server, lease.renewal, now);
                 return Some(reply);
             }
-            Reply::Renewal(renewal) => session.note_renewal(renewal, now),
+            Reply::Renewal(renewal) => self.handle_renewal(server, renewal, now),
             Reply::Inode(..) | Reply::Answer(..) => return Some(reply),
             Reply::Welcome => {
                 (session.state, session.rejected) = (State::Open, None);
@@ -400,6 +397,16 @@ impl Sessions {
             }
         }
         None
+    }
+
+    /// A renewal replaces the deadline, even by an earlier one. The old deadline may rest on a session of the home's that
+    /// has ended, and under which the home's newest lease was not given.
+    fn handle_renewal(&mut self, home: ServerId, Lease { from, lasts }: Lease, now: Instant) {
+        self.changed |= self[home].awaits_renewal() && now >= self[home].read_leases_until;
+        let (session, from) = (self.get(home), from.min(now));
+        session.read_leases_until = from + lasts;
+        // A home that has refused a renewal is not asked again at once.
+        session.renew_at = Some((from + lasts / 2).max(now + RECHECK_AFTER));
     }
 
     fn handle_heard(&mut self, server: ServerId, now: Instant) {

@@ -12,13 +12,13 @@ use bytes::Bytes;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::InodeRequest;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
-use sixfold_protocol::timing::PART_LEASE_USED_FOR;
+use sixfold_protocol::timing::{HEDGE_AFTER, PART_LEASE_USED_FOR};
 use sixfold_protocol::{InodeId, Instant};
 
 use super::Inode;
 use crate::call::Call;
 use crate::engine::Context;
-use crate::{Object, Snapshot, StateMachine, Stop};
+use crate::{Answer, Object, Snapshot, StateMachine, Stop};
 
 /// The most items of one inode that a client has leases on.
 const ITEMS_MAX: usize = 256;
@@ -38,10 +38,26 @@ pub(super) struct Leases<S> {
     items: BTreeMap<Key, Option<Bytes>>,
 }
 
+/// What the leases can do for a read.
+enum Tried<S: StateMachine> {
+    Answered(Answer<S>),
+    Waiting,
+    ForHome,
+}
+
 impl<S: StateMachine> Leases<S> {
     /// Whether the leases may be trusted at this moment. Asking counts as using them, and so has them renewed.
     fn stand(&self, cx: &mut Context) -> bool {
         cx.sessions.use_read_leases(self.inode.set().server(self.slot), self.session, cx.now)
+    }
+
+    /// Whether a read that `began` then should wait for these suspended leases to be revived, which spares the home
+    /// sending the copy again. A home that is slow to renew may be dead, so the read is then forwarded like any other.
+    fn expect_renewal(&self, cx: &Context, began: Instant) -> bool {
+        let home = cx.session(self.inode, self.slot);
+        home.serial() == self.session
+            && home.awaits_renewal()
+            && !cx.is_overdue(HEDGE_AFTER, self.inode, began)
     }
 
     fn read_parts(&self, now: Instant, op: &S::Op) -> Option<S::Output> {
@@ -140,59 +156,78 @@ impl<S: StateMachine> Inode<S> {
 
     /// Answers a read on the spot, if a lease covers it and the copy has what it needs.
     pub(super) fn read_leased_at_once(&mut self, cx: &mut Context, op: &S::Op) -> Option<S::Output> {
-        let leases = self.leases.as_ref().filter(|leases| leases.stand(cx))?;
+        let leases = self.leases.as_ref()?;
         let from_whole = leases.is_whole.then(|| self.pipeline.read_past(cx.now, &self.cache, op)).flatten();
-        from_whole.or_else(|| leases.read_parts(cx.now, op)).inspect(|_| cx.stats.leased_reads += 1)
+        let output = from_whole.or_else(|| leases.read_parts(cx.now, op)).filter(|_| leases.stand(cx));
+        output.inspect(|_| cx.stats.leased_reads += 1)
     }
 
-    /// Runs the waiting reads that the copy of the whole inode can answer. Returns those that wait for a fetch from the
-    /// servers, which must stay out of the queue while it is forwarded.
-    ///
-    /// A read that has once found the lease standing keeps that version, which was the latest at a moment during the
-    /// read. Otherwise a fetch that takes longer than a lease lasts could never be used.
+    /// Answers the waiting reads that leases cover. Returns those that wait for a renewal, or for a fetch from the servers,
+    /// which must stay out of the queue while it is forwarded.
     pub(super) fn read_leased(&mut self, cx: &mut Context) -> Vec<Call<S>> {
-        let mut fetching = Vec::new();
-        let is_wanted = |call: &Call<S>| call.wants_lease && !call.properties.needs_home;
-        if self.lock.term().is_some() || self.cache.is_blank() || !self.pipeline.is_empty() {
-            return fetching;
+        let mut waiting = Vec::new();
+        if self.lock.term().is_some() {
+            return waiting;
         }
-        let is_leased = self.queue.iter().any(is_wanted)
-            && self.leases.as_ref().is_some_and(|leases| leases.is_whole && leases.stand(cx));
         for _ in 0..self.queue.len() {
             let Some(mut call) = self.queue.take(1).next() else { break };
-            let has_version = call.leased_version.take() == Some(self.cache.version);
-            if !(has_version || is_leased && is_wanted(&call)) {
-                self.queue.push_back(call);
-                continue;
-            }
-            let (version, committed) = (self.cache.version, self.seen().unwrap_or(0));
-            let mut object = Object::new(self.id, (cx.now, cx.wall), cx.sessions, committed, &mut self.cache);
-            let (step, wants) = (S::apply(&mut call.op, &mut object), object.finish().1);
-            let is_direct = has_version || self.fetches.is_stream(&self.cache, &call.properties.data);
-            if matches!(step, Err(Stop::Missing)) && is_direct {
-                wants.into_iter().for_each(|want| self.fetches.fetch(cx, None, version, want));
-            }
-            if !matches!(step, Err(Stop::Missing)) || is_direct {
-                self.fetches.read_ahead(cx, None, &self.cache, &call.properties.data);
-            }
-            let answer = match step {
-                Ok(output) => Ok(output),
-                Err(Stop::Failed(error)) => Err(error),
-                Err(Stop::Missing) if is_direct => {
-                    call.leased_version = Some(version);
-                    fetching.push(call);
-                    continue;
+            match self.try_leases(cx, &mut call) {
+                Tried::Answered(answer) => {
+                    cx.stats.leased_reads += 1;
+                    call.answer(cx, answer, None, &[]);
                 }
-                Err(stop) => {
-                    call.wants_lease = matches!(stop, Stop::Missing);
-                    self.queue.push_back(call);
-                    continue;
-                }
-            };
-            cx.stats.leased_reads += 1;
-            call.answer(cx, answer, None, &[]);
+                Tried::Waiting => waiting.push(call),
+                Tried::ForHome => self.queue.push_back(call),
+            }
         }
-        fetching
+        waiting
+    }
+
+    /// A read that has once found the lease standing keeps that version, which was the latest at a moment during the
+    /// read. Otherwise a fetch that takes longer than a lease lasts could never be used.
+    fn try_leases(&mut self, cx: &mut Context, call: &mut Call<S>) -> Tried<S> {
+        let has_copy = !self.cache.is_blank() && self.pipeline.is_empty();
+        if call.leased_version.take() == Some(self.cache.version) && has_copy {
+            return self.run_on_copy(cx, call, true);
+        }
+        let Some(leases) = self.leases.as_ref().filter(|_| call.wants_lease && !call.properties.needs_home)
+        else {
+            return Tried::ForHome;
+        };
+        let from_parts = leases.read_parts(cx.now, &call.op);
+        if from_parts.is_none() && !(leases.is_whole && has_copy) {
+            return Tried::ForHome;
+        }
+        match (leases.stand(cx), from_parts) {
+            (true, Some(output)) => Tried::Answered(Ok(output)),
+            (true, None) => self.run_on_copy(cx, call, false),
+            (false, _) if leases.expect_renewal(cx, call.arrived_at) => Tried::Waiting,
+            (false, _) => Tried::ForHome,
+        }
+    }
+
+    /// What the copy lacks comes from the servers if the home `has_left_it_out`, or if the read is part of a stream.
+    fn run_on_copy(&mut self, cx: &mut Context, call: &mut Call<S>, has_left_it_out: bool) -> Tried<S> {
+        let (version, committed) = (self.cache.version, self.seen().unwrap_or(0));
+        let mut object = Object::new(self.id, (cx.now, cx.wall), cx.sessions, committed, &mut self.cache);
+        let (step, wants) = (S::apply(&mut call.op, &mut object), object.finish().1);
+        let tried = match step {
+            Ok(output) => Tried::Answered(Ok(output)),
+            Err(Stop::Failed(error)) => Tried::Answered(Err(error)),
+            Err(Stop::Missing)
+                if has_left_it_out || self.fetches.is_stream(&self.cache, &call.properties.data) =>
+            {
+                wants.into_iter().for_each(|want| self.fetches.fetch(cx, None, version, want));
+                call.leased_version = Some(version);
+                Tried::Waiting
+            }
+            Err(stop) => {
+                call.wants_lease = matches!(stop, Stop::Missing);
+                return Tried::ForHome;
+            }
+        };
+        self.fetches.read_ahead(cx, None, &self.cache, &call.properties.data);
+        tried
     }
 
     /// Leaves to the home the reads whose version the servers could not give this client.

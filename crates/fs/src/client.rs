@@ -22,6 +22,7 @@ pub use self::rename::Rename;
 use crate::create_ahead::CreateAhead;
 use crate::file_locks::FileLocks;
 use crate::identity::Identity;
+use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request};
 
@@ -47,7 +48,7 @@ pub struct Client {
 struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
-
+    listings: Listings,
     speculation: Speculation,
     create_ahead: CreateAhead,
     unlink_ahead: UnlinkAhead,

@@ -67,9 +67,12 @@ impl Family {
 /// The key of a directory entry. It starts with a hash of the name, the entry's **position**, so that a listing can
 /// resume from a number however the directory has changed.
 pub(crate) fn entry_key(name: &[u8]) -> Key {
-    // Positions must fit a signed offset, and the first few are left for `.` and `..`.
-    let position = (xxhash_rust::xxh3::xxh3_64(name) >> 2) + 16;
-    Family::DirEntry.key(&[&position.to_be_bytes(), name].concat())
+    Family::DirEntry.key(&[&position_of(name).to_be_bytes(), name].concat())
+}
+
+/// Where a name comes in a listing. Positions must fit a signed offset, and the first few are left for `.` and `..`.
+pub(crate) fn position_of(name: &[u8]) -> u64 {
+    (xxhash_rust::xxh3::xxh3_64(name) >> 2) + 16
 }
 
 /// The keys of all directory entries whose positions lie after `position`.

@@ -19,8 +19,6 @@ const NEEDED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
 /// Each of these saves requests or waiting, but for the last, which allows a shared `mmap`. `O_TRUNC` is left
 /// to come as a `truncate` of its own, whose answer can tell the kernel what size the file has by then.
 const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
-    .union(InitFlags::FUSE_DO_READDIRPLUS)
-    .union(InitFlags::FUSE_READDIRPLUS_AUTO)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
     // A symlink's target never changes, and its id is never used again.
     .union(InitFlags::FUSE_CACHE_SYMLINKS)

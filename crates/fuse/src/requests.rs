@@ -289,13 +289,6 @@ impl Filesystem for Mount {
         self.serve.on_inode("readdir", request, ino, reply, |dir| self.directories.clone().list(dir, after));
     }
 
-    fn readdirplus(&self, request: &Request, ino: INodeNo, _: FileHandle, after: u64, reply: ReplyDirectoryPlus) {
-        let room = reply.remaining_capacity();
-        self.serve.on_inode("readdir", request, ino, reply, |dir| {
-            self.directories.clone().list_and_fetch(dir, after, room)
-        });
-    }
-
     fn releasedir(&self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         self.tree.close_directory(ino);
         self.serve.on_inode("closedir", request, ino, reply, |dir| self.locks.clone().release(dir, handle));

@@ -16,8 +16,6 @@ use crate::failure::Result;
 /// The positions of `.` and `..`.
 const HERE: u64 = 1;
 const ABOVE: u64 = 2;
-/// The size of the kernel's `fuse_direntplus`, without the name.
-const LINE_BYTES: usize = 152;
 
 pub(crate) struct Directories {
     client: Client,
@@ -48,23 +46,6 @@ impl Directories {
         if after < ABOVE {
             lines.push(dot(ABOVE, b"..", self.client.stat(dir).await?.parent));
         }
-        Ok(lines)
-    }
-
-    /// As many entries as fit in `room` bytes. Their attributes are fetched all at once, into the client's cache,
-    /// for the `stat` calls that usually follow one by one. The kernel would not keep attributes, so it gets none.
-    pub(crate) async fn list_and_fetch(
-        self: Arc<Self>,
-        dir: InodeId,
-        after: u64,
-        mut room: usize,
-    ) -> Result<Vec<Listed>> {
-        let mut fits = |line: &Listed| {
-            let left = room.checked_sub(LINE_BYTES + line.name.len().next_multiple_of(8));
-            left.map(|left| room = left).is_some()
-        };
-        let mut lines = Vec::from_iter(self.dots(dir, after).await?.into_iter().take_while(&mut fits));
-        lines.extend(self.client.list_with_attrs(dir, after, fits).await?);
         Ok(lines)
     }
 }

@@ -184,8 +184,9 @@ pub const OVERTAKE_MAX: Duration = millis(100);
 pub const FAILED_ATTEMPTS_MAX: Duration = secs(20);
 /// Failed attempts that are further apart than this are unrelated. No single attempt takes as long.
 pub const FAILURE_STREAK_GAP: Duration = secs(7);
-/// The pause after an attempt that failed, in which other clients get their chance.
-pub const BACK_OFF: Duration = millis(40);
+/// The pause after an attempt that failed, in which other clients get their chance. It grows while attempts go on
+/// failing, because an inode that cannot be recovered would otherwise keep its servers busy.
+pub const BACK_OFF: Range<Duration> = millis(40)..millis(250);
 /// How long four promises wait for the others, whose disks may be slow. It need not grow with the latency, because a
 /// recovery that cannot do without those promises goes on waiting anyway.
 pub const PROMISES_GRACE: Duration = millis(300);

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use sixfold_protocol::message::{Forwarded, Mode};
 use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN};
@@ -111,7 +112,8 @@ impl<S: StateMachine> Queue<S> {
     }
 
     pub(super) fn back_off(&mut self, now: Instant) {
-        self.pause_until(now + BACK_OFF);
+        let failing_for = self.recent_failures(now).map_or(Duration::ZERO, |run| run.end - run.start);
+        self.pause_until(now + (failing_for / 32).clamp(BACK_OFF.start, BACK_OFF.end));
     }
 
     pub(super) fn note_failed_attempt(&mut self, now: Instant) {

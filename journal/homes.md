@@ -31,7 +31,7 @@ The home decides, because only the home sees every caller. It advises the lock i
 inode for a second. A mount that loses the lock goes back to the home, and needs new advice. That asymmetry is what prevents flapping: losing the lock takes one request from somebody else,
 and regaining it takes a second of silence.
 
-A new inode has no history by which to judge it. It is locked by its creator if the creator holds its directory, which is the case for `tar -x`, and otherwise it is born at its home.
+A new inode has no history by which to judge it. Its creator locks it. At first it was born at its home unless the creator held the directory, and [that starved programs under overload](lease-timing.md#overload).
 
 ## Wrong guesses
 

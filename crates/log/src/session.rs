@@ -24,7 +24,7 @@ use sixfold_protocol::{
 
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
-use crate::Config;
+use crate::{Config, Locking};
 
 /// The servers needed for each [`Mode`].
 pub(crate) const QUORUMS: [usize; 2] = [READ_QUORUM, WRITE_QUORUM];
@@ -258,9 +258,15 @@ impl Sessions {
         now - since >= timeout.least() && now - since >= self.allow(timeout, set, since)
     }
 
-    /// The longest that new work for a set should be delayed.
-    pub(crate) fn backpressure(&self, set: SetId) -> Duration {
-        self.latency(set).backpressure()
+    /// The longest that new work on an inode should be delayed. A client that uses homes goes by the inode's own home,
+    /// so that one busy directory or file does not hold back the work of the other five.
+    pub(crate) fn backpressure(&self, inode: InodeId) -> Duration {
+        let of_set = self.latency(inode.set()).backpressure();
+        if of_set.is_zero() || self.config.locking != Locking::Home {
+            return of_set;
+        }
+        let mut homes = inode.group().homes().into_iter().map(|slot| &self[inode.set().server(slot)]);
+        homes.find(|home| home.is_answering()).map_or(of_set, |home| home.latency.backpressure().min(of_set))
     }
 
     /// The lease to ask for. Clients outside the servers are many, and take the longest so that they ping seldom.

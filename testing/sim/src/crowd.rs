@@ -198,7 +198,7 @@ impl Crowd {
 
     /// Pauses the log's home, and says for each program whether it ends a routine in the next second.
     fn gets_past_a_paused_home(&mut self) -> Vec<bool> {
-        self.world.pause(self.log.slots()[0]);
+        self.world.pause(self.log.group().homes()[0]);
         // What it had answered already is still on its way.
         self.work(20 * MILLISECOND);
         let before: Vec<usize> = self.programs.iter().map(|program| program.done).collect();
@@ -286,11 +286,11 @@ fn a_change_fails_in_20_seconds_if_its_fifth_server_cannot_catch_up() {
     let (mut crowd, laggard) = (Crowd::new(1, &[Routine::Append]), 0);
     let to_laggard = Vec::from_iter((1..crowd.world.nodes()).map(|node| (node, laggard)));
     crowd.world.network.block(&to_laggard);
+    // The connections end first. Otherwise the entries could still reach the laggard when the block is lifted.
+    crowd.rest();
+    crowd.rest();
     crowd.work(SECOND / 10);
     crowd.finish();
-    // The connections end, and with them all that was still on its way to the laggard.
-    crowd.rest();
-    crowd.rest();
     crowd.world.network.block(&Vec::from_iter((1..SET_SIZE).map(|peer| (laggard, peer))));
     crowd.world.network.unblock(&to_laggard);
     crowd.world.stop(1, Stop::Crash);
@@ -366,7 +366,7 @@ fn a_dead_holder_and_then_a_paused_home_delay_a_waiter_for_under_7_seconds() {
         crowd.world.pause(holder);
         let answered = crowd.start(waiter, async move |client| client.append(log, LINE).await);
         crowd.work(paused_after);
-        crowd.world.pause(log.slots()[0]);
+        crowd.world.pause(log.group().homes()[0]);
         crowd.work(7 * SECOND - paused_after);
         assert!(matches!(answered.try_recv(), Ok(Ok(_))), "run {run}");
     }

@@ -84,6 +84,17 @@ impl Connection {
         self.runtime.with_or_leave(|client| client.spawn(task));
     }
 
+    /// x
+    pub fn start_task(&self, task: impl Future<Output = ()> + Send + 'static, is_bulk: bool) -> bool {
+        let needs_run = self.client.start(task);
+        if needs_run && is_bulk {
+            self.runtime.wake();
+        } else if needs_run {
+            self.runtime.with_or_leave(|_| ());
+        }
+        !needs_run
+    }
+
     /// Runs a task, and waits for its result.
     pub fn block_on<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> T {
         let (sender, result) = mpsc::sync_channel(1);

@@ -25,7 +25,7 @@ use crate::{attrs, kernel};
 
 /// The parts of one mount.
 pub(crate) struct Mount {
-    serve: Dispatcher,
+    pub(crate) serve: Dispatcher,
     names: Arc<Names>,
     files: Arc<Files>,
     directories: Arc<Directories>,
@@ -228,6 +228,7 @@ impl Filesystem for Mount {
             WriteMode::Direct { has_o_append: flags.0 & libc::O_APPEND != 0 }
         };
         self.attrs.note_write_request(ino);
+        self.serve.is_bulk.store(data.len() > 65536, std::sync::atomic::Ordering::Relaxed);
         self.serve.on_inode("write", request, ino, reply, |inode| {
             self.files.clone().write(Position { inode, node: ino, offset }, mode, write, Caller::of(request))
         });

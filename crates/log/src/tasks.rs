@@ -36,6 +36,15 @@ impl Tasks {
         self.woken.wake_by_ref();
     }
 
+    /// Polls a new task once, ahead of the others. Returns whether any task now needs a [`run`](Self::run).
+    pub(crate) fn start(&self, mut task: BoxFuture<'static, ()>) -> bool {
+        // The next run polls the task again, and so gives it a waker that works.
+        if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.spawn(task);
+        }
+        self.woken.0.load(Ordering::Acquire)
+    }
+
     /// Polls until every task is waiting. Returns whether any had something to do.
     pub(crate) fn run(&self) -> bool {
         let mut ran = false;

@@ -76,23 +76,24 @@ impl Connection {
         &self.client
     }
 
-    /// Starts a task. Unless the client is busy, this thread polls the task and sends its first messages.
+    /// Starts a task, and returns whether that was the end of it, as when the cache has the answer. This thread polls
+    /// the task, and sends its first messages unless another thread is using the sockets.
     ///
-    /// A task runs under the runtime's mutex, so it must neither block nor use the `Connection`. To start another
-    /// task, it calls [`Client::spawn`].
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.with_or_leave(|client| client.spawn(task));
-    }
-
-    /// x
-    pub fn start_task(&self, task: impl Future<Output = ()> + Send + 'static, is_bulk: bool) -> bool {
+    /// Tasks run one at a time, so a task must neither block nor use the `Connection`. To start another task, it
+    /// calls [`Client::spawn`].
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> bool {
         let needs_run = self.client.start(task);
-        if needs_run && is_bulk {
-            self.runtime.wake();
-        } else if needs_run {
+        if needs_run {
             self.runtime.with_or_leave(|_| ());
         }
         !needs_run
+    }
+
+    /// Like [`spawn`](Self::spawn), for a task with much to encode and send. That is left to the network thread.
+    pub fn spawn_bulk(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if self.client.start(task) {
+            self.runtime.wake();
+        }
     }
 
     /// Runs a task, and waits for its result.

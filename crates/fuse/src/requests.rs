@@ -9,10 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::*;
+use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_fs::inode::{FileLock, Kind};
 use sixfold_fs::{NewInode, Write};
 
+use crate::busy_poll::BusyPoll;
 use crate::caller::{Caller, Callers};
 use crate::dispatch::{Dispatcher, bytes};
 use crate::handles::Handles;
@@ -25,7 +27,7 @@ use crate::{attrs, kernel};
 
 /// The parts of one mount.
 pub(crate) struct Mount {
-    pub(crate) serve: Dispatcher,
+    serve: Dispatcher,
     names: Arc<Names>,
     files: Arc<Files>,
     directories: Arc<Directories>,
@@ -51,6 +53,10 @@ impl Mount {
             tree,
             attrs,
         }
+    }
+
+    pub(crate) fn busy_poll(&self) -> Arc<Mutex<BusyPoll>> {
+        self.serve.busy_poll()
     }
 
     pub(crate) fn kernel_attrs(&self) -> Arc<KernelAttrs> {
@@ -228,8 +234,7 @@ impl Filesystem for Mount {
             WriteMode::Direct { has_o_append: flags.0 & libc::O_APPEND != 0 }
         };
         self.attrs.note_write_request(ino);
-        self.serve.is_bulk.store(data.len() > 65536, std::sync::atomic::Ordering::Relaxed);
-        self.serve.on_inode("write", request, ino, reply, |inode| {
+        self.serve.on_write("write", request, (ino, data.len() as u64), reply, |inode| {
             self.files.clone().write(Position { inode, node: ino, offset }, mode, write, Caller::of(request))
         });
     }
@@ -239,7 +244,7 @@ impl Filesystem for Mount {
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
-        self.serve.on_inode("copy", request, to, reply, |inode| {
+        self.serve.on_write("copy", request, (to, length), reply, |inode| {
             self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
         });
     }

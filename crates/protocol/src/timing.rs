@@ -303,7 +303,7 @@ pub const THREAD_WAIT_MAX: Duration = millis(400);
 /// How often to check on a thread that is only waiting for a processor.
 pub const THREAD_POLL: Duration = millis(1);
 /// How long the mount stays awake for the next request. It covers the wake-up of a caller on another core.
-pub const BUSY_POLL_MAX: Duration = Duration::from_micros(60);
+pub const BUSY_POLL_MAX: Duration = Duration::from_micros(100);
 /// How often the mount checks that the machine has a core to spare for that.
 pub const LOAD_CHECK_EVERY: Duration = millis(2);
 

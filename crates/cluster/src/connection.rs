@@ -89,6 +89,11 @@ impl Connection {
         !needs_run
     }
 
+    /// Starts a task under the runtime's mutex.
+    pub fn spawn_locked(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.with_or_leave(|client| client.spawn(task));
+    }
+
     /// Like [`spawn`](Self::spawn), for a task with much to encode and send. That is left to the network thread.
     pub fn spawn_bulk(&self, task: impl Future<Output = ()> + Send + 'static) {
         if self.client.start(task) {

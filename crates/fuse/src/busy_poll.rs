@@ -73,6 +73,9 @@ impl BusyPoll {
                 self.misses = 0;
                 return true;
             }
+            if *YIELD == 1 {
+                std::thread::yield_now();
+            }
         }
         self.misses += 1;
         false
@@ -89,6 +92,7 @@ pub(crate) fn knob(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }
 static POLL: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| std::time::Duration::from_micros(knob("POLL", BUSY_POLL_MAX.as_micros() as u64)));
+static YIELD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("YIELD", 0));
 static CROWD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("CROWD", 1));
 
 /// Every walk ends with a poll that finds nothing, so polling backs off by degrees.

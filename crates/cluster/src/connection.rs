@@ -76,29 +76,14 @@ impl Connection {
         &self.client
     }
 
-    /// Starts a task, and returns whether that was the end of it, as when the cache has the answer. This thread polls
-    /// the task, and sends its first messages unless another thread is using the sockets.
+    /// Starts a task. This thread polls the task, and sends its first messages unless another thread has the runtime's
+    /// mutex. So an answer from the cache does not wait while a stream's messages are encrypted and sent.
     ///
-    /// Tasks run one at a time, so a task must neither block nor use the `Connection`. To start another task, it
-    /// calls [`Client::spawn`].
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> bool {
-        let needs_run = self.client.start(task);
-        if needs_run {
-            self.runtime.with_or_leave(|_| ());
-        }
-        !needs_run
-    }
-
-    /// Starts a task under the runtime's mutex.
-    pub fn spawn_locked(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.with_or_leave(|client| client.spawn(task));
-    }
-
-    /// Like [`spawn`](Self::spawn), for a task with much to encode and send. That is left to the network thread.
-    pub fn spawn_bulk(&self, task: impl Future<Output = ()> + Send + 'static) {
-        if self.client.start(task) {
-            self.runtime.wake();
-        }
+    /// Tasks run one at a time, so a task must neither block nor use the `Connection`. To start another
+    /// task, it calls [`Client::spawn`].
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.client.start(task);
+        self.runtime.with_or_leave(|_| ());
     }
 
     /// Runs a task, and waits for its result.

@@ -34,7 +34,9 @@ fn main() {
         let figures = match *case {
             "stat" => alone(&stat),
             "missing" => alone(&|| assert!(!file.with_file_name("missing").exists())),
-            "reopen" => alone(&|| File::options().write(true).open(&file).unwrap().write_all_at(&[2; 100], 7).unwrap()),
+            "reopen" => alone(&|| {
+                File::options().write(true).open(&file).unwrap().write_all_at(&[2; 100], 7).unwrap()
+            }),
             "cat" => alone(&|| assert_eq!(fs::read(&file).unwrap().len(), 4096)),
             "seldom" => time(pid, 1, Duration::from_millis(7), stat),
             "writing" => beside(write, || alone(&stat)),

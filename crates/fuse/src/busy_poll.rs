@@ -1,10 +1,10 @@
-//! Keeps the thread that reads requests awake for a moment after it has answered one.
+//! Keeps the thread that reads requests, the **reader**, awake for a moment after it has answered one.
 //!
 //! The walk of a path is a dozen requests, each sent as soon as the last has been answered. A reader that slept in
 //! between would let its core halt, and waking a core costs several times as much as an answer from the cache.
 //!
-//! Polling does harm in two cases, and stops in both. If every core has work, polling takes time from other programs.
-//! And if the caller shares the reader's core, or has nothing more to ask, no request can come.
+//! Polling does harm in two cases, and stops in both. If every core has work, polling takes time from the programs,
+//! which run at a lower priority. And if the caller shares the reader's core, it cannot send a request during a poll.
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
@@ -16,95 +16,71 @@ use sixfold_protocol::timing::{BUSY_POLL_MAX, LOAD_CHECK_EVERY};
 
 /// However often polling has failed, it is tried again after this many answers.
 const RETRY_EVERY: u64 = 256;
-/// The reader counts as crowded once it has changed between callers this often without sleeping.
-const CROWDED_AT: u32 = 32;
 
 pub(crate) struct BusyPoll {
-    device: Option<OwnedFd>,
+    device: OwnedFd,
     load: Load,
     /// Answers since a poll last caught a request.
     misses: u64,
-    last_caller: u32,
-    /// Rises with each request from another thread than the last, and falls with each from the same thread.
-    crowding: u32,
+}
+
+/// How a wait for the next request has ended.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Polled {
+    /// A request is there, and the machine has a core to spare.
+    Request,
+    /// No request came in time.
+    Nothing,
+    /// Polling would have done harm.
+    Skipped,
 }
 
 impl BusyPoll {
-    pub(crate) fn new(cores: usize) -> Self {
-        let load = Load { file: File::open("/proc/loadavg").ok(), cores, checked: None };
-        Self { device: None, load, misses: 0, last_caller: 0, crowding: 0 }
+    /// `cores` is how many cores this process may use.
+    pub(crate) fn new(device: OwnedFd, cores: usize) -> Self {
+        Self {
+            device,
+            load: Load { file: File::open("/proc/loadavg").ok(), cores, checked: None },
+            misses: 0,
+        }
     }
 
-    /// Supplies the device, which exists only once the volume is mounted.
-    pub(crate) fn attach(&mut self, device: OwnedFd) {
-        self.device = Some(device);
-    }
-
-    /// Whether several callers keep the reader busy, although the machine has cores to spare.
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.crowding >= CROWDED_AT && *CROWD == 1
-    }
-
-    /// Follows an answer to `caller`. Returns once the kernel has another request, or when it is time to sleep.
-    pub(crate) fn wait_for_request(&mut self, caller: u32) {
-        let is_other = std::mem::replace(&mut self.last_caller, caller) != caller;
-        self.crowding = match self.catch_request() {
-            true if is_other => (2 * CROWDED_AT).min(self.crowding + 1),
-            true => self.crowding.saturating_sub(1),
-            false => 0,
-        };
-    }
-
-    fn catch_request(&mut self) -> bool {
-        if !is_time_to_poll(self.misses) || POLL.is_zero() {
+    /// Returns once the kernel has another request, or when it is time to sleep.
+    pub(crate) fn wait_for_request(&mut self) -> Polled {
+        // Every burst of requests ends with a poll that finds nothing, so polling backs off by degrees.
+        if !self.misses.is_multiple_of(RETRY_EVERY) && !self.misses.is_power_of_two() {
             self.misses += 1;
-            return false;
+            return Polled::Skipped;
         }
         let began = Instant::now();
         if !self.load.has_spare_core(began) {
-            return false;
+            return Polled::Skipped;
         }
         // A request that is there already is no success for polling: its caller may have run on this very core.
         if self.has_request() {
-            return true;
+            return Polled::Request;
         }
-        while began.elapsed() < *POLL {
+        while began.elapsed() < BUSY_POLL_MAX {
             if self.has_request() {
                 self.misses = 0;
-                return true;
-            }
-            if *YIELD == 1 {
-                std::thread::yield_now();
+                return Polled::Request;
             }
         }
         self.misses += 1;
-        false
+        Polled::Nothing
     }
 
     /// An error counts as a request, and the read that follows reports it.
     fn has_request(&self) -> bool {
-        let at_once = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
-        self.device.as_ref().is_none_or(|device| poll(&mut [PollFd::new(device, PollFlags::IN)], at_once) != Ok(0))
+        poll(&mut [PollFd::new(&self.device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
-}
-
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-static POLL: std::sync::LazyLock<std::time::Duration> = std::sync::LazyLock::new(|| std::time::Duration::from_micros(knob("POLL", BUSY_POLL_MAX.as_micros() as u64)));
-static YIELD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("YIELD", 0));
-static CROWD: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("CROWD", 1));
-
-/// Every walk ends with a poll that finds nothing, so polling backs off by degrees.
-fn is_time_to_poll(misses: u64) -> bool {
-    misses.is_multiple_of(RETRY_EVERY) || misses.is_power_of_two()
 }
 
 /// Tells whether the machine has a core for every thread that wants one.
 struct Load {
     /// `/proc/loadavg`. Without it the machine counts as busy.
     file: Option<File>,
-    /// The cores that this process may use. The count of threads is the whole machine's, so a container polls less.
+    /// The count of threads is the whole machine's, so a mount that is confined to some cores polls less.
     cores: usize,
     checked: Option<(Instant, bool)>,
 }
@@ -114,8 +90,8 @@ impl Load {
         if let Some((_, has_spare)) = self.checked.filter(|(at, _)| now - *at < LOAD_CHECK_EVERY) {
             return has_spare;
         }
-        // The count includes the reader, and the caller that the reader has just woken.
-        let has_spare = self.runnable_threads().is_some_and(|threads| threads <= self.cores);
+        // The reader needs a core, and so does the caller that it has just answered, which may not be counted yet.
+        let has_spare = self.runnable_threads().is_some_and(|threads| threads.max(2) <= self.cores);
         self.checked = Some((now, has_spare));
         has_spare
     }
@@ -125,5 +101,52 @@ impl Load {
         let mut line = [0; 128];
         let length = self.file.as_ref()?.read_at(&mut line, 0).ok()?;
         str::from_utf8(&line[..length]).ok()?.split([' ', '/']).nth(3)?.parse().ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{self, PipeWriter, Write};
+
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    /// A pipe stands in for the device, and a byte in the pipe for a request.
+    fn machine(runnable: usize, cores: usize) -> (BusyPoll, PipeWriter) {
+        let mut file = File::from(memfd_create("loadavg", MemfdFlags::CLOEXEC).unwrap());
+        writeln!(file, "90.20 90.18 90.12 {runnable}/800 11206").unwrap();
+        let (device, kernel) = io::pipe().unwrap();
+        let load = Load { file: Some(file), cores, checked: None };
+        (BusyPoll { device: device.into(), load, misses: 0 }, kernel)
+    }
+
+    #[test]
+    fn the_reader_polls_only_if_it_and_its_caller_take_nobodys_core() {
+        let polls = |runnable, cores| machine(runnable, cores).0.wait_for_request() == Polled::Nothing;
+        assert!(polls(2, 2) && polls(32, 32));
+        assert!(!polls(3, 2) && !polls(33, 32) && !polls(1, 1));
+    }
+
+    #[test]
+    fn polls_that_find_nothing_become_rare_and_never_cease() {
+        let (mut reader, _kernel) = machine(2, 8);
+        let mut polls =
+            |answers| (0..answers).filter(|_| reader.wait_for_request() == Polled::Nothing).count();
+        assert_eq!([polls(RETRY_EVERY), polls(4 * RETRY_EVERY)], [9, 4]);
+    }
+
+    #[test]
+    fn a_request_that_was_there_before_the_poll_does_not_undo_the_backoff() {
+        let (mut reader, mut kernel) = machine(2, 8);
+        reader.misses = RETRY_EVERY;
+        kernel.write_all(b"x").unwrap();
+        assert_eq!((reader.wait_for_request(), reader.misses), (Polled::Request, RETRY_EVERY));
+    }
+
+    #[test]
+    fn the_real_count_of_threads_can_be_read() {
+        let reader = BusyPoll::new(io::pipe().unwrap().0.into(), 1);
+        assert!(reader.load.runnable_threads().is_some());
     }
 }

@@ -1,81 +1,157 @@
-//! Threads that write replies to the kernel, so that the client's tasks need not wait for that.
+//! Threads that write replies to the kernel while several callers keep the reader busy.
 //!
-//! Tasks run one at a time, and most of what one costs is its reply: the kernel copies the data, and wakes the
-//! caller's core. So a large reply goes to a replier, and so do small ones while many callers keep the reader busy.
+//! Most of what a step of a path costs the mount is the reply, in which the kernel wakes the caller's core. So one
+//! reader can serve several times as many callers if other threads reply. A second reader would do as well, but
+//! `quirks` must see requests in the kernel's order.
 //!
-//! To the kernel, a reply that is written late is no different from one whose caller wakes late.
+//! To the kernel, attributes that are written late are no different from those whose caller wakes late. Only such
+//! replies come here. The reply to a `SETATTR` must not, because `quirks` watches that caller wake from its reply.
 
 use std::collections::VecDeque;
 use std::hint;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
+use sixfold_protocol::timing::BUSY_POLL_MAX;
 use sixfold_transport::Pool;
+
+use crate::busy_poll::Polled;
 
 /// Four can write replies as fast as one reader can make them.
 const THREADS_MAX: usize = 4;
+/// A machine with fewer cores has no repliers.
 const CORES_PER_THREAD: usize = 4;
+/// Repliers take over once the reader has changed between callers this often without sleeping.
+const CALLER_CHANGES_MIN: u32 = 32;
 
+/// The reader's means to call on the repliers.
 pub(crate) struct Repliers {
-    /// Each job has a thread empty the queue, and then poll it for the given time.
-    pool: Mutex<Pool<Duration>>,
+    queue: Arc<ReplyQueue>,
+    last_caller: u32,
+    /// Rises with each answer to another thread than the last, and falls with each to the same thread.
+    caller_changes: u32,
+}
+
+/// Replies that wait for a replier.
+pub(crate) struct ReplyQueue {
+    /// Each job has a thread empty the queue.
+    pool: Mutex<Pool<()>>,
     threads_max: usize,
     shared: Arc<Shared>,
 }
 
 #[derive(Default)]
 struct Shared {
-    queue: Mutex<Queue>,
+    state: Mutex<State>,
     /// Lets a thread poll the queue without taking its mutex.
     has_replies: AtomicBool,
 }
 
 #[derive(Default)]
-struct Queue {
+struct State {
     replies: VecDeque<Box<dyn FnOnce() + Send>>,
     /// Threads that will look at `replies` again before they sleep.
     awake: usize,
 }
 
 impl Repliers {
+    /// `cores` is how many cores this process may use. No thread starts until it is needed.
     pub(crate) fn new(cores: usize) -> Self {
-        let (threads_max, shared) = ((cores / CORES_PER_THREAD).clamp(1, crate::busy_poll::knob("REPLIERS", THREADS_MAX as u64) as usize), Arc::<Shared>::default());
+        let (threads_max, shared) = (THREADS_MAX.min(cores / CORES_PER_THREAD), Arc::<Shared>::default());
         let own = shared.clone();
-        Self { pool: Pool::new("replier", threads_max, move |poll_for| own.serve(poll_for)).into(), threads_max, shared }
+        let pool = Mutex::new(Pool::new("replier", threads_max, move |()| own.serve()));
+        Self { queue: Arc::new(ReplyQueue { pool, threads_max, shared }), last_caller: 0, caller_changes: 0 }
     }
 
-    /// Has a replier call `reply`. If one must be woken, it stays awake until no reply has come for `poll_for`.
-    pub(crate) fn submit(&self, reply: impl FnOnce() + Send + 'static, poll_for: Duration) {
-        let mut queue = self.shared.queue.lock();
-        queue.replies.push_back(Box::new(reply));
+    /// Notes that the reader has answered the thread `caller`, and what it found when it then polled.
+    pub(crate) fn note_answer(&mut self, caller: u32, next: Polled) {
+        let is_change = std::mem::replace(&mut self.last_caller, caller) != caller;
+        self.caller_changes = match next {
+            Polled::Request if is_change => (2 * CALLER_CHANGES_MIN).min(self.caller_changes + 1),
+            Polled::Request => self.caller_changes.saturating_sub(1),
+            Polled::Nothing | Polled::Skipped => 0,
+        };
+    }
+
+    /// Where the next reply should go, unless its task had better write it. One caller would only wait longer.
+    pub(crate) fn queue(&self) -> Option<Arc<ReplyQueue>> {
+        (self.caller_changes >= CALLER_CHANGES_MIN && self.queue.threads_max > 0).then(|| self.queue.clone())
+    }
+}
+
+impl ReplyQueue {
+    /// Has a replier call `reply`.
+    pub(crate) fn submit(&self, reply: impl FnOnce() + Send + 'static) {
+        let mut state = self.shared.state.lock();
+        state.replies.push_back(Box::new(reply));
         self.shared.has_replies.store(true, Ordering::Relaxed);
-        if queue.awake < self.threads_max.min(queue.replies.len()) {
-            queue.awake += 1;
-            drop(queue);
-            self.pool.lock().submit(poll_for);
+        if state.awake < self.threads_max.min(state.replies.len()) {
+            state.awake += 1;
+            drop(state);
+            self.pool.lock().submit(());
         }
     }
 }
 
 impl Shared {
-    fn serve(&self, poll_for: Duration) {
-        let mut until = Instant::now() + poll_for;
+    /// A replier polls as the reader does. To wake a replier for each reply would cost as much as the reply itself.
+    fn serve(&self) {
+        let mut until = Instant::now() + BUSY_POLL_MAX;
         loop {
             while !self.has_replies.load(Ordering::Relaxed) && Instant::now() < until {
                 hint::spin_loop();
             }
-            let mut queue = self.queue.lock();
-            if let Some(reply) = queue.replies.pop_front() {
-                self.has_replies.store(!queue.replies.is_empty(), Ordering::Relaxed);
-                drop(queue);
+            let mut state = self.state.lock();
+            if let Some(reply) = state.replies.pop_front() {
+                self.has_replies.store(!state.replies.is_empty(), Ordering::Relaxed);
+                drop(state);
                 reply();
-                until = Instant::now() + poll_for;
+                until = Instant::now() + BUSY_POLL_MAX;
             } else if Instant::now() >= until {
-                queue.awake -= 1;
+                state.awake -= 1;
                 return;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+
+    fn after_answers(cores: usize, callers: u32) -> Repliers {
+        let mut repliers = Repliers::new(cores);
+        (0..1000).for_each(|answer| repliers.note_answer(1 + answer % callers, Polled::Request));
+        repliers
+    }
+
+    #[test]
+    fn repliers_serve_only_several_callers_on_spare_cores() {
+        assert!(after_answers(8, 2).queue().is_some());
+        assert!(after_answers(8, 1).queue().is_none());
+        assert!(after_answers(2, 2).queue().is_none());
+        let mut on_busy_machine = after_answers(8, 2);
+        on_busy_machine.note_answer(1, Polled::Skipped);
+        assert!(on_busy_machine.queue().is_none());
+    }
+
+    #[test]
+    fn no_reply_is_left_behind_by_a_replier_that_goes_to_sleep() {
+        let (queue, (sender, sent)) = (after_answers(16, 2).queue().unwrap(), mpsc::channel());
+        for round in 0..2000 {
+            let burst = 1 + round % 7;
+            for sender in vec![sender.clone(); burst as usize] {
+                queue.submit(move || sender.send(round).unwrap());
+            }
+            (0..burst).for_each(|_| assert_eq!(sent.recv_timeout(Duration::from_secs(60)), Ok(round)));
+            // The next burst comes before, while or after the repliers give up.
+            thread::sleep(BUSY_POLL_MAX * (round % 16) / 8);
         }
     }
 }

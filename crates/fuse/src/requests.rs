@@ -9,14 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::*;
-use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_fs::inode::{FileLock, Kind};
 use sixfold_fs::{NewInode, Write};
 
-use crate::busy_poll::BusyPoll;
 use crate::caller::{Caller, Callers};
-use crate::dispatch::{Dispatcher, bytes};
+use crate::dispatch::{Dispatcher, ReaderSlot, bytes};
 use crate::handles::Handles;
 use crate::meter::Meter;
 use crate::ops::{
@@ -55,8 +53,8 @@ impl Mount {
         }
     }
 
-    pub(crate) fn busy_poll(&self) -> Arc<Mutex<BusyPoll>> {
-        self.serve.busy_poll()
+    pub(crate) fn reader(&self) -> ReaderSlot {
+        self.serve.reader()
     }
 
     pub(crate) fn kernel_attrs(&self) -> Arc<KernelAttrs> {
@@ -234,7 +232,7 @@ impl Filesystem for Mount {
             WriteMode::Direct { has_o_append: flags.0 & libc::O_APPEND != 0 }
         };
         self.attrs.note_write_request(ino);
-        self.serve.on_write("write", request, (ino, data.len() as u64), reply, |inode| {
+        self.serve.on_inode("write", request, ino, reply, |inode| {
             self.files.clone().write(Position { inode, node: ino, offset }, mode, write, Caller::of(request))
         });
     }
@@ -244,7 +242,7 @@ impl Filesystem for Mount {
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
-        self.serve.on_write("copy", request, (to, length), reply, |inode| {
+        self.serve.on_inode("copy", request, to, reply, |inode| {
             self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
         });
     }

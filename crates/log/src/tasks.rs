@@ -36,13 +36,12 @@ impl Tasks {
         self.woken.wake_by_ref();
     }
 
-    /// Polls a new task once, ahead of the others. Returns whether any task now needs a [`run`](Self::run).
-    pub(crate) fn start(&self, mut task: BoxFuture<'static, ()>) -> bool {
+    /// Polls a new task once, ahead of the others, and keeps it if it has to wait.
+    pub(crate) fn start(&self, mut task: BoxFuture<'static, ()>) {
         // The next run polls the task again, and so gives it a waker that works.
         if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.spawn(task);
         }
-        self.woken.0.load(Ordering::Acquire)
     }
 
     /// Polls until every task is waiting. Returns whether any had something to do.
@@ -61,5 +60,31 @@ impl Tasks {
     pub(crate) fn clear(&self) {
         self.running.lock().clear();
         drop(std::mem::take(&mut *self.spawned.lock()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::channel::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn a_started_task_goes_to_its_first_wait_at_once_and_misses_no_wake_up() {
+        for runs_before_waking in 0..2 {
+            let (tasks, (wake, woken), (steps, seen)) =
+                (Tasks::default(), oneshot::channel(), mpsc::channel());
+            tasks.start(Box::pin(async move {
+                steps.send("began").unwrap();
+                steps.send(woken.await.unwrap()).unwrap();
+            }));
+            assert_eq!(seen.try_recv(), Ok("began"));
+            (0..runs_before_waking).for_each(|_| _ = tasks.run());
+            wake.send("ended").unwrap();
+            tasks.run();
+            assert_eq!(seen.try_recv(), Ok("ended"));
+        }
     }
 }

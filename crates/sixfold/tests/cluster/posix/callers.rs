@@ -1,12 +1,15 @@
 //! A call is checked against the permissions that the file has now, with all that its caller is entitled to.
 
 use std::fs::{self, File, Permissions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown, fchown};
-use std::path::Path;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::SystemTime;
 
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::fs::{Access, AtFlags, Mode, OFlags, accessat, fchmod, openat};
 use rustix::io::Errno;
 use rustix::process::{Gid, Uid};
@@ -100,6 +103,29 @@ fn a_chmod_elsewhere_binds_and_frees_at_once_while_this_machine_writes() {
         wrong
     });
     assert!(wrong.is_empty(), "{} wrong answers: {wrong:?}", wrong.len());
+}
+
+/// None of these calls sends the mount a request of its own, so only `default_permissions` can refuse them.
+#[test]
+fn a_stranger_can_use_no_private_fifo_or_socket_and_watch_no_private_directory() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    shell(&cluster.path(0, ""), "mkfifo fifo; mkdir dir");
+    let top = File::open(cluster.path(0, "")).unwrap();
+    let path = |name| PathBuf::from(format!("/proc/thread-self/fd/{}/{name}", top.as_raw_fd()));
+    let _listener = UnixListener::bind(path("socket")).unwrap();
+    for (mode, expected) in [(0o700, Err(Errno::ACCESS)), (0o777, Ok(()))] {
+        ["fifo", "socket", "dir"].into_iter().for_each(|name| chmod(&path(name), mode));
+        as_user(|| {
+            assert_eq!(openat(&top, "fifo", OFlags::RDWR, Mode::empty()).map(drop), expected);
+            let connected = UnixStream::connect(path("socket")).map(drop);
+            assert_eq!(connected.map_err(|error| Errno::from_io_error(&error).unwrap()), expected);
+            let watcher = inotify::init(CreateFlags::CLOEXEC).unwrap();
+            assert_eq!(inotify::add_watch(&watcher, path("dir"), WatchFlags::CREATE).map(drop), expected);
+        });
+    }
 }
 
 /// Each of these rights is one that the request itself does not show.

@@ -81,6 +81,13 @@ pub(crate) struct User {
     pub(crate) gid: u32,
 }
 
+impl User {
+    fn on(self, client: &Client) -> Client {
+        let privileges = Privileges::Known(Default::default());
+        client.acting_as(Identity { uid: self.uid, gid: self.gid, privileges })
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Call {
     /// A call on names, or a change of mode, by somebody other than root.
@@ -89,11 +96,12 @@ pub(crate) enum Call {
     Stat(Handle),
     Read(Handle, Range<u64>),
     Write(Handle, u64, Ink),
+    /// By an ordinary user, so it drops the set-user-id bit.
     Append(Handle, Ink),
     Truncate(Handle, u64),
     Punch(Handle, Range<u64>),
-    /// Gives only the group, which may come from a permission lease.
-    LeasedStat(Handle),
+    /// Gives only the group and the mode, which may come from a lease on the stable part.
+    Permissions(Handle),
     SetGroup(Handle, u32),
     Xattr(Handle),
     SetXattr(Handle, Ink),
@@ -115,7 +123,10 @@ pub(crate) enum Call {
 pub(crate) enum Output {
     Done,
     Offset(u64),
-    Group(u32),
+    Permissions {
+        group: u32,
+        mode: u16,
+    },
     Bytes(Bytes),
     Stat {
         size: u64,
@@ -135,7 +146,7 @@ impl fmt::Debug for Output {
             Self::Conflict(conflict) => write!(f, "{conflict:?}"),
             Self::LockWasLost => write!(f, "the lock was lost"),
             Self::Offset(offset) => write!(f, "at {offset}"),
-            Self::Group(group) => write!(f, "group {group}"),
+            Self::Permissions { group, mode } => write!(f, "group {group}, mode {mode:o}"),
             Self::Bytes(bytes) => write!(f, "{} bytes", bytes.len()),
             Self::Stat { size, links } => write!(f, "size {size}, {links} links"),
             Self::Found(handle) => write!(f, "{handle:?}"),
@@ -150,7 +161,7 @@ impl Call {
         match self {
             Self::Stat(it) | Self::Read(it, _) | Self::Xattr(it) | Self::List(it) => *it,
             Self::As(_, call) => call.subject(),
-            Self::LeasedStat(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) | Self::FileLock(it, _) => {
+            Self::Permissions(it) | Self::SetGroup(it, _) | Self::SetMode(it, _) | Self::FileLock(it, _) => {
                 *it
             }
             Self::Write(it, ..) | Self::Append(it, _) | Self::Truncate(it, _) => *it,
@@ -177,7 +188,7 @@ impl Call {
         matches!(
             self.bare(),
             Self::Stat(_)
-                | Self::LeasedStat(_)
+                | Self::Permissions(_)
                 | Self::Read(..)
                 | Self::Xattr(_)
                 | Self::Lookup(_)
@@ -237,14 +248,7 @@ impl Call {
         let inode = self.subject().inode;
         let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
         match self {
-            Self::As(User { uid, gid }, call) => {
-                let user = client.acting_as(Identity {
-                    uid,
-                    gid,
-                    privileges: Privileges::Known(Default::default()),
-                });
-                return Box::pin(call.make(&user, foresee)).await;
-            }
+            Self::As(user, call) => return Box::pin(call.make(&user.on(client), foresee)).await,
             Self::SetMode(_, mode) => {
                 client.set_attrs(inode, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await?;
             }
@@ -257,16 +261,30 @@ impl Call {
                 return client.read(inode, bytes.start, length).await.map(Output::Bytes);
             }
             Self::FileLock(_, call) => return call.make(client, inode).await,
-            Self::LeasedStat(_) => return Ok(Output::Group(client.leased_stat(inode).await?.gid)),
+            Self::Permissions(_) => {
+                let Attrs { gid: group, mode, .. } = client.permissions(inode).await?;
+                return Ok(Output::Permissions { group, mode });
+            }
             Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
             Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
             Self::List(_) => {
-                let listed = client.list(inode, 0).await?;
+                // The attributes that come along show in the calls that follow.
+                let listed = match self.subject().tag % 2 {
+                    0 => client.list(inode, 0).await?,
+                    _ => client.list_with_attrs(inode, 0, |_| true).await?,
+                };
                 let mut letters: Vec<u8> = listed.into_iter().flat_map(|line| line.name).collect();
                 letters.sort_unstable();
                 return Ok(Output::Letters(letters));
             }
-            Self::Append(_, ink) => return client.append(inode, ink.to_bytes()).await.map(Output::Offset),
+            Self::Append(_, ink) => {
+                let write = Write { offset: None, data: ink.to_bytes(), drop_set_id: true };
+                return User { uid: Tag::MAX, gid: 0 }
+                    .on(client)
+                    .write_with(inode, write)
+                    .await
+                    .map(Output::Offset);
+            }
             Self::Create(at, uid, kind) => {
                 let new = NewInode { kind, mode: 0o755, uid, gid: 0, device: 0, target: Bytes::new() };
                 if foresee {

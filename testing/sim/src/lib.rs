@@ -53,6 +53,28 @@ pub struct Report {
     pub tally: Tally,
 }
 
+impl Report {
+    /// Adds the seed's `next` run, unless something has failed already.
+    fn followed_by(self, next: impl FnOnce() -> Self) -> Self {
+        if self.verdict.is_err() {
+            return self;
+        }
+        let mut next = next();
+        self.tally.counts().for_each(|(name, count)| next.tally.add(name, count));
+        Self { fingerprint: next.fingerprint ^ self.fingerprint.rotate_left(1), ..next }
+    }
+}
+
+/// Which of a seed's runs to make.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Runs {
+    /// Those that the seed draws.
+    #[default]
+    Drawn,
+    /// Only the two short ones about read leases, which one seed in four draws.
+    Leases,
+}
+
 /// What came of many seeds.
 #[derive(Debug, Default)]
 pub struct Summary {
@@ -65,8 +87,9 @@ pub struct Summary {
 }
 
 /// Runs one seed. A panic in the code under test is a failure like any other.
-pub fn simulate(seed: u64, detail: Detail) -> Report {
-    catch_unwind(|| run::run_seed(seed, detail)).unwrap_or_else(|panic| {
+pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
+    let run = if runs == Runs::Leases { run::run_leases } else { run::run_seed };
+    catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         let verdict = Err(format!("panicked: {}", message.unwrap_or_default()));
         Report { verdict, fingerprint: 0, tally: Tally::default() }
@@ -74,11 +97,11 @@ pub fn simulate(seed: u64, detail: Detail) -> Report {
 }
 
 /// Runs seeds on all cores, and starts no more once `failures_max` have failed.
-pub fn simulate_all(seeds: Range<u64>, failures_max: usize) -> Summary {
+pub fn simulate_all(seeds: Range<u64>, runs: Runs, failures_max: usize) -> Summary {
     let summary = std::sync::Mutex::new(Summary::default());
     let lock = || summary.lock().expect("nothing panics under the lock");
     seeds.par_bridge().any(|seed| {
-        let Report { verdict, tally, .. } = simulate(seed, Detail::Silent);
+        let Report { verdict, tally, .. } = simulate(seed, runs, Detail::Silent);
         let mut summary = lock();
         for (name, count) in tally.counts().chain([("world.runs", 1)]) {
             summary.times.add(name, count);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use sixfold_sim::{Detail, simulate, simulate_all};
+use sixfold_sim::{Detail, Runs, simulate, simulate_all};
 
 /// Runs Sixfold in a simulated world, and checks its promises.
 #[derive(Parser)]
@@ -12,6 +12,9 @@ struct Arguments {
     /// The seeds to run, on all cores unless RAYON_NUM_THREADS says otherwise.
     #[arg(long, value_name = "A..B", value_parser = parse_range, default_value = "0..1000")]
     seeds: Range<u64>,
+    /// Which runs of each seed to make.
+    #[arg(long, default_value = "drawn")]
+    runs: Runs,
     /// Stop once this many seeds have failed.
     #[arg(long, value_name = "COUNT", default_value_t = 20)]
     failures: usize,
@@ -26,11 +29,14 @@ struct Arguments {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let failures = match arguments.seed {
-        Some(seed) => {
-            simulate(seed, arguments.detail).verdict.err().map(|why| (seed, why)).into_iter().collect()
-        }
+        Some(seed) => simulate(seed, arguments.runs, arguments.detail)
+            .verdict
+            .err()
+            .map(|why| (seed, why))
+            .into_iter()
+            .collect(),
         None => {
-            let summary = simulate_all(arguments.seeds, arguments.failures);
+            let summary = simulate_all(arguments.seeds, arguments.runs, arguments.failures);
             println!("{:<32} {:>14} {:>9}", "path", "times", "in runs");
             for ((name, times), (_, runs)) in summary.times.counts().zip(summary.runs.counts()) {
                 println!("{name:<32} {times:>14} {runs:>9}");

@@ -41,6 +41,8 @@ pub(crate) struct Plan {
     pub(crate) cache_bytes: usize,
     pub(crate) network_micros: u64,
     pub(crate) disk_micros: u64,
+    /// Steady clocks differ in rate by as much as the protocol allows, instead of by as much as NTP does.
+    pub(crate) clocks_drift: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -63,6 +65,8 @@ pub(crate) enum Scenario {
     Attack(Role),
     /// Several servers of a set run on empty or old data folders. The script says when.
     WrongFolders,
+    /// Faults that are aimed at a reader and its home. The script says which.
+    LeaseFaults,
     /// These faults, again and again.
     Storm(Vec<Fault>),
 }
@@ -71,7 +75,7 @@ impl Plan {
     pub(crate) fn draw(rng: &mut Rng) -> Self {
         // These have dice of their own, so that most seeds keep the plans that they had before.
         let mut dice = rng.clone().fork();
-        let (nests, leased_stats) = (dice.one_in(32), dice.one_in(8));
+        let (nests, reads_permissions) = (dice.one_in(32), dice.one_in(8));
         let (last_words, sole_writer) = (dice.fork().one_in(32), !dice.one_in(4));
         let mut plan = Self::draw_plain(rng);
         if plan.scenario == Scenario::LostServer && dice.one_in(4) {
@@ -88,13 +92,13 @@ impl Plan {
             plan.shared_files = plan.shared_files.max(2);
             plan.moves.extend(vec![Move::Nest; plan.moves.len()]);
         }
-        if leased_stats {
-            // Permission leases are given only for hot directories, and only to clients that keep looking.
+        if reads_permissions {
+            // The stable part is leased by itself only while the directory keeps changing.
             plan.lockings.fill(Locking::Home);
             let others = plan.moves.len();
             plan.moves.extend(
                 [
-                    (Move::LeasedStat, 2 * others),
+                    (Move::Permissions, 2 * others),
                     (Move::Create, others / 2),
                     (Move::Rename(Rename::Replace), others),
                     (Move::SetGroup, 1),
@@ -112,6 +116,25 @@ impl Plan {
             plan.sole_writer |= sole_writer;
         }
         plan
+    }
+
+    /// The plan of a run about read leases. Its first two clients use them, and the others may take the lock instead.
+    pub(crate) fn for_leases(scenario: Scenario, rng: &mut Rng) -> Self {
+        let others = (0..rng.usize(..=2)).map(|_| rng.pick(&[Locking::Eager, Locking::Home]));
+        let lockings = [Locking::Home; 2].into_iter().chain(others).collect();
+        // A lease goes with its inode, so a cache too small for the few inodes would keep none.
+        let cache_bytes = if scenario == Scenario::Calm || !rng.one_in(8) { 64 << 20 } else { 16 << 10 };
+        Self {
+            scenario,
+            sets: 1,
+            lockings,
+            tasks_per_client: 4,
+            shared_files: 1,
+            clears: false,
+            cache_bytes,
+            clocks_drift: !rng.one_in(4),
+            ..Self::draw_plain(rng)
+        }
     }
 
     /// The same faults, while ordinary users change names and root changes who may.
@@ -205,6 +228,7 @@ impl Plan {
             cache_bytes: rng.pick(&[16 << 10, 64 << 20]),
             network_micros: rng.scale(100..2_000),
             disk_micros: rng.scale(100..4_000),
+            clocks_drift: false,
         }
     }
 }
@@ -233,13 +257,13 @@ impl Scenario {
             Self::LostServerAndConnection => Service::REDIALLED,
             Self::LostHolder | Self::Attack(_) => Service::DELAYED,
             Self::LostPair => Service::READ_ONLY,
-            Self::WrongFolders | Self::Storm(_) => Service::BOUNDED,
+            Self::WrongFolders | Self::LeaseFaults | Self::Storm(_) => Service::BOUNDED,
         }
     }
 
     /// Whether such a client stays in touch, and so keeps the unlinked files that it has open.
     pub(crate) fn keeps_open_refs(&self) -> bool {
-        *self != Self::WrongFolders
+        !matches!(self, Self::WrongFolders | Self::LeaseFaults)
             && !matches!(self, Self::Storm(faults) if faults.iter().any(|fault| fault.silences_clients()))
     }
 }

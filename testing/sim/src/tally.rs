@@ -15,6 +15,10 @@ impl Tally {
         *self.0.entry(name.into()).or_default() += count;
     }
 
+    pub(crate) fn count(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
     /// Every count, in order of name.
     pub fn counts(&self) -> impl Iterator<Item = (&str, u64)> {
         self.0.iter().map(|(name, count)| (name.as_str(), *count))

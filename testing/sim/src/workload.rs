@@ -36,7 +36,7 @@ pub(crate) enum Move {
     Punch,
     ReadPart,
     Stat,
-    LeasedStat,
+    Permissions,
     SetGroup,
     /// Opens a directory to some users, or closes it.
     SetMode,
@@ -150,7 +150,7 @@ impl Workload {
             Move::ReadAll => Call::Read(file, WHOLE_FILE),
             Move::ReadPart => Call::Read(file, self.bytes()),
             Move::Stat => Call::Stat(file),
-            Move::LeasedStat => Call::LeasedStat(Handle::ROOT),
+            Move::Permissions => Call::Permissions(Handle::ROOT),
             Move::SetGroup => Call::SetGroup(Handle::ROOT, self.tag()),
             Move::SetMode => self.set_mode(),
             Move::AsUser => self.as_user(),

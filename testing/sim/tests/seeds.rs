@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use sixfold_sim::{Detail, simulate, simulate_all};
+use sixfold_sim::{Detail, Runs, simulate, simulate_all};
 
 /// `journal/bugs-found.md` says what went wrong with each.
 const REGRESSIONS: &[&[u64]] = &[
@@ -59,7 +59,7 @@ const RARE_PATHS: &[&str] = &[
 
 #[test]
 fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
-    let summary = simulate_all(0..1000, 10);
+    let summary = simulate_all(0..1000, Runs::Drawn, 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     for path in RARE_PATHS {
         assert!(
@@ -72,13 +72,13 @@ fn promises_hold_on_a_fixed_batch_that_reaches_the_rare_paths() {
 #[test]
 fn seeds_that_once_failed_pass() {
     for seed in REGRESSIONS.concat() {
-        assert_eq!(simulate(seed, Detail::Silent).verdict, Ok(()), "seed {seed}");
+        assert_eq!(simulate(seed, Runs::Drawn, Detail::Silent).verdict, Ok(()), "seed {seed}");
     }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let reports = || (0..40).map(|seed| simulate(seed, Detail::Silent)).collect::<Vec<_>>();
+    let reports = || (0..40).map(|seed| simulate(seed, Runs::Drawn, Detail::Silent)).collect::<Vec<_>>();
     let first = reports();
     // Another thread has other keys for its hash maps, and other addresses.
     assert_eq!(first, std::thread::spawn(reports).join().unwrap());

@@ -15,6 +15,8 @@ use super::file_locks::FileLocks;
 use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag};
 use crate::ink::Ink;
 
+const SET_UID: u16 = 0o4000;
+
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Reference {
     /// An inode stays here after its last name, until some call finds it deleted.
@@ -154,12 +156,14 @@ impl Reference {
     /// Whether `call`, which is not refused, gives `output`.
     fn gives(&self, call: &Call, output: &Output) -> bool {
         let tag = call.subject().tag;
-        let Inode { directory, contents, xattr, group, .. } = &*self.inodes[&tag];
+        let inode @ Inode { directory, contents, xattr, .. } = &*self.inodes[&tag];
         match (call, output) {
             (Call::Stat(_), Output::Stat { size, links }) => {
                 (*directory || *size == contents.size) && *links == self.links(tag)
             }
-            (Call::LeasedStat(_), Output::Group(seen)) => seen == group,
+            (Call::Permissions(_), Output::Permissions { group, mode }) => {
+                (*group, *mode) == (inode.group, inode.mode())
+            }
             (Call::Read(_, bytes), Output::Bytes(seen)) => contents.gives(bytes, seen),
             (Call::Xattr(_), Output::Bytes(seen)) => xattr.is_some_and(|ink| ink.as_slice() == seen),
             (Call::Append(..), Output::Offset(offset)) => *offset == contents.size,
@@ -176,8 +180,9 @@ impl Reference {
         match call {
             Call::Write(file, offset, ink) => self.inode_mut(file).contents.write(*offset, *ink),
             Call::Append(file, ink) => {
-                let contents = &mut self.inode_mut(file).contents;
+                let Inode { contents, new_mode, .. } = self.inode_mut(file);
                 contents.write(contents.size, *ink);
+                *new_mode = new_mode.map(|mode| mode & !SET_UID);
             }
             Call::Truncate(file, size) => self.inode_mut(file).contents.truncate(*size),
             Call::Punch(file, bytes) => self.inode_mut(file).contents.punch(bytes.clone()),
@@ -200,7 +205,7 @@ impl Reference {
                 }
             }
             Call::Stat(_) | Call::Read(..) | Call::Xattr(_) | Call::Lookup(_) | Call::List(_) => {}
-            Call::LeasedStat(_) | Call::Prune(_) | Call::FileLock(..) => {}
+            Call::Permissions(_) | Call::Prune(_) | Call::FileLock(..) => {}
         }
         self
     }

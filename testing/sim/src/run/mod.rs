@@ -2,13 +2,16 @@
 //!
 //! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
 //! the load and the faults in it, and [`recovery`] has what must hold afterwards. Some seeds add a short run
-//! with a script of its own: a [`contest`], a [`brief_cut`], [`wrong_folders`], or an [`overtaken_rename`].
+//! with a script of its own: a [`contest`], a [`brief_cut`], [`wrong_folders`], an [`overtaken_rename`],
+//! or the two about read leases, [`lease_faults`] and [`lease_costs`].
 
 mod brief_cut;
 mod bursts;
 mod contest;
 #[cfg(test)]
 mod flood;
+mod lease_costs;
+mod lease_faults;
 mod overtaken_rename;
 mod recovery;
 mod wrong_folders;
@@ -67,25 +70,27 @@ pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
     let mut rng = Rng::with_seed(seed.rotate_left(32)).fork().fork();
     scripts.extend(rng.one_in(8).then_some((rng, Run::play_wrong_folders as Script)));
     for (rng, script) in scripts {
-        if report.verdict.is_ok() {
-            let short = Run::calm(rng, detail).follow_script(script);
-            short.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
-            report.fingerprint ^= short.fingerprint.rotate_left(2);
-            report.verdict = short.verdict;
-        }
+        report = report.followed_by(|| Run::calm(rng, detail).follow_script(script));
     }
-    if seed % 8 == 3 && report.verdict.is_ok() {
+    if seed % 8 == 3 {
         let mut rng = Rng::with_seed(seed.rotate_left(32)).fork();
-        let with_users = if seed % 32 == 27 {
-            Run::calm(rng, detail).follow_script(Run::play_overtaken_rename)
-        } else {
-            Run::new(Plan::draw(&mut rng).with_users(), rng, detail).finish()
-        };
-        with_users.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
-        report.fingerprint ^= with_users.fingerprint.rotate_left(5);
-        report.verdict = with_users.verdict;
+        report = report.followed_by(|| match seed % 32 {
+            27 => Run::calm(rng, detail).follow_script(Run::play_overtaken_rename),
+            _ => Run::new(Plan::draw(&mut rng).with_users(), rng, detail).finish(),
+        });
     }
-    report
+    if seed % 4 == 1 { report.followed_by(|| run_leases(seed, detail)) } else { report }
+}
+
+/// Runs the two short runs about read leases.
+pub(crate) fn run_leases(seed: u64, detail: Detail) -> Report {
+    let mut dice = Rng::with_seed(seed.rotate_left(16)).fork();
+    let mut run = |scenario, script: Script| {
+        let mut rng = dice.fork();
+        Run::new(Plan::for_leases(scenario, &mut rng), rng, detail).follow_script(script)
+    };
+    run(Scenario::LeaseFaults, Run::play_lease_faults)
+        .followed_by(|| run(Scenario::Calm, Run::play_lease_costs))
 }
 
 /// Follows a script under each of the first `seeds`, and panics if any fails.
@@ -103,11 +108,7 @@ fn run_plan(seed: u64, detail: Detail) -> Report {
     let mut report = Run::new(plan.clone(), rng.clone(), detail).finish();
     let sequel = plan.sequel.take().map(|scenario| Plan { scenario, ..plan.clone() });
     for plan in sequel.into_iter().chain(plan.with_file_locks(&mut rng.clone().fork())) {
-        if report.verdict.is_ok() {
-            let earlier = std::mem::replace(&mut report, Run::new(plan, rng.clone(), detail).finish());
-            earlier.tally.counts().for_each(|(name, count)| report.tally.add(name, count));
-            report.fingerprint ^= earlier.fingerprint.rotate_left(1);
-        }
+        report = report.followed_by(|| Run::new(plan, rng.clone(), detail).finish());
     }
     report
 }
@@ -197,9 +198,13 @@ impl Run {
     }
 
     fn pass(&mut self, time: Duration) -> Verdict {
-        let end = self.world.now() + time;
+        self.wait_until(self.world.now() + time, |_| false)
+    }
+
+    /// Lets time pass until `end`, or until the wait `is_over`.
+    fn wait_until(&mut self, end: Duration, is_over: impl Fn(&Self) -> bool) -> Verdict {
         self.cues.book(end, Cue::Nothing);
-        self.run_until(|run| (run.world.now() >= end).then_some(()))
+        self.run_until(|run| (run.world.now() >= end || is_over(run)).then_some(()))
     }
 
     fn run_until<T>(&mut self, mut outcome: impl FnMut(&mut Self) -> Option<T>) -> Result<T, String> {

@@ -12,6 +12,8 @@ use sixfold_protocol::{Clock, Instant, WallTime};
 const WALL_START: i128 = 1_800_000_000_000_000_000;
 /// Steady clocks run fast by up to this many parts in a million: the most that NTP will slew.
 const DRIFT_MAX: u64 = 500;
+/// The protocol allows one clock to run 3% slower than another.
+const DRIFT_ALLOWED: u64 = 30_000;
 const MILLION: u64 = 1_000_000;
 
 /// The time since the world began. Clones share it.
@@ -36,10 +38,11 @@ pub(super) struct MachineClock {
 }
 
 impl MachineClock {
-    pub(super) fn new(time: TrueTime, rng: &mut Rng) -> Self {
+    pub(super) fn new(time: TrueTime, drifts: bool, rng: &mut Rng) -> Self {
         let origin = if rng.bool() { 0 } else { rng.u64(..1 << 52) };
         let wall_error = AtomicI64::new(rng.i64(-2_000_000..2_000_000));
-        Self { time, origin, drift: rng.u64(..=DRIFT_MAX), wall_error }
+        let drift = if drifts { DRIFT_ALLOWED * rng.u64(..=1) } else { rng.u64(..=DRIFT_MAX) };
+        Self { time, origin, drift, wall_error }
     }
 
     pub(super) fn jump(&self, nanos: i64) {

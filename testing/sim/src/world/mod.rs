@@ -6,6 +6,7 @@ mod attack;
 mod clock;
 mod drive;
 mod forwards;
+mod leases;
 mod network;
 mod node;
 mod trap;
@@ -20,13 +21,14 @@ use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::query::Query;
-use sixfold_protocol::{ClientId, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId};
+use sixfold_protocol::{ClientId, Clock, InodeId, SET_SIZE, ServerId, SetId, Ticket, VolumeId};
 
 use self::attack::ATTACKER;
 use self::clock::{MachineClock, TrueTime};
 pub(crate) use self::drive::Damage;
 use self::drive::Drive;
 use self::forwards::Forwards;
+use self::leases::Leases;
 use self::network::{Network, Notice};
 use self::node::{Node, Process, node_of};
 pub(crate) use self::trap::{Bait, Trap};
@@ -111,7 +113,7 @@ impl World {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
         let config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
         let guesses_always = self.guesses_always(self.nodes());
-        let clock = MachineClock::new(self.time.clone(), &mut self.rng);
+        let clock = MachineClock::new(self.time.clone(), self.plan.clocks_drift, &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
         // The clients that come after the workload's also look into the servers.
@@ -168,6 +170,10 @@ impl World {
 
     pub(crate) fn forwards(&self, node: NodeId) -> &Forwards {
         &self.nodes[node].forwards
+    }
+
+    pub(crate) fn leases(&self, node: NodeId) -> &Leases {
+        &self.nodes[node].leases
     }
 
     pub(crate) fn votes(&self, node: NodeId) -> &Votes {
@@ -261,6 +267,11 @@ impl World {
         self.nodes[node].false_ticket = Some(ticket);
     }
 
+    /// Makes a client seem to ignore every recall of a read lease, while it goes on renewing.
+    pub(crate) fn lose_returned_leases(&mut self, node: NodeId) {
+        self.nodes[node].loses_returned_leases = true;
+    }
+
     pub(crate) fn jump_clock(&mut self, node: NodeId, nanos: i64) {
         self.nodes[node].clock.jump(nanos);
     }
@@ -313,6 +324,8 @@ impl World {
                     self.nodes[id].forwards.note_answer(*serial, answer);
                     self.nodes[id].votes.note_answer(*serial, answer);
                 }
+                let Node { leases, clock, .. } = &mut self.nodes[id];
+                leases.note_received(from, &event, clock.now(), &mut self.tally);
                 self.nodes[id].process.as_mut().expect("checked above").handle(event);
             }
         }
@@ -355,12 +368,15 @@ impl World {
                         self.network.end_if_dead(id, server);
                     }
                 }
+                Action::Send(_, Request::Inode(_, InodeRequest::ReturnLease(..)))
+                    if self.nodes[id].loses_returned_leases => {}
                 action => self.network.perform(id, action),
             }
         }
     }
 
     fn watch(&mut self, id: NodeId, action: &Action) {
+        self.nodes[id].leases.note_sent(action, self.time.get(), &mut self.tally);
         if let (Action::Send(_, Request::Query(_, Query::Inspect(inodes))), true) =
             (action, id < self.servers())
         {

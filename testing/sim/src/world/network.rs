@@ -198,11 +198,25 @@ impl Network {
     pub(crate) fn break_some(&mut self, odds: u32) {
         for socket in self.open_sockets() {
             if self.rng.one_in(2 * odds) {
-                for end in [socket, socket.peer()] {
-                    let notice = self.rng.pick(&[Notice::Soon, Notice::LateOrNever]);
-                    self.sever(end, notice);
-                }
+                self.break_both_ends(socket);
             }
+        }
+    }
+
+    /// Breaks the connections on which `caller` has called any of these `servers`.
+    pub(crate) fn break_calls(&mut self, caller: NodeId, servers: &[NodeId]) {
+        for socket in self.open_sockets().into_iter().filter(|socket| socket.0 % 2 == 0) {
+            if self.sockets[socket.0].node == caller && servers.contains(&self.sockets[socket.peer().0].node)
+            {
+                self.break_both_ends(socket);
+            }
+        }
+    }
+
+    fn break_both_ends(&mut self, socket: SocketId) {
+        for end in [socket, socket.peer()] {
+            let notice = self.rng.pick(&[Notice::Soon, Notice::LateOrNever]);
+            self.sever(end, notice);
         }
     }
 

@@ -15,6 +15,7 @@ use sixfold_store::{Format, Identity, Options, Store};
 use super::clock::MachineClock;
 use super::drive::Drive;
 use super::forwards::Forwards;
+use super::leases::Leases;
 use super::network::SocketId;
 use super::votes::Votes;
 use super::{NodeId, Stop};
@@ -116,6 +117,9 @@ pub(super) struct Node {
     pub(super) heard: Duration,
     /// What every request for a lock says as it leaves, whatever the client chose.
     pub(super) false_ticket: Option<Ticket>,
+    /// Its answers to the recalls of read leases never leave.
+    pub(super) loses_returned_leases: bool,
+    pub(super) leases: Leases,
     pub(super) forwards: Forwards,
     pub(super) votes: Votes,
 }
@@ -140,6 +144,8 @@ impl Node {
             unsent: VecDeque::new(),
             heard: Duration::ZERO,
             false_ticket: None,
+            loses_returned_leases: false,
+            leases: Leases::default(),
             forwards: Forwards::default(),
             votes: Votes::default(),
         }
@@ -156,7 +162,7 @@ impl Node {
     }
 
     pub(super) fn boot(&mut self, rng: &mut Rng) -> Result<(), String> {
-        self.config.id = ClientId(rng.u64(..));
+        (self.config.id, self.leases) = (ClientId(rng.u64(..)), Leases::default());
         let config = self.config.clone();
         let Some(server) = config.host else {
             let client = Client::new(config, self.clock.clone());

@@ -115,7 +115,12 @@ impl<S: StateMachine> Inode<S> {
             }
             _ => None,
         };
-        if let Some(metadata) = self.pipeline.committed_metadata(cx.now, &self.cache) {
+        // The copy is from before the entries in flight. One of those may change a stable part that was not fit for a
+        // lease, and so has recalled none.
+        let is_fit = |metadata: &&Metadata| {
+            self.pipeline.is_empty() || S::load(self.id, metadata).may_lease(&Part::Stable)
+        };
+        if let Some(metadata) = self.pipeline.committed_metadata(cx.now, &self.cache).filter(is_fit) {
             self.give(cx, lessee.1, metadata.clone(), Covered::Stable(item));
         }
     }

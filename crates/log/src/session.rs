@@ -14,8 +14,9 @@ use sixfold_protocol::message::{
     Hello, InodeReply, InodeRequest, Lease, Mode, Participation, Reply, Request, Space,
 };
 use sixfold_protocol::timing::{
-    CLOSE_AFTER, CUT_OFF_AFTER, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE, PROBE_AFTER,
-    REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, Timeout, WITNESS_AFTER, surely_within,
+    CLOSE_AFTER, CUT_OFF_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE,
+    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, Timeout, WITNESS_AFTER,
+    surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -47,6 +48,7 @@ pub(crate) struct Session {
     state: State,
     /// Counts connections. Whatever was granted under an earlier number is void.
     serial: u64,
+    connected_at: Instant,
     lease_until: Instant,
     /// The deadline of all the read leases from the server's home.
     read_leases_until: Instant,
@@ -236,6 +238,13 @@ impl Sessions {
                 _ => LogError::Unreachable { set, down },
             }
         })
+    }
+
+    /// Whether the client has only just called a server for the first time, and has yet to hear its first pong.
+    pub(crate) fn is_expected(&self, server: ServerId, now: Instant) -> bool {
+        let Session { state, serial, clocks, connected_at, .. } = self[server];
+        let is_called = serial == 1 && matches!(state, State::Opening | State::Open);
+        is_called && clocks.is_none() && !self.is_overdue(FIRST_PONG_WITHIN, server.set(), connected_at, now)
     }
 
     pub(crate) fn down(&self, set: SetId) -> Vec<ServerId> {
@@ -555,7 +564,14 @@ impl Sessions {
     fn connect(&mut self, server: ServerId, now: Instant) {
         let Session { serial, rejected, space, .. } = std::mem::take(self.get(server));
         let serial = serial + 1;
-        *self.get(server) = Session { state: State::Opening, serial, rejected, space, ..Session::default() };
+        *self.get(server) = Session {
+            state: State::Opening,
+            serial,
+            connected_at: now,
+            rejected,
+            space,
+            ..Session::default()
+        };
         let Config { volume, id: client, host, .. } = self.config;
         let hello = Hello { volume, server, client, serial, host, name: self.config.name.clone() };
         self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);

@@ -133,6 +133,8 @@ pub const SILENCE_MAX: Duration = secs(30);
 pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
 /// Writes that are further apart than this are occasional, and are left to the home.
 pub const WRITE_STREAK_GAP: Duration = secs(2);
+/// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
+pub const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// How long a home may take to start a call.
 pub const START_WITHIN: Duration = millis(2400);
 /// A forwarded request can no longer start this long after it was sent, even if the home's clock runs slow.

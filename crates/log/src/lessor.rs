@@ -215,9 +215,17 @@ impl Lessor {
     }
 
     /// Forgets the clients whose sessions have ended, once their renewals have run out. A closed connection alone ends
-    /// nothing, because the client may not know of it (rule 6). Their records go when they are next recalled.
+    /// nothing, because the client may not know of it (rule 6). Their records go when they are next recalled, or
+    /// with [`drop_records_of_forgotten`](Self::drop_records_of_forgotten).
     pub(crate) fn forget_lessees(&mut self, now: Instant, is_open: impl Fn(LinkId) -> bool) {
         self.lessees.retain(|link, lessee| now < lessee.trusts_until || is_open(*link));
+    }
+
+    /// Drops an inode's leases to forgotten clients, which would otherwise keep an inode that never changes locked for ever.
+    pub(crate) fn drop_records_of_forgotten(&mut self, inode: InodeId) {
+        let Some(records) = self.inodes.get_mut(&inode) else { return };
+        self.count -= records.extract_if(.., |(_, link), _| !self.lessees.contains_key(link)).count();
+        self.tidy(inode);
     }
 
     /// Whether the home may still hold grants from a lock term that has ended. A new request would replace those grants.

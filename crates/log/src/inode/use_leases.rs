@@ -116,7 +116,10 @@ impl<S: StateMachine> Inode<S> {
                         leases.give_back(cx, Part::Item(first.clone()));
                     }
                 }
-                leases.items.extend(item);
+                // A larger value would take memory that nothing counts. Only a ruined inode or a hostile home has one.
+                leases
+                    .items
+                    .extend(item.filter(|(_, value)| value.as_ref().map_or(0, Bytes::len) <= ITEM_BYTES));
             }
             Covered::Whole { version, items, stripes } => {
                 leases.is_whole = true;

@@ -154,3 +154,48 @@ impl Run {
         Ok((sent(self).0 - before.0, sent(self).1 - before.1))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+    use sixfold_protocol::SET_SIZE;
+    use sixfold_protocol::timing::UNUSED_LOCK_MAX;
+
+    use super::*;
+    use crate::plan::{Plan, Scenario};
+    use crate::trace::Detail;
+
+    fn check(seeds: u64, script: Script) {
+        for seed in 0..seeds {
+            let mut rng = Rng::with_seed(seed).fork();
+            let mut run = Run::new(Plan::for_leases(Scenario::Calm, &mut rng), rng, Detail::Silent);
+            run.set_up().unwrap();
+            assert_eq!(run.follow_script(script).verdict, Ok(()), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_home_gives_up_the_inodes_that_only_dead_clients_have_leased() {
+        check(1, |run| {
+            run.lease_the_file()?;
+            (SET_SIZE..run.world.nodes()).for_each(|client| run.world.stop(client, Stop::PowerCut));
+            run.pass(UNUSED_LOCK_MAX + IDLE_AFTER)?;
+            let locks: usize = (0..SET_SIZE).map(|server| run.world.server(server).footprint().locks).sum();
+            at_most(locks as u64, 0, "locks are left")
+        });
+    }
+
+    #[test]
+    fn a_new_client_ends_no_other_clients_lease() {
+        check(20, |run| {
+            run.append(run.workload.shared[0], Service::PROMPT)?;
+            let (file, _) = run.lease_the_file()?;
+            let before = run.world.tally.count("leases.recalled_whole");
+            for _ in 0..10 {
+                let newcomer = run.world.add_node(None, Locking::Home);
+                run.probe(newcomer, Call::Stat(file), Service::PROMPT)?;
+            }
+            at_most(run.world.tally.count("leases.recalled_whole") - before, 0, "leases were recalled")
+        });
+    }
+}

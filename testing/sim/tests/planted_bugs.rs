@@ -11,6 +11,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use sixfold_sim::{Runs, simulate};
+
 const SEEDS: &str = "0..20000";
 
 #[derive(serde::Deserialize)]
@@ -63,7 +65,8 @@ fn every_bug_is_caught() {
         let file = scratch.join("crates").join(&bug.file);
         let source = fs::read_to_string(&file).unwrap();
         fs::write(&file, bug.planted_in(&source)).unwrap();
-        match first_failure(&scratch) {
+        let runs = if name.starts_with("lease-") { Runs::Leases } else { Runs::Drawn };
+        match first_failure(&scratch, runs) {
             Some(failure) => println!("{name}: {failure:.200}"),
             None => missed.push(name),
         }
@@ -73,19 +76,21 @@ fn every_bug_is_caught() {
 }
 
 /// Builds and runs the simulator in `scratch`. A seed counts only if it passes without the bug.
-fn first_failure(scratch: &Path) -> Option<String> {
+fn first_failure(scratch: &Path, runs: Runs) -> Option<String> {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(scratch).env("CARGO_TARGET_DIR", scratch.join("target"));
     // Optimizing across crates would take longer than finding the bug.
-    cargo.env("CARGO_PROFILE_RELEASE_LTO", "false").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16");
+    cargo.env("CARGO_PROFILE_RELEASE_LTO", "false").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "64");
+    cargo.env("CARGO_INCREMENTAL", "1").env("CARGO_PROFILE_RELEASE_DEBUG", "0");
     // One bug shows only as an overflow.
     cargo.env("CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS", "true");
     cargo.args(["run", "--release", "-p", "sixfold-sim", "--", "--failures", "1", "--seeds", SEEDS]);
+    cargo.args(["--runs", &format!("{runs:?}").to_lowercase()]);
     let output = cargo.output().unwrap();
     let report = String::from_utf8(output.stdout).unwrap();
     assert!(!report.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
     let line = report.lines().find(|line| line.starts_with("seed "))?;
     let seed = line.split(' ').nth(1).unwrap().parse().unwrap();
-    assert_eq!(sixfold_sim::simulate(seed, Default::default()).verdict, Ok(()), "seed {seed} fails anyway");
+    assert_eq!(simulate(seed, runs, Default::default()).verdict, Ok(()), "seed {seed} fails anyway");
     Some(line.into())
 }

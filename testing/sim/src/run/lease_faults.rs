@@ -126,7 +126,7 @@ impl Run {
             let pause = self.rng.pick(&[60, 150, 150, 250, 900]);
             self.repeat(&mut steps, start..end, pause, || Step::Read(node));
         }
-        if self.rng.one_in(3) || topic == Topic::FilePermissions && self.rng.bool() {
+        if self.rng.one_in(if topic == Topic::Contents { 8 } else { 2 }) {
             let node = self.rng.usize(clients.clone());
             self.repeat(&mut steps, start..end, 400, || Step::Churn(node));
         }

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use sixfold_fs::Rename;
 use sixfold_fs::inode::Kind;
+use sixfold_fs::{Locking, Rename};
 use sixfold_protocol::SET_SIZE;
 
 use super::Run;
@@ -69,6 +69,8 @@ const MISHAPS: &[Mishap] = &[
 
 enum Step {
     Read(NodeId),
+    /// A read of another inode with the same home. It renews the lease on the topic, and tells the home nothing of that.
+    ReadBeside(NodeId),
     Change(NodeId),
     /// A change beside the topic. It keeps the inode from being leased whole.
     Churn(NodeId),
@@ -79,6 +81,8 @@ enum Step {
 struct Round {
     topic: Topic,
     reader: NodeId,
+    /// No client reads between the first fault and a remedy, so the home gets no call that would make it look at the inode.
+    is_quiet: bool,
     steps: Agenda<Step>,
     /// The tasks whose changes have not returned.
     changing: Vec<TaskId>,
@@ -87,6 +91,9 @@ struct Round {
 impl Run {
     pub(super) fn play_lease_faults(&mut self) -> Verdict {
         self.set_up()?;
+        if self.rng.one_in(8) {
+            self.shorten_the_homes_lease()?;
+        }
         let topics = [Topic::Contents, Topic::FilePermissions, Topic::DirectoryPermissions, Topic::Name];
         let topics = [self.rng.pick(&topics), self.rng.pick(&topics)];
         // As in a storm, a run has only a few kinds of fault, so that they often meet each other.
@@ -106,7 +113,7 @@ impl Run {
         let (start, clients) = (self.world.now(), self.world.servers()..self.world.nodes());
         // What has just changed is not leased for a second.
         let mut time = start + Duration::from_millis(self.rng.u64(200..1_800));
-        let mut end = time;
+        let (first_fault, is_quiet, mut end) = (time, self.rng.one_in(4), time);
         for _ in 0..self.rng.pick(&[0, 1, 1, 2, 2, 3]) {
             steps.book(time, Step::Strike(self.rng.pick(mishaps)));
             time += self.rng.millis(1..800);
@@ -114,7 +121,7 @@ impl Run {
         for _ in 0..self.rng.pick(&[1, 1, 2, 4]) {
             // Some reads cross the change, or the messages that follow from it.
             let span = 4 * (self.plan.network_micros + self.plan.disk_micros);
-            for _ in 0..self.rng.usize(..6) {
+            for _ in 0..if is_quiet { 0 } else { self.rng.usize(..6) } {
                 steps.book(time + self.rng.micros(10..span), Step::Read(self.rng.usize(clients.clone())));
             }
             steps.book(time + self.rng.micros(10..span), Step::Change(self.rng.usize(clients.clone())));
@@ -122,17 +129,18 @@ impl Run {
             time += self.rng.millis(1..500);
         }
         // A client that reads less often than every 0.6 s has its leases suspended each time.
-        for node in clients.clone() {
-            let pause = self.rng.pick(&[60, 150, 150, 250, 900]);
-            self.repeat(&mut steps, start..end, pause, || Step::Read(node));
+        let reading = start..if is_quiet { first_fault } else { end };
+        for (node, locking) in clients.clone().zip(self.plan.lockings.clone()) {
+            let pause = if locking == Locking::Home { self.rng.pick(&[60, 150, 150, 250, 900]) } else { 900 };
+            self.repeat(&mut steps, reading.clone(), pause, || Step::Read(node));
         }
         if self.rng.one_in(if topic == Topic::Contents { 8 } else { 2 }) {
             let node = self.rng.usize(clients.clone());
-            self.repeat(&mut steps, start..end, 400, || Step::Churn(node));
+            self.repeat(&mut steps, reading, 400, || Step::Churn(node));
         }
         // The first clients are those that use leases.
         let reader = clients.start + self.rng.usize(..2);
-        Round { topic, reader, steps, changing: Vec::new() }
+        Round { topic, reader, is_quiet, steps, changing: Vec::new() }
     }
 
     fn repeat(
@@ -142,9 +150,10 @@ impl Run {
         pause_millis: u64,
         step: impl Fn() -> Step,
     ) {
+        span.start += Duration::from_millis(self.rng.u64(..pause_millis));
         while !span.is_empty() {
-            span.start += Duration::from_micros(self.rng.u64(500 * pause_millis..1_500 * pause_millis));
             steps.book(span.start, step());
+            span.start += Duration::from_micros(self.rng.u64(500 * pause_millis..1_500 * pause_millis));
         }
     }
 
@@ -155,7 +164,8 @@ impl Run {
             let has_returned = |run: &Self, task: &TaskId| !run.history.is_running(*task);
             self.wait_until(due, |run| round.changing.iter().any(|task| has_returned(run, task)))?;
             if round.changing.extract_if(.., |task| has_returned(self, task)).count() > 0 {
-                self.read_soon(&mut round, self.world.servers()..self.world.nodes());
+                let readers = if round.is_quiet { 0..0 } else { self.world.servers()..self.world.nodes() };
+                readers.for_each(|node| self.read_soon(&mut round, node, self.world.now()));
             } else if let Some(step) = round.steps.pop() {
                 self.take_step(&mut round, step);
             }
@@ -163,13 +173,11 @@ impl Run {
         Ok(())
     }
 
-    /// The first read may only ask for the renewal, or the lease, that a later one would wrongly trust.
-    fn read_soon(&mut self, round: &mut Round, nodes: impl IntoIterator<Item = NodeId>) {
-        for node in nodes {
-            for wait in [self.rng.micros(1..100), self.rng.millis(1..300)] {
-                round.steps.book(self.world.now() + wait, Step::Read(node));
-            }
-        }
+    /// A read may only ask for the renewal, or the lease, that a later one would wrongly trust.
+    fn read_soon(&mut self, round: &mut Round, node: NodeId, time: Duration) {
+        let first = if self.rng.one_in(3) { Step::ReadBeside(node) } else { Step::Read(node) };
+        round.steps.book(time + self.rng.micros(1..100), first);
+        round.steps.book(time + self.rng.millis(1..300), Step::Read(node));
     }
 
     fn take_step(&mut self, round: &mut Round, step: Step) {
@@ -186,6 +194,7 @@ impl Run {
                 (Topic::Name, 0) => (node, Call::List(dir)),
                 (Topic::Name, _) => (node, Call::Lookup(name)),
             },
+            Step::ReadBeside(node) => (node, Call::Permissions(if is_about_file { dir } else { file })),
             Step::Change(node) => match (round.topic, self.rng.u32(..6)) {
                 (Topic::Contents, _) | (Topic::FilePermissions, 0) => (node, self.workload.append(file)),
                 (Topic::FilePermissions, 1 | 2) => (node, Call::SetMode(file, 0o4755)),
@@ -203,7 +212,8 @@ impl Run {
             Step::Remedy(remedy) => {
                 self.world.note(format_args!("remedy: {remedy:?}"));
                 remedy.apply(&mut self.world);
-                return self.read_soon(round, [round.reader]);
+                let wait = if round.is_quiet { self.rng.millis(100..1_000) } else { Duration::ZERO };
+                return self.read_soon(round, round.reader, self.world.now() + wait);
             }
         };
         if let Some(task) = self.begin_on(node, call, Service::BOUNDED)
@@ -219,7 +229,7 @@ impl Run {
     }
 
     /// Starts a call on one of a client's idle tasks, unless it has none or is paused.
-    pub(super) fn begin_on(&mut self, node: NodeId, call: Call, service: Service) -> Option<TaskId> {
+    fn begin_on(&mut self, node: NodeId, call: Call, service: Service) -> Option<TaskId> {
         self.world.client(node)?;
         let is_free = |(id, task): &(TaskId, &Task)| task.node == node && !self.history.is_running(*id);
         let (task, _) = self.tasks.iter().enumerate().find(is_free)?;
@@ -228,35 +238,77 @@ impl Run {
     }
 
     fn inflict(&mut self, round: &mut Round, mishap: Mishap, subject: Handle) {
-        let (reader, nodes) = (round.reader, self.world.nodes());
+        let reader = round.reader;
         let home = self.world.leases(reader).home(subject.inode).unwrap_or(subject.inode.group().homes()[0]);
         self.world.note(format_args!("fault: {mishap:?}, with node {home} as the home"));
         self.world.tally.add(&format!("mishaps.{mishap:?}"), 1);
-        let mut peers = Vec::from_iter((0..SET_SIZE).filter(|server| *server != home));
+        let mut peers = peers_of(home);
         self.rng.shuffle(&mut peers);
         peers.truncate(self.rng.pick(&[2, 3, 4, 5, 5, 5]));
-        let both_ways = |(one, other)| [(one, other), (other, one)];
         let (mut remedies, mut cut) = (Vec::new(), Vec::new());
         match mishap {
             Mishap::ToReader(fault) => remedies = fault.strike(reader, &mut self.world, &mut self.rng),
             Mishap::ToHome(fault) => remedies = fault.strike(home, &mut self.world, &mut self.rng),
-            Mishap::Stranded => {
-                let others = (0..nodes).filter(|node| ![home, reader].contains(node));
-                cut.extend(others.flat_map(|other| [(home, other), (reader, other)]).flat_map(both_ways));
-            }
-            Mishap::HomeWithoutPeers => {
-                cut.extend(peers.iter().map(|peer| (home, *peer)).flat_map(both_ways))
-            }
+            Mishap::Stranded => cut = self.around(&[home, reader]),
+            Mishap::HomeWithoutPeers => cut = between(&[home], &peers),
             Mishap::ReaderIsDeaf => cut.push((home, reader)),
             Mishap::ReaderIsUnheard => cut.push((reader, home)),
-            Mishap::ReadersConnectionBreaks => self.world.network.break_calls(reader, &[home]),
-            Mishap::HomesConnectionsBreak => self.world.network.break_calls(home, &peers),
+            Mishap::ReadersConnectionBreaks => self.world.network.break_calls(reader, &[home], false),
+            Mishap::HomesConnectionsBreak => self.world.network.break_calls(home, &peers, self.rng.bool()),
         }
         if !cut.is_empty() {
             self.world.network.block(&cut);
             remedies.push(Remedy::Unblock(cut));
         }
-        let until = self.world.now() + Duration::from_millis(self.rng.u64(50..2_500));
+        // The longer ones outlast the connections.
+        let millis = if self.rng.one_in(4) { 3_000..5_000 } else { 50..2_500 };
+        let until = self.world.now() + Duration::from_millis(self.rng.u64(millis));
         remedies.into_iter().for_each(|remedy| round.steps.book(until, Step::Remedy(remedy)));
     }
+
+    /// Has a home take long session leases, lose those sessions, and lock a file under short ones. The reader's old
+    /// deadline is then too late for that file (rule 2). Chance does not put three faults in this order.
+    fn shorten_the_homes_lease(&mut self) -> Verdict {
+        let (file, dir, reader) = (self.workload.shared[0], self.workload.known[1], self.world.servers());
+        let (home, writer) = (file.inode.group().homes()[0], self.world.add_node(None, Locking::Eager));
+        let appends = [(); 2].map(|()| self.workload.append(file));
+        let [before, after] =
+            appends.map(|call| move |run: &mut Self| run.probe(writer, call, Service::DELAYED));
+        before(self)?;
+        // Pongs that come late make a home ask for longer leases.
+        let cut = between(&[home], &peers_of(home));
+        self.world.network.block(&cut);
+        self.pass_about(800)?;
+        self.world.network.unblock(&cut);
+        self.pass_about(600)?;
+        self.probe(reader, Call::Permissions(dir), Service::DELAYED)?;
+        self.world.network.break_calls(home, &peers_of(home), true);
+        self.pass_about(300)?;
+        self.probe(reader, Call::Permissions(file), Service::DELAYED)?;
+        let cut = self.around(&[home, reader]);
+        self.world.network.block(&cut);
+        after(self)?;
+        self.begin_on(reader, Call::Stat(file), Service::BOUNDED);
+        self.pass_about(100)?;
+        self.world.network.unblock(&cut);
+        Ok(())
+    }
+
+    fn pass_about(&mut self, millis: u64) -> Verdict {
+        let time = Duration::from_millis(self.rng.u64(millis / 2..millis * 3 / 2));
+        self.pass(time)
+    }
+
+    /// The pairs to block so that these nodes reach only each other.
+    fn around(&self, nodes: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+        between(nodes, &Vec::from_iter((0..self.world.nodes()).filter(|node| !nodes.contains(node))))
+    }
+}
+
+fn between(some: &[NodeId], others: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+    some.iter().flat_map(|&one| others.iter().flat_map(move |&other| [(one, other), (other, one)])).collect()
+}
+
+fn peers_of(server: NodeId) -> Vec<NodeId> {
+    (0..SET_SIZE).filter(|peer| *peer != server).collect()
 }

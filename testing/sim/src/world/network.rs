@@ -198,24 +198,26 @@ impl Network {
     pub(crate) fn break_some(&mut self, odds: u32) {
         for socket in self.open_sockets() {
             if self.rng.one_in(2 * odds) {
-                self.break_both_ends(socket);
+                self.break_both_ends(socket, false);
             }
         }
     }
 
-    /// Breaks the connections on which `caller` has called any of these `servers`.
-    pub(crate) fn break_calls(&mut self, caller: NodeId, servers: &[NodeId]) {
+    /// Breaks the connections on which `caller` has called any of these `servers`. Unless that `is_noticed`, each end
+    /// may hear of it late or never.
+    pub(crate) fn break_calls(&mut self, caller: NodeId, servers: &[NodeId], is_noticed: bool) {
         for socket in self.open_sockets().into_iter().filter(|socket| socket.0 % 2 == 0) {
             if self.sockets[socket.0].node == caller && servers.contains(&self.sockets[socket.peer().0].node)
             {
-                self.break_both_ends(socket);
+                self.break_both_ends(socket, is_noticed);
             }
         }
     }
 
-    fn break_both_ends(&mut self, socket: SocketId) {
+    fn break_both_ends(&mut self, socket: SocketId, is_noticed: bool) {
         for end in [socket, socket.peer()] {
-            let notice = self.rng.pick(&[Notice::Soon, Notice::LateOrNever]);
+            let notice =
+                if is_noticed { Notice::Soon } else { self.rng.pick(&[Notice::Soon, Notice::LateOrNever]) };
             self.sever(end, notice);
         }
     }

@@ -49,6 +49,8 @@ enum Mishap {
     ReaderIsUnheard,
     ReadersConnectionBreaks,
     HomesConnectionsBreak,
+    /// The home opens new sessions with all its peers, and the reader does not hear the recalls.
+    HomeRedialsUnheard,
 }
 
 const MISHAPS: &[Mishap] = &[
@@ -65,6 +67,7 @@ const MISHAPS: &[Mishap] = &[
     Mishap::ReaderIsUnheard,
     Mishap::ReadersConnectionBreaks,
     Mishap::HomesConnectionsBreak,
+    Mishap::HomeRedialsUnheard,
 ];
 
 enum Step {
@@ -125,6 +128,9 @@ impl Run {
                 steps.book(time + self.rng.micros(10..span), Step::Read(self.rng.usize(clients.clone())));
             }
             steps.book(time + self.rng.micros(10..span), Step::Change(self.rng.usize(clients.clone())));
+            if self.rng.one_in(8) {
+                steps.book(time + self.rng.micros(span / 8..span), Step::Strike(self.rng.pick(mishaps)));
+            }
             end = time + Duration::from_millis(self.rng.u64(300..2_000));
             time += self.rng.millis(1..500);
         }
@@ -192,6 +198,7 @@ impl Run {
                 (Topic::FilePermissions, _) => (node, Call::Permissions(file)),
                 (Topic::DirectoryPermissions, _) => (node, Call::Permissions(dir)),
                 (Topic::Name, 0) => (node, Call::List(dir)),
+                (Topic::Name, 1 | 2) => (node, Call::Lookup(beside)),
                 (Topic::Name, _) => (node, Call::Lookup(name)),
             },
             Step::ReadBeside(node) => (node, Call::Permissions(if is_about_file { dir } else { file })),
@@ -254,6 +261,10 @@ impl Run {
             Mishap::ReaderIsDeaf => cut.push((home, reader)),
             Mishap::ReaderIsUnheard => cut.push((reader, home)),
             Mishap::ReadersConnectionBreaks => self.world.network.break_calls(reader, &[home], false),
+            Mishap::HomeRedialsUnheard => {
+                cut.push((home, reader));
+                self.world.network.break_calls(home, &peers_of(home), true);
+            }
             Mishap::HomesConnectionsBreak => self.world.network.break_calls(home, &peers, self.rng.bool()),
         }
         if !cut.is_empty() {

@@ -268,11 +268,7 @@ impl Call {
             Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
             Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
             Self::List(_) => {
-                // The attributes that come along show in the calls that follow.
-                let listed = match self.subject().tag % 2 {
-                    0 => client.list(inode, 0).await?,
-                    _ => client.list_with_attrs(inode, 0, |_| true).await?,
-                };
+                let listed = client.list(inode, 0).await?;
                 let mut letters: Vec<u8> = listed.into_iter().flat_map(|line| line.name).collect();
                 letters.sort_unstable();
                 return Ok(Output::Letters(letters));

@@ -140,6 +140,22 @@ servers had no trace of the inode, and so saw no reason to take a tombstone.
 **A server said for ever that it was behind** (seeds 140 and 1208, fixed in 39bf5b9). A sweep's repair failed
 and left the inode on the list. The server then caught up by other means, and nothing looked at it again.
 
+### Homes and read leases
+
+**A mount kept seeing a set-user-id bit that a write had dropped** (seed 67 and eight more of the first 365 runs about leases). A write does not recall the stable part, so a file
+with a set-id bit is never leased that way. But the home judged its latest state, and sent the state from before the entries in flight. If one of those entries dropped the bit, the mount got a lease on
+the old mode, which nothing recalled. The home now judges the copy that it sends. The planted bug `lease-07-lease-a-set-id-bit-that-is-being-dropped` puts the fault back.
+
+**A new client's first call went to the wrong home, or took the lock itself** (seeds 7, 156 and 234 of the same runs). The client used whichever server had answered first. That server then took the lock
+from the inode's home, which recalled every other client's lease. If no pong had come yet, the client took a shared lock and kept it, so its death held a writer up for 2 s instead of 0.6 s.
+A new client now waits up to 0.1 s for the first server in line.
+
+**A home kept for ever what only dead clients had leased.** We found this by reading. The record of a lease went only when it was recalled, so an inode that never changed stayed locked and cached
+until the home's memory was full. A home now drops such records when the inode has gone unused for five minutes. `lease_costs.rs` has a test for this fault, and one for the last.
+
+Reading also found two faults in counting memory, which have no test. A home did not subtract a cache that it dropped with a lost quorum, and a hostile home could give a client
+leases on names whose values had any size.
+
 ### Failures that were the checks' own
 
 - **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.

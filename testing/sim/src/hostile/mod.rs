@@ -272,7 +272,7 @@ impl Attacker {
         }
         forward.op = request.encode();
         self.send(
-            SetId(0).server(inode.slots()[0]),
+            SetId(0).server(inode.group().homes()[0]),
             Request::Inode(inode, InodeRequest::Forward(Box::new(forward))),
         );
     }
@@ -298,7 +298,7 @@ impl Attacker {
             Some((inode, InodeRequest::Forward(mut forward))) => {
                 (forward.id.counter, forward.confirmed) = (u64::MAX, u64::MAX);
                 self.send(
-                    SetId(0).server(inode.slots()[0]),
+                    SetId(0).server(inode.group().homes()[0]),
                     Request::Inode(inode, InodeRequest::Forward(forward)),
                 );
             }

@@ -156,6 +156,12 @@ until the home's memory was full. A home now drops such records when the inode h
 Reading also found two faults in counting memory, which have no test. A home did not subtract a cache that it dropped with a lost quorum, and a hostile home could give a client
 leases on names whose values had any size.
 
+### A salvage made a sound stripe unreadable
+
+Seed 31 of the script in which a server's credential lies about its peers. The lies stopped the set while a recovery entry was on three servers, and had a fourth rejected. The salvage
+committed the entry, as it does any that may have been acknowledged, and so left three fragments of its stripe. But each holder of a recovery entry has the whole stripes, so such an entry is now left for the next recovery.
+One that only one or two kept stores hold is still committed, since a recovery with four servers could miss it. The salvage then warns of stripes that it cannot decode.
+
 ### Failures that were the checks' own
 
 - **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.

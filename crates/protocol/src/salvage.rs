@@ -145,6 +145,12 @@ impl Copies {
         let mut ends = Vec::from_iter(self.whole(|role| role == Role::Complete).map(|copy| copy.last));
         ends.sort_unstable();
         let version = *ends.get(SET_SIZE - WRITE_QUORUM).or(ends.last())?;
+        // Each holder of a recovery entry has its whole stripes, and any four servers include one of three holders. So
+        // the next recovery repeats that entry, whereas committing it here would leave only three fragments.
+        let holders = self.kept().filter(|copy| copy.last == version && copy.recovery_entry);
+        if holders.count() > SET_SIZE - READ_QUORUM {
+            return None;
+        }
         let on_kept = self.kept().filter(|copy| copy.last >= version);
         let on_rejected = self.whole(|role| role == Role::Rejected).filter(|copy| copy.last == version);
         (on_kept.count() + on_rejected.count() < READ_QUORUM).then_some(version)
@@ -227,6 +233,15 @@ mod tests {
         let differing = copies(roles, [(4, 5), (4, 5), (4, 5), (9, 9), (9, 9), (9, 9)]);
         assert_eq!(differing.fate(0), Fate::Committed(Version { seq: 5, ..Version::ZERO }));
         assert!(differing.is_short_of_fragments());
+    }
+
+    #[test]
+    fn a_recovery_entry_on_three_kept_stores_is_left_to_the_next_recovery() {
+        let roles = [Complete, Complete, Incomplete, Complete, Incomplete, Rejected];
+        let mut copies = copies(roles, [(4, 7), (4, 7), (4, 7), (2, 2), (4, 5), (4, 6)]);
+        copies.0[..3].iter_mut().for_each(|(_, copy)| copy.recovery_entry = true);
+        assert_eq!(copies.fate(0), Fate::Stays);
+        assert!(!copies.is_short_of_fragments());
     }
 
     #[test]

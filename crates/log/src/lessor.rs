@@ -127,11 +127,13 @@ impl Lessor {
         let Self { inodes, lessees, serial, .. } = self;
         let Some(records) = inodes.get_mut(&inode) else { return true };
         let over = records.extract_if(of(part), |(_, link), record| {
+            let was_awaited = record.recalled_until.is_some();
             let until = *record.recalled_until.get_or_insert_with(|| {
                 *serial += 1;
                 let lessee = lessees.get_mut(link);
                 lessee.map_or(out.now, |lessee| lessee.recall(out, *link, inode, part.clone(), *serial))
             });
+            out.stats.recalls_run_out += u64::from(was_awaited && out.now >= until);
             out.now >= until
         });
         let over = over.count();
@@ -192,6 +194,7 @@ impl Lessor {
     /// Gives up the grants of an inode whose last recall has run out, and returns that inode.
     pub(crate) fn poll_released(&mut self, out: &mut Outlet) -> Option<InodeId> {
         let &(_, inode) = self.release_times.first().filter(|(at, _)| out.now >= *at)?;
+        out.stats.recalls_run_out += self.releasing[&inode].awaited.len() as u64;
         self.finish_release(out.sessions, inode);
         Some(inode)
     }

@@ -58,6 +58,8 @@ counts! {
     leases_given,
     /// Recalls of read leases.
     leases_recalled,
+    /// Recalls that were waited for, and that ran out before their client answered.
+    recalls_run_out,
     /// Renewals of read leases that a client asked for by themselves.
     renewals,
     /// Reads that were answered under a read lease.

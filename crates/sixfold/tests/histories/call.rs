@@ -115,6 +115,7 @@ pub(crate) enum Call {
     Rename(Path, Path, Renaming),
     Stat(Path),
     Lstat(Path),
+    Readlink(Path),
     Readdir(Slot),
     Access(Path, Access),
     Chmod(Path, u32),
@@ -126,8 +127,13 @@ pub(crate) enum Call {
     Append(Slot),
     /// Reads the whole file.
     Pread(Slot),
+    /// Reads one byte at an offset.
+    PreadByte(Slot, u8),
     /// Reads the whole file through the page cache. That is close-to-open, so the record starts with the `open`.
     Sendfile(Slot),
+    /// Sets a file's only extended attribute to one byte, or removes the attribute.
+    SetXattr(Slot, Option<u8>),
+    GetXattr(Slot),
     /// Takes or frees a lock without waiting.
     Lock(Slot, LockRequest),
     /// Takes a lock, waiting until a timer's signal interrupts the wait.
@@ -154,11 +160,12 @@ impl Call {
             Open(path, ..) | Mkdir(path, _) | Symlink(path, _) | Unlink(path) | Rmdir(path) => {
                 vec![path.from]
             }
-            Stat(path) | Lstat(path) | Access(path, _) => vec![path.from],
+            Stat(path) | Lstat(path) | Readlink(path) | Access(path, _) => vec![path.from],
             Chmod(path, _) | Chown(path, _) | Chgrp(path, _) => vec![path.from],
             Close(slot) | Readdir(slot) | Pwrite(slot, ..) | Append(slot) | Pread(slot) => vec![*slot],
             Sendfile(slot) | Lock(slot, _) | LockWait(slot, _) | GetLock(slot, _) => vec![*slot],
-            Truncate(slot, _) | AwaitUnlocked(slot) => vec![*slot],
+            Truncate(slot, _) | AwaitUnlocked(slot) | PreadByte(slot, _) => vec![*slot],
+            SetXattr(slot, _) | GetXattr(slot) => vec![*slot],
             Fork | Reap | LoseLeases | LoseLocks => Vec::new(),
         }
     }
@@ -199,6 +206,10 @@ pub(crate) enum Outcome {
     /// Whether each of `NAMES` was listed.
     Listing([bool; NAMES.len()]),
     Contents(Contents),
+    /// A byte of a file or an extended attribute, or `None` beyond the end of a file.
+    Byte(Option<u8>),
+    /// What a symbolic link leads to.
+    Target(Name),
     /// What `F_GETLK` found, if anything.
     Conflict(Option<(LockMode, Range<u8>)>),
     /// An answer that no state could explain, such as a name listed twice.
@@ -257,7 +268,7 @@ impl Record {
         use Call::*;
         match (&self.call, &self.outcome) {
             (Stat(_) | Lstat(_) | Readdir(_) | Access(..) | Pread(_) | Sendfile(_) | GetLock(..), _) => true,
-            (Open(_, _, Opening::Existing, _), _) => true,
+            (Open(_, _, Opening::Existing, _) | Readlink(_) | PreadByte(..) | GetXattr(_), _) => true,
             (Lock(_, request) | LockWait(_, request), _) if request.api == LockApi::Flock => false,
             (_, outcome) => matches!(outcome, Outcome::Failed(errno) if *errno != libc::EIO),
         }
@@ -296,10 +307,12 @@ impl fmt::Display for Record {
             Symlink(at, target) => format!("{} -> {}", path(at), NAMES[usize::from(*target)]),
             Link(from, to) => format!("{}, {}", path(from), self.path(1, to)),
             Rename(from, to, how) => format!("{}, {}, {how:?}", path(from), self.path(1, to)),
-            Unlink(at) | Rmdir(at) | Stat(at) | Lstat(at) => path(at),
+            Unlink(at) | Rmdir(at) | Stat(at) | Lstat(at) | Readlink(at) => path(at),
             Access(at, access) => format!("{}, {access:?}", path(at)),
             Chown(at, id) | Chgrp(at, id) => format!("{}, {id}", path(at)),
-            Truncate(at, size) => format!("{}, {size}", slot(at)),
+            Truncate(at, count) | PreadByte(at, count) => format!("{}, {count}", slot(at)),
+            SetXattr(at, value) => format!("{}, {:?}", slot(at), value.map(char::from)),
+            GetXattr(at) => slot(at),
             Pwrite(at, offset, byte) => format!("{}, '{}' at {offset}", slot(at), char::from(*byte)),
             Close(at) | Readdir(at) | Append(at) | Pread(at) | Sendfile(at) | AwaitUnlocked(at) => slot(at),
             Lock(at, request) | LockWait(at, request) if request.api == LockApi::Flock => {
@@ -329,6 +342,8 @@ impl fmt::Display for Outcome {
                 f.debug_list().entries(NAMES.iter().zip(listed).filter(|it| *it.1).map(|it| it.0)).finish()
             }
             Self::Contents(contents) => write!(f, "{contents}"),
+            Self::Byte(byte) => write!(f, "{:?}", byte.map(char::from)),
+            Self::Target(name) => write!(f, "{}", NAMES[usize::from(*name)]),
             Self::Conflict(conflict) => write!(f, "{conflict:?}"),
             Self::Nonsense(what) => write!(f, "{what}"),
         }

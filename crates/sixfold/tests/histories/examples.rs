@@ -159,6 +159,29 @@ fn a_listing_shows_the_names_that_stay() {
 }
 
 #[test]
+fn a_replaced_symbolic_link_gives_its_new_target() {
+    let link = |name, target| Call::Symlink(path(name), target);
+    let history = History::new().then(THERE, link("b", 0), Done).then(THERE, link("c", 1), Done);
+    let history = history.then(THERE, rename("c", "b"), Done);
+    history.next_gives(HERE, Call::Readlink(path("b")), Outcome::Target(1), Outcome::Target(0));
+}
+
+#[test]
+fn an_extended_attribute_is_seen_from_when_it_is_set_until_it_is_removed() {
+    let (value, none) = (Outcome::Byte(Some(b'A')), Failed(libc::ENODATA));
+    let set = History::new().then(THERE, Call::SetXattr(FD, Some(b'A')), Done);
+    set.next_gives(HERE, Call::GetXattr(FD), value.clone(), none.clone());
+    set.then(THERE, Call::SetXattr(FD, None), Done).next_gives(HERE, Call::GetXattr(FD), none, value);
+}
+
+#[test]
+fn a_read_of_one_byte_sees_the_last_write_and_the_end_of_the_file() {
+    let written = History::new().then(THERE, Call::Pwrite(FD, 2, b'A'), Done);
+    written.next_gives(HERE, Call::PreadByte(FD, 2), Outcome::Byte(Some(b'A')), Outcome::Byte(None));
+    written.next_gives(HERE, Call::PreadByte(FD, 3), Outcome::Byte(None), Outcome::Byte(Some(0)));
+}
+
+#[test]
 fn permissions_bind_as_soon_as_they_change() {
     let given = History::new().then(THERE, Call::Chown(path("a"), USER.user.uid), Done);
     given.next_gives(USER, Call::Chmod(path("a"), 0o777), Done, Failed(EPERM));

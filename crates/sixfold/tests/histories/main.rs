@@ -2,10 +2,12 @@
 //!
 //! A seed draws a round of trials (`plan`). In each trial (`trial`), a few processes (`worker`) race on a few names
 //! and record every call (`call`). The history must have an explanation (`search`) in the reference file system
-//! (`model`), or else the test prints the calls that show it has none (`witness`).
+//! (`model`), or else the test prints the calls that show it has none (`witness`). Some rounds are
+//! drawn to put read leases at stake (`leases`).
 
 mod call;
 mod examples;
+mod leases;
 mod model;
 mod plan;
 mod search;
@@ -30,10 +32,10 @@ const WORKER: &str = "HISTORIES_WORKER";
 #[test]
 fn every_history_on_several_mounts_is_one_that_a_local_disk_could_give() {
     match env::var_os("HISTORIES_CLUSTER") {
-        Some(dir) => run_rounds(&Subject::Cluster(dir.into()), 30),
+        Some(dir) => run_races(&Subject::Cluster(dir.into()), 30),
         None => {
             let cluster = Cluster::up(&format!("--mounts {MOUNTS}"));
-            run_rounds(&Subject::Cluster(cluster.dir.clone()), 30);
+            run_races(&Subject::Cluster(cluster.dir.clone()), 30);
         }
     }
 }
@@ -43,7 +45,15 @@ fn every_history_on_several_mounts_is_one_that_a_local_disk_could_give() {
 fn the_model_accepts_what_tmpfs_does() {
     let dir = PathBuf::from(format!("/dev/shm/sixfold-histories-{}", std::process::id()));
     fs::create_dir(&dir).unwrap();
-    run_rounds(&Subject::Local(dir.clone()), 4);
+    let subject = Subject::Local(dir.clone());
+    run_races(&subject, 4);
+    // tmpfs has had users' extended attributes since Linux 6.6.
+    let has_xattrs = rustix::fs::setxattr(&dir, worker::XATTR, &[], rustix::fs::XattrFlags::empty()).is_ok();
+    run_rounds("local-leases", 0, 2, |seed| {
+        let (round, ..) = Round::draw_for_leases(seed, has_xattrs);
+        let verdicts = trial::run(&subject, &round, |_| ());
+        (round, verdicts)
+    });
     fs::remove_dir(dir).unwrap();
 }
 
@@ -59,18 +69,26 @@ fn setting(name: &str) -> Option<u64> {
     Some(env::var(name).ok()?.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
 }
 
-/// Runs one round after another, printing a witness for each trial that fails.
-fn run_rounds(subject: &Subject, seconds: u64) {
+fn run_races(subject: &Subject, seconds: u64) {
+    run_rounds("history", seconds, 1, |seed| {
+        let round = Round::draw(seed, matches!(subject, Subject::Cluster(_)));
+        let verdicts = trial::run(subject, &round, |_| ());
+        (round, verdicts)
+    });
+}
+
+/// Runs rounds until it has had both `seconds` and `rounds`, printing a witness for each trial that fails.
+fn run_rounds(name: &str, seconds: u64, rounds: usize, mut run: impl FnMut(u64) -> (Round, Vec<Verdict>)) {
     let (seconds, started) = (setting("HISTORIES_SECONDS").unwrap_or(seconds), Instant::now());
     let (first, step) = (setting("HISTORIES_SEED").unwrap_or(0), setting("HISTORIES_STEP").unwrap_or(1));
     let (mut trials, mut calls, mut failures) = (0, 0, Vec::new());
-    for seed in (0..).map(|index| first + step * index).take_while(|_| started.elapsed().as_secs() < seconds)
-    {
-        let round = Round::draw(seed, matches!(subject, Subject::Cluster(_)));
-        for (index, Verdict { history, witness }) in trial::run(subject, &round).into_iter().enumerate() {
+    for index in (0..).take_while(|&index| index < rounds || started.elapsed().as_secs() < seconds) {
+        let seed = first + step * index as u64;
+        let (round, verdicts) = run(seed);
+        for (index, Verdict { history, witness }) in verdicts.into_iter().enumerate() {
             (trials, calls) = (trials + 1, calls + history.len());
             let Some(witness) = witness else { continue };
-            let file = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("history-{seed}-{index}.txt"));
+            let file = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}-{seed}-{index}.txt"));
             let lines: String = history.iter().map(|record| format!("{record}\n")).collect();
             fs::write(&file, format!("{witness}\n{lines}\n{:?}\n", round.trials[index])).unwrap();
             let heading = format!("Seed {seed}, trial {index}, after {} s", started.elapsed().as_secs());

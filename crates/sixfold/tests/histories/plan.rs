@@ -3,8 +3,11 @@
 //! This is swarm testing. Each trial enables only a few kinds of call, on a few names, modes and users, and each of
 //! its processes repeats a few phrases. A trial thus meets its few races many times, and trials differ widely.
 
+mod leases;
+
 use fastrand::Rng;
 
+pub(crate) use self::leases::{FAULTS, Fault};
 use crate::call::*;
 use crate::worker::{Habit, Phrase};
 
@@ -30,11 +33,13 @@ pub(crate) struct Round {
     /// When the processes make their calls.
     pub(crate) spans: Vec<(Time, Time)>,
     pub(crate) mount_pause: Option<Pause>,
+    /// The server that must be the home of every trial's top directory, and so of the files in it.
+    pub(crate) home: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pause {
-    /// A mount or a process.
+    /// A mount, a server or a process.
     pub(crate) victim: u8,
     pub(crate) from: Time,
     pub(crate) to: Time,
@@ -45,10 +50,12 @@ pub(crate) struct Pause {
 pub(crate) struct Trial {
     /// The calls that make the first tree.
     pub(crate) building: Vec<Phrase>,
-    /// A change to make once the descriptors are open, so that they are not where their paths were.
+    /// A change to make once the descriptors are open, for example so that they are not where their paths were.
     pub(crate) upset: Option<Phrase>,
     pub(crate) processes: Vec<Process>,
     pub(crate) pauses: Vec<Pause>,
+    /// How many bytes of a real file stand for each byte of the model's.
+    pub(crate) scale: usize,
     pub(crate) seed: u64,
 }
 
@@ -57,6 +64,8 @@ pub(crate) struct Process {
     pub(crate) mount: u8,
     pub(crate) user: User,
     pub(crate) is_niced: bool,
+    /// Whether it starts each phrase at the moment when another process's change has returned.
+    pub(crate) is_late: bool,
     /// The descriptors that it opens before the race.
     pub(crate) opening: Vec<Phrase>,
     pub(crate) habit: Habit,
@@ -77,7 +86,7 @@ impl Round {
             }
         };
         let trials = (0..count).map(|_| Swarm::draw(rng.fork(), &spans, victim).trial()).collect();
-        Self { trials, spans, mount_pause: pause_end.map(|to| Pause { victim, from, to }) }
+        Self { trials, spans, mount_pause: pause_end.map(|to| Pause { victim, from, to }), home: None }
     }
 }
 
@@ -97,6 +106,7 @@ enum Verb {
     Pwrite,
     Append,
     Truncate,
+    SetXattr,
     Lock,
     Unlock,
     GetLock,
@@ -106,8 +116,11 @@ enum Verb {
     Open,
     Access,
     Readdir,
+    Readlink,
     Pread,
+    PreadByte,
     Sendfile,
+    GetXattr,
 }
 
 const NAMING: &[Verb] = &[
@@ -254,7 +267,7 @@ impl Swarm {
             let [from, to] = [0, 1].map(|name| Path { from: TOP, names: vec![name] });
             vec![Call::Rename(from, to, self.pick(&[Renaming::Replace, Renaming::Exchange]))]
         });
-        Trial { building, upset, pauses, processes, seed: self.rng.u64(..) }
+        Trial { building, upset, pauses, processes, scale: 1, seed: self.rng.u64(..) }
     }
 
     fn build(&mut self, names: Vec<Name>, kind: Kind) -> Phrase {
@@ -300,7 +313,7 @@ impl Swarm {
             },
             delay: if self.starts_quietly && !only_looks { self.length * 2 / 3 } else { 0 },
         };
-        Process { mount, user: self.user(), is_niced: false, opening, habit }
+        Process { mount, user: self.user(), is_niced: false, is_late: false, opening, habit }
     }
 
     /// One or two verbs. A verb that changes something is often followed by its reverse, so that it can succeed again.
@@ -366,6 +379,7 @@ impl Swarm {
                 (Call::Open(self.file(), Access::Write, Opening::Truncate, slot), None)
             }
             Verb::Truncate => (Call::Truncate(slot, self.rng.u8(..=HEAD as u8)), None),
+            Verb::SetXattr => (Call::SetXattr(slot, Some(self.rng.u8(..))), Some(Call::SetXattr(slot, None))),
             Verb::Lock => {
                 let request = self.lock_request();
                 let slot = if request.api == LockApi::Flock && self.focus <= self.depth { DIR } else { slot };
@@ -393,6 +407,9 @@ impl Swarm {
             }
             Verb::Access => (Call::Access(self.any_path(), self.access()), None),
             Verb::Readdir => (Call::Readdir(self.pick(&[TOP, DIR])), None),
+            Verb::Readlink => (Call::Readlink(self.any_path()), None),
+            Verb::GetXattr => (Call::GetXattr(slot), None),
+            Verb::PreadByte => (Call::PreadByte(slot, self.rng.u8(..HEAD as u8)), None),
             Verb::Pread if self.rng.bool() => (Call::Pread(slot), None),
             Verb::Pread | Verb::Sendfile => {
                 let slot = FILES.end - 1;

@@ -175,7 +175,10 @@ impl<'a> Search<'a> {
         }
         // Steps on a file's bytes commute with all other steps, unless a running call concerns both.
         let is_on_bytes = |place| {
-            matches!(record(place).call, Pwrite(..) | Append(_) | Truncate(..) | Pread(_) | Sendfile(_))
+            matches!(
+                record(place).call,
+                Pwrite(..) | Append(_) | Truncate(..) | Pread(_) | PreadByte(..) | Sendfile(_)
+            )
         };
         let is_on_both = |&place: &usize| {
             matches!(record(place).call, Stat(_) | Lstat(_) | Open(_, _, Opening::Truncate, _))

@@ -12,6 +12,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
+use sixfold_protocol::InodeId;
 
 use crate::call::*;
 use crate::model::Tree;
@@ -64,8 +65,9 @@ pub(crate) struct Verdict {
     pub(crate) witness: Option<String>,
 }
 
-pub(crate) fn run(subject: &Subject, round: &Round) -> Vec<Verdict> {
-    let mut stages = side_by_side(round.trials.iter(), |trial| Stage::prepare(subject, trial));
+/// Runs `meanwhile` beside the race, and gives it the time at which the race starts.
+pub(crate) fn run(subject: &Subject, round: &Round, meanwhile: impl FnOnce(Time) + Send) -> Vec<Verdict> {
+    let mut stages = side_by_side(round.trials.iter(), |trial| Stage::prepare(subject, trial, round.home));
     let (start, core) = (now() + 20 * MILLISECOND, some_core());
     let spans: Vec<_> = round.spans.iter().map(|(from, to)| (start + from, start + to)).collect();
     let has_niced = round.trials.iter().flat_map(|trial| &trial.processes).any(|process| process.is_niced);
@@ -77,6 +79,7 @@ pub(crate) fn run(subject: &Subject, round: &Round) -> Vec<Verdict> {
             });
         }
         let silences = scope.spawn(|| round.mount_pause.map(|pause| pause_mount(subject, pause, start)));
+        scope.spawn(|| meanwhile(start));
         side_by_side(stages.iter_mut(), |stage| stage.race(start, &spans, core));
         silences.join().unwrap().unwrap_or_default()
     });
@@ -169,10 +172,17 @@ struct Stage<'a> {
 }
 
 impl<'a> Stage<'a> {
-    fn prepare(subject: &Subject, trial: &'a Trial) -> Self {
+    fn prepare(subject: &Subject, trial: &'a Trial, home: Option<u8>) -> Self {
         let name = format!("trial-{:016x}", fastrand::u64(..));
         let top = subject.root(0).join(&name);
         fs::create_dir(&top).unwrap();
+        let first_home = || InodeId(top.metadata().unwrap().ino()).group().homes()[0];
+        while matches!(subject, Subject::Cluster(_))
+            && home.is_some_and(|home| first_home() != usize::from(home))
+        {
+            fs::remove_dir(&top).unwrap();
+            fs::create_dir(&top).unwrap();
+        }
         fs::set_permissions(&top, Permissions::from_mode(0o777)).unwrap();
         let empty = Tree::new(top.metadata().unwrap().ino(), tester());
         let callers = trial.processes.iter().map(|process| (process.mount, process.user));
@@ -181,7 +191,12 @@ impl<'a> Stage<'a> {
             let is_local = matches!(subject, Subject::Local(_));
             let caller = Caller { process, mount: if is_local { 0 } else { mount }, user };
             let top = subject.root(mount).join(&name);
-            Worker::start(&Identity { caller, turnstile: is_local.then(|| top.clone()), top })
+            Worker::start(&Identity {
+                caller,
+                turnstile: is_local.then(|| top.clone()),
+                top,
+                scale: trial.scale,
+            })
         };
         let mut racers: Vec<_> = callers.zip(1..).map(start).collect();
         let mut auditors = racers.split_off(trial.processes.len());
@@ -195,9 +210,22 @@ impl<'a> Stage<'a> {
     }
 
     fn race(&mut self, start: Time, spans: &[(Time, Time)], core: usize) {
+        let socket = |index| format!("{}-{index}", self.top.file_name().unwrap().display());
+        let late_callers = self.trial.processes.iter().zip(0..).filter(|(process, _)| process.is_late);
+        let sockets: Vec<_> = late_callers.map(|(_, index)| socket(index)).collect();
         for ((racer, process), seed) in self.racers.iter_mut().zip(&self.trial.processes).zip(0..) {
             let (habit, niced_on) = (process.habit.clone(), process.is_niced.then_some(core));
-            let race = Race { habit, spans: spans.to_vec(), seed: self.trial.seed ^ seed, niced_on };
+            let listens_on = process.is_late.then(|| socket(seed));
+            // Only the changes that follow the quiet start are worth telling.
+            let tells = if process.habit.delay > 0 { sockets.clone() } else { Vec::new() };
+            let race = Race {
+                habit,
+                spans: spans.to_vec(),
+                seed: self.trial.seed ^ seed,
+                niced_on,
+                listens_on,
+                tells,
+            };
             racer.channel.send(&Script::Race(race));
         }
         side_by_side(self.trial.pauses.iter(), |pause| {

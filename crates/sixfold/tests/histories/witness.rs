@@ -52,7 +52,9 @@ fn bears_on(record: &Record, culprit: &Record) -> bool {
         _ if record.is_look() => true,
         LoseLeases | LoseLocks => true,
         call if is_locking(call) || matches!(call, Close(_) | Fork | Reap) => depends_on_locks,
-        call if is_writing(call) => matches!(culprit.call, Stat(_) | Lstat(_) | Pread(_) | Sendfile(_)),
+        call if is_writing(call) => {
+            matches!(culprit.call, Stat(_) | Lstat(_) | Pread(_) | PreadByte(..) | Sendfile(_))
+        }
         _ => !depends_on_locks,
     }
 }

@@ -7,8 +7,9 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd};
+use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::FileExt;
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, ptr, thread};
@@ -23,8 +24,9 @@ use crate::call::*;
 
 /// The most calls that one process makes in one span of a race.
 const CALLS_MAX: usize = 1500;
-/// No trial makes a file this long.
+/// No trial appends this many bytes to a file.
 const FILE_SIZE_MAX: usize = 65_536;
+pub(crate) const XATTR: &str = "user.histories";
 /// A wait for a lock is interrupted after this long.
 const LOCK_PATIENCE: Duration = Duration::from_millis(20);
 
@@ -34,6 +36,8 @@ pub(crate) struct Identity {
     pub(crate) top: PathBuf,
     /// A file to lock around each call on attributes or bytes, which a local file system does not make atomic.
     pub(crate) turnstile: Option<PathBuf>,
+    /// How many equal bytes of a real file stand for each byte of the model's.
+    pub(crate) scale: usize,
 }
 
 /// Calls to make in turn, until one fails.
@@ -53,6 +57,10 @@ pub(crate) struct Race {
     pub(crate) seed: u64,
     /// The core on which to run at the lowest priority, if any.
     pub(crate) niced_on: Option<usize>,
+    /// If it is a late caller, the abstract socket on which it hears that a change has returned.
+    pub(crate) listens_on: Option<String>,
+    /// The sockets of the late callers that it tells of its own changes.
+    pub(crate) tells: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +130,7 @@ struct Descriptor {
 struct Worker {
     caller: Caller,
     turnstile: Option<File>,
+    scale: usize,
     slots: [Option<Descriptor>; SLOTS.len()],
     opens: u32,
     /// The inode numbers that it has opened.
@@ -132,10 +141,10 @@ struct Worker {
 }
 
 impl Worker {
-    fn new(Identity { caller, top, turnstile }: Identity) -> Self {
+    fn new(Identity { caller, top, turnstile, scale }: Identity) -> Self {
         let turnstile = turnstile.map(|path| File::open(path).unwrap());
         let (slots, numbers, records) = Default::default();
-        let mut worker = Self { caller, turnstile, slots, opens: 0, numbers, child: None, records };
+        let mut worker = Self { caller, turnstile, scale, slots, opens: 0, numbers, child: None, records };
         worker.keep(File::open(top).unwrap().into(), Access::Read, TOP, 0).unwrap();
         rustix::process::umask(Mode::empty());
         if rustix::process::geteuid().is_root() {
@@ -154,16 +163,31 @@ impl Worker {
             pin_to(core);
             rustix::process::nice(19).unwrap();
         }
+        let address = |name: &String| SocketAddr::from_abstract_name(name).unwrap();
+        let heard = race.listens_on.as_ref().map(|name| UnixDatagram::bind_addr(&address(name)).unwrap());
+        let teller = UnixDatagram::unbound().unwrap();
+        teller.set_nonblocking(true).unwrap();
         for &(from, to) in &race.spans {
             sleep_until(from.max(race.spans[0].0 + habit.delay));
             let limit = self.records.len() + CALLS_MAX;
             for _ in 0..CALLS_MAX {
-                sleep_until(to.min(now() + rng.u64(..=habit.rest)));
+                let rested = to.min(now() + rng.u64(..=habit.rest));
+                match &heard {
+                    Some(socket) => await_change(socket, to),
+                    None => sleep_until(rested),
+                }
                 if now() >= to || self.records.len() >= limit {
                     break;
                 }
                 let phrase = rng.choice(&habit.phrases).unwrap();
-                _ = phrase.iter().all(|call| self.make(call) || habit.ignores_failures);
+                _ = phrase.iter().all(|call| {
+                    let succeeded = self.make(call);
+                    if succeeded && self.records.last().is_some_and(|record| !record.is_look()) {
+                        // A late caller that is stuck in a call, or has finished, need not hear.
+                        race.tells.iter().for_each(|name| _ = teller.send_to_addr(&[], &address(name)));
+                    }
+                    succeeded || habit.ignores_failures
+                });
             }
         }
         rustix::thread::sched_setaffinity(None, &cores).unwrap();
@@ -176,7 +200,9 @@ impl Worker {
             Call::Open(.., slot) => _ = self.make(&Call::Close(*slot)),
             Call::Fork => _ = self.make(&Call::Reap),
             // Successive writes differ, so that a read of an old one shows.
-            Call::Pwrite(_, _, byte) => *byte = b'A' + ((self.records.len() + usize::from(*byte)) % 26) as u8,
+            Call::Pwrite(_, _, byte) | Call::SetXattr(_, Some(byte)) => {
+                *byte = b'A' + ((self.records.len() + usize::from(*byte)) % 26) as u8
+            }
             _ => {}
         }
         let used =
@@ -223,7 +249,8 @@ impl Worker {
         };
         match call {
             Call::Pwrite(slot, ..) | Call::Append(slot) | Call::Truncate(slot, _) => is_file_for(slot, 2),
-            Call::Pread(slot) => is_file_for(slot, 4),
+            Call::Pread(slot) | Call::PreadByte(slot, _) => is_file_for(slot, 4),
+            Call::SetXattr(slot, _) | Call::GetXattr(slot) => is_file_for(slot, 0),
             Call::Sendfile(slot) => {
                 is_file_for(slot, 4) && self.slots[*slot].as_ref().unwrap().opened.is_some()
             }
@@ -245,7 +272,8 @@ impl Worker {
     }
 
     fn perform(&mut self, call: &Call, start: Time) -> Result<Outcome> {
-        let none = AtFlags::empty();
+        let (none, scale) = (AtFlags::empty(), self.scale);
+        let attributes = |stat| attributes(stat, scale);
         match call {
             Call::Open(path, access, opening, slot) => {
                 return self.open(path, *access, *opening, *slot, start);
@@ -286,6 +314,12 @@ impl Worker {
                 return fs::statat(self.fd(path.from), path.relative(), AtFlags::SYMLINK_NOFOLLOW)
                     .map(attributes);
             }
+            Call::Readlink(path) => {
+                let target = fs::readlinkat(self.fd(path.from), path.relative(), Vec::new())?;
+                let name = NAMES.iter().position(|name| name.as_bytes() == target.as_bytes());
+                let nonsense = || Outcome::Nonsense(format!("a link to {target:?}"));
+                return Ok(name.map_or_else(nonsense, |name| Outcome::Target(name as Name)));
+            }
             Call::Readdir(slot) => return list(self.fd(*slot)),
             Call::Access(path, access) => {
                 let access = fs::Access::from_bits_retain(access.bits());
@@ -299,13 +333,28 @@ impl Worker {
             }
             Call::Chown(path, uid) => self.chown(path, Some(Uid::from_raw(*uid)), None)?,
             Call::Chgrp(path, gid) => self.chown(path, None, Some(Gid::from_raw(*gid)))?,
-            Call::Truncate(slot, size) => fs::ftruncate(self.fd(*slot), (*size).into())?,
-            Call::Pwrite(slot, offset, byte) => return write(self.fd(*slot), Some(*offset), *byte),
-            Call::Append(slot) => return write(self.fd(*slot), None, APPENDED),
+            Call::Truncate(slot, size) => fs::ftruncate(self.fd(*slot), u64::from(*size) * scale as u64)?,
+            Call::Pwrite(slot, offset, byte) => {
+                return write(self.fd(*slot), Some(*offset), &vec![*byte; scale]);
+            }
+            Call::Append(slot) => return write(self.fd(*slot), None, &vec![APPENDED; scale]),
             Call::Pread(slot) => {
-                let mut bytes = vec![0; FILE_SIZE_MAX];
-                let size = rustix::io::pread(self.fd(*slot), &mut bytes, 0)?;
-                return Ok(contents(&bytes[..size], true));
+                let count = if scale == 1 { FILE_SIZE_MAX } else { HEAD };
+                return read(self.fd(*slot), 0, count, scale, |bytes| contents(bytes, true));
+            }
+            Call::PreadByte(slot, offset) => {
+                return read(self.fd(*slot), *offset, 1, scale, |bytes| {
+                    Outcome::Byte(bytes.first().copied())
+                });
+            }
+            Call::SetXattr(slot, Some(byte)) => {
+                fs::fsetxattr(self.fd(*slot), XATTR, &[*byte], fs::XattrFlags::empty())?
+            }
+            Call::SetXattr(slot, None) => fs::fremovexattr(self.fd(*slot), XATTR)?,
+            Call::GetXattr(slot) => {
+                let mut value = [0];
+                let size = fs::fgetxattr(self.fd(*slot), XATTR, &mut value)?;
+                return Ok(Outcome::Byte(value[..size].first().copied()));
             }
             Call::Sendfile(slot) => return send(self.fd(*slot)),
             Call::Lock(slot, request) => lock(self.fd(*slot), request, false)?,
@@ -371,14 +420,23 @@ impl Worker {
 fn needs_turnstile(call: &Call) -> bool {
     use Call::*;
     matches!(call, Stat(_) | Lstat(_) | Chmod(..) | Chown(..) | Chgrp(..) | Open(_, _, Opening::Truncate, _))
-        || matches!(call, Truncate(..) | Pwrite(..) | Append(_) | Pread(_))
+        || matches!(call, Truncate(..) | Pwrite(..) | Append(_) | Pread(_) | PreadByte(..))
+}
+
+/// Waits until another process says that a change has just returned. News that has come already is too old.
+fn await_change(socket: &UnixDatagram, until: Time) {
+    socket.set_nonblocking(true).unwrap();
+    while socket.recv(&mut [0]).is_ok() {}
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(Duration::from_nanos(until.saturating_sub(now()).max(1)))).unwrap();
+    _ = socket.recv(&mut [0]);
 }
 
 fn checked(result: i32) -> Result<i32> {
     if result < 0 { Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap()) } else { Ok(result) }
 }
 
-fn attributes(stat: fs::Stat) -> Outcome {
+fn attributes(stat: fs::Stat, scale: usize) -> Outcome {
     let kind = match FileType::from_raw_mode(stat.st_mode) {
         FileType::RegularFile => Kind::File,
         FileType::Directory => Kind::Directory,
@@ -387,7 +445,10 @@ fn attributes(stat: fs::Stat) -> Outcome {
     };
     let (number, uid, gid) = (stat.st_ino, stat.st_uid, stat.st_gid);
     let (mode, links, size) = (stat.st_mode & 0o7777, stat.st_nlink as u32, stat.st_size as u64);
-    Outcome::Attributes(Attributes { number, kind, mode, uid, gid, links, size })
+    if kind == Kind::File && !size.is_multiple_of(scale as u64) {
+        return Outcome::Nonsense(format!("a size of {size}, from a change that is half done"));
+    }
+    Outcome::Attributes(Attributes { number, kind, mode, uid, gid, links, size: size / scale as u64 })
 }
 
 /// A name that goes and comes back during a listing may show twice, so only a first batch is checked for that.
@@ -412,13 +473,35 @@ fn list(directory: &OwnedFd) -> Result<Outcome> {
     Ok(Outcome::Listing(listed))
 }
 
-fn write(file: &OwnedFd, offset: Option<u8>, byte: u8) -> Result<Outcome> {
+/// `bytes` stand for one byte of the model's.
+fn write(file: &OwnedFd, offset: Option<u8>, bytes: &[u8]) -> Result<Outcome> {
     fs::fcntl_setfl(file, if offset.is_none() { OFlags::APPEND } else { OFlags::empty() })?;
     let written = match offset {
-        Some(offset) => rustix::io::pwrite(file, &[byte], offset.into())?,
-        None => rustix::io::write(file, &[byte])?,
+        Some(offset) => rustix::io::pwrite(file, bytes, u64::from(offset) * bytes.len() as u64)?,
+        None => rustix::io::write(file, bytes)?,
     };
-    Ok(if written == 1 { Outcome::Done } else { Outcome::Nonsense(format!("{written} bytes written")) })
+    Ok(if written == bytes.len() {
+        Outcome::Done
+    } else {
+        Outcome::Nonsense(format!("{written} bytes written"))
+    })
+}
+
+/// Reads `count` of the model's bytes in one call.
+fn read(
+    file: &OwnedFd,
+    offset: u8,
+    count: usize,
+    scale: usize,
+    outcome: fn(&[u8]) -> Outcome,
+) -> Result<Outcome> {
+    let mut bytes = vec![0; count * scale];
+    let size = rustix::io::pread(file, &mut bytes, u64::from(offset) * scale as u64)?;
+    let runs = bytes[..size].chunks(scale);
+    if runs.clone().any(|run| run.len() < scale || run[1..] != run[..scale - 1]) {
+        return Ok(Outcome::Nonsense(format!("{size} bytes, with a part of a write")));
+    }
+    Ok(outcome(&Vec::from_iter(runs.map(|run| run[0]))))
 }
 
 /// A read that is not atomic can meet the zeros with which a truncation clears a page.

@@ -1,6 +1,6 @@
 //! Calls on one inode: its attributes and its bytes.
 
-use libc::{EACCES, EISDIR, ELOOP, EPERM};
+use libc::{EACCES, EINVAL, EISDIR, ELOOP, ENODATA, EPERM};
 
 use super::names::last_name;
 use super::{Flow, Id, Inode, Step, Stop};
@@ -52,6 +52,12 @@ impl Step<'_> {
         )
     }
 
+    pub(super) fn readlink(&mut self) -> Flow {
+        let inode = self.reached(0);
+        self.refuse(&[(inode.kind != Kind::Symlink, EINVAL)])?;
+        self.answer(self.record.outcome == Outcome::Target(inode.target))
+    }
+
     pub(super) fn access(&mut self, access: Access) -> Flow {
         self.refuse(&[(!self.reached(0).permits(self.user, access.bits()), EACCES)])?;
         self.succeed()
@@ -79,6 +85,20 @@ impl Step<'_> {
         self.succeed()
     }
 
+    pub(super) fn set_xattr(&mut self, value: Option<u8>) -> Flow {
+        let file = self.held()?;
+        self.refuse(&[(!file.permits(self.user, 2), EACCES), (value.or(file.xattr).is_none(), ENODATA)])?;
+        self.check_fence(file)?;
+        self.tree.edit(file.id).xattr = value;
+        self.succeed()
+    }
+
+    pub(super) fn get_xattr(&mut self) -> Flow {
+        let file = self.held()?;
+        self.refuse(&[(!file.permits(self.user, 4), EACCES), (file.xattr.is_none(), ENODATA)])?;
+        self.answer(self.record.outcome == Outcome::Byte(file.xattr))
+    }
+
     pub(super) fn truncate(&mut self, file: Inode, size: u8) -> Flow {
         self.check_fence(file)?;
         let contents = &mut self.tree.edit(file.id).contents;
@@ -98,6 +118,12 @@ impl Step<'_> {
             *place = byte;
         }
         self.succeed()
+    }
+
+    pub(super) fn read_byte(&mut self, offset: u8) -> Flow {
+        let contents = self.held()?.contents;
+        let byte = (u64::from(offset) < contents.size).then_some(contents.head[usize::from(offset)]);
+        self.answer(self.record.outcome == Outcome::Byte(byte))
     }
 
     /// `sendfile` takes no lock, so the size and each byte may come from different moments.

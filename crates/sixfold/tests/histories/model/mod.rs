@@ -40,6 +40,7 @@ struct Inode {
     contents: Contents,
     entries: [Option<Id>; NAMES.len()],
     target: Name,
+    xattr: Option<u8>,
     /// A bit for each mount that may have lost a lock on this file, and has held one ever since.
     fenced: u8,
     /// For each mount, the latest return of a rename on any other mount that has moved or replaced this directory.
@@ -96,6 +97,7 @@ impl Tree {
             contents: Contents::default(),
             entries: [None; NAMES.len()],
             target: 0,
+            xattr: None,
             fenced: 0,
             moved_until: [None; MOUNTS as usize],
         }
@@ -132,6 +134,7 @@ impl Tree {
             Kind::Symlink => write!(f, " -> {}", NAMES[usize::from(inode.target)])?,
             Kind::Directory => {}
         }
+        inode.xattr.iter().try_for_each(|byte| write!(f, "; attribute {:?}", char::from(*byte)))?;
         self.locks.iter().filter(|lock| lock.inode == inode.id).try_for_each(|lock| write!(f, "; {lock}"))?;
         writeln!(f)?;
         let children = NAMES.iter().zip(inode.entries).filter_map(|(name, id)| Some((name, self.get(id?))));
@@ -271,6 +274,7 @@ impl Step<'_> {
             Rename(from, to, how) => self.rename([from, to], *how),
             Readdir(_) => self.list(),
             Stat(_) | Lstat(_) => self.stat(),
+            Readlink(_) => self.readlink(),
             Access(_, access) => self.access(*access),
             Chmod(_, mode) => self.chmod(*mode),
             Chown(_, uid) => self.chown(*uid),
@@ -279,7 +283,10 @@ impl Step<'_> {
             Pwrite(_, offset, byte) => self.write(Some(*offset), *byte),
             Append(_) => self.write(None, crate::call::APPENDED),
             Pread(_) => self.answer(self.record.outcome == Outcome::Contents(self.held()?.contents)),
+            PreadByte(_, offset) => self.read_byte(*offset),
             Sendfile(_) => self.sendfile(),
+            SetXattr(_, value) => self.set_xattr(*value),
+            GetXattr(_) => self.get_xattr(),
             Lock(_, request) => self.lock(request, &[libc::EAGAIN]),
             LockWait(_, request) => self.lock(request, &[libc::EINTR, libc::EDEADLK]),
             GetLock(_, request) => self.get_lock(request),

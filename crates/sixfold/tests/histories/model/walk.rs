@@ -35,7 +35,7 @@ fn paths(call: &Call) -> [Option<(&Path, Last)>; 2] {
         Rename(from, to, _) => [Some((from, Last::Leave)), Some((to, Last::Leave))],
         Open(path, _, Opening::Create(_) | Opening::Exclusive(_), _) => [Some((path, Last::Leave)), None],
         Mkdir(path, _) | Symlink(path, _) | Unlink(path) | Rmdir(path) => [Some((path, Last::Leave)), None],
-        Lstat(path) => [Some((path, Last::NoFollow)), None],
+        Lstat(path) | Readlink(path) => [Some((path, Last::NoFollow)), None],
         Open(path, ..) | Stat(path) | Access(path, _) | Chmod(path, _) | Chown(path, _) | Chgrp(path, _) => {
             [Some((path, Last::Follow)), None]
         }

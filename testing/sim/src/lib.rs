@@ -14,6 +14,8 @@ mod fault;
 mod file_lock;
 mod history;
 pub mod hostile;
+#[cfg(test)]
+mod impaired_homes;
 mod ink;
 #[cfg(test)]
 mod outage;

@@ -153,6 +153,19 @@ impl<S: StateMachine> Queue<S> {
         any_late
     }
 
+    pub(super) fn has_remote_callers(&self) -> bool {
+        !self.iter().all(Call::is_own)
+    }
+
+    pub(super) fn decline_all_remote_callers(&mut self, cx: &mut Context) {
+        self.calls.retain(|call| {
+            if !call.is_own() {
+                call.hand_back(cx, Forwarded::Declined { in_doubt: call.in_doubt }, &[]);
+            }
+            call.is_own()
+        });
+    }
+
     /// Fails this client's own calls that have waited too long, or for which the set has too few servers.
     ///
     /// A call does not fail while a home may still start a copy of it. Otherwise a write could appear after

@@ -89,7 +89,7 @@ impl Lessor {
         if lessee.is_in_arrears(out.now) {
             return Lease { from: asked.from, lasts: Duration::ZERO };
         }
-        let until = out.sessions.own_leases_end();
+        let until = out.sessions.own_leases_end().min(out.now + out.sessions.renewal_max());
         lessee.trusts_until = lessee.trusts_until.max(until);
         Lease { from: asked.from, lasts: surely_within(until - asked.arrived_at).min(LEASE_MAX) }
     }

@@ -297,6 +297,13 @@ impl Sessions {
         ends[SET_SIZE - READ_QUORUM]
     }
 
+    /// On a home, the longest renewal of read leases, and so the longest that a lost reader holds a write up. It grows
+    /// only with a standing queue, whereas one late pong lengthens the home's own leases for some seconds.
+    pub(crate) fn renewal_max(&self) -> Duration {
+        let of = |host: ServerId| self.latency(host.set()).for_queue(HOSTED_LEASE, &self[host].latency);
+        self.config.host.map_or(Duration::ZERO, of)
+    }
+
     /// Whether the read leases that a home gave in `session` may be trusted now. Asks for a renewal if half of their time
     /// has passed, so a client that does not use its leases sends nothing.
     pub(crate) fn use_read_leases(&mut self, home: ServerId, session: Option<u64>, now: Instant) -> bool {

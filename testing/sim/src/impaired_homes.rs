@@ -100,6 +100,8 @@ fn a_home_that_is_cut_off_from_two_peers_leaves_its_work_to_the_next() {
 fn a_lost_reader_holds_a_write_up_for_under_a_second_just_after_its_home_was_cut_off() {
     for seed in 0..40 {
         let mut scene = Scene::new(seed);
+        // The calls that are under way end first.
+        scene.run(&[], Duration::from_millis(100));
         let home = scene.home();
         let cut = Vec::from_iter((0..SET_SIZE).filter(|&peer| peer != home).map(|peer| (peer, home)));
         scene.world.network.block(&cut);

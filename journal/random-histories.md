@@ -89,6 +89,35 @@ Three more changes to the test came from runs on Sixfold:
   test is less blind than it looks.
 - Two busy threads delayed a niced caller by over 124 ms in only one call of a hundred. There are now six.
 
+## Read leases
+
+The ordinary rounds seldom hold a lease: they change things all the time, and a home leases only what has been still for a second. So leases have
+[rounds of their own](../docs/TESTING.md#rounds-for-read-leases), with the same model and search. For large files, each byte of the model stands for 48 or 250 KiB of equal bytes.
+
+We planted bugs by hand, one at a time, and ran the six rounds that `./check` runs. The table counts the trials that failed, in the first draft of the rounds and in the present ones.
+
+| Planted bug | First draft, of 216 | Now, of 252 |
+|---|---|---|
+| A create or unlink recalls no lease on its name | 29 | 26 |
+| A mount keeps a large file's old data under a new lease | 18 | 17 |
+| A mount ignores its leases' deadline | 4 to 5 | 15 |
+| A renewal lasts 2 s, whatever the home's own lease | 1 to 6 | 14 |
+| A lease is given while a write waits | 1 to 2 | 1 |
+| `chmod` recalls no lease on the stable part | 0 | 1 |
+| A write does not wait for its recalls | 0 to 1 | 0, but 5 in six rounds of many brief pauses |
+| A home gives up its grants without waiting for its recalls | 0 to 1 | 0 |
+| A lease is given under an intent; leases outlive their session | 0 | Not tried again |
+
+In the first draft only a sixth of the trials had the stopped server as their home. Now all do. A mount that wakes nearly always reads its sockets before a waiting call
+runs, so a recall that was merely not awaited seldom shows. Fifty brief pauses give that race more chances than one. To hold a recall back takes a broken link, which is the simulator's job.
+
+Real processes in network namespaces, with links cut one way, gave no stale answer either, but showed two waits that were too long. `impaired_homes.rs` in the simulator now has both.
+
+| The wait | Its cause | Afterwards |
+|---|---|---|
+| A lost reader held writes up for up to 2.3 s, if their home had been paused or cut off in the last 4 s | The late pongs lengthened the home's lease, and every renewal with it | A renewal grows only with a standing queue. We first tried to shrink the home's own lease again at the first quick pong. That changes what an overload does, and the one long lease that had been asked for still ran |
+| Calls took up to 3.2 s if their home was cut off from two peers | The home recovered the inode on its four servers. The other two could not copy that recovery entry, so the next home could not write | Such a home declines instead. Calls take up to 1.2 s, because giving up on a second peer takes a second |
+
 ## What is weak
 
 - Thirty seconds find only the common faults. The rare ones need minutes or hours by hand.

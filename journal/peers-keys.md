@@ -73,10 +73,23 @@ Failing at once had a use. With two servers down, each refused change now takes 
 meanwhile. We weighed failing as soon as one new attempt to connect has failed. That is quick only if the connection is refused, and a machine without power refuses nothing.
 It would also fail a write in the moment between the return of the fourth server and the fifth.
 
+## One bucket with any number of inodes
+
+An inode's anti-entropy bucket is a public hash of its id. A server listed a bucket whole, under its mutex, and refused if the list might not fit in a
+message. So 350,000 inodes in one bucket stopped every pass, `fsck` and salvage.
+
+| Option | Verdict |
+|---|---|
+| Hash with a key | Six stores would need one secret that no client has, for the life of the volume. Not built |
+| A quota for each bucket | A writer could then make other clients' creates fail. Not built |
+| Pages | **Built.** A page ends after 2,000 rows, or fewer if they are large. The asker cuts all servers' pages at the earliest end, or what one had yet to list would look missing |
+
+One cursor replaced the four callers' own ways of taking buckets in pieces. A listing also checks that no row has gone missing, by adding up the bucket's digest.
+Checking only the buckets that fit in a page would have dropped that check on every large store. So the store keeps the sum so far, and corrects it when an inode that it has passed changes.
+
 ## What is left
 
-- **A writer can put any number of inodes in one anti-entropy bucket,** since the bucket is a public hash of the id. A server lists a bucket whole, under its mutex,
-  and beyond about 350,000 inodes refuses to, which stops every pass. The cure is to list buckets in pages. A key would not do, unless six stores shared a secret that no client has.
+- A crowded bucket is listed in full whenever one of its inodes differs. That takes a pass longer, and holds up no client.
 - Some lists are searched in full, whatever their keys, and only a quota bounds them: a server's sessions, a lock's waiters, an inode's intents, and the
   requests and fetches that a home has under way for one inode.
 - A name can lead into a set that does not exist, and the mount then keeps trying to reach that set. With all 255 such sets, an idle mount used 1% of a core,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::{Activity, Claim, Usage};
 use crate::entry::{LogEntry, ReplicaState};
 use crate::generation::{Greeting, Loss};
+use crate::inventory::{Page, Scope};
 use crate::message::{Data, Participation, Space, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
@@ -42,17 +43,17 @@ pub enum Query {
     Greet(Box<Greeting>),
     /// Asks what the server tells its peers of its store, and what it remembers of theirs.
     Superblock,
-    /// Asks for every inode that a salvage would find in these buckets. Unlike an inventory, this has the copies that
+    /// Asks for a page of the inodes that a salvage would find. Unlike an inventory, this has the copies that
     /// are in quarantine, and a store that has lost data answers too.
-    Holdings(Vec<u16>),
+    Holdings(Scope),
     /// Takes this step of a salvage.
     Salvage(Step, Plan),
     /// Starts to compare everything with the other servers. Gives the number of that anti-entropy pass.
     AntiEntropy,
     /// Asks for the buckets in which the server's digests differ from these.
     Compare(Vec<u64>),
-    /// Asks for every inode that the server has in these buckets.
-    Inventory(Vec<u16>),
+    /// Asks for a page of the inodes that the server has.
+    Inventory(Scope),
     /// Asks what the server knows of these inodes.
     Inspect(Vec<InodeId>),
     /// Reads part of an inode at a version that will never be dropped, or at a later one that is committed.
@@ -81,7 +82,7 @@ pub enum Answer {
     /// To [`Query::Compare`]: the buckets that differ.
     Buckets(Vec<u16>),
     /// To [`Query::Inventory`] and [`Query::Holdings`].
-    Inventory(Vec<(InodeId, ReplicaState)>),
+    Inventory(Page),
     /// To [`Query::Inspect`], in the order asked. If their metadata is large, the answer has only the first few.
     Inspected(Vec<Inspected>),
     /// To [`Query::Copy`]: the version that was read, and the data.

@@ -165,7 +165,7 @@ impl Node {
         let answer = match query {
             Query::Greet(greeting) => self.handle_greet(link, &greeting),
             Query::Compare(digests) => queries::compare(&context!(self), &digests),
-            Query::Inventory(buckets) => queries::inventory(&mut context!(self), buckets)?,
+            Query::Inventory(scope) => queries::inventory(&mut context!(self), &scope)?,
             Query::Inspect(inodes) => queries::inspect_all(&mut context!(self), inodes)?,
             Query::RecoveryEntry(inode) => queries::recovery_entry(&mut context!(self), inode)?,
             Query::Copy(inode, oldest, want) => {
@@ -177,7 +177,7 @@ impl Node {
             Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
             Query::AntiEntropy => Answer::AntiEntropy(self.backlog.request_pass()),
             Query::Superblock => Answer::Greeting(Box::new(self.peering.greeting())),
-            Query::Holdings(buckets) => queries::list(&mut self.store, buckets, Store::holdings)?,
+            Query::Holdings(scope) => Answer::Inventory(self.store.holdings(&scope)?),
             Query::Salvage(step, plan) => {
                 let answer = operator::salvage(step, plan, &mut self.peering, &mut self.backlog, &self.store);
                 self.review_voting();

@@ -1,7 +1,7 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
 use sixfold_protocol::InodeId;
-use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
 use sixfold_store::Store;
@@ -9,9 +9,6 @@ use sixfold_store::Store;
 use crate::context::Context;
 use crate::sync_point::SyncPoint;
 use crate::{Result, invariants};
-
-/// An inventory of more inodes might not fit in a message.
-const INVENTORY_MAX: usize = MESSAGE_BYTES_MAX / 96;
 
 /// What must be synced before a query's answer may leave.
 pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
@@ -36,24 +33,8 @@ pub(crate) fn compare(cx: &Context, theirs: &[u64]) -> Answer {
     if may_list(cx) { Answer::Buckets(differing.collect()) } else { Answer::Unable }
 }
 
-pub(crate) fn inventory(cx: &mut Context, buckets: Vec<u16>) -> Result<Answer> {
-    if may_list(cx) { list(cx.store, buckets, Store::inventory) } else { Ok(Answer::Unable) }
-}
-
-/// All the inodes of some buckets, or none: a part of the list would show the rest as missing.
-pub(crate) fn list(
-    store: &mut Store,
-    buckets: Vec<u16>,
-    of_bucket: impl Fn(&mut Store, u16) -> Result<Vec<(InodeId, ReplicaState)>>,
-) -> Result<Answer> {
-    let mut inodes = Vec::new();
-    for bucket in buckets {
-        inodes.append(&mut of_bucket(store, bucket)?);
-        if inodes.len() > INVENTORY_MAX {
-            return Ok(Answer::Unable);
-        }
-    }
-    Ok(Answer::Inventory(inodes))
+pub(crate) fn inventory(cx: &mut Context, scope: &Scope) -> Result<Answer> {
+    Ok(if may_list(cx) { Answer::Inventory(cx.store.inventory(scope)?) } else { Answer::Unable })
 }
 
 pub(crate) fn recovery_entry(cx: &mut Context, inode: InodeId) -> Result<Answer> {

@@ -3,14 +3,15 @@
 //! Until the operator has agreed, the servers are only read. They are then given the very [`Plan`] from which the
 //! forecast was made, and refuse it if any of them has restarted since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
-use sixfold_protocol::query::{Answer, BUCKETS, Health, INSPECT_MAX, Inspected, Query};
+use sixfold_protocol::query::{Answer, Health, INSPECT_MAX, Inspected, Query};
 use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step, sides};
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId};
 
@@ -18,8 +19,6 @@ use crate::process::confirm;
 use crate::survey::{POLL_EVERY, Survey};
 use crate::words::name_servers;
 
-/// How many buckets are listed at a time.
-const PIECE: usize = 16;
 /// How many inodes of each kind a forecast names.
 const NAMED_MAX: usize = 10;
 
@@ -91,16 +90,18 @@ impl Set<'_> {
             whole: 0,
             losses: Losses::default(),
         };
-        for buckets in Vec::from_iter(0..BUCKETS as u16).chunks(PIECE) {
-            let held = self.ask(&Query::Holdings(buckets.to_vec()), |answer| match answer {
-                Answer::Inventory(list) => Some(BTreeMap::from_iter(list)),
+        let mut cursor = Cursor::over_all_buckets();
+        while let Some(scope) = cursor.scope() {
+            let mut held = self.ask(&Query::Holdings(scope), |answer| match answer {
+                Answer::Inventory(page) => Some(page),
                 _ => None,
             })?;
+            cursor.advance(&mut held);
             let copies = |inode| {
-                let copy = |slot: usize| held[slot].get(&inode).copied().unwrap_or_default();
+                let copy = |slot: usize| held[slot].inodes.get(&inode).copied().unwrap_or_default();
                 Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))))
             };
-            let mut inodes = BTreeSet::from_iter(held.iter().flat_map(BTreeMap::keys).copied());
+            let mut inodes = BTreeSet::from_iter(held.iter().flat_map(|page| page.inodes.keys().copied()));
             // The volume's own inode only counts inode numbers.
             inodes.remove(&InodeId::VOLUME);
             let mut short = Vec::from_iter(inodes);

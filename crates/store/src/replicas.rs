@@ -8,7 +8,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use sixfold_protocol::InodeId;
-use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
@@ -22,6 +22,11 @@ use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
 /// For each inode that comes into the cache, this many are considered for eviction.
 const EVICTION_STEP: usize = 8;
 
+/// A page of an inventory ends once it has taken this many rows. Clients wait while it is read.
+const PAGE_ROWS: usize = 2000;
+/// A row counts once more for each this many bytes, since a writer can make a row take megabytes.
+const ROW_BYTES: usize = 4096;
+
 /// Keeps the digests, the counts and the queue of tombstones in step with every change to an inode.
 pub(crate) struct Replicas {
     storage: Arc<Storage>,
@@ -34,6 +39,8 @@ pub(crate) struct Replicas {
     finished: u64,
     /// For each bucket, the XOR of its inodes' digests.
     digests: Vec<u64>,
+    /// For each bucket whose listing is under way, how far it has been checked against its digest.
+    audits: BTreeMap<u16, Audit>,
     /// The inodes that were unsettled before a change or after it, each with whether it is now.
     unsettled_changes: BTreeMap<InodeId, bool>,
     tombstones: TombstoneQueue,
@@ -80,6 +87,13 @@ impl Counts {
     }
 }
 
+/// The XOR of the digests of a bucket's inodes that come before `next`.
+#[derive(Default)]
+struct Audit {
+    next: InodeId,
+    digest: u64,
+}
+
 struct Cached {
     /// Shared with a checkpoint that is writing it.
     state: Arc<State>,
@@ -115,6 +129,7 @@ impl Replicas {
             begun: 0,
             finished: 0,
             digests,
+            audits: BTreeMap::new(),
             unsettled_changes: BTreeMap::new(),
             tombstones: TombstoneQueue::new(mark.queued_tombstones.clone()),
             counts: mark.counts,
@@ -136,6 +151,9 @@ impl Replicas {
         change(state);
         let (digest, counts, is_unsettled) = facts(state);
         self.digests[usize::from(bucket_of(inode))] ^= old_digest ^ digest;
+        if let Some(audit) = self.audits.get_mut(&bucket_of(inode)).filter(|audit| inode < audit.next) {
+            audit.digest ^= old_digest ^ digest;
+        }
         self.counts.replace(old_counts, counts);
         if was_unsettled || is_unsettled {
             self.unsettled_changes.insert(inode, is_unsettled);
@@ -166,30 +184,74 @@ impl Replicas {
         self.tombstones.requeue(batch);
     }
 
-    /// Lists a bucket, and checks the list against the bucket's digest, which would show a row that has gone missing.
-    pub(crate) fn inventory(
-        &self,
-        bucket: u16,
-        with_quarantined: bool,
-    ) -> Result<Vec<(InodeId, ReplicaState)>> {
-        let Some(&expected) = self.digests.get(usize::from(bucket)) else { return Ok(Vec::new()) };
+    pub(crate) fn inventory(&mut self, scope: &Scope, with_quarantined: bool) -> Result<Page> {
         let summary = |inode, state: &State| {
             let holding = state.holding().filter(|_| with_quarantined || state.is_listed());
             holding.map(|replica_state| (replica_state, state.digest(inode)))
         };
-        let mut found = BTreeMap::new();
-        for row in self.storage.values::<format::InodeRow>(row::bucket(bucket)) {
-            let row = row?;
-            let inode = row.inode;
-            found.insert(inode, summary(inode, &state_in(row, inode)?));
+        let (mut page, mut from, mut room) = (Page::default(), scope.from, PAGE_ROWS);
+        for &bucket in &scope.buckets {
+            let (from, mut keys) = (from.take(), row::bucket(bucket));
+            keys.start = from.map_or(keys.start, row::inode);
+            let from = from.unwrap_or_default();
+            let mut cached = self.cache.range((bucket, from)..=(bucket, InodeId(u64::MAX))).peekable();
+            let mut rows = self.storage.values::<format::InodeRow>(keys);
+            let (mut row, mut digests) = (rows.next().transpose()?, Vec::new());
+            while let Some(inode) =
+                cached.peek().map(|(key, _)| key.1).into_iter().chain(row.as_ref().map(|row| row.inode)).min()
+            {
+                if room == 0 {
+                    page.next = Some(inode);
+                    break;
+                }
+                let stored =
+                    row.take_if(|row| row.inode == inode).map(|row| state_in(row, inode)).transpose()?;
+                if stored.is_some() {
+                    row = rows.next().transpose()?;
+                }
+                room = room.saturating_sub(1 + stored.as_ref().map_or(0, State::weight) / ROW_BYTES);
+                let newest = cached.next_if(|(key, _)| key.1 == inode).map(|(_, cached)| &*cached.state);
+                if let Some((state, digest)) =
+                    newest.or(stored.as_ref()).and_then(|state| summary(inode, state))
+                {
+                    page.inodes.insert(inode, state);
+                    digests.push((inode, digest));
+                }
+            }
+            drop(rows);
+            self.audit(bucket, from, page.next, &digests)?;
+            if page.next.is_some() {
+                break;
+            }
         }
-        for (&(_, inode), cached) in self.cache.range((bucket, InodeId(0))..=(bucket, InodeId(u64::MAX))) {
-            found.insert(inode, summary(inode, &cached.state));
+        Ok(page)
+    }
+
+    /// Takes the `digests` of a bucket's inodes in `from..next`. Once pages have covered the whole bucket, their sum must
+    /// be the bucket's digest, or a row has gone missing. Several peers may be listing at once, so pages can overlap.
+    fn audit(
+        &mut self,
+        bucket: u16,
+        from: InodeId,
+        next: Option<InodeId>,
+        digests: &[(InodeId, u64)],
+    ) -> Result<()> {
+        let audit = self.audits.entry(bucket).or_default();
+        if from > audit.next {
+            return Ok(());
         }
-        if found.values().flatten().fold(0, |sum, (_, digest)| sum ^ digest) != expected {
+        let unseen = digests.iter().filter(|(inode, _)| *inode >= audit.next);
+        audit.digest = unseen.fold(audit.digest, |sum, (_, digest)| sum ^ digest);
+        if let Some(next) = next {
+            audit.next = audit.next.max(next);
+        } else if self
+            .audits
+            .remove(&bucket)
+            .is_some_and(|audit| audit.digest != self.digests[usize::from(bucket)])
+        {
             return Err(StoreError::Bug(format!("the inodes of bucket {bucket} do not match its digest")));
         }
-        Ok(found.into_iter().filter_map(|(inode, summary)| Some((inode, summary?.0))).collect())
+        Ok(())
     }
 
     /// A checkpoint begins. `inodes` are those that have been updated since the last one began.

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sixfold_protocol::entry::{Extent, FragmentRange, ReplicaState};
+use sixfold_protocol::entry::{Extent, FragmentRange};
 use sixfold_protocol::generation::Superblock;
+use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::message::Space;
 use sixfold_protocol::{FRAGMENT, InodeId, Instant, Version};
@@ -221,14 +222,14 @@ impl Store {
         self.replicas.digests()
     }
 
-    /// The inodes of a bucket that have a log entry or are partial, and are not deleted.
-    pub fn inventory(&mut self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
-        self.replicas.inventory(bucket, false)
+    /// A page of the inodes that have a log entry or are partial, and are not deleted.
+    pub fn inventory(&mut self, scope: &Scope) -> Result<inventory::Page> {
+        self.replicas.inventory(scope, false)
     }
 
-    /// The [`inventory`](Self::inventory) that a bucket would have if every quarantine ended.
-    pub fn holdings(&mut self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
-        self.replicas.inventory(bucket, true)
+    /// What the [`inventory`](Self::inventory) would be if every quarantine ended.
+    pub fn holdings(&mut self, scope: &Scope) -> Result<inventory::Page> {
+        self.replicas.inventory(scope, true)
     }
 
     /// Whether an inode is **unsettled**: it has prepared entries, an unused promise or work for garbage collection,

@@ -13,6 +13,7 @@ use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Locking, NewInode, Open};
 use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::timing::{OPEN_REF_LEASE, OUTAGE_GRACE};
 use sixfold_protocol::{InodeId, LogError, SET_SIZE, ServerId, SetId, TermId, Version, VolumeId};
 use sixfold_store::{FileName, Identity, Options, Store, WalRecord};
@@ -49,16 +50,19 @@ impl Outage {
 
     /// Puts tombstones straight into a stopped server's store, which is far quicker than deleting as many files.
     fn bury(&mut self, server: NodeId, tombstones: u64) {
+        let inodes = (1..=tombstones).map(|number| InodeId::new(number, SetId(0), false));
+        self.put(server, inodes, &Metadata { life: Life::Gone, ..Metadata::default() });
+    }
+
+    fn put(&mut self, server: NodeId, inodes: impl Iterator<Item = InodeId>, metadata: &Metadata) {
         let identity = Identity { volume: VolumeId(1), server: ServerId(server as u16) };
         let disk = self.world.drive(server).disk.clone();
         let mut store =
             Store::open_or_format(disk.clone(), identity, Options::default(), sixfold_store::Format::New)
                 .unwrap();
         let version = Version { epoch: 0, seq: 3, term: TermId(1) };
-        for inode in (1..=tombstones).map(|number| InodeId::new(number, SetId(0), false)) {
-            store
-                .log(inode, WalRecord::Whole(version, Metadata { life: Life::Gone, ..Metadata::default() }))
-                .unwrap();
+        for inode in inodes {
+            store.log(inode, WalRecord::Whole(version, metadata.clone())).unwrap();
         }
         while let Some(job) = store.poll_job() {
             store.handle_done(job.run()).unwrap();
@@ -230,6 +234,27 @@ fn open_files_without_names_or_with_locks_cost_nothing_until_their_client_closes
             0 => assert!(outage.call(other, async move |client| try_to_lock(&client, file).await)),
             _ => assert!(is_deleted(&mut outage, file)),
         }
+    }
+}
+
+/// A writer chooses its inodes' ids, and so their bucket.
+#[test]
+fn a_server_catches_up_on_a_bucket_that_takes_many_pages_to_list() {
+    const INODES: usize = 10_000;
+    let ids = (1..).map(|number| InodeId::new(number, SetId(0), false));
+    let inodes = Vec::from_iter(ids.filter(|inode| bucket_of(*inode) == 7).take(INODES));
+    let mut outage = Outage::with_tombstones(0);
+    for server in 0..SET_SIZE {
+        outage.world.stop(server, Stop::Crash);
+        let held = inodes.iter().enumerate().filter(|(index, _)| server != AWAY || index % 100 != 99);
+        outage.put(server, held.map(|(_, inode)| *inode), &Metadata::initial(InodeId::ROOT));
+        outage.world.start(server);
+    }
+    outage.pass(30 * SECOND);
+    for server in (0..SET_SIZE).map(|server| outage.world.server(server)) {
+        let held = server.stats().replica.store.held;
+        assert_eq!((held.files, held.quarantined), (INODES as u64, 0));
+        assert!(server.health().is_in_sync());
     }
 }
 

@@ -9,6 +9,7 @@ use super::request::{buckets, greeting, lease, part, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
+use crate::inventory;
 use crate::item::Page;
 use crate::message::{Data, Forwarded, Grant, InodeReply, Needed, Promise, Reply, Space};
 use crate::query::{Answer, INSPECT_MAX, Inspected};
@@ -105,7 +106,9 @@ fn answer<P: Payloads>(set: SetId, answer: &Answer) -> Checked {
         Answer::Health(_) | Answer::AntiEntropy(_) | Answer::Done | Answer::Unable => Ok(()),
         Answer::Greeting(said) => greeting(said),
         Answer::Buckets(differing) => buckets(differing),
-        Answer::Inventory(inodes) => inodes.iter().try_for_each(|(inode, _)| in_set(set, *inode)),
+        Answer::Inventory(inventory::Page { inodes, next }) => {
+            inodes.keys().chain(next).try_for_each(|inode| in_set(set, *inode))
+        }
         Answer::Inspected(copies) => {
             count("the number of inspected inodes", copies.len(), INSPECT_MAX)?;
             copies.iter().try_for_each(inspected::<P>)

@@ -7,10 +7,11 @@ use super::{
 use crate::access::{Principal, Role};
 use crate::activity::{FileLockWait, FileUsage, Usage};
 use crate::generation::{Greeting, History, Superblock};
+use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::message::{
     Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
-use crate::query::{BUCKETS, INSPECT_MAX, Query};
+use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
 use crate::timing::LEASE_MAX;
 use crate::{ClientId, SetId};
@@ -167,7 +168,13 @@ fn query(set: SetId, query: &Query) -> Checked {
         Query::Compare(digests) => {
             ensure(digests.len() == BUCKETS, "a comparison lacks a digest for each bucket")
         }
-        Query::Inventory(asked) | Query::Holdings(asked) => buckets(asked),
+        Query::Inventory(Scope { buckets: asked, from })
+        | Query::Holdings(Scope { buckets: asked, from }) => {
+            count("the number of buckets to list", asked.len(), SCOPE_BUCKETS_MAX)?;
+            let is_in_first = |from| asked.first() == Some(&bucket_of(from));
+            ensure(from.is_none_or(is_in_first), "a listing begins outside its first bucket")?;
+            buckets(asked)
+        }
         Query::Inspect(inodes) => {
             count("the number of inodes to inspect", inodes.len(), INSPECT_MAX)?;
             inodes.iter().try_for_each(|inode| in_set(set, *inode))

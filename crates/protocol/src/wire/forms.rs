@@ -10,8 +10,8 @@ use minicbor::{Decode, Encode};
 use sixfold_format::{Blob, Form, Malformed, Map, Set, Shared, Wide, forms};
 
 use crate::{
-    FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, item, message, metadata, query,
-    read_lease, runs, salvage, time,
+    FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, inventory, item, message, metadata,
+    query, read_lease, runs, salvage, time,
 };
 
 crate::encoded! {
@@ -98,17 +98,19 @@ forms! {
 
     enum Query for query::Query {
         0 Health, 1 Greet(0 greeting: Box<Greeting>), 2 Salvage(0 step: Step, 1 plan: Plan), 3 AntiEntropy,
-        4 Compare(0 digests: Vec<u64>), 5 Inventory(0 buckets: Vec<u16>), 6 Inspect(0 inodes: Vec<InodeId>),
+        4 Compare(0 digests: Vec<u64>), 5 Inventory(0 scope: Scope), 6 Inspect(0 inodes: Vec<InodeId>),
         7 Copy(0 inode: InodeId, 1 version: Version, 2 want: Want), 8 RecoveryEntry(0 inode: InodeId),
         9 Report(0 usage: Box<Usage>), 10 Activity, 11 Claims(0 inode: InodeId), 12 Evict(0 client: ClientId),
-        13 Superblock, 14 Holdings(0 buckets: Vec<u16>),
+        13 Superblock, 14 Holdings(0 scope: Scope),
     }
+    struct Scope for inventory::Scope { 0 buckets: Vec<u16>, 1 from: Option<InodeId> }
+    struct InventoryPage for inventory::Page { 0 inodes: Map<InodeId, ReplicaState>, 1 next: Option<InodeId> }
     enum Step for salvage::Step { 0 Prepare, 1 Run, 2 Settle, 3 Settled }
     struct Plan for salvage::Plan { 0 roles: [Role; 6], 1 boots: [BootId; 6] }
     enum Role for salvage::Role { 0 Complete, 1 Incomplete, 2 Rejected }
     enum Answer for query::Answer {
         0 Health(0 health: Health), 1 Greeting(0 greeting: Box<Greeting>), 2 AntiEntropy(0 pass: u64),
-        3 Buckets(0 buckets: Vec<u16>), 4 Inventory(0 inodes: Vec<(InodeId, ReplicaState)>),
+        3 Buckets(0 buckets: Vec<u16>), 4 Inventory(0 page: InventoryPage),
         5 Inspected(0 inspected: Vec<Inspected>), 6 Copied(0 version: Version, 1 data: Data),
         7 RecoveryEntry(0 entry: Shared<LogEntry>), 8 Activity(0 activity: Box<Activity>),
         9 Claims(0 claims: Vec<Claim>), 10 Done, 11 Unable,

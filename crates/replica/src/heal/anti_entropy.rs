@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL};
@@ -21,8 +22,6 @@ use super::{Healer, Result, RetryReason};
 use crate::peering::{Peering, WITNESSES_MIN};
 use crate::sync_point::SyncPoint;
 
-/// Inventories are asked for in pieces of about this many inodes.
-const PIECE: usize = 2000;
 /// How many polls a prepared entry may take to be committed or dropped. That outlasts a dead holder.
 const SETTLE_POLLS: usize = 100;
 
@@ -106,16 +105,14 @@ impl Healer {
     }
 
     async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {
-        let mut buckets: Vec<u16> =
-            differing.values().flatten().copied().collect::<BTreeSet<_>>().into_iter().collect();
-        let (mut width, mut result, mut disputed) = (1, Ok(()), 0);
+        let mut cursor = Cursor::new(BTreeSet::from_iter(differing.values().flatten().copied()));
+        let (mut result, mut disputed) = (Ok(()), 0);
         let repaired_before = self.local().stats().repaired_inodes;
-        while !buckets.is_empty() {
-            let piece = buckets.split_off(buckets.len().saturating_sub(width));
-            let (targets, listed) = self.targets(&piece, differing, occasion).await?;
-            width = if listed < PIECE { width * 2 } else { width.div_ceil(2) };
+        while let Some(scope) = cursor.scope() {
+            let (mut ours, mut theirs) = self.pages(scope, differing, occasion).await?;
+            cursor.advance(theirs.iter_mut().chain([&mut ours]));
             // With too few voters no recovery can settle a prepared entry, so a salvage leaves those for later.
-            let mut repairs = stream::iter(targets)
+            let mut repairs = stream::iter(targets(&ours, &theirs, occasion))
                 .map(|(inode, target)| self.reach(inode, target.filter(|_| !occasion.is_salvage)))
                 .buffer_unordered(REPAIRS_MAX);
             while let Some(repair) = repairs.next().await {
@@ -123,7 +120,11 @@ impl Healer {
                 // One inode that cannot be repaired must not keep the rest from being repaired.
                 result = result.and(repair);
                 let has_repaired = self.local().stats().repaired_inodes > repaired_before;
-                self.local().backlog().note_buckets_left(if has_repaired { buckets.len() } else { 0 });
+                self.local().backlog().note_buckets_left(if has_repaired {
+                    cursor.buckets_left()
+                } else {
+                    0
+                });
             }
         }
         self.local().backlog().note_disputed(disputed);
@@ -142,53 +143,23 @@ impl Healer {
         Ok(differing)
     }
 
-    /// The inodes of these buckets that may need repair, each with the newest version that may be committed. `None`
-    /// means that no peer is ahead. Also says how long the longest inventory was.
-    async fn targets(
+    /// This server's page of `scope`, and those of the peers that the pass relies on.
+    async fn pages(
         &self,
-        buckets: &[u16],
+        scope: Scope,
         differing: &Differing,
         occasion: Occasion,
-    ) -> Result<(BTreeMap<InodeId, Option<Version>>, usize)> {
-        let mut ours = BTreeMap::new();
-        for &bucket in buckets {
-            ours.extend(self.with_local(|local| local.inventory(bucket))?);
-        }
+    ) -> Result<(Page, Vec<Page>)> {
+        let ours = self.with_local(|local| local.inventory(&scope))?;
         let peers: Vec<ServerId> = differing.keys().copied().collect();
-        let mut inventories: BTreeMap<ServerId, BTreeMap<InodeId, ReplicaState>> = BTreeMap::new();
-        for (peer, answer) in self.ask_each(&peers, Query::Inventory(buckets.to_vec())).await {
-            if let Answer::Inventory(list) = answer {
-                inventories.insert(peer, list.into_iter().collect());
+        let mut theirs = BTreeMap::new();
+        for (peer, answer) in self.ask_each(&peers, Query::Inventory(scope)).await {
+            if let Answer::Inventory(page) = answer {
+                theirs.insert(peer, page);
             }
         }
-        self.keep_witnesses(occasion, &mut inventories)?;
-        let inodes: BTreeSet<InodeId> =
-            inventories.values().chain([&ours]).flatten().map(|it| *it.0).collect();
-        let replica_state =
-            |inventory: &BTreeMap<_, ReplicaState>, inode| inventory.get(&inode).copied().unwrap_or_default();
-        let mut targets = BTreeMap::new();
-        for inode in inodes {
-            let theirs =
-                Vec::from_iter(inventories.values().map(|inventory| replica_state(inventory, inode)));
-            let ours = replica_state(&ours, inode);
-            let ends = theirs.iter().map(|theirs| theirs.last);
-            let newest = ends
-                .filter(|&end| occasion.is_salvage || may_be_committed(end, &theirs))
-                .max()
-                .unwrap_or_default();
-            // An inode that peers lack may have been deleted while this server was away. One peer's lack means nothing,
-            // except in a salvage, where that peer may hold the only tombstone.
-            let lacks = |theirs: &&ReplicaState| {
-                has_no_trace(theirs) && !has_no_trace(&ours) || theirs.last < ours.committed
-            };
-            let lacking_max = if occasion.is_salvage { 0 } else { 1 };
-            if ours.last != newest && ours.committed < newest {
-                targets.insert(inode, Some(newest));
-            } else if ours.partial || theirs.iter().filter(lacks).count() > lacking_max {
-                targets.insert(inode, None);
-            }
-        }
-        Ok((targets, inventories.values().map(BTreeMap::len).max().unwrap_or(0)))
+        self.keep_witnesses(occasion, &mut theirs)?;
+        Ok((ours, theirs.into_values().collect()))
     }
 
     /// Repairs an inode until it has `target`, or something committed that supersedes it.
@@ -216,4 +187,34 @@ impl Healer {
         }
         Err(RetryReason::Moved)
     }
+}
+
+/// The inodes of these pages that may need repair, each with the newest version that may be committed. `None` means that
+/// no peer is ahead.
+fn targets(ours: &Page, theirs: &[Page], occasion: Occasion) -> BTreeMap<InodeId, Option<Version>> {
+    let inodes =
+        BTreeSet::from_iter(theirs.iter().chain([ours]).flat_map(|page| page.inodes.keys().copied()));
+    let replica_state = |page: &Page, inode| page.inodes.get(&inode).copied().unwrap_or_default();
+    let mut targets = BTreeMap::new();
+    for inode in inodes {
+        let theirs = Vec::from_iter(theirs.iter().map(|page| replica_state(page, inode)));
+        let ours = replica_state(ours, inode);
+        let ends = theirs.iter().map(|theirs| theirs.last);
+        let newest = ends
+            .filter(|&end| occasion.is_salvage || may_be_committed(end, &theirs))
+            .max()
+            .unwrap_or_default();
+        // An inode that peers lack may have been deleted while this server was away. One peer's lack means nothing,
+        // except in a salvage, where that peer may hold the only tombstone.
+        let lacks = |theirs: &&ReplicaState| {
+            has_no_trace(theirs) && !has_no_trace(&ours) || theirs.last < ours.committed
+        };
+        let lacking_max = if occasion.is_salvage { 0 } else { 1 };
+        if ours.last != newest && ours.committed < newest {
+            targets.insert(inode, Some(newest));
+        } else if ours.partial || theirs.iter().filter(lacks).count() > lacking_max {
+            targets.insert(inode, None);
+        }
+    }
+    targets
 }

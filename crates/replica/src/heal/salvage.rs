@@ -3,11 +3,11 @@
 //! The last step gives every server the newest committed version of each inode. Before that, this step gives each copy
 //! the [`Fate`] that follows from the plan which the operator has confirmed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::query::{Answer, BUCKETS, Query};
+use sixfold_protocol::inventory::{Cursor, Page, Scope};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::{Copies, Fate, Plan, Role, Step};
 use sixfold_protocol::{InodeId, SET_SIZE, Version};
 use sixfold_store::WalRecord;
@@ -17,10 +17,6 @@ use crate::node::Local;
 use crate::sync_point::SyncPoint;
 
 const POLL: Duration = Duration::from_millis(100);
-/// How many buckets are listed at a time.
-const PIECE: usize = 16;
-
-type Inventory = BTreeMap<InodeId, ReplicaState>;
 
 impl Healer {
     pub(super) async fn settle_when_asked(self) {
@@ -41,11 +37,13 @@ impl Healer {
         while !self.with_local(|local| Ok(local.peering().has_synced_loss(local.store())))? {
             self.peers.sleep(POLL).await;
         }
-        for buckets in Vec::from_iter(0..BUCKETS as u16).chunks(PIECE) {
-            let inventories = self.inventories(buckets).await?;
+        let mut cursor = Cursor::over_all_buckets();
+        while let Some(scope) = cursor.scope() {
+            let mut pages = self.pages_of_all(scope).await?;
+            cursor.advance(&mut pages);
             self.check_plan(plan)?;
-            for inode in BTreeSet::from_iter(inventories.iter().flat_map(Inventory::keys).copied()) {
-                let copy = |slot: usize| inventories[slot].get(&inode).copied().unwrap_or_default();
+            for inode in BTreeSet::from_iter(pages.iter().flat_map(|page| page.inodes.keys().copied())) {
+                let copy = |slot: usize| pages[slot].inodes.get(&inode).copied().unwrap_or_default();
                 let copies = Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))));
                 changed += u64::from(self.with_local(|local| settle_copy(local, inode, &copies, slot))?);
             }
@@ -65,17 +63,14 @@ impl Healer {
             .ok_or(RetryReason::Moved)
     }
 
-    /// What each of the six servers has in these buckets, by slot. This server's list is read first. If the peers then
+    /// Each of the six servers' pages of `scope`, by slot. This server's page is read first. If the peers then
     /// lack an inode that is committed here, that cannot be because a client is creating it just now.
-    async fn inventories(&self, buckets: &[u16]) -> Result<[Inventory; SET_SIZE]> {
-        let mut all: [Option<Inventory>; SET_SIZE] = Default::default();
-        let ours = all[self.id.slot()].insert(Inventory::new());
-        for &bucket in buckets {
-            ours.extend(self.with_local(|local| local.inventory(bucket))?);
-        }
-        for (peer, answer) in self.ask_each(&self.others(), Query::Inventory(buckets.to_vec())).await {
-            if let Answer::Inventory(list) = answer {
-                all[peer.slot()] = Some(list.into_iter().collect());
+    async fn pages_of_all(&self, scope: Scope) -> Result<[Page; SET_SIZE]> {
+        let mut all: [Option<Page>; SET_SIZE] = Default::default();
+        all[self.id.slot()] = Some(self.with_local(|local| local.inventory(&scope))?);
+        for (peer, answer) in self.ask_each(&self.others(), Query::Inventory(scope)).await {
+            if let Answer::Inventory(page) = answer {
+                all[peer.slot()] = Some(page);
             }
         }
         let is_complete = all.iter().all(Option::is_some);

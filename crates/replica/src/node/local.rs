@@ -6,8 +6,9 @@
 use std::ops::Range;
 
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_protocol::entry::{Extent, ReplicaState};
+use sixfold_protocol::entry::Extent;
 use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::Inspected;
@@ -68,8 +69,8 @@ impl<'a> Local<'a> {
         self.0.store.extents(inode, committed, from)
     }
 
-    pub(crate) fn inventory(&mut self, bucket: u16) -> Result<Vec<(InodeId, ReplicaState)>> {
-        self.0.store.inventory(bucket)
+    pub(crate) fn inventory(&mut self, scope: &Scope) -> Result<inventory::Page> {
+        self.0.store.inventory(scope)
     }
 
     pub(crate) fn inspect(&mut self, inode: InodeId) -> Result<Inspected> {

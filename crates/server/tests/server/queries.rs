@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sixfold_protocol::Version;
 use sixfold_protocol::entry::LogEntry;
+use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::message::{InodeRequest, Request, Want};
 use sixfold_protocol::query::{Answer, BUCKETS, Query, bucket_of};
 
@@ -20,7 +21,7 @@ fn no_answer_shows_an_entry_before_it_is_synced() {
     let version = recovery_entry(None).version;
     for query in [
         Query::Compare(vec![0; BUCKETS]),
-        Query::Inventory(vec![bucket_of(INODE)]),
+        Query::Inventory(Scope::of_bucket(bucket_of(INODE))),
         Query::Inspect(vec![INODE]),
         Query::RecoveryEntry(INODE),
         Query::Copy(INODE, version, Want::Extents(0)),

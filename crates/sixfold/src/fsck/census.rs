@@ -8,15 +8,13 @@ use serde::Serialize;
 use sixfold_fs::inode::{Attrs, InodeState, Life};
 use sixfold_fs::ops::Listed;
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::query::{Answer, BUCKETS, INSPECT_MAX, Query};
+use sixfold_protocol::inventory::Cursor;
+use sixfold_protocol::query::{Answer, INSPECT_MAX, Query};
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, SetId};
 
 use crate::paths::list_all;
 use crate::process::Progress;
 use crate::survey::Survey;
-
-/// A server's clients wait while it lists these buckets, so one query asks for only a few.
-const BUCKETS_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Census {
@@ -150,14 +148,16 @@ fn inventory(
     let mut inodes = BTreeMap::<_, [ReplicaState; SET_SIZE]>::new();
     // The root exists before anything has been stored about it.
     inodes.extend((set == InodeId::ROOT.set()).then(|| (InodeId::ROOT, Default::default())));
-    for buckets in (0..BUCKETS as u16).collect::<Vec<_>>().chunks(BUCKETS_AT_ONCE) {
+    let mut cursor = Cursor::over_all_buckets();
+    while let Some(scope) = cursor.scope() {
         progress.tell(|| format!("set {set}: found {} inodes so far", inodes.len()));
-        let by_slot = ask_set(survey, set, &Query::Inventory(buckets.to_vec()), |answer| match answer {
-            Answer::Inventory(listed) => Some(listed),
+        let mut by_slot = ask_set(survey, set, &Query::Inventory(scope), |answer| match answer {
+            Answer::Inventory(page) => Some(page),
             _ => None,
         })?;
-        for (slot, listed) in by_slot.into_iter().enumerate() {
-            listed.into_iter().for_each(|(inode, at)| inodes.entry(inode).or_default()[slot] = at);
+        cursor.advance(&mut by_slot);
+        for (slot, page) in by_slot.into_iter().enumerate() {
+            page.inodes.into_iter().for_each(|(inode, at)| inodes.entry(inode).or_default()[slot] = at);
         }
     }
     Ok(inodes)

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 use sixfold_disk::MemoryDisk;
 use sixfold_protocol::entry::{Change, FragmentRange};
+use sixfold_protocol::inventory::{Cursor, Scope};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::Space;
 use sixfold_protocol::query::bucket_of;
@@ -69,8 +70,9 @@ fn a_copy_that_is_written_off_shows_as_absent_and_comes_back_whole() {
         let mut store = open(&disk);
         assert_eq!(store.replica(FILE).unwrap().replica_state, Default::default());
         assert!(store.fragments(FILE, Default::default(), 0..3).unwrap().is_none());
-        assert_eq!(store.inventory(bucket_of(FILE)).unwrap(), []);
-        assert_eq!(store.holdings(bucket_of(FILE)).unwrap(), [(FILE, before.replica_state)]);
+        let scope = Scope::of_bucket(bucket_of(FILE));
+        assert_eq!(store.inventory(&scope).unwrap().inodes, [].into());
+        assert_eq!(store.holdings(&scope).unwrap().inodes, [(FILE, before.replica_state)].into());
         sync(&mut store, FILE, WalRecord::Restore);
         assert_eq!(*store.replica(FILE).unwrap(), before);
         assert_eq!(joined(&read(&mut store, FILE, 2..3)), fragments(2..3, 3));
@@ -441,6 +443,53 @@ fn pages_of_items_and_extents_leave_nothing_out() {
     assert_eq!(seen, expected);
 }
 
+/// So many inodes of `FILE`'s bucket, in order.
+fn one_bucket(count: usize) -> Vec<InodeId> {
+    (2..).map(InodeId).filter(|inode| bucket_of(*inode) == bucket_of(FILE)).take(count).collect()
+}
+
+/// Lists `FILE`'s bucket, and calls `meanwhile` after each page.
+fn pages(store: &mut Store, mut meanwhile: impl FnMut(&mut Store)) -> Result<Vec<Vec<InodeId>>, StoreError> {
+    let (mut cursor, mut pages) = (Cursor::new([bucket_of(FILE)]), Vec::new());
+    while let Some(scope) = cursor.scope() {
+        let mut page = store.inventory(&scope)?;
+        cursor.advance([&mut page]);
+        pages.push(page.inodes.into_keys().collect());
+        meanwhile(store);
+    }
+    Ok(pages)
+}
+
+#[test]
+fn a_crowded_bucket_is_listed_in_pages_while_its_inodes_change_and_another_peer_lists_it() {
+    let ((disk, mut store, mut now), inodes) = (new(), one_bucket(7000));
+    let create = |store: &mut Store, inode, seq| sync(store, inode, WalRecord::Whole(version(seq), alive()));
+    inodes.iter().step_by(2).for_each(|inode| create(&mut store, *inode, 1));
+    rest(&mut store, &mut now);
+    // Half are in the index and half in memory.
+    let mut store = open(&disk);
+    inodes.iter().skip(1).step_by(2).for_each(|inode| create(&mut store, *inode, 1));
+    let mut seq = 1;
+    let pages = pages(&mut store, |store| {
+        seq += 1;
+        inodes.iter().step_by(100).for_each(|inode| create(store, *inode, seq));
+        store.inventory(&Scope::of_bucket(bucket_of(FILE))).unwrap();
+    });
+    let pages = pages.unwrap();
+    assert_eq!((pages.len(), pages.concat()), (4, inodes));
+}
+
+#[test]
+fn a_row_that_has_gone_missing_from_a_crowded_bucket_stops_the_listing() {
+    let ((disk, mut store, mut now), inodes) = (new(), one_bucket(5000));
+    inodes.iter().for_each(|inode| sync(&mut store, *inode, WalRecord::Whole(version(1), alive())));
+    rest(&mut store, &mut now);
+    let keys = disk.scan(vec![0]..vec![u8::MAX]).map(|row| row.unwrap().0);
+    let lost = Vec::from_iter(keys.filter(|key| key.ends_with(&inodes[2500].0.to_be_bytes())));
+    disk.commit(lost.into_iter().map(|key| (key.to_vec(), None)).collect()).unwrap();
+    assert!(matches!(pages(&mut open(&disk), |_| ()), Err(StoreError::Bug(_))));
+}
+
 #[test]
 fn listing_every_bucket_reads_no_tombstone() {
     let (disk, mut store, mut now) = new();
@@ -448,7 +497,9 @@ fn listing_every_bucket_reads_no_tombstone() {
     rest(&mut store, &mut now);
     let buckets = 0..sixfold_protocol::query::BUCKETS as u16;
     let (mut store, before) = (open(&disk), disk.rows_read());
-    assert!(buckets.clone().all(|bucket| store.inventory(bucket).unwrap().is_empty()));
+    assert!(
+        buckets.clone().all(|bucket| store.inventory(&Scope::of_bucket(bucket)).unwrap().inodes.is_empty())
+    );
     assert_eq!(disk.rows_read() - before, buckets.len() as u64);
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_disk::MemoryDisk;
+use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, Instant};
@@ -137,7 +138,8 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
     };
     assert_eq!(seen.replica(), replica);
     assert_eq!(store.is_unsettled(inode)?, seen.is_unsettled());
-    assert_eq!(store.inventory(bucket_of(inode))?.contains(&(inode, replica_state)), seen.is_listed());
+    let listed = store.inventory(&Scope::of_bucket(bucket_of(inode)))?.inodes.remove(&inode);
+    assert_eq!(listed, seen.is_listed().then_some(replica_state));
     Ok(seen)
 }
 

@@ -42,6 +42,9 @@ goes by the confirmed roles. The plan also names each server's boot id, since a 
 
 A test keeps the wrong side on purpose, with three right folders, and later brings the other three. The newer files then have three fragments on the right folders and three in quarantine, and all come back.
 
+That quarantine at first lasted only until the next mount. The counter of inode numbers went back with the kept side, so that mount's files took the ids of the written-off ones, and erased them.
+The command now raises the counter to the highest on any store. Going by the highest id in the set would miss a block that a running mount holds and has no file in.
+
 ## A store that was called healed too soon
 
 `heal` exited as soon as a rebuilt store had cleared its loss in memory, and the superblock followed within 250 ms. A crash in between brought the loss back, and with a second disk
@@ -57,7 +60,8 @@ until the sync, for every purpose. Looking for relatives, we found that `heal` c
 ## What is left
 
 - A rejected store's version of a file or directory that the kept stores also have is overwritten, with no quarantine. The forecast counts these.
-- The counter of inode numbers goes back with the kept side. A new file that takes the id of a written-off copy erases that copy.
+- The counter of inode numbers is raised only when the set has healed, and only by a command that is still waiting. A mount that starts before then can still take the id of a written-off copy.
+  If all six stores have gone back, none knows the true count.
 - One or two right folders that come back after a salvage pass for old disks, and catch up unasked. The files that only they have go into the ordinary quarantine.
 - The forecast goes by versions, and reads no stripes. It counts every file with data whose newest version is on fewer than four stores, even if only its mode has changed, and it does not see damage that was there before.
 - The last step is still a flag in everyday repair.

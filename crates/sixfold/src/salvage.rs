@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use sixfold_fs::inode::{self, InodeState};
+use sixfold_fs::ops::Allocate;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::Cursor;
 use sixfold_protocol::metadata::Life;
@@ -42,15 +44,39 @@ pub(crate) struct Args {
     force: bool,
 }
 
+/// A salvage whose last step the servers have begun. The default stands for none.
+#[derive(Default)]
+pub(crate) struct Begun {
+    /// How long the operator took to answer.
+    pub(crate) waited: Duration,
+    /// The most blocks of inode numbers that any of the set's stores, kept or not, showed as given out.
+    blocks_taken: u64,
+}
+
+impl Begun {
+    /// Call this once the set has healed. The count of inode numbers has gone back to that of the kept stores, so the next
+    /// mount would take the ids of the files in quarantine, and its creates would erase those files.
+    pub(crate) fn finish(&self, survey: &Survey) -> Result<()> {
+        if self.blocks_taken == 0 {
+            return Ok(());
+        }
+        // The count is the size of the volume's inode. Unlike a truncate, this cannot lower it.
+        let raise = Allocate { bytes: 0..self.blocks_taken, zero: false, keep_size: false };
+        survey
+            .run(async move |client| client.allocate(InodeId::VOLUME, raise).await)
+            .context("the set is salvaged, but new files may take the inode numbers of those in quarantine")
+    }
+}
+
 /// Returns once the servers have begun the last step, which they finish by themselves. Each step can be taken again, so
-/// a salvage that is cut short only has to be run once more. Returns how long the operator took to answer.
-pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<Duration> {
-    let Some(id) = args.salvage.map(SetId) else { return Ok(Duration::ZERO) };
+/// a salvage that is cut short only has to be run once more.
+pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<Begun> {
+    let Some(id) = args.salvage.map(SetId) else { return Ok(Begun::default()) };
     ensure!(survey.sets().any(|set| set == id), "the volume has no set {id}");
     let set = Set { survey, id };
     if !set.health()?.iter().any(|health| health.loss.is_some() || health.disputed > 0) {
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
-        return Ok(Duration::ZERO);
+        return Ok(Begun::default());
     }
     let forecast = set.forecast(&args.keep)?;
     eprintln!("{forecast}");
@@ -65,9 +91,10 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<D
     let waited = asked.elapsed();
     set.take(Step::Prepare, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.quarantined == 0)?;
+    let blocks_taken = set.blocks_taken()?;
     set.take(Step::Settle, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.salvage == Some(Step::Settled))?;
-    set.take(Step::Run, forecast.plan).map(|()| waited)
+    set.take(Step::Run, forecast.plan).map(|()| Begun { waited, blocks_taken })
 }
 
 struct Set<'a> {
@@ -107,16 +134,32 @@ impl Set<'_> {
             let mut short = Vec::from_iter(inodes);
             short.retain(|&inode| forecast.add_unless_short(inode, &copies(inode)));
             for piece in short.chunks(INSPECT_MAX) {
-                let views = self.ask(&Query::Inspect(piece.to_vec()), |answer| match answer {
-                    Answer::Inspected(views) => Some(views),
-                    _ => None,
-                })?;
+                let views = self.inspect(piece)?;
                 for (index, &inode) in piece.iter().enumerate() {
                     forecast.add_short(inode, &copies(inode), views.each_ref().map(|views| views.get(index)));
                 }
             }
         }
         Ok(forecast)
+    }
+
+    fn inspect(&self, inodes: &[InodeId]) -> Result<[Vec<Inspected>; SET_SIZE]> {
+        self.ask(&Query::Inspect(inodes.to_vec()), |answer| match answer {
+            Answer::Inspected(views) => Some(views),
+            _ => None,
+        })
+    }
+
+    /// The highest count of blocks of inode numbers on any store. It is 0 if another set keeps that count.
+    fn blocks_taken(&self) -> Result<u64> {
+        if InodeId::VOLUME.set() != self.id {
+            return Ok(0);
+        }
+        let count = |view: &Inspected| match InodeState::decode(InodeId::VOLUME, &view.metadata).ok()?.life {
+            inode::Life::Alive(attrs) => Some(attrs.size),
+            _ => None,
+        };
+        Ok(self.inspect(&[InodeId::VOLUME])?.iter().flatten().filter_map(count).max().unwrap_or(0))
     }
 
     /// The slots of the stores to keep: those that the operator has named, or else the set's only side.

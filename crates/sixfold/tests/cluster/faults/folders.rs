@@ -219,6 +219,8 @@ fn what_a_salvage_of_the_wrong_side_takes_for_deleted_comes_back_from_quarantine
     await_stop(&cluster);
     cluster.tool("heal --salvage 0 --keep 3,4,5 --force --wait 120").succeeded();
     assert_files(&cluster, &["old"]);
+    // The mount is a new one, so it asks for inode numbers. Those of the files in quarantine must not be among them.
+    write_files(&cluster, "later");
 
     // Three folders alone cannot decode the new files. The fourth fragment has to come out of the quarantine.
     swap(&cluster, &[3, 4, 5], "salvaged", "right");

@@ -15,10 +15,12 @@ mod claim;
 mod vote;
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, pending, select};
 use parking_lot::Mutex;
 use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::timing::RECALL_AHEAD_AFTER;
 use sixfold_protocol::{InodeId, OpId};
 
 pub(crate) use self::abandoned::get_past;
@@ -26,7 +28,7 @@ pub use self::abandoned::resolve_abandoned;
 pub(crate) use self::claim::Claim;
 use self::vote::{VoteSlots, Voters};
 use crate::inode::{Edit, Intent, Primary, TxRecord};
-use crate::ops::{CommitEdits, Forget, Intend, Resolve, SetCreationTime};
+use crate::ops::{CommitEdits, Forget, Intend, RecallLeases, Resolve, SetCreationTime};
 use crate::{Client, Conflict, Error, Result};
 
 /// An abort watermark matters only to the next attempt, so forgetting them all costs a few transactions one more.
@@ -188,7 +190,8 @@ impl Transaction {
                 client.count(|stats| stats.speculative_intents_used += 1);
                 continue;
             }
-            let laid = client.apply_under_file_locks(inode, attempt.intend(client, edits.to_vec())).await;
+            let lay = client.apply_under_file_locks(inode, attempt.intend(client, edits.to_vec()));
+            let laid = select(pin!(lay), pin!(self.recall_ahead(client, tx, others))).await.factor_first().0;
             others.pop_if(|_| matches!(laid, Err(Error::Conflict(_))));
             laid.map_err(Error::nothing_changed)?;
             if let Some(&parent) = self.moves.get(&inode)
@@ -212,6 +215,19 @@ impl Transaction {
         let result = join(commit, self.correct_creation_time(client)).await.0;
         client.coordinator().note_answer(primary, &result);
         result.map(|()| Ended::Committed)
+    }
+
+    /// Runs beside the intent on the last of the `visited` inodes, and never ends. If that intent is slow, it has the read
+    /// leases on the remaining inodes recalled. Otherwise each step could wait for a lost reader in turn.
+    async fn recall_ahead(&self, client: &Client, tx: OpId, visited: &[InodeId]) -> Result<()> {
+        if let Some(&inode) = visited.last().filter(|&&inode| !self.edits.contains_key(&(Rank::New, inode))) {
+            client.sleep(client.allow(RECALL_AHEAD_AFTER, inode.set())).await;
+            let recall = |(inode, edits): (_, &[_])| {
+                client.apply_once(inode, RecallLeases { tx, edits: edits.to_vec() })
+            };
+            join_all(self.parts().filter(|(inode, _)| !visited.contains(inode)).map(recall)).await;
+        }
+        pending().await
     }
 
     /// Gives a new inode whose intent was speculative its true times. The commit alone decides, so if this fails the

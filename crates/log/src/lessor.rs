@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Reply};
@@ -20,7 +19,7 @@ use sixfold_protocol::{InodeId, Instant};
 use crate::Stats;
 use crate::session::Sessions;
 
-/// Roughly the memory of one [`Record`], and of an inode's first.
+/// Roughly the memory of one [`Record`] without its key, and of an inode's first.
 const RECORD_BYTES: usize = 200;
 const INODE_BYTES: usize = 800;
 
@@ -32,8 +31,8 @@ pub(crate) struct Lessor {
     releasing: BTreeMap<InodeId, Releasing>,
     /// The same inodes, by when their last recall runs out.
     release_times: BTreeSet<(Instant, InodeId)>,
-    /// How many records `inodes` has.
-    count: usize,
+    /// Roughly the memory of the records in `inodes`.
+    record_bytes: usize,
     serial: u64,
 }
 
@@ -82,14 +81,22 @@ fn of(part: &Part) -> RangeInclusive<(Part, LinkId)> {
     (part.clone(), LinkId(0))..=(part.clone(), LinkId(u64::MAX))
 }
 
+fn bytes_of(part: &Part) -> usize {
+    RECORD_BYTES + if let Part::Item(key) = part { key.0.len() } else { 0 }
+}
+
+fn bytes_of_all(records: impl IntoIterator<Item = ((Part, LinkId), Record)>) -> usize {
+    records.into_iter().map(|((part, _), _)| bytes_of(&part)).sum()
+}
+
 impl Lessor {
-    /// A new deadline for a client's leases. It passes no later than the home's own (rule 1).
+    /// A new deadline for a client's leases. It passes no later than the home's own (rule 1). Nor does it outlast a recall
+    /// that the client has not answered, or a client that can ask but not hear would hold up the next write too (rule 6).
     pub(crate) fn renew(&mut self, out: &mut Outlet, asked: Asked) -> Lease {
         let lessee = self.lessees.entry(asked.link).or_default();
-        if lessee.is_in_arrears(out.now) {
-            return Lease { from: asked.from, lasts: Duration::ZERO };
-        }
-        let until = out.sessions.own_leases_end().min(out.now + out.sessions.renewal_max());
+        let longest = out.sessions.own_leases_end().min(out.now + out.sessions.renewal_max());
+        let owed_by = lessee.unanswered.front().map(|(_, until)| *until);
+        let until = owed_by.into_iter().fold(longest, Instant::min);
         lessee.trusts_until = lessee.trusts_until.max(until);
         Lease { from: asked.from, lasts: surely_within(until - asked.arrived_at).min(LEASE_MAX) }
     }
@@ -115,8 +122,8 @@ impl Lessor {
         out.stats.leases_given += 1;
         let records = self.inodes.entry(inode).or_default();
         for part in parts {
-            let record = Record { serial: self.serial, recalled_until: None };
-            self.count += usize::from(records.insert((part, asked.link), record).is_none());
+            let (record, bytes) = (Record { serial: self.serial, recalled_until: None }, bytes_of(&part));
+            self.record_bytes += records.insert((part, asked.link), record).map_or(bytes, |_| 0);
         }
         (self.serial, self.renew(out, asked))
     }
@@ -136,9 +143,9 @@ impl Lessor {
             out.stats.recalls_run_out += u64::from(was_awaited && out.now >= until);
             out.now >= until
         });
-        let over = over.count();
+        let over = bytes_of_all(over);
         let is_clear = records.range(of(part)).next().is_none();
-        self.count -= over;
+        self.record_bytes -= over;
         self.tidy(inode);
         is_clear
     }
@@ -147,7 +154,7 @@ impl Lessor {
     pub(crate) fn release(&mut self, out: &mut Outlet, inode: InodeId, confirm: bool) {
         let mut releasing = Releasing { awaited: BTreeMap::new(), at: out.now };
         let records = self.inodes.remove(&inode).unwrap_or_default();
-        self.count -= records.len();
+        self.record_bytes -= records.keys().map(|(part, _)| bytes_of(part)).sum::<usize>();
         // A lease on an item ends with the lease on the stable part, and needs no recall of its own.
         for (part, link) in records.into_keys().take_while(|(part, _)| *part <= Part::Stable) {
             let Some(lessee) = self.lessees.get_mut(&link) else { continue };
@@ -177,8 +184,8 @@ impl Lessor {
             lessee.unanswered.pop_front_if(|(oldest, _)| *oldest == serial);
         }
         if self.record(inode, &part, link).is_some_and(|record| record.serial <= serial) {
+            self.record_bytes -= bytes_of(&part);
             self.inodes.entry(inode).or_default().remove(&(part, link));
-            self.count -= 1;
             self.tidy(inode);
         }
         if let Some(releasing) = self.releasing.get_mut(&inode)
@@ -210,7 +217,7 @@ impl Lessor {
     fn tidy(&mut self, inode: InodeId) {
         let Some(records) = self.inodes.get_mut(&inode) else { return };
         if records.range(of(&Part::Stable)).next().is_none() {
-            self.count -= records.extract_if((Part::Stable, LinkId(0)).., |_, _| true).count();
+            self.record_bytes -= bytes_of_all(records.extract_if((Part::Stable, LinkId(0)).., |_, _| true));
         }
         if records.is_empty() {
             self.inodes.remove(&inode);
@@ -227,7 +234,8 @@ impl Lessor {
     /// Drops an inode's leases to forgotten clients, which would otherwise keep an inode that never changes locked for ever.
     pub(crate) fn drop_records_of_forgotten(&mut self, inode: InodeId) {
         let Some(records) = self.inodes.get_mut(&inode) else { return };
-        self.count -= records.extract_if(.., |(_, link), _| !self.lessees.contains_key(link)).count();
+        self.record_bytes -=
+            bytes_of_all(records.extract_if(.., |(_, link), _| !self.lessees.contains_key(link)));
         self.tidy(inode);
     }
 
@@ -265,7 +273,7 @@ impl Lessor {
 
     /// Roughly the memory that the leases take.
     pub(crate) fn bytes(&self) -> usize {
-        self.inodes.len() * INODE_BYTES + self.count * RECORD_BYTES
+        self.inodes.len() * INODE_BYTES + self.record_bytes
     }
 
     /// When [`poll_released`](Self::poll_released) is next due.
@@ -283,7 +291,7 @@ impl Lessee {
         self.trusts_until
     }
 
-    /// Such a client gets no renewal, so a client that does not answer delays writers only once.
+    /// Whether the client has let a recall run out, and has still not answered it.
     fn is_in_arrears(&self, now: Instant) -> bool {
         self.unanswered.front().is_some_and(|(_, until)| now >= *until)
     }

@@ -372,7 +372,11 @@ impl Sessions {
 
     /// Since when this client has been hearing from some server or other.
     pub(crate) fn in_touch_since(&self, now: Instant) -> Instant {
-        if now - self.in_touch.end >= CUT_OFF_AFTER { now } else { self.in_touch.start }
+        if self.is_cut_off(now) { now } else { self.in_touch.start }
+    }
+
+    pub(crate) fn is_cut_off(&self, now: Instant) -> bool {
+        now - self.in_touch.end >= CUT_OFF_AFTER
     }
 
     /// Notes a message, which whatever it says shows that the server is alive. Returns it if it concerns others too.

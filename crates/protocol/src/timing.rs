@@ -131,6 +131,9 @@ pub const SILENCE_MAX: Duration = secs(30);
 
 /// A client has an inode to itself once no other has asked the inode's home for anything for this long.
 pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
+/// If another client wants an inode sooner than this after its lock has moved to a client, the next one must have had the
+/// inode to itself for this long. So the lock does not keep moving to and fro.
+pub const LOCK_MOVE_PAYS_AFTER: Duration = secs(10);
 /// Writes that are further apart than this are occasional, and are left to the home.
 pub const WRITE_STREAK_GAP: Duration = secs(2);
 /// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
@@ -271,6 +274,9 @@ pub const ROOM_WAIT_MAX: Duration = secs(30);
 pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
+/// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
+/// recalled meanwhile.
+pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
 /// How long an intent waits for its call, and so how long it can hold up another machine's `stat`.
 pub const SPECULATION_MAX: Duration = millis(100);
 /// Two renames that both withdrew pause for different times, up to this much for each try so far.
@@ -353,6 +359,12 @@ const _: () = {
     assert!(ms(PROBE_AFTER.least) + ms(SUSPECT_AFTER.least) + ms(outlasting(HOSTED_LEASE.least)) < 1000);
     // A client that does not answer the recall of its read lease holds a write up for less than that second too.
     assert!(ms(HOSTED_LEASE.least) + ms(LEADER_TICK) + ms(TURN_MAX.least) < 1000);
+    // The same for a transaction, whose recalls at several homes must be over before anybody aborts it.
+    assert!(
+        ms(RECALL_AHEAD_AFTER.least) + ms(HOSTED_LEASE.least) + ms(LEADER_TICK) < ms(INTENT_PATIENCE.least)
+    );
+    // A home that is wary of moving a lock waits longer than one that is not, at any latency.
+    assert!(ms(LATENCY_MAX) * (ALONE_AFTER.latencies as u128) < ms(LOCK_MOVE_PAYS_AFTER));
     // The stages of the failure detector come in order, and a witness can speak before a server becomes suspect.
     assert!(ms(SILENT_AFTER.least) < ms(WITNESS_AFTER) && ms(WITNESS_AFTER) < ms(SUSPECT_AFTER.least));
     assert!(

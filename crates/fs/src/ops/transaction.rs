@@ -78,6 +78,34 @@ impl Operation for Intend {
     }
 }
 
+/// Changes nothing, but recalls the read leases that a transaction's edits of this inode will conflict with. The home then
+/// counts those parts as changing, and so does not lease them again before the edits come.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct RecallLeases {
+    pub tx: OpId,
+    pub edits: Vec<Edit>,
+}
+
+impl Operation for RecallLeases {
+    type Output = ();
+    const PROPERTIES: Properties =
+        Properties { is_step: true, is_worth_a_lock: false, ..Properties::IDEMPOTENT_WRITE };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        let Self { tx, edits } = self;
+        sender.is("a transaction", tx.client).and_then(|()| validate::edits(*tx, edits))
+    }
+
+    fn changes(&self) -> Vec<Part> {
+        let Self { tx: _, edits } = self;
+        edited_names(edits)
+    }
+
+    fn apply(&self, _: &mut View) -> Step<()> {
+        Ok(())
+    }
+}
+
 /// Changes the times of the new inode in a transaction's intent, if that intent is still there.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct SetCreationTime {

@@ -12,7 +12,7 @@ use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
 use sixfold_protocol::runs::{Stripes, stripes_of};
-use sixfold_protocol::{ClientId, InodeId, STRIPE};
+use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
 
 use super::Inode;
 use super::fetch::is_bulk;
@@ -56,7 +56,7 @@ impl<S: StateMachine> Inode<S> {
             let Some(call) = self.queue.take(1).next() else { break };
             let lessee =
                 call.lessee().filter(|&lessee| is_leasable && self.is_worth(cx, &Part::Whole, lessee));
-            let Some((_, asked)) = lessee else {
+            let Some((client, asked)) = lessee else {
                 match call.is_follow_up() {
                     true => call.hand_back(cx, Forwarded::Declined { in_doubt: false }, &[]),
                     false => self.queue.push_back(call),
@@ -67,7 +67,11 @@ impl<S: StateMachine> Inode<S> {
             match self.copy(cx, &reads, &call.properties.data) {
                 Some(covered) => {
                     self.give(cx, asked, self.cache.metadata.clone(), covered);
-                    call.hand_back(cx, Forwarded::Leased(self.cache.version), &self.named(&reads));
+                    call.hand_back(
+                        cx,
+                        Forwarded::Leased(self.cache.version),
+                        &self.named(&reads, client, cx.now),
+                    );
                 }
                 None => fetching.push(call),
             }
@@ -99,7 +103,7 @@ impl<S: StateMachine> Inode<S> {
         if let Some(lessee) = call.lessee() {
             let reads = S::reads(&call.op, &self.cache.state);
             reads.part.iter().for_each(|part| self.lease_parts(cx, part, lessee));
-            named = self.named(&reads);
+            named = self.named(&reads, lessee.0, cx.now);
         }
         call.answer(cx, answer, self.seen(), &named);
     }
@@ -122,6 +126,9 @@ impl<S: StateMachine> Inode<S> {
         };
         if let Some(metadata) = self.pipeline.committed_metadata(cx.now, &self.cache).filter(is_fit) {
             self.give(cx, lessee.1, metadata.clone(), Covered::Stable(item));
+            if self.id.is_directory() {
+                self.usage.note_walk(lessee.0, cx.now);
+            }
         }
     }
 
@@ -157,9 +164,17 @@ impl<S: StateMachine> Inode<S> {
         cx.sessions.reply(asked.link, Reply::Inode(self.id, InodeReply::Leased(Box::new(lease))));
     }
 
-    /// The inodes that a read's caller will look at next, as far as they have this home.
-    fn named(&self, reads: &Reads) -> Vec<InodeId> {
+    /// An inode that the home knows but has not locked has gone to a client. If that may be this very caller, a follow-up
+    /// would take the caller's lock for nothing.
+    pub(crate) fn is_worth_following_up(&self, caller: ClientId) -> bool {
+        !self.is_busy() && (self.is_ours() || self.usage.has_advised_another(caller))
+    }
+
+    /// The inodes that a read's caller will look at next, as far as they have this home. A name that the caller has only
+    /// just made is left out, because a follow-up would take the lock of the new inode from its creator.
+    fn named(&self, reads: &Reads, caller: ClientId, now: Instant) -> Vec<InodeId> {
         let items = reads.follow_up.iter().flat_map(|keys| self.cache.items(keys).0.take(FOLLOW_UPS_MAX));
+        let items = items.filter(|(key, _)| !self.usage.has_just_changed(key, caller, now));
         let named = items.filter_map(|(_, value)| S::named_by(value));
         named.filter(|inode| inode.group() == self.id.group()).collect()
     }

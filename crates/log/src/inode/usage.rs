@@ -5,8 +5,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::timing::{ALONE_AFTER, LEASE_AFTER, START_WITHIN, WRITE_STREAK_GAP};
+use sixfold_protocol::timing::{
+    ALONE_AFTER, LEASE_AFTER, LOCK_MOVE_PAYS_AFTER, PART_LEASE_USED_FOR, START_WITHIN, WRITE_STREAK_GAP,
+};
 use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
 
 use crate::cache::Cache;
@@ -28,6 +31,12 @@ pub(super) struct Usage {
     /// The writes to each part but the whole.
     parts: BTreeMap<Part, Lately>,
     prune_at: Instant,
+    /// Every lease on a directory's stable part.
+    walks: Lately,
+    /// The client that was last advised to take the lock and when, until another client calls.
+    advised: Option<(ClientId, Instant)>,
+    /// Another client called so soon after the last advice that the move of the lock did not pay.
+    is_wary: bool,
     /// How many writes the last caller has made in a row, and when it made the last.
     streak: (u32, Instant),
     /// Callers whose calls were handed back as late will have sent them again by then.
@@ -47,7 +56,7 @@ struct Lately {
 impl Lately {
     fn note(&mut self, client: Option<ClientId>, now: Instant, counts_for: Duration) {
         if std::mem::replace(&mut self.last, client) != client {
-            self.others_until = self.last_until;
+            self.others_until = self.others_until.max(self.last_until);
         }
         self.last_until = now + counts_for;
     }
@@ -69,8 +78,12 @@ impl Usage {
         if self.calls.last != Some(client) || now - self.streak.1 > WRITE_STREAK_GAP {
             self.streak.0 = 0;
         }
+        if let Some((_, at)) = self.advised.take_if(|(advised, _)| *advised != client) {
+            self.is_wary = now - at < LOCK_MOVE_PAYS_AFTER;
+        }
         // Under load, writers that wait for a slow log entry send nothing, but have not gone away.
-        self.calls.note(Some(client), now, cx.sessions.allow(ALONE_AFTER, inode.set(), now));
+        let alone_after = cx.sessions.allow(ALONE_AFTER, inode.set(), now);
+        self.calls.note(Some(client), now, if self.is_wary { LOCK_MOVE_PAYS_AFTER } else { alone_after });
         if call.is_write() {
             self.note_write(client, &call.changes, now);
         }
@@ -94,6 +107,20 @@ impl Usage {
         }
     }
 
+    pub(super) fn note_advice(&mut self, client: ClientId, now: Instant) {
+        self.advised = Some((client, now));
+    }
+
+    /// A client that goes on walking through the directory asks for its lease again, at the latest when it is this old.
+    pub(super) fn note_walk(&mut self, client: ClientId, now: Instant) {
+        self.walks.note(Some(client), now, PART_LEASE_USED_FOR + ALONE_AFTER.least());
+    }
+
+    /// Whether others may be walking through the directory, unseen. Each walk would take the lock straight back (rule 11).
+    pub(super) fn is_walked(&self, writer: ClientId, now: Instant) -> bool {
+        self.walks.has_others_than(writer, now)
+    }
+
     /// Notes that some client has taken the lock from the home, most likely in order to write.
     pub(super) fn note_handoff(&mut self, now: Instant) {
         self.calls.note(None, now, ALONE_AFTER.least());
@@ -104,6 +131,16 @@ impl Usage {
     pub(super) fn is_changing(&self, part: &Part, reader: ClientId, now: Instant) -> bool {
         let writes = if *part == Part::Whole { Some(&self.writes) } else { self.parts.get(part) };
         writes.is_some_and(|writes| writes.has_others_than(reader, now))
+    }
+
+    pub(super) fn has_just_changed(&self, key: &Key, client: ClientId, now: Instant) -> bool {
+        let writes = self.parts.get(&Part::Item(key.clone()));
+        writes.is_some_and(|writes| writes.last == Some(client) && now < writes.last_until)
+    }
+
+    /// Whether the lock has left the home for some other client than this one.
+    pub(super) fn has_advised_another(&self, client: ClientId) -> bool {
+        self.advised.is_some_and(|(advised, _)| advised != client)
     }
 
     pub(super) fn note_late_caller(&mut self, now: Instant) {

@@ -56,6 +56,7 @@ impl<S: StateMachine> Leases<S> {
     fn expect_renewal(&self, cx: &Context, began: Instant) -> bool {
         let home = cx.session(self.inode, self.slot);
         home.serial() == self.session
+            && home.is_answering()
             && home.awaits_renewal()
             && !cx.is_overdue(HEDGE_AFTER, self.inode, began)
     }

@@ -28,7 +28,7 @@ The price is that a cold walk costs one request for each directory on the path, 
 ## When a mount takes the lock
 
 The home decides, because only the home sees every caller. It advises the lock in its answer to a client's third write in a row, if nobody else has asked for anything on that
-inode for a second. A mount that loses the lock goes back to the home, and needs new advice. That asymmetry is what prevents flapping: losing the lock takes one request from somebody else,
+inode for a second. A mount that loses the lock goes back to the home, and needs new advice. That asymmetry was meant to prevent flapping, and [was not enough](lease-timing.md#the-lock-flapped): losing the lock takes one request from somebody else,
 and regaining it takes a second of silence.
 
 A new inode has no history by which to judge it. Its creator locks it. At first it was born at its home unless the creator held the directory, and [that starved programs under overload](lease-timing.md#overload).

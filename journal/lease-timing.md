@@ -2,6 +2,66 @@
 
 Somebody who had not written [homes](homes.md) or [read leases](read-leases.md) turned each claim about them into a test. All times here are simulated.
 
+Each mount in the tests reads ten times a second, a message takes up to 0.4 ms, and a sync up to 1 ms. The servers take no time over a message, so the cost of sending 600 recalls is not in these figures.
+
+| Claim | As first built | Now |
+|---|---|---|
+| A change completes within 1 s when 600 mounts hold its lease | 5-21 ms | 6-19 ms |
+| The same when 50 are paused, dead or cut off | **1.16 s** for an unlink | 0.37-0.60 s |
+| The same when another mount is paused every 0.1 s | **up to 1.7 s** for a rename | up to 0.70 s |
+| A hot write recalls nothing, and lost readers cannot delay it | **314 recalls, 0.50 s** | none, 6 ms |
+| A lost home's work moves within 1 s | 0.64 s | 0.63 s |
+| Restarting every server in turn causes no stampede | One request for each lost lease. After a power cut, **3.3 s** for a pass over 120 files | The same requests, and 0.75 s at most |
+| A lone writer takes the lock, and gives it up within 1 s | At its fourth write; within 9 ms | The same |
+| The lock does not flap | **up to 48 moves a minute** | none after the first three, or one for each visit if visits are 10 s apart or more |
+| An idle mount sends no renewals | None. A busy one sends about 3 a second to each home | The same |
+| A lessee takes bounded memory | **2.8 times** the limit, with names of 255 bytes | 1.7 times |
+
+## The steps of a transaction waited in turn
+
+An unlink or a rename changes several leased inodes, one after another. We expected that to be harmless, because a silent mount's deadlines at all homes pass together. That is true of
+a mount that is dead, but not of one that is lost during the first step, nor of one that can send and not hear. Such a **deaf** mount goes on asking, and each answer that it never gets extends its deadline as the home sees it.
+
+- No renewal now outlasts an unanswered recall. So a deaf mount has one deadline at each home, however often it asks.
+- An intent that has waited 0.1 s has the leases on the transaction's other inodes recalled meanwhile. Sending those recalls with every transaction would save the 0.1 s, and cost each
+  transaction a request for each inode. Our first version recalled only on the inodes that come later in the order of visits. That left out the two directories of a rename, which vote last wherever they stand, and took 1.3 s.
+
+A deaf mount can still delay separate changes at different homes, by 0.6 s each.
+
+## A deaf reader delayed hot writes
+
+It took its home for dead, and sent its reads to the next. That server took the lock, so the usual home had to recall every lease on the stable part, and wait for the paused readers. A client that hears nobody now stays with the usual home.
+
+The advice to take a lock had the same effect: the writer's next write waited for the home to recall whatever a past reader still held. The home now recalls first, and advises once that is over.
+Rule 11 had the opposite fault. One walk through a directory kept its lock at the home for as long as the walker renewed anything at all there. A walk now counts for 11 s.
+
+## The lock flapped
+
+The home advised the lock after a second without other callers. So anybody who came every 1.5 s moved the lock there and back each time, at some forty messages for half a second of use.
+
+| Moves in the second minute | Before | After |
+|---|---|---|
+| A steady writer, and a `stat` or a write every 0.5 s | 0 | 0 |
+| every 1.05 s; 1.5 s; 3 s; 7 s | 28; 40; 20; 9 | 0 |
+| every 12 s; 30 s | 5; 2 | 5; 2 |
+| Two writers in turn, five writes each and a rest of 1.2 s | 47 | 0 |
+| four writes each, 0.4 s apart | 37 | 0 |
+
+If another client comes within 10 s of the advice, the next advice now takes 10 s without other callers. Always waiting 10 s would be simpler, but would send a lone writer through its home for 10 s after any `ls -l`.
+A write of over 256 KiB takes the lock without advice, so a file that is read while it is streamed still moves at each turn.
+
+## Reads waited for a home that was known to be lost
+
+After a power cut the connection stays open for 3 s. Each read under a suspended lease waited 50 ms for a renewal, even once the home was suspected. It now waits only for a home that answers.
+
+## Budgets
+
+[docs/TESTING.md](../docs/TESTING.md#budgets-and-times) has the counts. Two are over one request, and stay so. A subdirectory has its own home, so only that home can give its attributes. The same request brings the names
+in it, which a walk needs next. And a long listing comes in pages. Two more were wrong, and are mended:
+
+- A lookup brought no attributes of a file whose lock had once gone to a client, because that client might be the caller. The home now remembers whom it advised.
+- The follow-up to a creator's lookup of its own new file took that file's lock from it.
+
 ## Overload
 
 The [old test of overload](overload.md) failed as soon as there were homes. It has 60 clients with 960 programs, on servers that take 1 ms over each message. Of the 240 programs

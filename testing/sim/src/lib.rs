@@ -10,6 +10,8 @@ mod check;
 #[cfg(test)]
 mod crowd;
 mod dice;
+#[cfg(test)]
+mod farm;
 mod fault;
 mod file_lock;
 mod history;

@@ -19,7 +19,7 @@ use sixfold_protocol::query::Query;
 use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{BootId, ClientId, InodeId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId};
-use sixfold_server::{Home, Server};
+use sixfold_server::{Home, Limits, Server};
 use sixfold_store::{Identity, Options, Store};
 
 pub(crate) const VOLUME: VolumeId = VolumeId(1);
@@ -29,6 +29,7 @@ pub(crate) const NAME: Bytes = Bytes::from_static(b"file");
 
 const CLIENTS: usize = 2;
 const CALLERS: usize = CLIENTS + SET_SIZE;
+const STRANGER: LinkId = LinkId(1 << 40);
 
 /// The kinds of the requests about inodes that were sent in one round.
 pub(crate) type Round = Vec<&'static str>;
@@ -44,6 +45,8 @@ pub(crate) struct Lockstep {
     /// The present connection to each server of each client, and then of each home. Divided by [`CALLERS`], a
     /// connection's number leaves its caller's.
     links: [[LinkId; SET_SIZE]; CALLERS],
+    /// How often the servers have had to wait for their disks to sync, which they do all at once.
+    pub(crate) syncs_in_series: usize,
     /// Three stripes long. Client 0 has written it often enough to have its lock.
     pub(crate) file: InodeId,
     /// The servers are sent bytes that do not decode in place of every item of this family.
@@ -56,6 +59,10 @@ pub(crate) struct Lockstep {
 
 impl Lockstep {
     pub(crate) fn new(locking: Locking) -> Self {
+        Self::with_limits(locking, Limits::default())
+    }
+
+    pub(crate) fn with_limits(locking: Locking, limits: Limits) -> Self {
         let time = Arc::new(ManualClock::default());
         time.pass(Duration::from_secs(1000));
         let config = |id| Config { locking, ..Config::new(VOLUME, 1, ClientId(id)) };
@@ -69,11 +76,7 @@ impl Lockstep {
             )
             .unwrap();
             let client = Config { host: Some(server), ..config(healer(server).0) };
-            Server::new(
-                sixfold_server::Config { client, boot: BootId(1), limits: Default::default() },
-                store,
-                time.clone(),
-            )
+            Server::new(sixfold_server::Config { client, boot: BootId(1), limits }, store, time.clone())
         };
         let (servers, homes) = (0..SET_SIZE as u16).map(ServerId).map(server).collect();
         let clients = [1, 2].map(|id| Client::new(config(id), time.clone()));
@@ -86,6 +89,7 @@ impl Lockstep {
             reachable: SET_SIZE,
             clients,
             links,
+            syncs_in_series: 0,
             file: InodeId::ROOT,
             spoiled: None,
             forged: Vec::new(),
@@ -209,25 +213,31 @@ impl Lockstep {
 
     /// Does the jobs that are waiting, on all disks at once, and returns whether there were any.
     fn run_disks(&mut self) -> bool {
-        let mut has_worked = false;
+        let (mut has_worked, mut has_synced) = (false, false);
         for server in &mut self.servers {
             for job in Vec::from_iter(std::iter::from_fn(|| server.poll_job())) {
+                let syncs = server.stats().replica.store.syncs;
                 server.handle_done(job.run());
                 has_worked = true;
+                has_synced |= server.stats().replica.store.syncs > syncs;
             }
         }
+        self.syncs_in_series += usize::from(has_synced);
         has_worked
+    }
+
+    fn deliver(&mut self, server: ServerId, event: Event) {
+        match Home::wants(&event) {
+            true => self.homes[server.slot()].handle(event),
+            false => self.servers[server.slot()].handle(event),
+        }
     }
 
     fn perform(&mut self, from: usize, action: Action) {
         match action {
             Action::Connect(server) => self.links[from][server.slot()].0 += CALLERS as u64,
             Action::Send(server, request) if server.slot() < self.reachable => {
-                let event = Event::Request(self.links[from][server.slot()], request);
-                match Home::wants(&event) {
-                    true => self.homes[server.slot()].handle(event),
-                    false => self.servers[server.slot()].handle(event),
-                }
+                self.deliver(server, Event::Request(self.links[from][server.slot()], request))
             }
             // A test that has a client stand in for a home does not want its answers.
             Action::Reply(link, reply) if from >= CLIENTS => {
@@ -241,6 +251,16 @@ impl Lockstep {
             }
             _ => {}
         }
+    }
+
+    /// Sends a request as a client that hears nothing, and that is none of the two [`clients`](Self::clients).
+    pub(crate) fn send_as_stranger(&mut self, server: ServerId, request: Request) {
+        self.deliver(server, Event::Request(STRANGER, request));
+    }
+
+    /// The counts of the clients inside all six servers.
+    pub(crate) fn of_homes(&self) -> sixfold_log::Stats {
+        self.servers.iter().fold(Default::default(), |sum, server| sum + server.stats().client.log)
     }
 
     pub(crate) fn index_writes(&self) -> u64 {

@@ -1,5 +1,7 @@
 //! What each operation costs in messages, and what comes of events in one exact order. Both use [`lockstep`].
 
+mod budgets;
+mod hostile_lessee;
 mod lockstep;
 
 use std::sync::mpsc;

@@ -1,0 +1,114 @@
+//! What the mounts notice when a home is lost, and when every server is restarted in turn.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Client, Result};
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use super::{Farm, LINE, MILLISECOND, SECOND, create, home_of, slowest};
+use crate::world::Stop;
+
+#[test]
+fn the_work_of_a_lost_home_moves_within_a_second() {
+    let mut worst = [Duration::ZERO; 4];
+    for seed in 0..40 {
+        let (mut farm, how) = (Farm::new(seed), seed as usize % worst.len());
+        let [hot, leased, seldom_written] = farm.make(async |client| {
+            let file = |name| create(&client, InodeId::ROOT, name, Kind::File);
+            Ok([file("hot").await?, file("leased").await?, file("seldom written").await?])
+        });
+        let (mounts, mut programs) = (farm.mounts(if seed < 4 { 600 } else { 30 }), Vec::new());
+        for (index, &node) in mounts.iter().enumerate() {
+            programs.push(match index % 15 {
+                0 => farm.keep_appending(node, 100 * MILLISECOND, hot),
+                1 => farm.keep_reading(node, 100 * MILLISECOND, hot),
+                // Its lease is suspended each time.
+                2 => farm.keep_reading(node, 700 * MILLISECOND, leased),
+                3..8 => farm.keep_reading(node, 100 * MILLISECOND, leased),
+                _ => farm.keep_reading(node, 100 * MILLISECOND, seldom_written),
+            });
+        }
+        farm.pass(SECOND);
+        farm.pass_some_of(SECOND);
+
+        let home = home_of(hot);
+        let others = (0..farm.world.nodes()).filter(|node| *node != home);
+        match how {
+            0 => farm.world.stop(home, Stop::Crash),
+            1 => farm.world.stop(home, Stop::PowerCut),
+            2 => farm.world.pause(home),
+            _ => farm.world.network.block(&Vec::from_iter(others.flat_map(|it| [(it, home), (home, it)]))),
+        }
+        let first_write = farm.call(mounts[0], async move |client| client.append(seldom_written, LINE).await);
+        farm.pass(2 * SECOND);
+        let took = slowest(&programs).max(first_write.1);
+        assert!(took < SECOND, "seed {seed}: a call took {took:?}");
+        worst[how] = worst[how].max(took);
+    }
+    println!("crash, power cut, pause, partition: {worst:.1?}");
+}
+
+/// Makes directories of small files, and returns all their inodes.
+async fn make_library(client: Client, dirs: usize, files_each: usize) -> Result<Vec<InodeId>> {
+    let mut inodes = Vec::new();
+    for dir in 0..dirs {
+        let dir = create(&client, InodeId::ROOT, dir.to_string(), Kind::Directory).await?;
+        inodes.push(dir);
+        for file in 0..files_each {
+            inodes.push(create(&client, dir, file.to_string(), Kind::File).await?);
+        }
+    }
+    Ok(inodes)
+}
+
+/// Each mount loses the leases from the server that stops, and asks for each again when it next needs it. Nothing else
+/// may be asked for again, and no mount may take a lock.
+#[test]
+fn restarting_every_server_in_turn_causes_no_stampede() {
+    const MOUNTS: usize = 40;
+    for (seed, stop) in (0..).zip([Stop::Crash, Stop::PowerCut]) {
+        let mut farm = Farm::new(seed);
+        let (library, mounts) = (farm.make(|client| make_library(client, 30, 39)), farm.mounts(MOUNTS));
+        let (library, mut programs) = (Arc::<[InodeId]>::from(library), Vec::new());
+        for (node, part) in mounts.iter().flat_map(|&node| (0..10).map(move |part| (node, part))) {
+            let library = library.clone();
+            programs.push(farm.repeat(node, SECOND, move |client| {
+                let library = library.clone();
+                async move {
+                    for &inode in library.iter().skip(part).step_by(10) {
+                        client.stat(inode).await?;
+                    }
+                    Ok(())
+                }
+            }));
+        }
+        farm.pass(4 * SECOND);
+        slowest(&programs);
+        let mut lessors = Vec::from_iter(library.iter().map(|&inode| home_of(inode)));
+        for server in 0..SET_SIZE {
+            let mut lost = 0;
+            for (lessor, inode) in lessors.iter_mut().zip(&*library).filter(|(it, _)| **it == server) {
+                *lessor = inode.group().homes().into_iter().find(|home| *home != server).unwrap();
+                lost += MOUNTS as u64;
+            }
+            let before = farm.of_mounts(&mounts);
+            farm.world.stop(server, stop);
+            farm.pass(2 * SECOND);
+            farm.world.start(server);
+            while !farm.world.server(server).health().is_in_sync() {
+                farm.pass(10 * MILLISECOND);
+            }
+            let (after, took) = (farm.of_mounts(&mounts), slowest(&programs));
+            let asked = after.forwarded - before.forwarded;
+            println!(
+                "{stop:?} of {server}: {asked} requests for {lost} lost leases, slowest pass {took:.1?}"
+            );
+            // A program may send one request to the lost server before it knows better.
+            assert!((lost..=lost + programs.len() as u64).contains(&asked));
+            assert_eq!((after.terms, after.fetches, farm.of_homes().leases_recalled), (0, 0, 0));
+            assert!(took < SECOND);
+        }
+    }
+}

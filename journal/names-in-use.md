@@ -90,4 +90,4 @@ We set out to remove that dependence, and did not manage it. Without `default_pe
 | A repeat sends some request before it looks the moved name up again | Still true, except for a path of one name. That call gets an alias at once |
 
 `/proc` shows that a thread is in a rename, but not which of its lookups this is, and a loop can make two renames with the same registers. The names are in the caller's memory, which we did not try reading.
-A lookup that fails with `EACCES` drops the name too, so a stranger could detach mounts once the kernel no longer refuses first.
+A lookup that fails with `EACCES` drops the name too, so a stranger could detach mounts once the kernel no longer refuses first. [path-walk](path-walk.md#default_permissions-stays) has what happened when we tried.

@@ -365,7 +365,9 @@ fn a_dead_holder_and_then_a_paused_home_delay_a_waiter_for_under_7_seconds() {
         crowd.work(run % 7 * SECOND / 10);
         crowd.world.pause(holder);
         let answered = crowd.start(waiter, async move |client| client.append(log, LINE).await);
-        crowd.work(paused_after);
+        crowd.work(SECOND);
+        assert!(answered.try_recv().is_err(), "run {run}: the paused client did not hold the lock");
+        crowd.work(paused_after - SECOND);
         crowd.world.pause(log.group().homes()[0]);
         crowd.work(7 * SECOND - paused_after);
         assert!(matches!(answered.try_recv(), Ok(Ok(_))), "run {run}");

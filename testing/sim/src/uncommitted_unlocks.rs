@@ -131,8 +131,7 @@ fn a_client_that_cannot_commit_a_partial_unlock_loses_the_rest_and_cannot_write(
     for seed in 0..100 {
         let (mut scene, servers) = (Scene::new(seed), 2 + seed as usize % 5);
         let cut = scene.cut_holder(servers);
-        // Until the holder has noticed the cut, it may yet get its unlock committed by forwarding it to an
-        // home.
+        // Until the holder has noticed the cut, it may yet get its unlock committed by forwarding it to a home.
         scene.pass(LEASE_MAX + Duration::from_millis(20 * seed));
         scene.hand_over(10..20, &format!("seed {seed}, cut from {servers}"));
         scene.world.network.unblock(&cut);

@@ -343,8 +343,10 @@ fn move_between_directories(world: &mut Lockstep) -> ([InodeId; 2], Vec<Round>) 
 
 #[test]
 fn under_kept_locks_a_move_between_directories_is_one_round_trip() {
-    let (_, rounds) = move_between_directories(&mut Lockstep::new(Locking::Eager));
-    assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
+    for locking in [Locking::Eager, Locking::Home] {
+        let (_, rounds) = move_between_directories(&mut Lockstep::new(locking));
+        assert_eq!(rounds, [to_all(&["append"; 3])], "a vote for each directory, and the file's ctime");
+    }
 }
 
 /// Moves a file, and lets the mover die before it has resolved either vote.

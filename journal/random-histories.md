@@ -111,12 +111,15 @@ We planted bugs by hand, one at a time, and ran the six rounds that `./check` ru
 In the first draft only a sixth of the trials had the stopped server as their home. Now all do. A mount that wakes nearly always reads its sockets before a waiting call
 runs, so a recall that was merely not awaited seldom shows. Fifty brief pauses give that race more chances than one. To hold a recall back takes a broken link, which is the simulator's job.
 
-Real processes in network namespaces, with links cut one way, gave no stale answer either, but showed two waits that were too long. `impaired_homes.rs` in the simulator now has both.
+Real processes in network namespaces, with links cut one way, gave no stale answer either, but showed three waits that were too long. `impaired_homes.rs` in the simulator has a test for each.
 
 | The wait | Its cause | Afterwards |
 |---|---|---|
 | A lost reader held writes up for up to 2.3 s, if their home had been paused or cut off in the last 4 s | The late pongs lengthened the home's lease, and every renewal with it | A renewal grows only with a standing queue. We first tried to shrink the home's own lease again at the first quick pong. That changes what an overload does, and the one long lease that had been asked for still ran |
 | Calls took up to 3.2 s if their home was cut off from two peers | The home recovered the inode on its four servers. The other two could not copy that recovery entry, so the next home could not write | Such a home declines instead. Calls take up to 1.2 s, because giving up on a second peer takes a second |
+| Reads took 1.7 s when their home was paused, if their mount had just been cut off from another server | A read waited for a renewal for twice the latency, which that server's late pong had raised, even after the mount had given the home up | A read waits only for a home that is answering |
+
+One wait remains. A home that is lost within 4 s of a pause or partition of its own still has the longer lease, and keeps others out for up to 2 s.
 
 ## What is weak
 

@@ -115,3 +115,20 @@ fn a_lost_reader_holds_a_write_up_for_under_a_second_just_after_its_home_was_cut
         assert!(scene.slowest < Duration::from_secs(1), "seed {seed}: a call took {:?}", scene.slowest);
     }
 }
+
+/// With the home gone, the late pongs of one other server set the latency, and so every timeout.
+#[test]
+fn a_read_waits_for_no_renewal_from_a_home_that_its_client_has_given_up() {
+    for seed in 0..40 {
+        let mut scene = Scene::new(seed);
+        scene.run(&[READER], 2 * LEASE_AFTER);
+        let cut = [(scene.file.group().homes()[SET_SIZE - 1], READER)];
+        scene.world.network.block(&cut);
+        scene.run(&[READER], Duration::from_secs(2));
+        scene.world.network.unblock(&cut);
+        scene.run(&[READER], Duration::from_millis(300 + 10 * seed));
+        scene.world.pause(scene.home());
+        scene.run(&[READER], Duration::from_secs(4));
+        assert!(scene.slowest < Duration::from_secs(1), "seed {seed}: a call took {:?}", scene.slowest);
+    }
+}

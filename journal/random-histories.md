@@ -98,18 +98,18 @@ We planted bugs by hand, one at a time, and ran the six rounds that `./check` ru
 
 | Planted bug | First draft, of 216 | Now, of 252 |
 |---|---|---|
-| A create or unlink recalls no lease on its name | 29 | 26 |
+| A create or unlink recalls no lease on its name | 29 | 26 to 30 |
 | A mount keeps a large file's old data under a new lease | 18 | 17 |
-| A mount ignores its leases' deadline | 4 to 5 | 15 |
-| A renewal lasts 2 s, whatever the home's own lease | 1 to 6 | 14 |
+| A mount ignores its leases' deadline | 4 to 5 | 15 to 23 |
+| A renewal lasts 2 s, whatever the home's own lease | 1 to 6 | 14 to 15 |
 | A lease is given while a write waits | 1 to 2 | 1 |
 | `chmod` recalls no lease on the stable part | 0 | 1 |
-| A write does not wait for its recalls | 0 to 1 | 0, but 5 in six rounds of many brief pauses |
-| A home gives up its grants without waiting for its recalls | 0 to 1 | 0 |
+| A write does not wait for its recalls | 0 to 1 | 0 to 2 |
+| A home gives up its grants without waiting for its recalls | 0 to 1 | 0 to 3 |
 | A lease is given under an intent; leases outlive their session | 0 | Not tried again |
 
-In the first draft only a sixth of the trials had the stopped server as their home. Now all do. A mount that wakes nearly always reads its sockets before a waiting call
-runs, so a recall that was merely not awaited seldom shows. Fifty brief pauses give that race more chances than one. To hold a recall back takes a broken link, which is the simulator's job.
+In the first draft only a sixth of the trials had the stopped server as their home. Now all do. A recall that was merely not awaited shows only if a waiting call
+beats it when the mount wakes, which is rare. Six rounds of many brief pauses caught that five times, and six rounds of one brief pause once. To hold a recall back takes a broken link, which is the simulator's job.
 
 Real processes in network namespaces, with links cut one way, gave no stale answer either, but showed three waits that were too long. `impaired_homes.rs` in the simulator has a test for each.
 

@@ -150,8 +150,12 @@ the old mode, which nothing recalled. The home now judges the copy that it sends
 from the inode's home, which recalled every other client's lease. If no pong had come yet, the client took a shared lock and kept it, so its death held a writer up for 2 s instead of 0.6 s.
 A new client now waits up to 0.1 s for the first server in line.
 
+**A create used up thousands of inode numbers** (seed 703, and five more of the first 5,000). A home that cannot reach its peers declines a call, and the client took every declined write for one
+that might have run. A creation in doubt is refused on a blank inode, so the create drew a new id, which went to the same home at once. A home now says whether it has tried the write. With that taken out again, five of the six seeds
+failed. A creator has since come to lock its new inode itself, so creations seldom pass a home, and no planted bug stands for this fault.
+
 **A home kept for ever what only dead clients had leased.** We found this by reading. The record of a lease went only when it was recalled, so an inode that never changed stayed locked and cached
-until the home's memory was full. A home now drops such records when the inode has gone unused for five minutes. `lease_costs.rs` has a test for this fault, and one for the last.
+until the home's memory was full. A home now drops such records when the inode has gone unused for five minutes. `lease_costs.rs` has a test for this fault, and one for the new client.
 
 Reading also found two faults in counting memory, which have no test. A home did not subtract a cache that it dropped with a lost quorum, and a hostile home could give a client
 leases on names whose values had any size.

@@ -12,6 +12,8 @@ const REGRESSIONS: &[&[u64]] = &[
     &[87, 1005, 1157, 1279, 2500, 2728, 5568, 5902, 7003, 7067, 28372, 31138],
     // These failed without the standby connection.
     &[1674, 3105],
+    // This failed before a creator took its new inode's lock.
+    &[703],
     // These failed before plans were drawn as they are now.
     &[19, 54, 140, 296, 401, 1053, 1093, 2212, 3304, 4388, 7509, 9515, 16465, 25822, 28219, 47592, 76763],
 ];

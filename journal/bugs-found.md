@@ -146,8 +146,8 @@ and left the inode on the list. The server then caught up by other means, and no
 with a set-id bit is never leased that way. But the home judged its latest state, and sent the state from before the entries in flight. If one of those entries dropped the bit, the mount got a lease on
 the old mode, which nothing recalled. The home now judges the copy that it sends. The planted bug `lease-07-lease-a-set-id-bit-that-is-being-dropped` puts the fault back.
 
-**A new client's first call went to the wrong home, or took the lock itself** (seeds 7, 156 and 234 of the same runs). The client used whichever server had answered first. That server then took the lock
-from the inode's home, which recalled every other client's lease. If no pong had come yet, the client took a shared lock and kept it, so its death held a writer up for 2 s instead of 0.6 s.
+**A new client's first call went to the wrong home, or took the lock itself** (seeds 7, 156 and 234 of the same runs). The client used whichever server had answered first. If the inode's home held the lock for writing, that server
+then took it away, which recalled every other client's lease. If no pong had come yet, the client took a shared lock and kept it, so its death held a writer up for 2 s instead of 0.6 s.
 A new client now waits up to 0.1 s for the first server in line.
 
 **A create used up thousands of inode numbers** (seed 703, and five more of the first 5,000). A home that cannot reach its peers declines a call, and the client took every declined write for one

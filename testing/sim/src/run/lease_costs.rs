@@ -186,16 +186,16 @@ mod tests {
     }
 
     #[test]
-    fn a_new_client_ends_no_other_clients_lease() {
+    fn a_new_client_goes_to_the_usual_home() {
         check(20, |run| {
-            run.append(run.workload.shared[0], Service::PROMPT)?;
-            let (file, _) = run.lease_the_file()?;
-            let before = run.world.tally.count("leases.recalled_whole");
+            let file = run.workload.shared[0];
+            run.pass(WARM_UP)?;
             for _ in 0..10 {
                 let newcomer = run.world.add_node(None, Locking::Home);
                 run.probe(newcomer, Call::Stat(file), Service::PROMPT)?;
+                assert_eq!(run.world.leases(newcomer).home(file.inode), Some(file.inode.group().homes()[0]));
             }
-            at_most(run.world.tally.count("leases.recalled_whole") - before, 0, "leases were recalled")
+            Ok(())
         });
     }
 }

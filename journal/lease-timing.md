@@ -11,7 +11,7 @@ Each mount in the tests reads ten times a second, a message takes up to 0.4 ms, 
 | The same when another mount is paused every 0.1 s | **up to 1.7 s** for a rename | up to 0.70 s |
 | A hot write recalls nothing, and lost readers cannot delay it | **314 recalls, 0.50 s** | none, 6 ms |
 | A lost home's work moves within 1 s | 0.64 s | 0.63 s |
-| Restarting every server in turn causes no stampede | One request for each lost lease. After a power cut, **3.3 s** for a pass over 120 files | The same requests, and 0.75 s at most |
+| Restarting every server in turn causes no stampede | One request for each lost lease. After a power cut, **3.3 s** for a pass over 120 files | The same requests, and 0.75 s at most. **Not with a large library,** unless the restarts are spaced |
 | A lone writer takes the lock, and gives it up within 1 s | At its fourth write; within 9 ms | The same |
 | The lock does not flap | **up to 48 moves a minute** | none after the first three, or one for each visit if visits are 10 s apart or more |
 | An idle mount sends no renewals | None. A busy one sends about 3 a second to each home | The same |
@@ -31,6 +31,9 @@ A deaf mount can still delay separate changes at different homes, by 0.6 s each.
 ## A deaf reader delayed hot writes
 
 It took its home for dead, and sent its reads to the next. That server took the lock, so the usual home had to recall every lease on the stable part, and wait for the paused readers. A client that hears nobody now stays with the usual home.
+
+A reader that has lost only its path to the home does have to use the next, and the lock then moves between the two at each of its reads. With 100 readers that made 3,120 recalls in 5 s, and
+a write waited 0.48 s for a paused one. A home now leases nothing for a second after it has had to hand the lock over, so only the first move recalls anything.
 
 The advice to take a lock had the same effect: the writer's next write waited for the home to recall whatever a past reader still held. The home now recalls first, and advises once that is over.
 Rule 11 had the opposite fault. One walk through a directory kept its lock at the home for as long as the walker renewed anything at all there. A walk now counts for 11 s.
@@ -53,6 +56,12 @@ A write of over 256 KiB takes the lock without advice, so a file that is read wh
 ## Reads waited for a home that was known to be lost
 
 After a power cut the connection stays open for 3 s. Each read under a suspended lease waited 50 ms for a renewal, even once the home was suspected. It now waits only for a home that answers.
+
+## A quick rolling restart of a large library still stampedes
+
+A home asks a restarted server for about 1,300 grants a second, and `heal` does not wait for that. With 30,000 leased inodes and a restart every 4 s, the third restart left
+most of the other homes' inodes with three grants. It cost 18,640 recalls and 32,640 requests, where 14,000 leases had been lost with the server. With 8 s more between restarts there was no recall.
+This is not mended. The test in `failover.rs` has only 1,200 inodes, and [the guide](../docs/DEPLOYMENT.md#restart-every-server) asks for a pause. The cure would be for `heal` to wait for the homes.
 
 ## Budgets
 

@@ -121,10 +121,12 @@ impl Usage {
         self.walks.has_others_than(writer, now)
     }
 
-    /// Notes that some client has taken the lock from the home, most likely in order to write.
+    /// Notes that some client has taken the lock from the home, most likely in order to write. That has recalled every
+    /// lease, and may soon do so again, as when a client that cannot reach this home keeps asking another.
     pub(super) fn note_handoff(&mut self, now: Instant) {
         self.calls.note(None, now, ALONE_AFTER.least());
         self.writes.note(None, now, LEASE_AFTER);
+        self.parts.entry(Part::Stable).or_default().note(None, now, LEASE_AFTER);
     }
 
     /// Whether a lease on a part would probably be recalled at once, and so only delay a writer (rule 9).

@@ -210,7 +210,8 @@ fn a_hot_write_recalls_nothing_so_lost_readers_cannot_delay_it() {
             Vec::from_iter(writers.iter().map(|&it| farm.keep_appending(it, 100 * MILLISECOND, file)));
         farm.pass(SECOND / 5);
         let _reads = Vec::from_iter(readers.iter().map(|&it| farm.keep_reading(it, READ_EVERY, file)));
-        farm.pass(SECOND);
+        // One of the writers may have had the lock, after which nothing is leased for a second.
+        farm.pass(2 * SECOND);
         let before = farm.of_homes();
         assert!(before.leases_given >= readers.len() as u64, "the readers have leased the stable part");
         while !readers.is_empty() {
@@ -224,6 +225,29 @@ fn a_hot_write_recalls_nothing_so_lost_readers_cannot_delay_it() {
         assert_eq!(recalls, 0);
         assert!(took < PROMPT, "a write of {} writers took {took:?}", writers.len());
     }
+}
+
+/// That reader turns to the next home, so the lock keeps moving between two homes, and each move ends every lease.
+#[test]
+fn a_reader_that_cannot_reach_the_home_of_a_hot_file_causes_only_one_round_of_recalls() {
+    let mut farm = Farm::new(0);
+    let (file, writers, mut readers) = (farm.make_file(), farm.mounts(40), farm.mounts(100));
+    let writes = Vec::from_iter(writers.iter().map(|&it| farm.keep_appending(it, 100 * MILLISECOND, file)));
+    let _reads = Vec::from_iter(readers.iter().map(|&it| farm.keep_reading(it, READ_EVERY, file)));
+    farm.pass(SECOND);
+    farm.world.network.block(&[(readers[0], home_of(file))]);
+    farm.pass(SECOND);
+    assert!(slowest(&writes) < SECOND, "the first move waits for that reader's own lease to run out");
+    let before = farm.of_homes();
+    for _ in 0..5 {
+        lose(&mut farm, &mut readers, &[Loss::Pause], 1);
+        farm.pass(SECOND);
+    }
+    let (after, took) = (farm.of_homes(), slowest(&writes));
+    println!("{} handoffs: {took:.1?}", after.handoffs - before.handoffs);
+    assert!(after.handoffs > before.handoffs + 10, "the lock has stayed at one home");
+    assert_eq!(after.leases_recalled, before.leases_recalled);
+    assert!(took < PROMPT);
 }
 
 /// The home cannot hand the lock to the writer until every lease has ended, and no write may wait for that.

@@ -119,7 +119,9 @@ Real processes in network namespaces, with links cut one way, gave no stale answ
 | Calls took up to 3.2 s if their home was cut off from two peers | The home recovered the inode on its four servers. The other two could not copy that recovery entry, so the next home could not write | Such a home declines instead. Calls take up to 1.2 s, because giving up on a second peer takes a second |
 | Reads took 1.7 s when their home was paused, if their mount had just been cut off from another server | A read waited for a renewal for twice the latency, which that server's late pong had raised, even after the mount had given the home up | A read waits only for a home that is answering |
 
-One wait remains. A home that is lost within 4 s of a pause or partition of its own still has the longer lease, and keeps others out for up to 2 s.
+Two waits remain. A home that is lost within 4 s of a pause or partition of its own still has the longer lease, and keeps others out for up to 2 s. And in one
+run of three, writes to two inodes still waited for the two cut-off servers to catch up, until the links came back. They began to wait 2 s after the cut, so we think
+that a server's own recovery of an unsettled inode ran on four. A leader that reaches all six could end such a wait with a recovery of its own.
 
 ## What is weak
 

@@ -28,6 +28,8 @@ use crate::{Options, read};
 
 /// The scrub moves no fewer spans than this, since a few would only leave another block partly dead.
 const MOVED_SPANS_MIN: usize = 8;
+/// The most reads in one step of the scrub. With a limit on bytes alone, a store of small files would get thousands a second.
+const STEP_READS_MAX: u64 = 25;
 /// A store repacks only for the sake of one part in this many of its disk.
 const REPACK_SHARE: u64 = 128;
 const REPACK_STEP_BYTES: u64 = 2 << 20;
@@ -171,6 +173,7 @@ impl Step {
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let (mut spans, mut bytes, mut next) = (Vec::new(), 0, Vec::new());
         let mut regions = Regions::default();
+        let read_bytes_min = if self.repacks { BLOCK } else { BLOCK.max(self.budget_bytes / STEP_READS_MAX) };
         let end = if self.repacks { row::all(row::Kind::Span).end } else { vec![u8::MAX] };
         for row in storage.scan(self.cursor.clone()..end) {
             let (key, value) = row?;
@@ -189,7 +192,7 @@ impl Step {
                     continue;
                 }
                 // However few its fragments, a span may cost a read of its own.
-                bytes += span.addresses().map_or(0, |stored| BLOCK.max(stored.end - stored.start));
+                bytes += span.addresses().map_or(0, |stored| read_bytes_min.max(stored.end - stored.start));
                 spans.push((inode, span));
             }
         }

@@ -104,7 +104,9 @@ impl Run {
             let walk = [Call::Permissions(dir), Call::Lookup(walked)].map(|call| (reader, call));
             [(writer, create), (writer, Call::Unlink(changing))].into_iter().chain(walk).collect()
         };
-        self.keep_calling(WARM_UP, calls)?;
+        self.pass(WARM_UP)?;
+        // The watch must begin before the writer has seemed to be alone for a second, which is when the home would advise it.
+        self.keep_calling(LEASE, calls)?;
         let (forwards, _) = self.requests_of(reader, |run| run.keep_calling(WATCHED, calls))?;
         at_most(forwards, 0, "steps of a walk were forwarded")
     }

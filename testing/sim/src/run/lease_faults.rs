@@ -280,7 +280,8 @@ impl Run {
     /// Has a home take long session leases, lose those sessions, and lock a file under short ones. The reader's old
     /// deadline is then too late for that file (rule 2). Chance does not put three faults in this order.
     fn shorten_the_homes_lease(&mut self) -> Verdict {
-        let (file, dir, reader) = (self.workload.shared[0], self.workload.known[1], self.world.servers());
+        // The first client has made the directory, and still holds its lock.
+        let (file, dir, reader) = (self.workload.shared[0], self.workload.known[1], self.world.servers() + 1);
         let (home, writer) = (file.inode.group().homes()[0], self.world.add_node(None, Locking::Eager));
         let appends = [(); 2].map(|()| self.workload.append(file));
         let [before, after] =

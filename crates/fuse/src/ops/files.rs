@@ -167,36 +167,35 @@ impl Files {
         flags: OpenFlags,
         caller: Caller,
     ) -> Result<(FileHandle, FopenFlags)> {
-        let check = self.check_open(inode, flags, caller);
+        match self.prepare_open(inode, node, flags, caller).await {
+            // The file has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
+            // kernel's one retry.
+            Ok(()) | Err(Error::Gone(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
         if inode.is_directory() {
-            check.await?;
             self.tree.open_directory(node, caller.thread)?;
             return Ok((self.handles.open(inode), FopenFlags::empty()));
-        }
-        match flags.acc_mode() {
-            OpenAccMode::O_WRONLY => _ = check.await?,
-            _ => self.attrs.open_to_read(inode, node, check).await?,
         }
         Ok((self.handles.open(inode), kernel::OPEN_FLAGS))
     }
 
-    /// Checks that the caller may open the inode. Later reads and writes rest on this check. It gives the size, which is
-    /// current if a file is opened for reading.
-    async fn check_open(&self, inode: InodeId, flags: OpenFlags, caller: Caller) -> Result<u64> {
-        let attrs = match flags.acc_mode() {
-            OpenAccMode::O_WRONLY => self.client.permissions(inode).await,
-            _ => self.client.leased_stat(inode).await,
-        };
-        let attrs = match attrs {
-            // The file has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
-            // kernel's one retry.
-            Err(Error::Gone(_)) => return Ok(0),
-            attrs => attrs?,
-        };
+    /// Checks that the caller may open the inode. Later reads and writes rest on this check.
+    async fn prepare_open(
+        &self,
+        inode: InodeId,
+        node: INodeNo,
+        flags: OpenFlags,
+        caller: Caller,
+    ) -> sixfold_fs::Result<()> {
+        let attrs = self.client.permissions(inode).await?;
         self.callers
             .act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags)))
             .await?;
-        Ok(attrs.size)
+        if !inode.is_directory() && flags.acc_mode() != OpenAccMode::O_WRONLY {
+            self.attrs.open_to_read(inode, node, caller.thread).await?;
+        }
+        Ok(())
     }
 }
 

@@ -87,14 +87,22 @@ impl KernelAttrs {
         self.permissions.are_surely(permissions)
     }
 
-    /// The reply to a `LOOKUP` that arrived at `began`.
+    /// Whether the reply to a `LOOKUP` needs only current permissions, which are leased even while an inode keeps changing.
+    /// The kernel asks again before it shows attributes to a program, or opens a file.
+    pub(crate) fn permissions_suffice(&self, inode: InodeId, thread: u32) -> bool {
+        let ignores_links = || Syscall::at_once(thread).is_some_and(|call| !call.uses_link_count());
+        inode.is_directory() || self.client.is_changing(inode) && ignores_links()
+    }
+
+    /// The reply to a `LOOKUP` that arrived at `began`. If the size `may_be_old`, the kernel keeps the size that it has.
     pub(crate) async fn lookup(
         &self,
-        found: (INodeNo, InodeId, Attrs),
+        (node, inode, mut attrs): (INodeNo, InodeId, Attrs),
+        may_be_old: bool,
         began: Instant,
         thread: u32,
     ) -> FileAttr {
-        let (node, inode, attrs) = found;
+        attrs.size = self.sizes.latest(node).filter(|_| may_be_old).unwrap_or(attrs.size);
         let attr = self.node_attr(node, inode, attrs, began).await;
         self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
         attr
@@ -190,8 +198,8 @@ impl KernelAttrs {
             self.sizes.note_next_request(node);
         }
         let mut guard = self.sizes.lock_shared(node).await;
-        let mut attrs = if self.client.is_hot_directory(inode) && is_permission_check() {
-            self.client.leased_stat(inode).await?
+        let mut attrs = if inode.is_directory() && self.client.is_changing(inode) && is_permission_check() {
+            self.client.permissions(inode).await?
         } else {
             self.client.stat(inode).await?
         };
@@ -201,6 +209,7 @@ impl KernelAttrs {
             attrs = self.client.stat(inode).await?;
         }
         let attr = self.note_reply(node, inode, &attrs, began);
+        self.sizes.note_reader(node, thread);
         let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel discard the reply, and a permission check would then use an older one.
         if self.sizes.may_be_below(node, attrs.size) && !must_lower && !is_permission_check() {
@@ -242,19 +251,22 @@ impl KernelAttrs {
         Ok(attr)
     }
 
-    /// Runs the `check` of an open for reading, and gives the kernel the size that the check has found.
+    /// Gives the kernel the size of a file that a thread is opening for reading.
     ///
     /// `sendfile`, mappings, `copy_file_range` and asynchronous reads all end at the kernel's size, and ask nothing
-    /// first. The kernel may have discarded the size in the reply to this call's lookup.
+    /// first. The kernel may have discarded the size in the `GETATTR` with which it has just checked this call.
     pub(crate) async fn open_to_read(
         &self,
         inode: InodeId,
         node: INodeNo,
-        check: impl Future<Output = Result<u64>>,
-    ) -> Result<()> {
+        thread: u32,
+    ) -> sixfold_fs::Result<()> {
         let guard = self.sizes.lock_shared(node).await;
         let size_max = self.sizes.max(node);
-        let size = check.await?;
+        let size = match self.sizes.take_if_read_by(node, thread) {
+            Some(size) => size,
+            None => self.client.stat(inode).await?.size,
+        };
         if self.sizes.may_be_below(node, size) {
             self.sizes.note_growth(node, size);
             self.sizes.raise(node, size).await;

@@ -41,6 +41,10 @@ struct Told {
     least_written: u64,
     /// An upper bound on the kernel's size.
     most: u64,
+    /// The size that the kernel has, unless it has discarded a reply.
+    latest: u64,
+    /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
+    reader: Option<u32>,
     /// When the kernel last got a reply that it cannot discard. It discards the replies to all earlier requests.
     exact_at: Option<Instant>,
     /// When a reply last told of less than `least` or `goal`.
@@ -105,14 +109,29 @@ impl Sizes {
 
     /// Notes a size that the kernel takes if its own is smaller.
     pub(super) fn note_growth(&self, node: INodeNo, end: u64) {
-        self.with(node, |told| told.most = told.most.max(end));
+        self.with(node, |told| told.grow(end));
     }
 
     /// Notes the end of a finished write, by the offset that the kernel sent.
     pub(super) fn note_written(&self, node: INodeNo, end: u64) {
         self.with(node, |told| {
-            (told.most, told.least_written) = (told.most.max(end), told.least_written.max(end))
+            told.grow(end);
+            told.least_written = told.least_written.max(end);
         });
+    }
+
+    /// Notes that the size last told came from a thread's `GETATTR`.
+    pub(super) fn note_reader(&self, node: INodeNo, thread: u32) {
+        self.with(node, |told| told.reader = Some(thread));
+    }
+
+    /// The size from a thread's last `GETATTR`, if this machine has learned nothing newer. It is given only once.
+    pub(super) fn take_if_read_by(&self, node: INodeNo, thread: u32) -> Option<u64> {
+        self.with(node, |told| told.reader.take_if(|reader| *reader == thread).map(|_| told.latest))?
+    }
+
+    pub(super) fn latest(&self, node: INodeNo) -> Option<u64> {
+        self.with(node, |told| told.latest)
     }
 
     pub(super) fn begin_setattr(&self, node: INodeNo) -> Setattr<'_> {
@@ -213,10 +232,15 @@ impl Sizes {
 
 impl Told {
     fn new(size: u64) -> Self {
-        Self { least: size, least_written: size, ..Self::default() }
+        Self { least: size, least_written: size, latest: size, ..Self::default() }
+    }
+
+    fn grow(&mut self, end: u64) {
+        (self.most, self.latest, self.reader) = (self.most.max(end), self.latest.max(end), None);
     }
 
     fn note(&mut self, size: u64) {
+        (self.latest, self.reader) = (size, None);
         self.least_written = self.least_written.min(size);
         if size < self.least.max(self.goal) {
             (self.least, self.goal, self.lowered_at) = (self.least.min(size), 0, Some(Instant::now()));

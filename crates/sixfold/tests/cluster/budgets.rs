@@ -110,4 +110,9 @@ fn looks_and_writes_keep_to_their_budgets() {
     let before = recalls();
     assert_eq!(cost(cluster, others_turn, write), WRITE_AT_HOME, "hot");
     assert!(recalls() - before < SAMPLES as u64 / 2, "hot writes recall leases");
+
+    // The kernel asks about a file several times on its way to it, but only one answer needs the size.
+    assert_eq!(cost(cluster, others_turn, |_| _ = fs::metadata(path(1, 0, "3"))), ONE_REQUEST, "hot stat");
+    let reopen = |_| _ = File::options().read(true).write(true).open(path(1, 0, "3")).unwrap();
+    assert_eq!(cost(cluster, others_turn, reopen), ONE_REQUEST, "hot open");
 }

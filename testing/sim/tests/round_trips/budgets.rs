@@ -46,7 +46,7 @@ fn cost<F: Future + Send + 'static>(
 /// One step of a path: the kernel checks the directory's permissions, and looks the name up.
 async fn look_up(client: &Client, dir: InodeId, name: impl Into<Bytes>) -> Result<InodeId, Error> {
     client.permissions(dir).await?;
-    Ok(client.leased_lookup(dir, name.into()).await?.0)
+    Ok(client.lookup_with(dir, name.into(), InodeId::is_directory).await?.0)
 }
 
 async fn stat(client: Client, dir: InodeId, name: impl Into<Bytes>) {
@@ -55,7 +55,7 @@ async fn stat(client: Client, dir: InodeId, name: impl Into<Bytes>) {
 
 /// What `cat` does once the path has been walked.
 async fn read_all(client: Client, file: InodeId) {
-    client.leased_stat(file).await.unwrap();
+    client.permissions(file).await.unwrap();
     assert_eq!(client.read(file, 0, 128 << 10).await.unwrap().len(), SMALL);
     assert!(client.read(file, SMALL as u64, 128 << 10).await.unwrap().is_empty());
 }

@@ -166,6 +166,18 @@ Seed 31 of the script in which a server's credential lies about its peers. The l
 committed the entry, as it does any that may have been acknowledged, and so left three fragments of its stripe. But each holder of a recovery entry has the whole stripes, so such an entry is now left for the next recovery.
 One that only one or two kept stores hold is still committed, since a recovery with four servers could miss it. The salvage then warns of stripes that it cannot decode.
 
+That fix was too narrow: 7 of 600 seeds still failed. In each, a write that was never acknowledged was on two or three stores, and the lies had left fewer than four
+counting as complete. The salvage committed it, and its stripe lost the bytes that were there before. In seed 499 two stores have the write and one complete store lacks it, which is just how
+an acknowledged write looks after three disks have gone back. So no rule can tell the two apart, and the script was wrong to expect it. Only the operator knows, and can now say so with `--right-folders`.
+The script does that and keeps all its checks. A second script salvages without it, and demands only that every name stays and no byte is wrong.
+Decoding small entries from their extra fragments would save some of these writes unaided. It needs another step in the salvage, would not save seed 499's, and is not built.
+
+### A store that was restored twice never caught up
+
+Seed 204856. A disk lost its last syncs, too few for any peer to notice, and served on. It was then restored to a snapshot that had those syncs. So it had diverged, no peer had voted with its
+history, and it waited for an operator although it was the only store with a fault. Nothing was lost. The superblocks look the same when five disks have gone back a little and the sixth is right,
+but those five servers must have restarted. A diverged store now also catches up if three peers are still in the run that it remembers. If three or more have restarted, it still waits for the operator.
+
 ### Failures that were the checks' own
 
 - **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.
@@ -308,7 +320,19 @@ ends, and 2 of 96 runs still failed. [Raising the kernel's size](sizes.md) has s
 A test that demands no repairs after `dev down` and `dev up` failed once in a whole run, and twice in about 90 more on a busy machine. The news that a record is saved gets no sync of its
 own, and a server left at once on `SIGTERM`, so all six came back with the top directory's last record pending. When four of them were ready before the other two, it was taken over
 on those four, and a late one repaired to the barrier. Nothing was lost. A server that is told to stop now syncs that news first, for 0.2 s at most, and 300 runs passed.
-A server can still stop before it has read the news, so this is rarer and not impossible.
+A server could still stop before it had read the news, which led to the next bug.
+
+### A salvage lost a file that all six folders had
+
+Two salvage tests each failed once, on a file that was written just before the servers were stopped and their folders copied. We could repeat it for all 20 files by killing the servers instead.
+The copies held the write only as a prepared entry. After the restart, garbage collection ran a recovery, though all six servers had the entry, and a recovery writes the stripes again under
+a new version. When three copies were put back, their fragments belonged to no version of the file, and three were left. There were two faults:
+
+- Garbage collection forced a recovery that nothing called for. If five servers are in sync, it now only takes the lock and announces the commit.
+- A home announces commits with its next ping, and a stopping server did not wait for that. It now waits, for a second at most, until it has no prepared entry left.
+  Having the home announce at once would not do, because its peers are stopping too, and may be gone by then.
+
+A copy that is taken after a crash can still lose its prepared entries, if the file changes again or a recovery runs with fewer than five servers. The forecast counts such files.
 
 ## By reading
 

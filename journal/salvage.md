@@ -59,10 +59,14 @@ until the sync, for every purpose. Looking for relatives, we found that `heal` c
 
 ## What is left
 
-- A rejected store's version of a file or directory that the kept stores also have is overwritten, with no quarantine. The forecast counts these.
+- A rejected store's version of a file or directory that the kept stores also have is overwritten, with no quarantine. The forecast counts these, and tells the operator to copy
+  those folders first. A quarantine is a mark on the one replica that a store has of an inode, so it cannot keep a second version. That would take a second copy of every such file, on disks that may have no
+  room for it, and a way for a later salvage to bring it back. `cp -a` of the rejected folders does the same with no new format, and putting such copies back is tested. So we have not built it.
 - The counter of inode numbers is raised only when the set has healed, and only by a command that is still waiting. A mount that starts before then can still take the id of a written-off copy.
   If all six stores have gone back, none knows the true count.
 - One or two right folders that come back after a salvage pass for old disks, and catch up unasked. The files that only they have go into the ordinary quarantine.
 - The forecast goes by versions, and reads no stripes. It counts every file with data whose newest version is on fewer than four stores, even if only its mode has changed, and it does not see damage that was there before.
 - The last step is still a flag in everyday repair.
-- Which files are beyond repair is kept only in memory. After a restart, `status` does not know until a read or the scrub finds them again.
+- Which files are beyond repair is kept only in memory. After a restart, `status` does not know until a read or the scrub finds them again, which can take
+  the scrub weeks. That holds only once all the servers that knew have restarted, and a read still gives `EIO`, never wrong bytes. Keeping the list would need a new kind of record in the WAL and of row in the index,
+  and rules for when writes, truncates and deletes remove one. All that would serve only a set that has been beyond its fault budget, so we have not built it. The runbook says to deal with the files before a restart.

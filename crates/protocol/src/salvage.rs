@@ -63,6 +63,16 @@ impl Plan {
         };
         Self { roles: std::array::from_fn(role), boots: servers.each_ref().map(|server| server.boot) }
     }
+
+    /// The plan of an operator who knows that no folder has been swapped. A store is old or has diverged only by a peer's
+    /// word, which is then a lie. A loss that the store has seen for itself still counts.
+    pub fn for_right_folders(servers: &[Greeting; SET_SIZE]) -> Self {
+        let role = |server: &Greeting| match server.superblock.loss {
+            None | Some(Loss::Old | Loss::Diverged) => Role::Complete,
+            Some(Loss::Empty | Loss::Damaged | Loss::Rejected) => Role::Incomplete,
+        };
+        Self { roles: servers.each_ref().map(role), boots: servers.each_ref().map(|server| server.boot) }
+    }
 }
 
 /// The **sides** of a set, as lists of slots, the largest first. A side is a largest possible group of stores of which

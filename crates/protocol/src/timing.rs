@@ -229,8 +229,8 @@ pub const GREET_AGAIN_AFTER: Duration = millis(100);
 /// Long enough for an unlink to be resolved and its file collected as an orphan, or for the news that a log entry is
 /// committed to arrive. From then on the store itself knows that it has something to free.
 pub const FREED_WITHIN: Duration = secs(6);
-/// How often a server that is stopping checks whether its disk has caught up.
-pub const DRAIN_POLL: Duration = millis(1);
+/// How often a server that is stopping checks whether its commits are all announced and synced.
+pub const DRAIN_POLL: Duration = millis(10);
 /// How often a server offers its description of the volume to another.
 pub const GOSSIP_EVERY: Duration = secs(5);
 

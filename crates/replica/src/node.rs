@@ -400,7 +400,7 @@ impl Node {
     }
 
     pub(crate) fn drain(&mut self) -> bool {
-        self.store.drain()
+        self.store.drain() && !self.store.awaits_commits()
     }
 
     pub(crate) fn open_sessions(&self) -> OpenSessions {

@@ -195,8 +195,11 @@ impl Peering {
             tracing::warn!(%peer, "the salvage is called off, because a peer has restarted");
         }
         let Superblock { history, peers, .. } = &greeting.superblock;
+        // A store that has diverged keeps what it knew of its peers before, for `has_only_stood_in`.
+        let has_diverged = self.loss() == Some(Loss::Diverged)
+            || self.superblock.history.has_diverged(&peers[self.id.slot()]);
         let remembered = &mut self.superblock.peers[peer.slot()];
-        if greeting.votes && history.is_current(remembered) {
+        if greeting.votes && history.is_current(remembered) && !has_diverged {
             let rebuilds = believable(history.rebuilds(), remembered.rebuilds());
             remembered.clone_from(history);
             remembered.runs.iter_mut().for_each(|run| run.rebuilds = rebuilds);
@@ -345,6 +348,9 @@ impl Peering {
     /// Whether a store that has diverged is itself the old copy, and may catch up. All five peers are then intact, and
     /// several have voted with this store. A right folder that is put back among five wrong ones is known to none of
     /// them, but for one that was down all along.
+    ///
+    /// Or else three peers have not restarted since this store last knew them. They cannot have changed folders, and every
+    /// quorum has included one of them, so the set has not forked.
     fn has_only_stood_in(&self) -> bool {
         let remembered = self
             .peers
@@ -352,7 +358,11 @@ impl Peering {
             .filter_map(|peer| Some(&peer.greeting.as_ref()?.superblock.peers[self.id.slot()]));
         let agreeing =
             remembered.filter(|it| it.latest().is_some() && self.superblock.history.is_current(it));
-        self.are_all_peers_intact() && agreeing.count() > 1
+        let has_run_on = |(peer, known): &(&Peer, &History)| {
+            peer.greeting.as_ref().zip(known.latest()).is_some_and(|(now, then)| now.boot == then.boot)
+        };
+        let witnesses = self.peers.iter().zip(&self.superblock.peers).filter(has_run_on);
+        self.are_all_peers_intact() && (agreeing.count() > 1 || witnesses.count() >= WITNESSES_MIN)
     }
 
     fn count_intact_in_reach(&self) -> usize {

@@ -16,8 +16,9 @@ use sixfold_fs::Client;
 use sixfold_fs::inode::{InodeState, Life};
 use sixfold_fs::ops::{CollectOrphan, Hold, RevokeFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned};
+use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
-use sixfold_protocol::{InodeId, OpId, READ_QUORUM};
+use sixfold_protocol::{InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
 use sixfold_replica::{Abandoned, Collector, View};
 
 pub(crate) struct GarbageCollector {
@@ -62,8 +63,11 @@ impl GarbageCollector {
         let (mut done, mut steps) = (0, Vec::new());
         let peers = || views.iter().map(|(_, view)| view);
         if has_stuck_tail(then, now)
-            && let Some(recovery) =
-                self.begin(inode, Step::Recover, client.apply(inode, Hold { recover: true }))
+            && let Some(recovery) = self.begin(
+                inode,
+                Step::Recover,
+                client.apply(inode, Hold { recover: needs_recovery(now, views) }),
+            )
         {
             done += recovery.await;
         }
@@ -145,6 +149,13 @@ fn lasting<'a, T: PartialEq>(then: &'a [T], now: &'a [T], tx: fn(&T) -> OpId) ->
 fn has_stuck_tail(then: &Inspected, now: &Inspected) -> bool {
     let state = now.replica_state;
     then.replica_state == state && (state.last != state.committed || state.promised > state.last.epoch)
+}
+
+/// Whether a stuck tail needs a recovery. One that five servers have is committed, and whoever takes the lock tells them so.
+/// A recovery would write its stripes again under a new version, which no earlier copy of a data folder has fragments of.
+fn needs_recovery(now: &Inspected, views: &[View]) -> bool {
+    let holds_tail = |copy: &Inspected| is_in_sync(&copy.replica_state, now.replica_state.last);
+    !holds_tail(now) || 1 + views.iter().filter(|(_, view)| holds_tail(view)).count() < WRITE_QUORUM
 }
 
 /// Between two inspections an inode can be born, opened and unlinked, and its open reference may still be on its way.

@@ -39,6 +39,12 @@ pub(crate) struct Args {
     /// This is needed if some folders have served in place of others, or were rebuilt in their place by a salvage.
     #[arg(long, value_name = "SERVERS", value_delimiter = ',', requires = "salvage")]
     keep: Vec<u16>,
+    /// No folder has been swapped or restored: the set has stopped because somebody with a server's credential lied.
+    ///
+    /// Without this, a write that was under way may have been acknowledged by stores that have lost it. It is then kept
+    /// even if it cannot be decoded. With this it is dropped, so an acknowledged write is lost silently if you are wrong.
+    #[arg(long, requires = "salvage", conflicts_with = "keep")]
+    right_folders: bool,
     /// Salvage without asking.
     #[arg(long, requires = "salvage")]
     force: bool,
@@ -78,13 +84,13 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
         return Ok(Begun::default());
     }
-    let forecast = set.forecast(&args.keep)?;
+    let forecast = set.forecast(args)?;
     eprintln!("{forecast}");
     let asked = Instant::now();
     if !args.force {
         confirm("Salvage the set?", "Add --force to salvage without being asked")?;
         ensure!(
-            set.forecast(&args.keep)?.loses_the_same_as(&forecast),
+            set.forecast(args)?.loses_the_same_as(&forecast),
             "set {id} has changed since that was worked out. Nothing has been changed; run this again"
         );
     }
@@ -103,20 +109,19 @@ struct Set<'a> {
 }
 
 impl Set<'_> {
-    fn forecast(&self, keep: &[u16]) -> Result<Forecast> {
+    fn forecast(&self, args: &Args) -> Result<Forecast> {
         let servers = self.ask(&Query::Superblock, |answer| match answer {
             Answer::Greeting(greeting) => Some(*greeting),
             _ => None,
         })?;
-        let (kept, sides) = (self.choose(keep, &servers)?, sides(&servers));
-        let plan = Plan::keeping(&kept, &servers);
-        let mut forecast = Forecast {
-            set: self.id,
-            plan,
-            mixes_sides: !sides.iter().any(|side| kept.iter().all(|slot| side.contains(slot))),
-            whole: 0,
-            losses: Losses::default(),
+        let (plan, mixes_sides) = if args.right_folders {
+            (Plan::for_right_folders(&servers), false)
+        } else {
+            let kept = self.choose(&args.keep, &servers)?;
+            let is_one_side = sides(&servers).iter().any(|side| kept.iter().all(|slot| side.contains(slot)));
+            (Plan::keeping(&kept, &servers), !is_one_side)
         };
+        let mut forecast = Forecast { set: self.id, plan, mixes_sides, whole: 0, losses: Losses::default() };
         let mut cursor = Cursor::over_all_buckets();
         while let Some(scope) = cursor.scope() {
             let mut held = self.ask(&Query::Holdings(scope), |answer| match answer {

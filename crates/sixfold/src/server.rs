@@ -15,8 +15,8 @@ use sixfold_store::{Format, StoreError};
 use crate::metrics::{self, Page};
 use crate::process::{NICENESS, ask_for_priority, on_termination, say};
 
-/// How long a server that is told to stop may wait for its disk.
-const DRAIN_MAX: Duration = Duration::from_millis(200);
+/// How long a server that is told to stop may wait for its disk, and for the pings with which leaders announce commits.
+const DRAIN_MAX: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -94,7 +94,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 }
 
 /// Ends the process. Every acknowledged log entry is synced already, but the mark that it is committed may not be.
-/// Syncing those marks first spares the next start some recoveries, and nothing is lost if there is no time for it.
+/// Waiting for those marks spares the next start some recoveries, and lets a salvage use all that a copy of the folder holds.
+/// The set loses nothing if there is no time for it.
 fn stop(running: &Receiver<Probe>) {
     if let Ok(probe) = running.try_recv() {
         let (done, drained) = mpsc::channel();

@@ -168,6 +168,10 @@ impl Replicas {
         self.unsettled_changes.pop_first()
     }
 
+    pub(crate) fn has_prepared_in_cache(&self) -> bool {
+        self.cache.values().any(|cached| !cached.state.replica().prepared.is_empty())
+    }
+
     pub(crate) fn counts(&self) -> Counts {
         self.counts
     }

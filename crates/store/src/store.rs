@@ -181,6 +181,11 @@ impl Store {
         self.wal.drain()
     }
 
+    /// Whether an inode that was used lately has a log entry that is not known to be committed. This looks through the cache.
+    pub fn awaits_commits(&self) -> bool {
+        self.replicas.has_prepared_in_cache()
+    }
+
     /// This server's copy of an inode, with all that has been logged, synced or not.
     pub fn replica(&mut self, inode: InodeId) -> Result<&Replica> {
         Ok(self.replicas.get(inode)?.replica())

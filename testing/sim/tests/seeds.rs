@@ -7,7 +7,7 @@ const REGRESSIONS: &[&[u64]] = &[
     // These failed as they are.
     &[58578, 71659, 97744, 216183, 217720, 7212885, 339511, 382307, 1010181, 3678, 3301742],
     &[41004640, 41045527, 41057065, 42020232, 42156161, 51067694, 60020085, 20823],
-    &[17345, 26585, 34268, 71404, 76721],
+    &[17345, 26585, 34268, 71404, 76721, 204856],
     // These failed when a fix was taken out again, or with a planted bug that the batch missed.
     &[87, 1005, 1157, 1279, 2500, 2728, 5568, 5902, 7003, 7067, 28372, 31138],
     // These failed without the standby connection.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use sixfold_disk::Snapshot;
 use sixfold_fs::Locking;
 use sixfold_fs::ops::Hold;
+use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::{Plan, Step, sides};
@@ -32,6 +33,8 @@ const SETTLING: Duration = Duration::from_secs(15);
 
 /// What each of some servers is to be started on.
 type Folders = Vec<(NodeId, Snapshot)>;
+/// What an operator sees of a set before choosing a plan.
+type Greetings = [Greeting; SET_SIZE];
 
 impl Run {
     pub(super) fn play_wrong_folders(&mut self) -> Verdict {
@@ -224,22 +227,50 @@ impl Run {
         if self.rng.bool() {
             let (steps, wait, count) =
                 (self.rng.usize(1..=3), self.rng.millis(1..1000), self.rng.usize(1..=SET_SIZE));
-            self.begin_salvage(Some(&kept), steps)?;
+            self.begin_salvage(|servers| Plan::keeping(&kept, servers), steps)?;
             self.pass(wait)?;
             let cut = self.some_servers(count);
             cut.iter().for_each(|&server| self.world.stop(server, Stop::PowerCut));
             cut.iter().for_each(|&server| self.world.start(server));
             self.pass(SETTLING)?;
         }
-        self.salvage(Some(&kept))?;
+        self.salvage(|servers| Plan::keeping(&kept, servers))?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// One folder goes back too little to be noticed, and serves. Then it is restored to a copy with the changes that it had
+    /// lost. It has diverged, but is the only one with any fault, so it must catch up unasked.
+    #[cfg(test)]
+    fn play_lone_divergence(&mut self) -> Verdict {
+        self.make_history()?;
+        let server = self.rng.usize(..SET_SIZE);
+        let earlier = self.world.drive(server).disk.snapshot();
+        let append = self.workload.append(self.workload.shared[0]);
+        self.probe(self.tasks[0].node, append, Service::DELAYED)?;
+        let later = self.swap(vec![(server, earlier)]);
+        self.pass(SETTLING)?;
+        self.run_bursts()?;
+        self.pass(NEWS)?;
+        self.swap(later);
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// The operator says that all the folders are right, and the salvage must find that lies have destroyed nothing.
+    #[cfg(test)]
+    fn play_slander(&mut self) -> Verdict {
+        self.slander()?;
+        self.salvage_if_needed_by(Plan::for_right_folders)?;
+        self.check_progress()?;
         self.check_healing()?;
         self.check_durability()
     }
 
     /// All the folders are right, but somebody with a server's credential lies about them under load. The set may
-    /// stop. No server may crash, no answer may be wrong, and a salvage must find that nothing has been destroyed.
+    /// stop. No server may crash, and no answer may be wrong.
     #[cfg(test)]
-    fn play_slander(&mut self) -> Verdict {
+    fn slander(&mut self) -> Verdict {
         use sixfold_protocol::access::Role;
 
         self.make_history()?;
@@ -256,10 +287,7 @@ impl Run {
             (0..SET_SIZE).for_each(|server| self.world.stop(server, Stop::PowerCut));
             (0..SET_SIZE).for_each(|server| self.world.start(server));
         }
-        self.salvage_if_needed()?;
-        self.check_progress()?;
-        self.check_healing()?;
-        self.check_durability()
+        Ok(())
     }
 
     /// Runs the workload twice, and returns a copy of each folder from between.
@@ -317,6 +345,10 @@ impl Run {
 
     /// Does what `sixfold heal --salvage` does, if the set has not come back by itself.
     fn salvage_if_needed(&mut self) -> Verdict {
+        self.salvage_if_needed_by(|servers| Plan::keeping(&sides(servers)[0], servers))
+    }
+
+    fn salvage_if_needed_by(&mut self, choose: impl Fn(&Greetings) -> Plan) -> Verdict {
         self.pass(SETTLING)?;
         let needs_it = |server| {
             let health = self.world.server(server).health();
@@ -325,17 +357,16 @@ impl Run {
         if !(0..SET_SIZE).any(needs_it) {
             return Ok(());
         }
-        self.salvage(None)
+        self.salvage(choose)
     }
 
-    /// Salvages the set. The operator keeps the stores in these slots, or else the largest side.
-    fn salvage(&mut self, kept: Option<&[NodeId]>) -> Verdict {
-        self.begin_salvage(kept, 3)?;
+    fn salvage(&mut self, choose: impl Fn(&Greetings) -> Plan) -> Verdict {
+        self.begin_salvage(choose, 3)?;
         self.pass(SETTLING)
     }
 
     /// Returns as soon as the servers have been told to take the last of so many steps.
-    fn begin_salvage(&mut self, kept: Option<&[NodeId]>, steps: usize) -> Verdict {
+    fn begin_salvage(&mut self, choose: impl Fn(&Greetings) -> Plan, steps: usize) -> Verdict {
         self.world.tally.add("world.salvages", 1);
         let admin = self.world.add_node(None, Locking::PerOp);
         let mut greetings = Vec::new();
@@ -346,7 +377,7 @@ impl Run {
             }
         }
         let greetings = greetings.try_into().expect("a set has six servers");
-        let plan = Plan::keeping(kept.unwrap_or(&sides(&greetings)[0]), &greetings);
+        let plan = choose(&greetings);
         self.world.note(format_args!("salvaging by {plan:?}"));
         for step in [Step::Prepare, Step::Settle, Step::Run].into_iter().take(steps) {
             if step != Step::Prepare {
@@ -381,6 +412,16 @@ mod tests {
     #[test]
     fn lies_about_peers_crash_no_server_and_destroy_nothing() {
         check_calm_runs(60, Run::play_slander);
+    }
+
+    #[test]
+    fn a_salvage_that_believes_the_lies_keeps_every_name_and_gives_no_wrong_byte() {
+        check_calm_runs(30, |run| run.slander().and_then(|()| run.salvage_and_read_all(Vec::new())));
+    }
+
+    #[test]
+    fn a_store_that_alone_has_diverged_catches_up_unasked() {
+        check_calm_runs(20, Run::play_lone_divergence);
     }
 
     #[test]

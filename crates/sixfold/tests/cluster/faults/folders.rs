@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -51,17 +52,21 @@ fn swap(cluster: &Cluster, servers: &[usize], own: &str, next: &str) {
 fn cluster_with_old_copies(servers: &[usize]) -> Cluster {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     write_files(&cluster, "old");
+    copy_folders_and_go_on(&cluster, servers);
+    cluster
+}
+
+fn copy_folders_and_go_on(cluster: &Cluster, servers: &[usize]) {
     cluster.dev("down").succeeded();
     for &server in servers {
-        let folders = [cluster.data(server), shelf(&cluster, server, "old")];
+        let folders = [cluster.data(server), shelf(cluster, server, "old")];
         Ran::new(Command::new("cp").arg("-a").args(folders)).succeeded();
     }
     cluster.dev("up").succeeded();
-    write_files(&cluster, "new");
+    write_files(cluster, "new");
     // By then the servers have told each other of these changes.
     std::thread::sleep(Duration::from_secs(2));
     cluster.tool("heal --wait 120").succeeded();
-    cluster
 }
 
 fn assert_stopped(cluster: &Cluster) {
@@ -128,6 +133,45 @@ fn a_salvage_keeps_all_that_is_on_four_servers_and_names_the_rest() {
     (0..FILES).for_each(|seed| fs::remove_file(cluster.path(0, &format!("new{seed}"))).unwrap());
     eventually("nothing is left to rebuild", || cluster.tool("status").output.status.success());
     assert_files(&cluster, &["old"]);
+}
+
+/// The old files can be decoded only if the fragments in the three old copies still count.
+fn assert_old_files_survive_a_salvage(cluster: &Cluster) {
+    swap(cluster, &[0, 1, 2], "lost", "old");
+    await_stop(cluster);
+    cluster.tool("heal --salvage 0 --force --wait 120").succeeded();
+    (0..FILES).for_each(|seed| fs::remove_file(cluster.path(0, &format!("new{seed}"))).unwrap());
+    eventually("nothing is left to rebuild", || cluster.tool("status").output.status.success());
+    assert_files(cluster, &["old"]);
+}
+
+#[test]
+fn a_salvage_can_use_the_last_writes_in_folders_that_were_copied_after_a_crash() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    write_files(&cluster, "old");
+    cluster.kill((0..6).map(Node::Server));
+    copy_folders_and_go_on(&cluster, &[0, 1, 2]);
+    // Garbage collection settles the entries that the crash left prepared.
+    std::thread::sleep(ANTI_ENTROPY_PASS);
+    assert_old_files_survive_a_salvage(&cluster);
+}
+
+#[test]
+fn a_salvage_can_use_what_homes_wrote_just_before_the_servers_were_stopped_and_copied() {
+    let cluster = Cluster::up("--sets 1 --mounts 2");
+    let names = || (0..FILES).map(|seed| format!("old{seed}"));
+    // A mount's first write to another mount's file goes through the file's home.
+    names().for_each(|name| fs::write(cluster.path(1, &name), "").unwrap());
+    for (seed, name) in (0..).zip(names()) {
+        let mut file = fs::OpenOptions::new().write(true).open(cluster.path(0, &name)).unwrap();
+        file.write_all(&noise(seed, 30_000)).unwrap();
+    }
+    copy_folders_and_go_on(&cluster, &[0, 1, 2]);
+    // The copies are now behind, and a repair keeps only the stripes that they know to be committed.
+    for name in names() {
+        fs::set_permissions(cluster.path(0, &name), fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    assert_old_files_survive_a_salvage(&cluster);
 }
 
 #[test]
@@ -236,6 +280,8 @@ fn a_salvage_asks_first_and_does_only_what_was_agreed_to() {
     swap(&cluster, &[0, 1, 2], "right", "old");
     await_stop(&cluster);
     assert!(matches!(forecast(&cluster, ""), [(21..), (20..), _]));
+    // If the three old folders were the right ones, their lack of the new files would mean that those had been deleted.
+    assert!(matches!(forecast(&cluster, "--right-folders"), [(21..), 0, (20..)]));
 
     // Runs the command on a terminal, and gives the answer once the question has appeared and `meanwhile` has run.
     let on_a_terminal = |answer: &str, meanwhile: &dyn Fn()| {

@@ -263,6 +263,10 @@ impl Lessor {
         self.inodes.get(&inode)?.get(&(part.clone(), link))
     }
 
+    pub(crate) fn count_leased_inodes(&self) -> usize {
+        self.inodes.len()
+    }
+
     pub(crate) fn leased_inodes(&self) -> Vec<InodeId> {
         self.inodes.keys().copied().collect()
     }

@@ -152,6 +152,8 @@ pub struct Health {
     pub space: Space,
     /// The step that a salvage has reached.
     pub salvage: Option<Step>,
+    /// Inodes that its home has leased, and for which it may yet have to ask a server that was away for a new grant.
+    pub short_of_grants: u64,
 }
 
 impl Health {

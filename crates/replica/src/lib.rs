@@ -25,6 +25,7 @@ mod stalls;
 mod sync_point;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use sixfold_protocol::histogram::Histogram;
@@ -171,6 +172,11 @@ impl ReplicaServer {
     /// A list of the open sessions that stays up to date, and that another thread can read.
     pub fn open_sessions(&self) -> OpenSessions {
         self.node.lock().open_sessions()
+    }
+
+    /// Where the server's home keeps [`Health::short_of_grants`] up to date, from another thread.
+    pub fn short_of_grants(&self) -> Arc<AtomicU64> {
+        self.node.lock().short_of_grants()
     }
 
     /// What it has done so far.

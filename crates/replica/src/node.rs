@@ -21,6 +21,7 @@ macro_rules! context {
 mod local;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::Greeting;
@@ -405,6 +406,10 @@ impl Node {
 
     pub(crate) fn open_sessions(&self) -> OpenSessions {
         self.sessions.shared()
+    }
+
+    pub(crate) fn short_of_grants(&self) -> Arc<AtomicU64> {
+        self.backlog.short_of_grants().clone()
     }
 
     pub(crate) fn stats(&self) -> Stats {

@@ -1,5 +1,7 @@
 //! What `sixfold status`, `sixfold top` and `sixfold heal` ask of a server.
 
+use std::sync::atomic::Ordering;
+
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::query::{Answer, Health};
 use sixfold_protocol::salvage::{Plan, Step};
@@ -28,6 +30,7 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         files: held.files,
         sessions: cx.sessions.open_links().len() as u64,
         salvage: cx.peering.salvage().map(|(step, _)| step),
+        short_of_grants: backlog.short_of_grants().load(Ordering::Relaxed),
         space: cx.room.space(cx.store, cx.now),
     }
 }

@@ -1,10 +1,12 @@
 //! The client inside a server that runs the operations forwarded to it.
 //!
 //! The home is a machine of its own, with its own connections, and all that it shares with its server is the list of
-//! open sessions. So it can have a thread to itself, and a hot file does not wait even for its home's server: its
-//! log entries need only the five quickest.
+//! open sessions and one count for `sixfold heal`. So it can have a thread to itself, and a hot file does not wait even
+//! for its home's server: its log entries need only the five quickest.
 
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use sixfold_fs::{Client, ops};
 use sixfold_protocol::access::CredentialPrefix;
@@ -13,7 +15,7 @@ use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
 use sixfold_protocol::message::{Forward, Forwarded, InodeReply, InodeRequest, Reply, Request};
 use sixfold_protocol::timing::LESSEE_SWEEP_EVERY;
 use sixfold_protocol::{InodeId, Instant, SetId, wire};
-use sixfold_replica::{Limits, OpenSessions};
+use sixfold_replica::{Limits, OpenSessions, ReplicaServer};
 
 /// Roughly the memory that the smallest forwarded request takes, if it is the first for its inode.
 const FORWARD_BYTES: usize = 4096;
@@ -22,6 +24,7 @@ const FORWARD_BYTES: usize = 4096;
 pub struct Home {
     client: Client,
     sessions: OpenSessions,
+    short_of_grants: Arc<AtomicU64>,
     refusals: Vec<Action>,
     /// The credential and the weight of each forwarded request that has not been answered. A caller may repeat a
     /// serial, so each has a list.
@@ -38,12 +41,13 @@ fn weight(forward: &Forward, request: &ops::Request) -> usize {
 }
 
 impl Home {
-    pub(crate) fn new(client: Client, set: SetId, sessions: OpenSessions, limits: Limits) -> Self {
+    pub(crate) fn new(client: Client, set: SetId, replica: &ReplicaServer, limits: Limits) -> Self {
         client.connect(set);
         let (refusals, unanswered, forward_bytes) = Default::default();
         Self {
             client,
-            sessions,
+            sessions: replica.open_sessions(),
+            short_of_grants: replica.short_of_grants(),
             refusals,
             unanswered,
             forward_bytes,
@@ -123,6 +127,7 @@ impl Machine<Sixfold> for Home {
         }
         let first = actions.len();
         let due = self.client.run(actions);
+        self.short_of_grants.store(self.client.count_short_of_grants() as u64, Ordering::Relaxed);
         for action in &actions[first..] {
             if let Action::Reply(link, Reply::Inode(_, InodeReply::Forwarded(serial, _))) = action {
                 self.note_answer(*link, *serial);

@@ -1,6 +1,8 @@
 //! `sixfold heal`: waits until every server holds everything acknowledged before the call.
 //!
-//! Servers heal by themselves. This asks each for a fresh anti-entropy pass, and waits for that pass to end.
+//! Servers heal by themselves. This asks each for a fresh anti-entropy pass, and waits for that pass to end. It also waits
+//! until the homes have replaced the grants that they lost with a restarted server. Otherwise the third restart in a set would leave
+//! their inodes with three grants, and so recall all their read leases at once.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -37,7 +39,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (mut progress, mut passes) = (Progress::start(), AntiEntropyPasses::request(&survey));
     loop {
         let health = passes.poll();
-        let (waiting, seconds) = (passes.unfinished(), started.elapsed().as_secs_f64());
+        let (waiting, seconds) = (&awaited(passes.unfinished(), &health), started.elapsed().as_secs_f64());
         let healed = waiting.is_empty();
         if healed {
             salvage.finish(&survey)?;
@@ -59,6 +61,15 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     }
 }
 
+/// The servers whose passes are `unfinished`, or else those whose homes still lack grants.
+fn awaited(unfinished: &[ServerId], health: &[Heard<Health>]) -> Vec<ServerId> {
+    if !unfinished.is_empty() {
+        return unfinished.to_vec();
+    }
+    let is_short = |health: &Heard<Health>| health.as_ref().is_ok_and(|health| health.short_of_grants > 0);
+    (0..).zip(health).filter(|(_, health)| is_short(health)).map(|(server, _)| ServerId(server)).collect()
+}
+
 fn describe_rest(health: &[Heard<Health>]) -> &'static str {
     let is_damaged = health.iter().flatten().any(|health| health.unrepairable > 0);
     if is_damaged { " that is left. Some files cannot be rebuilt; see `sixfold status`" } else { "" }
@@ -73,6 +84,9 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
         total(|health| health.repaired_inodes),
         size(total(|health| health.repaired_bytes)),
     );
+    if let short @ 1.. = total(|health| health.short_of_grants) {
+        line += &format!("; {short} leased inodes to lock again");
+    }
     let down: Vec<_> =
         waiting.iter().copied().filter(|server| health[usize::from(server.0)].is_err()).collect();
     if !down.is_empty() {
@@ -86,4 +100,17 @@ fn describe_wait(waiting: &[ServerId], health: &[Heard<Health>]) -> String {
         line += "; several servers have lost data, so see `sixfold status`";
     }
     line
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_home_that_lacks_grants_is_awaited_once_the_passes_have_ended() {
+        let health = [0, 7, 0].map(|short_of_grants| Ok(Health { short_of_grants, ..Health::default() }));
+        assert_eq!(awaited(&[ServerId(2)], &health), [ServerId(2)]);
+        assert_eq!(awaited(&[], &health), [ServerId(1)]);
+        assert_eq!(awaited(&[], &health[..1]), []);
+    }
 }

@@ -3,6 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use rangemap::RangeSet;
@@ -40,6 +42,8 @@ pub(crate) struct Backlog {
     requested: u64,
     begun: u64,
     finished: u64,
+    /// How many of the home's leased inodes may lack a grant. The home sets this from its own thread.
+    short_of_grants: Arc<AtomicU64>,
 }
 
 impl Backlog {
@@ -185,6 +189,10 @@ impl Backlog {
     /// At least how long every quarantined copy has been kept.
     pub(super) fn quarantine_age(&self, now: Instant) -> Duration {
         now - self.quarantined_at
+    }
+
+    pub(crate) fn short_of_grants(&self) -> &Arc<AtomicU64> {
+        &self.short_of_grants
     }
 
     pub(crate) fn count_repairable(&self) -> u64 {

@@ -1,10 +1,12 @@
 //! What the mounts notice when a home is lost, and when every server is restarted in turn.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Result};
+use sixfold_protocol::query::Health;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, create, home_of, slowest};
@@ -51,9 +53,9 @@ fn the_work_of_a_lost_home_moves_within_a_second() {
 }
 
 /// Makes directories of small files, and returns all their inodes.
-async fn make_library(client: Client, dirs: usize, files_each: usize) -> Result<Vec<InodeId>> {
+async fn make_library(client: Client, dirs: Range<usize>, files_each: usize) -> Result<Vec<InodeId>> {
     let mut inodes = Vec::new();
-    for dir in 0..dirs {
+    for dir in dirs {
         let dir = create(&client, InodeId::ROOT, dir.to_string(), Kind::Directory).await?;
         inodes.push(dir);
         for file in 0..files_each {
@@ -70,7 +72,7 @@ fn restarting_every_server_in_turn_causes_no_stampede() {
     const MOUNTS: usize = 40;
     for (seed, stop) in (0..).zip([Stop::Crash, Stop::PowerCut]) {
         let mut farm = Farm::new(seed);
-        let (library, mounts) = (farm.make(|client| make_library(client, 30, 39)), farm.mounts(MOUNTS));
+        let (library, mounts) = (farm.make(|client| make_library(client, 0..30, 39)), farm.mounts(MOUNTS));
         let (library, mut programs) = (Arc::<[InodeId]>::from(library), Vec::new());
         for (node, part) in mounts.iter().flat_map(|&node| (0..10).map(move |part| (node, part))) {
             let library = library.clone();
@@ -110,5 +112,38 @@ fn restarting_every_server_in_turn_causes_no_stampede() {
             assert_eq!((after.terms, after.fetches, farm.of_homes().leases_recalled), (0, 0, 0));
             assert!(took < SECOND);
         }
+    }
+}
+
+/// The homes take seconds to replace the grants of so many inodes, which is longer than a server takes to catch up.
+#[test]
+fn a_rolling_restart_that_waits_as_heal_does_recalls_nothing_of_a_large_library() {
+    let mut farm = Farm::new(0);
+    let mut library = Vec::new();
+    for part in 0..10 {
+        library.extend(farm.make(move |client| make_library(client, 6 * part..6 * (part + 1), 499)));
+    }
+    let mounts = farm.mounts(10);
+    for (&node, part) in mounts.iter().zip(library.chunks(library.len() / mounts.len())) {
+        let part = part.to_vec();
+        farm.call(node, async move |client| {
+            for inode in part {
+                client.stat(inode).await?;
+            }
+            Ok(())
+        });
+    }
+    for (server, stop) in (0..SET_SIZE).zip([Stop::Crash, Stop::PowerCut].into_iter().cycle()) {
+        farm.world.stop(server, stop);
+        farm.pass(SECOND / 2);
+        farm.world.start(server);
+        let started = farm.world.now();
+        let is_healed = |health: Health| health.is_in_sync() && health.short_of_grants == 0;
+        while !(0..SET_SIZE).all(|server| is_healed(farm.world.server(server).health())) {
+            assert!(farm.world.now() - started < 30 * SECOND, "the set never counts as healed");
+            farm.pass(10 * MILLISECOND);
+        }
+        println!("{stop:?} of {server}: healed after {:.1?}", farm.world.now() - started);
+        assert_eq!(farm.of_homes().leases_recalled, 0);
     }
 }

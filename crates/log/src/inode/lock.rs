@@ -13,7 +13,7 @@ use sixfold_protocol::timing::{GRANTS_GRACE, TICKET_LEAD_MAX};
 use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
 use super::fetch::Offers;
-use super::grants::{Grants, Held, Quorum, count};
+use super::grants::{Grants, Held, Members, Quorum, count};
 use super::handoff::Handoff;
 use super::queue::Queue;
 use super::recovery::Recovery;
@@ -36,6 +36,8 @@ struct Term {
     grants: Grants,
     phase: Phase,
     handoff: Handoff,
+    /// The grants that took part in the term's last recovery.
+    recovered_under: Members,
 }
 
 enum Phase {
@@ -101,6 +103,7 @@ impl Lock {
             grants: Grants::new(self.inode, request),
             phase: Phase::Asking(Asking::default()),
             handoff: Handoff::default(),
+            recovered_under: Members::default(),
         }));
     }
 
@@ -208,7 +211,8 @@ impl Lock {
 
     pub(super) fn begin_recovery(&mut self, cx: &mut Context) -> Result<(), Failed> {
         let term = self.term.as_deref_mut().expect("only a lock term can call for a recovery");
-        term.phase = Phase::Recovering(Recovery::begin(cx, self.inode, &term.grants)?);
+        let recovery = Recovery::begin(cx, self.inode, &term.grants)?;
+        (term.recovered_under, term.phase) = (recovery.members(), Phase::Recovering(recovery));
         Ok(())
     }
 
@@ -217,10 +221,18 @@ impl Lock {
         self.serving().filter(|grants| grants.count_in_sync() >= WRITE_QUORUM).map(Grants::start)
     }
 
-    pub(super) fn must_recover_to_write(&self, cx: &Context) -> bool {
-        let is_kept_out =
-            |grants: &Grants| count(&grants.members(cx)) < WRITE_QUORUM && grants.any_diverged(cx);
-        self.writing().is_some_and(|grants| self.needs_recovery || is_kept_out(grants))
+    /// Whether a write lacks a fifth server that a recovery would bring in. That is one with a stray log entry or promise,
+    /// or one that lacks a recovery entry which is not `committed`. The latter could learn that entry only by hearing from
+    /// all four servers that have it, and one of those may be cut off from it.
+    pub(super) fn must_recover_to_write(&self, cx: &Context, committed: Version) -> bool {
+        let (Some(grants), Some(term)) = (self.writing(), &self.term) else { return false };
+        let was_left_out = |(slot, held): (usize, &Held)| {
+            let could_take_part = !held.state.partial && cx.session(self.inode, slot).is_leased(cx.now);
+            could_take_part && !grants.is_in_sync(slot) && term.recovered_under[slot] != Some(held.id)
+        };
+        let lacks_start = || committed < grants.start() && grants.answering(cx).any(was_left_out);
+        self.needs_recovery
+            || count(&grants.members(cx)) < WRITE_QUORUM && (grants.any_diverged(cx) || lacks_start())
     }
 
     /// Prompts the servers that lag, if a write cannot do without them. Returns whether any was prompted.
@@ -264,7 +276,7 @@ impl Lock {
         has_deferred: bool,
         has_more: bool,
     ) -> Option<Ending> {
-        let Term { grants, phase, handoff } = self.term.as_deref_mut()?;
+        let Term { grants, phase, handoff, .. } = self.term.as_deref_mut()?;
         if matches!(phase, Phase::Serving) && grants.is_recalled() {
             let may_write = grants.answering(cx).count() >= WRITE_QUORUM;
             let has_work = has_more || may_write && has_deferred || handoff.owes_any(queue, may_write);

@@ -48,6 +48,10 @@ impl Recovery {
         Ok(Self { epoch, members, promises: Some(Box::default()), sent_at: cx.now })
     }
 
+    pub(super) fn members(&self) -> Members {
+        self.members
+    }
+
     pub(super) fn handle_promise(&mut self, slot: usize, grant: GrantId, promise: Promise) {
         if let Some(promises) = self.promises.as_mut().filter(|_| self.members[slot] == Some(grant)) {
             promises[slot] = Some(promise);

@@ -11,7 +11,7 @@ Each mount in the tests reads ten times a second, a message takes up to 0.4 ms, 
 | The same when another mount is paused every 0.1 s | **up to 1.7 s** for a rename | up to 0.70 s |
 | A hot write recalls nothing, and lost readers cannot delay it | **314 recalls, 0.50 s** | none, 6 ms |
 | A lost home's work moves within 1 s | 0.64 s | 0.63 s |
-| Restarting every server in turn causes no stampede | One request for each lost lease. After a power cut, **3.3 s** for a pass over 120 files | The same requests, and 0.75 s at most. **Not with a large library,** unless the restarts are spaced |
+| Restarting every server in turn causes no stampede | One request for each lost lease. After a power cut, **3.3 s** for a pass over 120 files | The same requests, and 0.75 s at most. |
 | A lone writer takes the lock, and gives it up within 1 s | At its fourth write; within 9 ms | The same |
 | The lock does not flap | **up to 48 moves a minute** | none after the first three, or one for each visit if visits are 10 s apart or more |
 | An idle mount sends no renewals | None. A busy one sends about 3 a second to each home | The same |
@@ -57,11 +57,41 @@ A write of over 256 KiB takes the lock without advice, so a file that is read wh
 
 After a power cut the connection stays open for 3 s. Each read under a suspended lease waited 50 ms for a renewal, even once the home was suspected. It now waits only for a home that answers.
 
-## A quick rolling restart of a large library still stampedes
+## A quick rolling restart of a large library stampeded
 
-A home asks a restarted server for about 1,300 grants a second, and `heal` does not wait for that. With 30,000 leased inodes and a restart every 4 s, the third restart left
+A home asks a restarted server for about 1,300 grants a second, and `heal` did not wait for that. With 30,000 leased inodes and a restart every 4 s, the third restart left
 most of the other homes' inodes with three grants. It cost 18,640 recalls and 32,640 requests, where 14,000 leases had been lost with the server. With 8 s more between restarts there was no recall.
-This is not mended. The test in `failover.rs` has only 1,200 inodes, and [the guide](../docs/DEPLOYMENT.md#restart-every-server) asks for a pause. The cure would be for `heal` to wait for the homes.
+The guide first asked for a pause of 90 s. Now each server reports how many inodes its home has yet to ask about, and `heal` waits for zero. A home that does not hear
+one of its peers reports all its leased inodes, or `heal` could ask before the home had noticed the restart. A test in `failover.rs` restarts all six under 30,000 leases. If it waits only for anti-entropy,
+each restart takes 2.1 s and the third recalls 1,636 leases. If it waits for the homes too, each takes up to 5.8 s and none recalls any.
+
+## Homes that are cut off from their peers
+
+A check on real mounts found three delays, and [impaired_homes.rs](../testing/sim/src/impaired_homes.rs) reproduces each with 40 seeds.
+
+| The slowest call when | Before | After |
+|---|---|---|
+| A home recovers an inode just after it was cut off from two peers | up to 3.7 s | 0.65 s |
+| A home is lost within 3 s of a partition of its own | 1.4-2.1 s | 0.65 s |
+| A home is cut off from two to five peers | 1.0-1.1 s | 0.76 s |
+
+**A recovery entry on four servers.** We suspected garbage collection, but that does nothing unless four peers answer. The home itself ran the recovery, for a read that came before it had given up on its two peers.
+Those two could not copy the entry, because each heard only three of the four servers that had it. The next leader reached all six, and still waited for the copy. It now recovers again, once for each grant that
+took no part in its last recovery. Forbidding the first recovery would not do, because a link can also fail in the middle of one.
+
+**One late pong** stretched a home's own leases to 2 s, for the next 4 s. They now follow the shorter of two round trips that did not overlap.
+
+**A home waited a second** before it gave up on a second peer, as a mount does. A mount gains nothing by giving up, but a home's callers can go to the next home. So a client inside a server now waits only as long as its lease lasts.
+At first it always did, and `crowd.rs` caught that: with one server down, a hiccup of 0.6 s at another failed 16 log entries, although no other home could have done better. The shorter wait now applies only if the peers fell silent together.
+
+The last two changes could have made an overload worse. These are the routines completed in the overload tests of `crowd.rs`, in thousands, for three seeds:
+
+| Test | Before | After |
+|---|---|---|
+| A long overload | 22.5-24.3 | 23.0-25.4 |
+| Requests that are late again and again | 43.4-47.1 | 43.3-47.3 |
+| A crowd that swamps one home | 31.3-32.5 | 29.7-32.6 |
+| No healthy lease ends | 6.45-6.53 | 6.25-6.51 |
 
 ## Budgets
 

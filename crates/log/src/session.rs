@@ -15,8 +15,8 @@ use sixfold_protocol::message::{
 };
 use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE,
-    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, Timeout, WITNESS_AFTER,
-    surely_within,
+    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, SUSPECT_MORE_AFTER, Timeout,
+    WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -298,7 +298,7 @@ impl Sessions {
     }
 
     /// On a home, the longest renewal of read leases, and so the longest that a lost reader holds a write up. It grows
-    /// only with a standing queue, whereas one late pong lengthens the home's own leases for some seconds.
+    /// only while a queue stands, whereas the home's own leases stay longer for some seconds afterwards.
     pub(crate) fn renewal_max(&self) -> Duration {
         let of = |host: ServerId| self.latency(host.set()).for_queue(HOSTED_LEASE, &self[host].latency);
         self.config.host.map_or(Duration::ZERO, of)
@@ -551,7 +551,12 @@ impl Sessions {
         }
         let expiry = |timeout| since + self.allow_ping(timeout, server, since).min(close_after);
         let rest_answer = server.set().servers().all(|other| other == server || self[other].is_answering());
-        Liveness::suspect_at(expiry, rest_answer && last_heard_at - since >= WITNESS_AFTER, now)
+        // Peers that fall silent together suggest that this home is cut off, and its callers are better off at the next.
+        // If one was down before, the next home could not write without this one either.
+        let is_recent = |other: ServerId| since - self[other].liveness.heard_at() < HOSTED_LEASE.least();
+        let may_be_cut_off = self.config.host.is_some() && server.set().servers().all(is_recent);
+        let more_after = if may_be_cut_off { HOSTED_LEASE } else { SUSPECT_MORE_AFTER };
+        Liveness::suspect_at(expiry, rest_answer && last_heard_at - since >= WITNESS_AFTER, more_after, now)
     }
 
     fn allow_ping(&self, timeout: Timeout, server: ServerId, since: Instant) -> Duration {

@@ -110,7 +110,8 @@ pub const SILENT_AFTER: Timeout = Timeout::new(100, 1);
 pub const SUSPECT_AFTER: Timeout = Timeout::new(250, 3);
 /// The ping timeout when another server of the set is down already, or when no server at all is answering. Giving up
 /// gains nothing in either case. A write needs five servers, so dropping a second only aborts the writes in flight. And
-/// if all are silent, this client is probably the slow one.
+/// if all are silent, this client is probably the slow one. A client inside a server whose peers fall silent together
+/// waits only for [`HOSTED_LEASE`].
 pub const SUSPECT_MORE_AFTER: Timeout = Timeout::new(1000, 3);
 /// The connection to a suspect server is closed once a ping has been unanswered this long.
 pub const CLOSE_AFTER: Timeout = Timeout::new(3000, 6);
@@ -368,7 +369,8 @@ const _: () = {
     // The stages of the failure detector come in order, and a witness can speak before a server becomes suspect.
     assert!(ms(SILENT_AFTER.least) < ms(WITNESS_AFTER) && ms(WITNESS_AFTER) < ms(SUSPECT_AFTER.least));
     assert!(
-        ms(SUSPECT_AFTER.least) < ms(SUSPECT_MORE_AFTER.least)
+        ms(SUSPECT_AFTER.least) < ms(HOSTED_LEASE.least)
+            && ms(HOSTED_LEASE.least) < ms(SUSPECT_MORE_AFTER.least)
             && ms(SUSPECT_MORE_AFTER.least) < ms(CLOSE_AFTER.least)
     );
     // A silent client loses its locks first, then its open files, and its connection last.

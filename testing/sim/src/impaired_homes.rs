@@ -13,7 +13,7 @@ use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
-use crate::world::{NodeId, World};
+use crate::world::{NodeId, Stop, World};
 
 const READER: NodeId = SET_SIZE;
 const WRITERS: [NodeId; 2] = [SET_SIZE + 1, SET_SIZE + 2];
@@ -54,6 +54,14 @@ impl Scene {
         self.file.group().homes()[0]
     }
 
+    /// Cuts the links between the home and this many of its peers, in both directions.
+    fn cut_home_off_from(&mut self, count: usize) {
+        let (home, mut peers) = (self.home(), self.file.group().homes()[1..].to_vec());
+        self.rng.shuffle(&mut peers);
+        let cut = Vec::from_iter(peers[..count].iter().flat_map(|&peer| [(home, peer), (peer, home)]));
+        self.world.network.block(&cut);
+    }
+
     /// Lets `time` pass, in which the `busy` clients keep making calls. Every call must succeed.
     fn run(&mut self, busy: &[NodeId], time: Duration) {
         for _ in 0..time.as_millis() / STEP.as_millis() {
@@ -81,17 +89,71 @@ impl Scene {
     }
 }
 
-/// The home needs a second to give up on two peers at once. The next home then has the usual second.
 #[test]
 fn a_home_that_is_cut_off_from_two_peers_leaves_its_work_to_the_next() {
     for seed in 0..40 {
         let mut scene = Scene::new(seed);
-        let (home, mut peers) = (scene.home(), scene.file.group().homes()[1..].to_vec());
-        scene.rng.shuffle(&mut peers);
-        let cut = Vec::from_iter(peers[..2].iter().flat_map(|&peer| [(home, peer), (peer, home)]));
-        scene.world.network.block(&cut);
+        scene.cut_home_off_from(2);
         scene.run(&EVERYBODY, Duration::from_secs(6));
         assert!(scene.slowest < Duration::from_secs(2), "seed {seed}: a call took {:?}", scene.slowest);
+    }
+}
+
+/// The home has not yet given up on its two peers when a read makes it recover, so the recovery entry is on four servers.
+/// Each of the two reaches only three of those, which is too few to learn it from.
+#[test]
+fn a_recovery_by_a_home_that_is_cut_off_from_two_peers_holds_no_write_up() {
+    for seed in 0..40 {
+        let mut scene = Scene::new(seed);
+        // A lone writer takes the lock, and dies before it has announced its last commit.
+        scene.run(&WRITERS[..1], 2 * LEASE_AFTER);
+        scene.world.stop(WRITERS[0], Stop::Crash);
+        scene.calls = Default::default();
+        scene.run(&[], Duration::from_millis(1500 + 10 * seed));
+        scene.cut_home_off_from(2);
+        scene.run(&[READER], Duration::from_millis(500));
+        scene.run(&[READER, WRITERS[1]], Duration::from_secs(6));
+        assert_eq!(scene.world.server(scene.home()).stats().client.log.recoveries_on_four, 1);
+        assert!(scene.slowest < Duration::from_secs(1), "seed {seed}: a call took {:?}", scene.slowest);
+    }
+}
+
+#[test]
+fn a_home_that_hears_too_few_peers_holds_calls_up_for_under_a_second() {
+    for seed in 0..40 {
+        let mut scene = Scene::new(seed);
+        scene.run(&EVERYBODY, Duration::from_millis(5 * seed));
+        scene.cut_home_off_from(2 + seed as usize % 4);
+        scene.run(&EVERYBODY, Duration::from_secs(6));
+        assert!(scene.slowest < Duration::from_secs(1), "seed {seed}: a call took {:?}", scene.slowest);
+    }
+}
+
+/// The pongs that a pause or a partition has held up must not lengthen the home's own leases.
+#[test]
+fn the_work_of_a_home_that_is_lost_just_after_a_hiccup_moves_within_a_second() {
+    for seed in 0..40 {
+        let mut scene = Scene::new(seed);
+        scene.run(&[], Duration::from_millis(100));
+        let home = scene.home();
+        let cut = Vec::from_iter((0..SET_SIZE).filter(|&peer| peer != home).map(|peer| (peer, home)));
+        let is_paused = seed % 2 == 0;
+        if is_paused {
+            scene.world.pause(home)
+        } else {
+            scene.world.network.block(&cut)
+        }
+        scene.run(&[], Duration::from_millis(2000));
+        if is_paused {
+            scene.world.resume(home)
+        } else {
+            scene.world.network.unblock(&cut)
+        }
+        scene.run(&[], Duration::from_millis(500));
+        scene.run(&EVERYBODY, Duration::from_millis(200 + 50 * seed));
+        scene.world.pause(home);
+        scene.run(&EVERYBODY, Duration::from_secs(3));
+        assert!(scene.slowest < Duration::from_secs(1), "seed {seed}: a call took {:?}", scene.slowest);
     }
 }
 

@@ -25,6 +25,8 @@ const BACKPRESSURE_TIMES: u32 = 32;
 #[derive(Default)]
 pub(crate) struct Latency {
     round_trip: Peak,
+    /// The same without hiccups: of two successive round trips that did not overlap, only the shorter counts.
+    sustained: Peak,
     /// The round trip plus a wait for the server's disk.
     with_disk: Peak,
     /// The latest round trip.
@@ -44,6 +46,7 @@ impl Latency {
         if now - self.run_at >= round_trip {
             (self.earlier, self.run_at) = (self.last, now);
         }
+        self.sustained.note(round_trip.min(self.earlier), now);
         self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
         round_trip > SPIKE_MIN.max(std::mem::replace(&mut self.last, round_trip) * SPIKE_TIMES)
     }
@@ -89,9 +92,10 @@ impl<'a> SetLatency<'a> {
         })
     }
 
-    /// The lease for a client inside `host`. A lease counts from its ping, so it must outlast the round trip.
+    /// The lease for a client inside `host`. A lease counts from its ping, so it must outlast the round trip. A hiccup
+    /// does not lengthen it, because a home that was lost next would keep the others out for all of that lease.
     pub(super) fn for_lease(&self, timeout: Timeout, host: &Latency, now: Instant) -> Duration {
-        self.for_server(timeout, host, |latency| latency.round_trip.at(now))
+        self.for_server(timeout, host, |latency| latency.sustained.at(now))
     }
 
     /// A timeout that follows only standing queues, and ignores pongs that a partition held up.

@@ -8,7 +8,7 @@
 //! 3. Its connection is closed, which drops all that was queued for it.
 
 use sixfold_protocol::Instant;
-use sixfold_protocol::timing::{CHECK_GRACE, RECHECK_AFTER, SUSPECT_AFTER, SUSPECT_MORE_AFTER, Timeout};
+use sixfold_protocol::timing::{CHECK_GRACE, RECHECK_AFTER, SUSPECT_AFTER, Timeout};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Liveness {
@@ -59,15 +59,16 @@ impl Liveness {
     }
 
     /// When a server that is not yet suspect becomes so. `expiry` gives the time at which a timeout runs out, and
-    /// `is_only_one` says that the rest of the set answers and that a witness has been heard.
+    /// `is_only_one` says that the rest of the set answers and that a witness has been heard. If not, the timeout is `more_after`.
     pub(super) fn suspect_at(
         expiry: impl Fn(Timeout) -> Instant,
         is_only_one: bool,
+        more_after: Timeout,
         now: Instant,
     ) -> Instant {
         match is_only_one {
             true => expiry(SUSPECT_AFTER),
-            false => (now + RECHECK_AFTER).clamp(expiry(SUSPECT_AFTER), expiry(SUSPECT_MORE_AFTER)),
+            false => (now + RECHECK_AFTER).clamp(expiry(SUSPECT_AFTER), expiry(more_after)),
         }
     }
 }

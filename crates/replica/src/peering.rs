@@ -347,17 +347,19 @@ impl Peering {
 
     /// Whether a store that has diverged is itself the old copy, and may catch up. All five peers are then intact, and
     /// several have voted with this store. A right folder that is put back among five wrong ones is known to none of
-    /// them, but for one that was down all along.
+    /// them, but for one that was down all along. In a new set a peer may have heard of no generation from this slot at all.
+    /// That counts as agreement unless the peer was rebuilt, since an intact store that was never rebuilt has forgotten nothing.
     ///
     /// Or else three peers have not restarted since this store last knew them. They cannot have changed folders, and every
     /// quorum has included one of them, so the set has not forked.
     fn has_only_stood_in(&self) -> bool {
-        let remembered = self
-            .peers
-            .iter()
-            .filter_map(|peer| Some(&peer.greeting.as_ref()?.superblock.peers[self.id.slot()]));
-        let agreeing =
-            remembered.filter(|it| it.latest().is_some() && self.superblock.history.is_current(it));
+        let agrees = |greeting: &&Greeting| {
+            let Superblock { history, peers, .. } = &greeting.superblock;
+            let remembered = &peers[self.id.slot()];
+            (remembered.latest().is_some() || history.rebuilds() == 0)
+                && self.superblock.history.is_current(remembered)
+        };
+        let agreeing = self.peers.iter().filter_map(|peer| peer.greeting.as_ref()).filter(agrees);
         let has_run_on = |(peer, known): &(&Peer, &History)| {
             peer.greeting.as_ref().zip(known.latest()).is_some_and(|(now, then)| now.boot == then.boot)
         };
@@ -371,5 +373,45 @@ impl Peering {
 
     fn greet_all(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.greet_at = Instant(0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn first_generation(boot: u32, rebuilds: u64) -> History {
+        let mut history = History::default();
+        history.advance(BootId(boot), rebuilds);
+        history
+    }
+
+    /// Only server 1 remembers the folder that server 0 had before. The rest remember nothing of server 0.
+    fn may_heal_after_diverging(mut own: Superblock, peers_rebuilds: u64) -> bool {
+        own.history = first_generation(10, 0);
+        let mut peering = Peering::new(ServerId(0), BootId(10), own);
+        for peer in 1..SET_SIZE as u16 {
+            let history = first_generation(peer.into(), peers_rebuilds);
+            let mut superblock = Superblock { history, ..Superblock::default() };
+            if peer == 1 {
+                superblock.peers[0] = first_generation(20, 0);
+            }
+            peering.handle_greeting(
+                ServerId(peer),
+                &Greeting { boot: BootId(peer.into()), votes: true, superblock },
+            );
+        }
+        peering.review(true);
+        assert_eq!(peering.loss(), Some(Loss::Diverged));
+        peering.may_heal()
+    }
+
+    #[test]
+    fn a_store_that_lost_its_first_generation_catches_up_unless_its_peers_may_be_the_wrong_ones() {
+        assert!(may_heal_after_diverging(Superblock::default(), 0));
+        assert!(!may_heal_after_diverging(Superblock::default(), 1));
+        let mut knows_another_folder = Superblock::default();
+        knows_another_folder.peers[2] = first_generation(30, 0);
+        assert!(!may_heal_after_diverging(knows_another_folder, 0));
     }
 }

@@ -126,7 +126,10 @@ pub(crate) fn listen(address: &str) -> Result<TcpListener> {
     let everywhere = || Some((Ipv4Addr::UNSPECIFIED, address.rsplit_once(':')?.1.parse().ok()?).into());
     let local: SocketAddr =
         address.parse().ok().or_else(everywhere).with_context(|| format!("{address} is not HOST:PORT"))?;
-    TcpListener::bind(local).with_context(|| format!("cannot listen on {local}"))
+    let listener = TcpListener::bind(local).with_context(|| format!("cannot listen on {local}"))?;
+    // The floor's servers call each other before they accept any call. With the usual backlog, the clients would fill it first.
+    rustix::net::listen(&listener, i32::MAX)?;
+    Ok(listener)
 }
 
 /// Calls a machine that may not be listening yet.

@@ -136,9 +136,7 @@ pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
 /// inode to itself for this long. So the lock does not keep moving to and fro.
 pub const LOCK_MOVE_PAYS_AFTER: Duration = secs(10);
 /// Writes that are further apart than this are occasional, and are left to the home.
-pub const WRITE_STREAK_GAP: Timeout = Timeout::new(20, 2);
-/// How long the advice to take a lock holds.
-pub const LOCK_ADVICE_LASTS: Duration = secs(2);
+pub const WRITE_STREAK_GAP: Duration = secs(2);
 /// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
 pub const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// How long a home may take to start a call.

@@ -75,7 +75,7 @@ impl Usage {
         call: &Call<S>,
     ) -> bool {
         let (client, now) = (call.id.client, cx.now);
-        if self.calls.last != Some(client) || cx.is_overdue(WRITE_STREAK_GAP, inode, self.streak.1) {
+        if self.calls.last != Some(client) || now - self.streak.1 > WRITE_STREAK_GAP {
             self.streak.0 = 0;
         }
         if let Some((_, at)) = self.advised.take_if(|(advised, _)| *advised != client) {

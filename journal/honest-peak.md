@@ -65,6 +65,8 @@ We compared it with an independent program in C++, in turn, at 160 clients and 2
 | `farm-floor` | 4.7, 3.8, 1.9 | 25, 57, 12 |
 | C++ | 2.0, 9.9, 2.4 | 11, 35, 10 |
 
+The first run on 42 machines hung. The floor's servers call each other before they accept any call, and 30 machines had by then filled their backlogs of 128.
+
 ## First results
 
 On tmpfs the generator served every kind in full at 89,800 operations a second, for 38 µs of processor time each.

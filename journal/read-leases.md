@@ -41,6 +41,20 @@ The attributes are in another inode's log. A reply that carried both would have 
 call itself, sends the lease that results, and only then sends the first answer. The mount's next call finds the lease. If the second inode is locked by somebody else, the
 answer waits for at most 50 ms, and the mount asks for itself.
 
+## Three changes that came from counting requests
+
+We logged every forwarded request in a run of `peak` with 200 mounts. There were 111,000, for 34,000 operations and the checks after them.
+
+**A suspended lease waits for its renewal.** 8,400 requests were reads whose lease had only passed its deadline. Each asked for a renewal and was also forwarded, so the home sent the whole copy again.
+Such a read now waits for the renewal, and is forwarded only if that takes over 50 ms.
+
+**A listing fetches attributes only when they are wanted.** The mount used to fetch them for every `READDIRPLUS`, which the kernel sends for the first page of any listing. The 460 listings of that run wanted only
+names, as a glob or a search for a module does, and each cold file still cost six grants. Now the first lookup of a listed entry fetches its page, and `READDIRPLUS` is gone.
+
+**Opening a hot file asked the home three times,** in the `LOOKUP`, the `GETATTR` of the permission check, and the `OPEN`. Only the `GETATTR` asks now. The `LOOKUP` is answered under the lease on
+the permissions, with the size that the kernel already has, and the `OPEN` uses the size that its own thread's `GETATTR` has just found. We did not answer the `GETATTR` from the lease too, although that would
+make the open free: overlayfs copies a file up inside an `open`, and takes its length from such a request.
+
 ## What is not leased
 
 Whatever another client has changed in the last second. A client's own changes do not count against it, or a program that writes a file and reads it back would send a request for each read.

@@ -178,6 +178,12 @@ Seed 204856. A disk lost its last syncs, too few for any peer to notice, and ser
 history, and it waited for an operator although it was the only store with a fault. Nothing was lost. The superblocks look the same when five disks have gone back a little and the sixth is right,
 but those five servers must have restarted. A diverged store now also catches up if three peers are still in the run that it remembers. If three or more have restarted, it still waits for the operator.
 
+A review of that rule, and of the one for [a new set](wrong-folders.md), found three ways for a right folder to be overwritten. Each now has a test in `peering.rs`.
+
+- A right folder came back among five rebuilt peers. It noted the runs of three that had never met its stand-in, heard from a fourth that it had diverged, and took the three for peers that had run on. Only peers that were never rebuilt now count.
+- A peer that had never served made up the two agreeing peers together with a rebuilt one. Both must now never have been rebuilt, unless both have voted with the store.
+- A diverged store stopped noting its peers' generations until it had caught up, although it voted meanwhile. If all five had gone back in that time, it would have caught up from them. It now notes them again as soon as it may vote.
+
 ### Failures that were the checks' own
 
 - **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.

@@ -195,11 +195,12 @@ impl Peering {
             tracing::warn!(%peer, "the salvage is called off, because a peer has restarted");
         }
         let Superblock { history, peers, .. } = &greeting.superblock;
-        // A store that has diverged keeps what it knew of its peers before, for `has_only_stood_in`.
+        // A store that has diverged keeps what it knew of its peers before, for `has_only_stood_in`. Once it votes
+        // again it must follow them like any other store, or it would not notice if they all went back.
         let has_diverged = self.loss() == Some(Loss::Diverged)
             || self.superblock.history.has_diverged(&peers[self.id.slot()]);
         let remembered = &mut self.superblock.peers[peer.slot()];
-        if greeting.votes && history.is_current(remembered) && !has_diverged {
+        if greeting.votes && history.is_current(remembered) && (self.is_vouched_for || !has_diverged) {
             let rebuilds = believable(history.rebuilds(), remembered.rebuilds());
             remembered.clone_from(history);
             remembered.runs.iter_mut().for_each(|run| run.rebuilds = rebuilds);
@@ -347,24 +348,26 @@ impl Peering {
 
     /// Whether a store that has diverged is itself the old copy, and may catch up. All five peers are then intact, and
     /// several have voted with this store. A right folder that is put back among five wrong ones is known to none of
-    /// them, but for one that was down all along. In a new set a peer may have heard of no generation from this slot at all.
-    /// That counts as agreement unless the peer was rebuilt, since an intact store that was never rebuilt has forgotten nothing.
+    /// them, but for one that was down all along.
     ///
-    /// Or else three peers have not restarted since this store last knew them. They cannot have changed folders, and every
-    /// quorum has included one of them, so the set has not forked.
+    /// Peers that were never rebuilt can show it in two more ways. Several know nothing against this store, as in a new set
+    /// where they have yet to hear from it. Or three have not restarted since this store last knew them, so they cannot have
+    /// changed folders, and every quorum has included one of them. A rebuilt peer shows neither: it passes for intact
+    /// whatever it was rebuilt from, so a right folder would note its run on first meeting it.
     fn has_only_stood_in(&self) -> bool {
-        let agrees = |greeting: &&Greeting| {
-            let Superblock { history, peers, .. } = &greeting.superblock;
-            let remembered = &peers[self.id.slot()];
-            (remembered.latest().is_some() || history.rebuilds() == 0)
-                && self.superblock.history.is_current(remembered)
-        };
-        let agreeing = self.peers.iter().filter_map(|peer| peer.greeting.as_ref()).filter(agrees);
-        let has_run_on = |(peer, known): &(&Peer, &History)| {
-            peer.greeting.as_ref().zip(known.latest()).is_some_and(|(now, then)| now.boot == then.boot)
-        };
-        let witnesses = self.peers.iter().zip(&self.superblock.peers).filter(has_run_on);
-        self.are_all_peers_intact() && (agreeing.count() > 1 || witnesses.count() >= WITNESSES_MIN)
+        let (mut have_voted_with_it, mut know_nothing_against_it, mut have_run_on) = (0, 0, 0);
+        for (peer, known) in self.peers.iter().zip(&self.superblock.peers) {
+            let Some(Greeting { boot, superblock, .. }) = &peer.greeting else { continue };
+            let remembered = &superblock.peers[self.id.slot()];
+            let agrees = self.superblock.history.is_current(remembered);
+            have_voted_with_it += usize::from(agrees && remembered.latest().is_some());
+            if superblock.history.rebuilds() == 0 {
+                know_nothing_against_it += usize::from(agrees);
+                have_run_on += usize::from(known.latest().is_some_and(|then| then.boot == *boot));
+            }
+        }
+        self.are_all_peers_intact()
+            && (have_voted_with_it > 1 || know_nothing_against_it > 1 || have_run_on >= WITNESSES_MIN)
     }
 
     fn count_intact_in_reach(&self) -> usize {
@@ -413,5 +416,76 @@ mod tests {
         let mut knows_another_folder = Superblock::default();
         knows_another_folder.peers[2] = first_generation(30, 0);
         assert!(!may_heal_after_diverging(knows_another_folder, 0));
+    }
+
+    fn greeting_of(peer: u16, history: History, remembered: History) -> Greeting {
+        let mut superblock = Superblock { history, ..Superblock::default() };
+        superblock.peers[0] = remembered;
+        Greeting { boot: BootId(peer.into()), votes: true, superblock }
+    }
+
+    /// Server 0 starts on a folder that knew each peer in the run which `boot_of` gives.
+    fn put_back(boot_of: impl Fn(u32) -> u32) -> Peering {
+        let peers = std::array::from_fn(|slot| match slot {
+            0 => History::default(),
+            peer => first_generation(boot_of(peer as u32), 0),
+        });
+        Peering::new(
+            ServerId(0),
+            BootId(11),
+            Superblock { loss: None, history: first_generation(10, 0), peers },
+        )
+    }
+
+    /// All five peers were rebuilt from wrong folders, and only the last to greet has met server 0's stand-in.
+    #[test]
+    fn a_right_folder_does_not_catch_up_from_rebuilt_peers_that_it_has_only_just_met() {
+        let mut peering = put_back(|peer| 100 + peer);
+        for peer in 1..SET_SIZE as u16 {
+            let remembered = if peer == 5 { first_generation(20, 0) } else { History::default() };
+            peering.handle_greeting(
+                ServerId(peer),
+                &greeting_of(peer, first_generation(peer.into(), 1), remembered),
+            );
+        }
+        peering.review(true);
+        assert!(peering.are_all_peers_intact() && !peering.may_heal());
+    }
+
+    /// Server 1 has been down since the set was made. Server 2 was rebuilt, and met the stand-in before that had changed.
+    #[test]
+    fn a_peer_that_has_never_served_does_not_help_a_rebuilt_one_to_outvote_a_right_folder() {
+        let mut peering = put_back(|peer| 100 + peer);
+        peering.superblock.peers[1] = History::default();
+        for peer in (1..SET_SIZE as u16).rev() {
+            let (history, remembered) = match peer {
+                1 => (History::default(), History::default()),
+                2 => (first_generation(2, 1), first_generation(10, 0)),
+                _ => (first_generation(peer.into(), 1), first_generation(20, 0)),
+            };
+            peering.handle_greeting(ServerId(peer), &greeting_of(peer, history, remembered));
+        }
+        peering.review(true);
+        assert!(peering.are_all_peers_intact() && !peering.may_heal());
+    }
+
+    #[test]
+    fn a_diverged_store_that_votes_again_notices_when_all_its_peers_go_back() {
+        let mut peering = put_back(|peer| peer);
+        let greet = |peering: &mut Peering, changes: usize, restarts: u32| {
+            for peer in 1..SET_SIZE as u16 {
+                let mut greeting =
+                    greeting_of(peer, first_generation(peer.into(), 0), first_generation(20, 0));
+                (0..changes).for_each(|_| greeting.superblock.history.advance(greeting.boot, 0));
+                greeting.boot.0 += 100 * restarts;
+                peering.handle_greeting(ServerId(peer), &greeting);
+            }
+            peering.review(true);
+        };
+        greet(&mut peering, 0, 0);
+        assert!(peering.loss() == Some(Loss::Diverged) && peering.votes() && peering.may_heal());
+        greet(&mut peering, 50, 0);
+        greet(&mut peering, 0, 1);
+        assert!(!peering.votes() && !peering.may_heal());
     }
 }

@@ -416,7 +416,7 @@ mod tests {
 
     #[test]
     fn a_salvage_that_believes_the_lies_keeps_every_name_and_gives_no_wrong_byte() {
-        check_calm_runs(30, |run| run.slander().and_then(|()| run.salvage_and_read_all(Vec::new())));
+        check_calm_runs(60, |run| run.slander().and_then(|()| run.salvage_and_read_all(Vec::new())));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use super::cluster_for_load;
 use super::load::{BUSY, Load};
@@ -32,14 +33,34 @@ fn pause_two_servers(cluster: &Cluster, meanwhile: impl FnOnce() + Send) {
     });
 }
 
+/// Mount 0 must hold the lock of `file`.
+fn assert_a_write_names_the_paused_servers(cluster: &Cluster, mut file: File) {
+    let inode = format!("inode={} ", file.metadata().unwrap().ino());
+    pause_two_servers(cluster, || file.write_all(b"second").unwrap());
+    await_line(cluster, &[Node::Client(0)], &[&inode, "done after", "servers [1, 4]"]);
+}
+
 #[test]
 fn a_write_names_the_paused_servers_that_it_waited_for() {
     let cluster = Cluster::up("--sets 1 --locking eager");
     let mut file = File::create(cluster.path(0, "file")).unwrap();
     file.write_all(b"first").unwrap();
-    let inode = format!("inode={} ", file.metadata().unwrap().ino());
-    pause_two_servers(&cluster, || file.write_all(b"second").unwrap());
-    await_line(&cluster, &[Node::Client(0)], &[&inode, "done after", "servers [1, 4]"]);
+    assert_a_write_names_the_paused_servers(&cluster, file);
+}
+
+#[test]
+fn a_write_names_the_paused_servers_once_its_mount_has_taken_the_lock_from_the_home() {
+    let cluster = Cluster::up("--sets 1");
+    // The mount that creates a file would have its lock from the start.
+    File::create(cluster.path(1, "file")).unwrap();
+    let mut file = File::options().write(true).open(cluster.path(0, "file")).unwrap();
+    eventually("the writing mount holds the lock", || {
+        (0..5).for_each(|_| file.write_all(b"first").unwrap());
+        let locks: Value = serde_json::from_str(&cluster.tool("locks --json /file").succeeded()).unwrap();
+        let claim = &locks["claims"][0];
+        claim["held"] == true && claim["exclusive"] == true && claim["home"] == false
+    });
+    assert_a_write_names_the_paused_servers(&cluster, file);
 }
 
 #[test]

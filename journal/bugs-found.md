@@ -184,6 +184,17 @@ A review of that rule, and of the one for [a new set](wrong-folders.md), found t
 - A peer that had never served made up the two agreeing peers together with a rebuilt one. Both must now never have been rebuilt, unless both have voted with the store.
 - A diverged store stopped noting its peers' generations until it had caught up, although it voted meanwhile. If all five had gone back in that time, it would have caught up from them. It now notes them again as soon as it may vote.
 
+### A repair of a copy in quarantine stopped the server
+
+Seed 21733. A hostile client gave one server a committed entry that its peers had no trace of, so that copy went into quarantine. Then the peers prepared an entry, and had committed none.
+That does not end a quarantine, but repair went ahead all the same, and left a copy that was both whole and in quarantine. Such a copy passes for one that a salvage has written off, so the next
+log entry erased it, found its predecessor gone, and tripped an assertion. Repair now leaves a copy in quarantine alone until the peers have decided a version.
+
+### Garbage collection waited to catch up with a copy that counts for nothing
+
+Seed 89684. A writer died when it had told only one server of a commit, and that server had lost data and did not vote. Each of the other five saw a peer that was ahead, and so chose to catch up instead
+of settling the entry. But catching up ignores a peer that does not vote, so the entry stayed prepared for as long as that store stayed old. Nothing was lost. Both steps now look only at whole copies.
+
 ### Failures that were the checks' own
 
 - **A relay outlives its client** (seed 4553, 15efae8). A client crashed with a write waiting at the combiner.

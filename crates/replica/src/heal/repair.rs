@@ -172,6 +172,10 @@ impl Healer {
         if sources.len() < DATA_FRAGMENTS && !is_salvage {
             return Err(RetryReason::TooFewSources);
         }
+        // Log entries that the peers have only prepared do not end a quarantine, so they must not overwrite the copy.
+        if target == Version::ZERO && self.with_local(|local| Ok(local.copy(inode)?.quarantined.is_some()))? {
+            return Err(RetryReason::TooFewSources);
+        }
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
@@ -228,7 +232,7 @@ impl Healer {
 }
 
 /// The views of whole copies, and of no copy at all.
-fn whole(views: &[View]) -> impl Iterator<Item = &View> + Clone {
+pub(super) fn whole(views: &[View]) -> impl Iterator<Item = &View> + Clone {
     views.iter().filter(|(_, view)| !view.replica_state.partial)
 }
 

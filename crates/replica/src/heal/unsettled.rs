@@ -25,7 +25,7 @@ use sixfold_protocol::query::{INSPECT_MAX, Inspected};
 use sixfold_protocol::timing::{GC_ROUND, GC_STAGGER};
 use sixfold_protocol::{InodeId, Instant, Version, WRITE_QUORUM};
 
-use super::repair::is_forgotten;
+use super::repair::{is_forgotten, whole};
 use super::{Healer, View};
 use crate::Result;
 use crate::node::Local;
@@ -182,7 +182,8 @@ impl Healer {
             view.replica_state.committed > ours.committed
                 && (!has_later_recovery_entry || view.metadata.life == Life::Gone)
         };
-        if ours.partial || views.iter().any(is_ahead) {
+        // Only a whole copy can be caught up with. A store that has lost data may be alone in having heard of a commit.
+        if ours.partial || whole(views).any(is_ahead) {
             self.catch_up(inode, views);
         } else if ours.committed != Version::ZERO && is_forgotten(views) {
             self.local().backlog().want(inode, false);
@@ -193,8 +194,7 @@ impl Healer {
     }
 
     fn catch_up(&self, inode: InodeId, views: &[View]) {
-        let whole = views.iter().map(|(_, view)| view.replica_state).filter(|state| !state.partial);
-        let committed = whole.map(|state| state.committed).max().unwrap_or_default();
+        let committed = whole(views).map(|(_, view)| view.replica_state.committed).max().unwrap_or_default();
         _ = self.with_local(|local| {
             if local.copy(inode)?.replica_state.partial {
                 local.backlog().want(inode, false);

@@ -1,6 +1,7 @@
 //! One real server, with everybody else played by the test, so that each order of events is exact.
 
 mod eviction;
+mod gc;
 mod hostile;
 mod locks;
 mod quarantine;

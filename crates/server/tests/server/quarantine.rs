@@ -2,8 +2,8 @@
 
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{InodeRequest, Request};
-use sixfold_protocol::metadata::Metadata;
-use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::query::Query;
+use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{BootId, InodeId, SetId, Version};
 
 use crate::rig::{PEERS_BOOT, Rig, entry};
@@ -18,20 +18,7 @@ fn be_contradicted(rig: &mut Rig, number: u64, voter: Option<BootId>) {
         Request::Inode(inode, InodeRequest::Append { committed: entry.version, entry: entry.into() }),
     );
     rig.send(WRITER, Request::Inode(inode, InodeRequest::CatchUp));
-    let nothing = Inspected {
-        replica_state: ReplicaState::default(),
-        voter,
-        metadata: Metadata::initial(inode),
-        recovery_entry_metadata: None,
-        referenced: false,
-        absent: Vec::new(),
-        given_up: Vec::new(),
-    };
-    for peer in 1..=5 {
-        rig.answer(peer, |query| {
-            (*query == Query::Inspect(vec![inode])).then(|| Answer::Inspected(vec![nothing.clone()]))
-        });
-    }
+    (1..=5).for_each(|peer| rig.show(peer, inode, ReplicaState::default(), voter));
 }
 
 fn rig() -> Rig {
@@ -55,4 +42,20 @@ fn peers_that_do_not_vote_or_have_restarted_unchecked_are_no_evidence() {
     be_contradicted(&mut rig, 2, Some(BootId(PEERS_BOOT.0 + 1)));
     let health = rig.server.health();
     assert_eq!((health.quarantined, health.inodes), (0, 2));
+}
+
+#[test]
+fn a_copy_in_quarantine_is_overwritten_only_once_the_peers_have_committed_something() {
+    let (mut rig, inode) = (rig(), InodeId::new(1, SetId(0), true));
+    be_contradicted(&mut rig, 1, Some(PEERS_BOOT));
+    let last = Version { seq: 2, ..Version::ZERO };
+    for (committed, is_repaired) in [(Version::ZERO, false), (last, true)] {
+        rig.asked.clear();
+        rig.send(WRITER, Request::Inode(inode, InodeRequest::CatchUp));
+        let theirs = ReplicaState { committed, last, ..ReplicaState::default() };
+        (1..=4).for_each(|peer| rig.show(peer, inode, theirs, Some(PEERS_BOOT)));
+        assert_eq!(rig.asked.iter().any(|(.., query)| matches!(query, Query::Copy(..))), is_repaired);
+        assert_eq!(rig.server.health().quarantined, (!is_repaired).into());
+        rig.pass(REPAIR_RETRY_AFTER);
+    }
 }

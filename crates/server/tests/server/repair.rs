@@ -4,8 +4,7 @@
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::item::Page;
 use sixfold_protocol::message::{Data, InodeRequest, Request, Want};
-use sixfold_protocol::metadata::Metadata;
-use sixfold_protocol::query::{Answer, Inspected, Query};
+use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::{ServerId, TermId, Version};
 
 use crate::rig::{INODE, PEERS_BOOT, Rig, answers, recovery_entry};
@@ -31,20 +30,7 @@ fn prompt(rig: &mut Rig, peers: &[(u16, ReplicaState)]) {
     rig.hello(HOLDER, HOLDER);
     rig.send(HOLDER, Request::Inode(INODE, InodeRequest::CatchUp));
     for &(peer, replica_state) in peers {
-        let metadata = Metadata::initial(INODE);
-        let recovery_entry_metadata = replica_state.recovery_entry.then(|| metadata.clone());
-        let copy = Inspected {
-            voter: Some(PEERS_BOOT),
-            replica_state,
-            metadata,
-            recovery_entry_metadata,
-            referenced: false,
-            absent: Vec::new(),
-            given_up: Vec::new(),
-        };
-        rig.answer(peer, |query| {
-            matches!(query, Query::Inspect(_)).then(|| Answer::Inspected(vec![copy.clone()]))
-        });
+        rig.show(peer, INODE, replica_state, Some(PEERS_BOOT));
     }
 }
 

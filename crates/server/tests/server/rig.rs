@@ -1,15 +1,16 @@
 //! One server, whose clock and disk move only when told to, and whose peers say only what they are told to.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use sixfold_disk::MemoryDisk;
-use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
+use sixfold_protocol::entry::{Change, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::generation::{Greeting, Superblock};
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Lock, Mode, Reply, Request};
 use sixfold_protocol::metadata::Metadata;
-use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{
@@ -34,6 +35,8 @@ pub(crate) struct Rig {
     starting: Option<ServerId>,
     /// What the server has asked its peers, and they have yet to answer.
     pub(crate) asked: Vec<(ServerId, u64, Query)>,
+    /// The inodes whose locks the server's own client has asked for.
+    pub(crate) locks_asked: BTreeSet<InodeId>,
 }
 
 impl Rig {
@@ -61,7 +64,7 @@ impl Rig {
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
         let (server, _) = Server::new(Config { client, boot: BootId(1), limits }, store, clock.clone());
-        let mut rig = Self { server, clock, starting, asked: Vec::new() };
+        let mut rig = Self { server, clock, starting, asked: Vec::new(), locks_asked: BTreeSet::new() };
         rig.pass(2 * LEASE_MAX);
         rig
     }
@@ -98,6 +101,10 @@ impl Rig {
                 Reply::Answer(serial, Answer::Greeting(greeting.into()))
             }
             Request::Query(serial, query) => return self.asked.push((peer, serial, query)),
+            Request::Inode(inode, InodeRequest::Lock(_)) => {
+                self.locks_asked.insert(inode);
+                return;
+            }
             _ => return,
         };
         self.server.handle(Event::Reply(peer, reply));
@@ -111,6 +118,29 @@ impl Rig {
         let (peer, serial, query) = self.asked.remove(index);
         self.server.handle(Event::Reply(peer, Reply::Answer(serial, reply(&query).unwrap())));
         self.pass(Duration::ZERO);
+    }
+
+    /// Has a peer say where its copy of an inode stands, and in which run it votes on that inode.
+    pub(crate) fn show(
+        &mut self,
+        peer: u16,
+        inode: InodeId,
+        replica_state: ReplicaState,
+        voter: Option<BootId>,
+    ) {
+        let metadata = Metadata::initial(inode);
+        let copy = Inspected {
+            replica_state,
+            voter,
+            recovery_entry_metadata: replica_state.recovery_entry.then(|| metadata.clone()),
+            metadata,
+            referenced: false,
+            absent: Vec::new(),
+            given_up: Vec::new(),
+        };
+        self.answer(peer, |query| {
+            (*query == Query::Inspect(vec![inode])).then(|| Answer::Inspected(vec![copy.clone()]))
+        });
     }
 
     /// Lets the disk do one round of jobs, and does `meanwhile` after they have begun.

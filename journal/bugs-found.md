@@ -424,3 +424,18 @@ Seed 60020085, in the fourth audit. On full disks a create took 3.7 s, and a ser
 
 We then read the other chores for the same fault, and found it once more. A server that had seen a client silent for 6 s could free *all* its file locks a moment later, including one that the client
 had come back and taken meanwhile. Each lock now has a serial, and the chore frees nothing if it meets a later one. We never saw this happen, and its test stages the late chore by hand.
+
+### An `rmdir` whose outcome was deleted with its directory
+
+Seeds 61914 and 88938, of the first 100,000 with homes. A client was cut off for five seconds while the commit of its `rmdir` was on its way. The primary was the doomed directory itself, whose id
+came last. Another client removed that directory and garbage collection deleted it, so the first client could not learn its outcome, and reported `EIO`. Forwarding had widened the window, since a
+request is in doubt from the moment that it is sent. A directory that loses its name is no longer chosen as the primary, which costs no step.
+
+### A read that starved under `per-op`
+
+Seed 37810. A read asked for its data, a later call ran meanwhile, and that call's unlock cancelled the fetch, again and again. The unlock now waits for the fetch.
+
+### A read-only mount that no home would recover for
+
+Found by a test of real processes. To keep a half-connected home from recovering an inode on four servers, we had it decline such reads. With two servers really down, all four homes declined, and a
+read-only mount cannot recover by itself. The refusal is gone: a write that needs a fifth server now recovers again, which had made it needless.

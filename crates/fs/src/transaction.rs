@@ -1,6 +1,7 @@
 //! Atomic changes to several inodes, on any sets.
 //!
-//! A transaction lays an intent on each of its inodes but the last, and then commits on the last, its **primary**.
+//! A transaction lays an intent on each of its inodes but the last, and then commits on its **primary**, which is
+//! usually the last.
 //! It cannot deadlock: it holds no lock from one step to the next, all transactions visit inodes in one order, and
 //! each waits for another's intent only on an inode that comes after all of its own intents.
 //!
@@ -96,6 +97,10 @@ enum Ended {
     Withdrawn(InodeId),
 }
 
+fn loses_name(inode: InodeId, edits: &[Edit]) -> bool {
+    inode.is_directory() && edits.iter().any(|edit| matches!(edit, Edit::Parent(_) | Edit::Unlink))
+}
+
 /// Edits of several inodes, to be made all together or not at all.
 #[derive(Default)]
 pub(crate) struct Transaction {
@@ -179,9 +184,12 @@ impl Transaction {
     ) -> Result<Ended> {
         let (tx, mut last_edits) = (attempt.tx, Vec::new());
         for (inode, edits) in self.parts() {
-            let loses_name = inode.is_directory()
-                && edits.iter().any(|edit| matches!(edit, Edit::Parent(_) | Edit::Unlink));
-            if attempt.primaries.iter().any(|primary| primary.inode == inode) && !loses_name {
+            // A primary needs an intent too, to keep its place in the order, unless it is the last to be visited.
+            let is_last = voters.is_some() || self.parts().last().is_some_and(|(last, _)| last == inode);
+            if attempt.primaries.iter().any(|primary| primary.inode == inode)
+                && is_last
+                && !loses_name(inode, edits)
+            {
                 last_edits = edits.to_vec();
                 continue;
             }
@@ -275,8 +283,11 @@ impl Transaction {
         self.parts().filter(|(other, _)| *other == inode).flat_map(|(_, edits)| edits).cloned().collect()
     }
 
+    /// The last inode that keeps its name. A directory that is being removed may be deleted by another client's `rmdir`
+    /// while this one's commit is in doubt, and would take the only record of the outcome with it.
     fn primary(&self) -> InodeId {
-        self.edits.keys().next_back().map_or(InodeId::VOLUME, |(_, inode)| *inode)
+        let named = self.parts().filter(|(inode, edits)| !loses_name(*inode, edits)).last();
+        named.or(self.parts().last()).map_or(InodeId::VOLUME, |(inode, _)| inode)
     }
 }
 

@@ -30,6 +30,8 @@ enum Step {
     Mark,
     Write,
     Update,
+    /// An earlier call waits for data. An unlock would cancel its fetch, and later calls could overtake it for ever.
+    Fetch,
     Unlock,
     Confirm {
         awaited: usize,
@@ -72,7 +74,7 @@ impl<S: StateMachine> PerOp<S> {
                 self.next = next;
             }
         }
-        inode.hand_off(cx, matches!(self.next, Step::Update | Step::Unlock));
+        inode.hand_off(cx, matches!(self.next, Step::Update | Step::Fetch | Step::Unlock));
         self.answer_if_unlocked(cx.now, inode);
     }
 
@@ -90,12 +92,17 @@ impl<S: StateMachine> PerOp<S> {
                 inode.append_empty(cx);
                 Step::Unlock
             }
+            Step::Unlock if inode.is_fetching() => Step::Fetch,
+            Step::Fetch if !inode.is_fetching() => {
+                inode.run_batch(cx, 1);
+                Step::Unlock
+            }
             Step::Unlock => {
                 inode.evict(cx, true);
                 let awaited = WRITE_QUORUM.min(SET_SIZE - cx.sessions.down(id.set()).len());
                 Step::Confirm { awaited, since: cx.now }
             }
-            Step::Mark | Step::Write | Step::Confirm { .. } => return None,
+            Step::Mark | Step::Write | Step::Fetch | Step::Confirm { .. } => return None,
         })
     }
 
@@ -103,7 +110,7 @@ impl<S: StateMachine> PerOp<S> {
     fn answer_if_unlocked(&mut self, now: Instant, inode: &Inode<S>) {
         match self.next {
             Step::Confirm { awaited, since } if awaited > 0 && now - since < PER_OP_UNLOCK_MAX => return,
-            Step::Update | Step::Unlock if inode.term() == self.term => return,
+            Step::Update | Step::Fetch | Step::Unlock if inode.term() == self.term => return,
             // An answer at this step is the failure of a call that never ran.
             Step::Write if inode.term() == self.term => {}
             _ => self.next = Step::Mark,

@@ -13,7 +13,7 @@ const REGRESSIONS: &[&[u64]] = &[
     // These failed without the standby connection.
     &[1674, 3105],
     // This failed before a creator took its new inode's lock.
-    &[703],
+    &[703, 37810, 61914, 88938],
     // These failed before plans were drawn as they are now.
     &[19, 54, 140, 296, 401, 1053, 1093, 2212, 3304, 4388, 7509, 9515, 16465, 25822, 28219, 47592, 76763],
 ];

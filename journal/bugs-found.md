@@ -438,4 +438,16 @@ Seed 37810. A read asked for its data, a later call ran meanwhile, and that call
 ### A read-only mount that no home would recover for
 
 Found by a test of real processes. To keep a half-connected home from recovering an inode on four servers, we had it decline such reads. With two servers really down, all four homes declined, and a
-read-only mount cannot recover by itself. The refusal is gone: a write that needs a fifth server now recovers again, which had made it needless.
+read-only mount cannot recover by itself. Without the refusal, calls took 2.4 s beside a cut link. So a request now says whether its client reaches five servers, and only then is it declined.
+
+### Not fixed: a diverged store that never catches up
+
+Two of those 100,000 seeds, at 332261e, end with a store that stays `Diverged`. Neither gives a wrong answer or loses data, and both need an operator.
+
+- **12659.** Server 4 loses one batch of its WAL unnoticed, and serves. It is then put back to a copy that has the batch. The superblocks now look just as they would if four other disks had gone back
+  a little and this folder were the right one, so a lower threshold could overwrite a right folder. The set goes on with five.
+- **93516.** Server 1 loses its last generation, and the only peer that remembers it is cut off. Server 1 rejoins and takes writes. Then server 4 is rolled back, and the witness returns and shows server 1 to have diverged.
+  Each of the two now needs the other as a source, and calls fail until a salvage.
+
+A trial let a diverged store catch up once three intact peers had voted with it. That healed 93516, but after a fork it could overwrite a right folder, so it was dropped. One rule that might serve both would decide by the data
+and not by the superblocks: catch up wherever the store holds nothing that its intact peers lack, and keep the rest aside.

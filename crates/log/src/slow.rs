@@ -99,8 +99,12 @@ impl Trace {
     /// Logs the call if it was slow.
     pub(crate) fn end(&self, log: &mut SlowLog, outcome: &str, now: Instant) {
         if now - self.began_at >= SLOW_REQUEST {
-            log.write(self, outcome, now);
+            self.log(log, outcome, now);
         }
+    }
+
+    pub(crate) fn log(&self, log: &mut SlowLog, outcome: &str, now: Instant) {
+        log.write(self, outcome, now);
     }
 }
 

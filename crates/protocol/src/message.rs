@@ -188,6 +188,8 @@ pub struct Forward {
     pub start_by: Instant,
     /// If the client wants a read lease, the time on its own clock from which the lease's renewal counts.
     pub lease_from: Option<Instant>,
+    /// Whether the client reaches enough servers to write. If not, no other home is likely to reach more than this one.
+    pub reaches_five: bool,
 }
 
 /// What became of a [`Forward`].

@@ -153,8 +153,10 @@ impl<S: StateMachine> Queue<S> {
         any_late
     }
 
-    pub(super) fn has_remote_callers(&self) -> bool {
+    /// Whether there are remote callers, and all of them could find a home that reaches five servers.
+    pub(super) fn may_try_other_homes(&self) -> bool {
         !self.iter().all(Call::is_own)
+            && self.iter().filter_map(Call::remote_caller).all(|caller| caller.reaches_five)
     }
 
     pub(super) fn decline_all_remote_callers(&mut self, cx: &mut Context) {

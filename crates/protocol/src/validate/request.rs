@@ -134,6 +134,7 @@ fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
         seen: _,
         start_by: _,
         lease_from: _,
+        reaches_five: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
     P::check_op(forwarded, sender)

@@ -103,6 +103,7 @@ fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
                 seen: None,
                 start_by: Instant(0),
                 lease_from: None,
+                reaches_five: true,
             }));
         }
     });

@@ -180,6 +180,7 @@ impl Attacker {
             in_doubt: false,
             confirmed: 0,
             lease_from: None,
+            reaches_five: true,
             seen: None,
             start_by: Instant(u64::MAX),
         };

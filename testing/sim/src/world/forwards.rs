@@ -79,6 +79,7 @@ mod tests {
                 seen: Some(0),
                 start_by,
                 lease_from: None,
+                reaches_five: true,
             };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             forwards.note_sent(InodeId::ROOT, &forward, sent, deadline);

@@ -48,6 +48,7 @@ impl Siege {
             seen: None,
             start_by: now + LEASE_MAX,
             lease_from: Some(now),
+            reaches_five: true,
         };
         self.world.send_as_stranger(self.home, Request::Inode(inode, InodeRequest::Forward(forward.into())));
     }

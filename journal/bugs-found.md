@@ -186,7 +186,7 @@ A review of that rule, and of the one for [a new set](wrong-folders.md), found t
 
 ### A repair of a copy in quarantine stopped the server
 
-Seed 21733. A hostile client gave one server a committed entry that its peers had no trace of, so that copy went into quarantine. Then the peers prepared an entry, and had committed none.
+Seed 21733. A hostile client gave two servers a committed entry that the other four had no trace of, so such a copy went into quarantine. Then the peers prepared an entry, and had committed none.
 That does not end a quarantine, but repair went ahead all the same, and left a copy that was both whole and in quarantine. Such a copy passes for one that a salvage has written off, so the next
 log entry erased it, found its predecessor gone, and tripped an assertion. Repair now leaves a copy in quarantine alone until the peers have decided a version.
 

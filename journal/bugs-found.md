@@ -449,5 +449,12 @@ Two of those 100,000 seeds, at 332261e, end with a store that stays `Diverged`. 
 - **93516.** Server 1 loses its last generation, and the only peer that remembers it is cut off. Server 1 rejoins and takes writes. Then server 4 is rolled back, and the witness returns and shows server 1 to have diverged.
   Each of the two now needs the other as a source, and calls fail until a salvage.
 
+At 0db1190 the same 100,000 seeds were run again. Seed 93516 still fails, and 12659 passes, though nothing was done about its case.
+
 A trial let a diverged store catch up once three intact peers had voted with it. That healed 93516, but after a fork it could overwrite a right folder, so it was dropped. One rule that might serve both would decide by the data
 and not by the superblocks: catch up wherever the store holds nothing that its intact peers lack, and keep the rest aside.
+
+### Not fixed: runs that outlast the simulator's limit on steps
+
+Seeds 20663 and 43730, at 0db1190. Two servers have lost their data under load, which is beyond the fault budget, and the other four cannot decide the root's last entry. Each call then fails after 20 to 45 s, as it should,
+but the workload has so many calls left that the run passes 20 million steps. Most messages are the servers' own retries of recovery and repair. A pause that grows while recoveries fail took a third off those, which was not enough.

@@ -50,6 +50,43 @@ At 45,000 there is no difference. A client of `peak` spreads six writes a second
 the home, but they are single runs of an overloaded cluster, and the kept code ran first, on machines that had only just started. We kept the rule that gives a steady
 writer one round trip. The comparison is worth repeating once the cluster can serve 90,000.
 
+## On one machine
+
+An otherwise idle virtual machine of 32 cores ran each old commit and the new code in turn, three times each: 332261e beside 44b5a01, and 7eaad1e beside 79eb0a9. The ranges include every run.
+`scripts/time-all` made all but the figures for `peak`, which had 600 mounts and ran for 10 s from cold.
+
+| | 44b5a01 | 79eb0a9 | With homes and leases | Aim |
+|---|---|---|---|---|
+| `peak` at 10,000 a second: hot write p99, ms | 98-139 | 1,183, one run | 218-375 | **Missed:** below 44b5a01 |
+| the same: served | all | 73% | all | |
+| the same: library `stat` p99, ms | 575-843 | 7,248 | 214-340 | |
+| the same: processor time for an operation, ms | 2.5-2.6 | 4.3 | 2.6-2.9 | |
+| `peak` at 20,000 a second: served | | | 85%, and 80% of library stats; one run | **Missed:** all but the changes of names |
+| A warm `stat`, µs | | 885-942 | 406-426 | **Missed:** 0.4 of 79eb0a9 |
+| A missing name, µs | | 819-885 | 379-397 | **Missed:** the same |
+| Reading a tree, warm, s | 1.4-1.8 | 3.0-3.2 | 1.4-1.5 | Met: as 44b5a01 |
+| Reading a tree, cold, s | 2.0-3.0 | 3.2-4.2 | 2.9-3.4 | **Missed:** as 44b5a01 |
+| `lone` with open and close, ms | 0.85-0.96 | 1.20-1.55 | 1.17-1.31 | **Missed:** as 44b5a01 |
+| `ls -lR`, s | 0.5-1.1 | 1.4-1.7 | 0.7-0.9 | |
+| `tar -x`, s | 8.5-9.6 | 11.1-12.6 | 10.5-11.3 | |
+| `manifest`, writes a second | | 9,200-9,500 | 9,700-10,700 | |
+| `log`, writes a second | | 9,600-9,900 | 8,900-10,300 | |
+| `rm -r`, s | 3.0-3.6 | 3.3-3.4 | 4.3-4.9 | **Slower than 79eb0a9** |
+| A job's start, cold, s | | 2.9-3.1 | 3.7-4.2 | **Slower** |
+| `rename`, a second | | 3,300-3,400 | 2,600-3,200 | **Slower** |
+| `frames`, MB written a second | | 176-209 | 163-181 | Probably slower |
+
+An earlier trial, at cbcae99, gave `peak` 319, 449 and 1,871 ms beside 141, 151 and 361 for 44b5a01, with the host busy during the worst pair.
+
+**On one machine `peak` is bound by the processor.** At 10,000 a second all three builds keep 25 or more of the 32 cores busy, and the p99 follows the queue for them. The servers now cost less than at 44b5a01, 1.0 to 1.1 ms an
+operation against 1.3. The mounts cost more, 1.3 to 1.4 against 1.0, because an operation is 12 FUSE requests where it was 6.5: [the kernel no longer keeps directories](no-loans.md), and
+[`default_permissions` has to stay](path-walk.md#default_permissions-stays). A mount's profile is flat. Its code runs several times slower among 600 mounts than alone, which points to the processor's caches.
+On a smaller and noisy machine, huge pages for the program's text took a fifth or more off the mounts' time, in two pairs of runs. That needed the program on a tmpfs with huge pages, and was not pursued.
+
+`rm -r` ran just after another mount had listed the tree, so its unlinks went through the homes, at five requests each. We have not looked into the job's start or `rename`.
+
+The five crates of the core, `log`, `fs`, `replica`, `server` and `fuse`, grew from 15,898 lines to 17,715, with the fixes for faults that came in the same period.
+
 ## On separate machines
 
 Twelve servers of 4 cores and 30 client machines of 8, with 20 mounts each, encrypted and from cold, at 1e8effd. They are virtual machines whose network is a tunnel with a

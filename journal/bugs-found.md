@@ -457,4 +457,4 @@ and not by the superblocks: catch up wherever the store holds nothing that its i
 ### Not fixed: runs that outlast the simulator's limit on steps
 
 Seeds 20663 and 43730, at 0db1190. Two servers have lost their data under load, which is beyond the fault budget, and the other four cannot decide the root's last entry. Each call then fails after 20 to 45 s, as it should,
-but the workload has so many calls left that the run passes 20 million steps. Most messages are the servers' own retries of recovery and repair. A pause that grows while recoveries fail took a third off those, which was not enough.
+but the workload has so many calls left that the run passes 20 million steps. Most messages are the servers' own retries of recovery and repair. A pause that grows while recoveries fail took two fifths off those, which was not enough.

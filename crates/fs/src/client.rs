@@ -25,7 +25,6 @@ use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request};
-
 use crate::speculation::Speculation;
 use crate::transaction::{self, Coordinator};
 use crate::unlink_ahead::UnlinkAhead;

@@ -70,7 +70,6 @@ pub enum Conflict {
     BelowAbortWatermark(u64),
     /// Transactions that the present permissions have let through are still under way.
     Busy,
-
     /// This intent is in the way, and is not worth waiting for any longer.
     Blocked(Box<Intent>),
     /// This file lock is in the way.

@@ -29,7 +29,6 @@ pub struct InodeState {
     pub tx_records: Vec<TxRecord>,
     /// The locks that programs hold through `flock` and `fcntl`.
     pub file_locks: Vec<FileLock>,
-
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,

@@ -6,7 +6,6 @@ sixfold_log::counts! {
     log: sixfold_log::Stats;
     /// Calls that waited for the servers to free the space of overwritten or deleted data.
     waits_for_room,
-
     /// Renames that lost a race for a name, and waited their turn for it.
     reservations,
     /// Renames that were put to the vote of their two directories.

@@ -99,12 +99,8 @@ impl Trace {
     /// Logs the call if it was slow.
     pub(crate) fn end(&self, log: &mut SlowLog, outcome: &str, now: Instant) {
         if now - self.began_at >= SLOW_REQUEST {
-            self.log(log, outcome, now);
+            log.write(self, outcome, now);
         }
-    }
-
-    pub(crate) fn log(&self, log: &mut SlowLog, outcome: &str, now: Instant) {
-        log.write(self, outcome, now);
     }
 }
 
@@ -130,7 +126,7 @@ pub(crate) struct SlowLog {
 }
 
 impl SlowLog {
-    fn write(&mut self, trace: &Trace, outcome: &str, now: Instant) {
+    pub(crate) fn write(&mut self, trace: &Trace, outcome: &str, now: Instant) {
         if now >= self.period_ends_at {
             (self.period_ends_at, self.lines) = (now + SLOW_LINES_PERIOD, 0);
         }

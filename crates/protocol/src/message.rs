@@ -148,7 +148,6 @@ pub struct Lock {
     pub ticket: Ticket,
     /// Whether others may hold it too.
     pub mode: Mode,
-
     /// Fragments that the client will need first. The grant brings them if they are in memory.
     pub fragments: Option<Needed>,
 }
@@ -322,7 +321,6 @@ pub struct Space {
 pub enum InodeReply {
     /// The lock is the client's, as far as this server is concerned.
     Granted(TermId, Box<Grant>),
-
     /// A request is turned away, because it would go ahead of one that has waited too long to be overtaken.
     /// The server's ticket clock shows this.
     TicketTooOld(TermId, Ticket),

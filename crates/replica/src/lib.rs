@@ -63,7 +63,6 @@ pub struct Config {
 pub struct Stats {
     /// Locks granted.
     pub grants: u64,
-
     /// Requests that were refused because their tickets would have jumped the queue.
     pub tickets_refused: u64,
     /// Holders asked to release a lock.

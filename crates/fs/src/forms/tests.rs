@@ -69,7 +69,6 @@ fn states() -> Vec<u8> {
         intents: vec![intent()],
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
         file_locks: vec![LOCK],
-
         permissions_changed_after: Some(3),
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
@@ -122,6 +121,6 @@ fn answers() -> Vec<u8> {
 fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
     let digests =
         [&states()[..], &wire::encode(&ENTRY), &answers()].map(|bytes| format!("{:016x}", xxh3_64(bytes)));
-    let format_5 = ["f04056821d8d26f6", "5689ef221919da36", "d4ec9d74bfcdc19a"];
-    assert_eq!(digests, format_5, "add a migration, as docs/STORAGE.md says, before changing these digests");
+    let format_6 = ["f04056821d8d26f6", "5689ef221919da36", "d4ec9d74bfcdc19a"];
+    assert_eq!(digests, format_6, "add a migration, as docs/STORAGE.md says, before changing these digests");
 }

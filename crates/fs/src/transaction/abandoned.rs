@@ -1,7 +1,6 @@
 //! Getting past the intent of a transaction whose client seems to have died.
 
 use futures::future::try_join_all;
-
 use sixfold_protocol::InodeId;
 
 use crate::inode::{Intent, Primary};

@@ -28,7 +28,6 @@ pub(super) struct Queue {
     /// Boxed, because a B-tree node has room for eleven holders and most locks have one.
     holders: BTreeMap<LinkId, Box<Holder>>,
     waiters: BTreeMap<(Place, LinkId), Asked>,
-
     /// The copy has moved on without the holders' doing, and they have not been told.
     is_caught_up: bool,
 }
@@ -36,7 +35,6 @@ pub(super) struct Queue {
 struct Asked {
     request: Lock,
     client: ClientId,
-
     /// Since when the request has waited, or has held the lock.
     since: Instant,
     is_reported_slow: bool,

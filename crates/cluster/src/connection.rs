@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use sixfold_fs::{Client, Config, Locking};
+use sixfold_fs::{Backlog, Client, Config, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::GOODBYE_PATIENCE;
 use sixfold_protocol::{InodeId, ServerId};
@@ -77,13 +77,17 @@ impl Connection {
     }
 
     /// Starts a task. This thread polls the task, and sends its first messages unless another thread has the runtime's
-    /// mutex. So an answer from the cache does not wait while a stream's messages are encrypted and sent.
+    /// mutex, or a large write is among them. So an answer from the cache does not wait while a stream's messages are
+    /// encoded, encrypted and sent.
     ///
     /// Tasks run one at a time, so a task must neither block nor use the `Connection`. To start another
     /// task, it calls [`Client::spawn`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.client.start(task);
-        self.runtime.with_or_leave(|_| ());
+        match self.client.start(task) {
+            Backlog::None if !sixfold_fs::x("ALWAYS") => {}
+            Backlog::Bulk if !sixfold_fs::x("INLINE") => self.runtime.wake(),
+            _ => self.runtime.with_or_leave(|_| ()),
+        }
     }
 
     /// Runs a task, and waits for its result.

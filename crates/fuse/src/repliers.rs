@@ -81,6 +81,12 @@ impl Repliers {
     }
 }
 
+impl Repliers {
+    pub(crate) fn bulk_queue(&self) -> Option<Arc<ReplyQueue>> {
+        (self.queue.threads_max > 0).then(|| self.queue.clone())
+    }
+}
+
 impl ReplyQueue {
     /// Has a replier call `reply`.
     pub(crate) fn submit(&self, reply: impl FnOnce() + Send + 'static) {

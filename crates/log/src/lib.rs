@@ -25,6 +25,7 @@ mod inodes;
 mod lessor;
 mod object;
 mod open_refs;
+mod outgoing;
 mod per_op;
 mod queries;
 pub mod recovery;
@@ -35,10 +36,16 @@ mod state_machine;
 mod stats;
 mod tasks;
 
-pub use client::Leader;
+pub use client::{Backlog, Leader};
 pub use config::{Config, Locking};
 pub use held_locks::HeldLocks;
 pub use object::{Object, Snapshot, ragged_ends, with_detached_object};
 pub use reply_cache::ExpiredReplies;
 pub use state_machine::{Answer, COPY_BYTES, Data, Properties, Reads, StateMachine, Stop};
 pub use stats::Stats;
+
+#[doc(hidden)]
+pub fn x(name: &str) -> bool {
+    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
+    X.contains(name)
+}

@@ -9,6 +9,7 @@ mod liveness;
 use std::ops::Range;
 use std::time::Duration;
 
+use sixfold_protocol::entry::Batch;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{
     Hello, InodeReply, InodeRequest, Lease, Mode, Participation, Reply, Request, Space,
@@ -25,6 +26,7 @@ use sixfold_protocol::{
 
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
+use crate::outgoing::{Header, Outgoing};
 use crate::{Config, Locking};
 
 /// The servers needed for each [`Mode`].
@@ -134,7 +136,7 @@ pub(crate) struct Sessions {
     changed: bool,
     /// When `run` next has something to do.
     wake_at: Instant,
-    actions: Vec<Action>,
+    outbox: Vec<Outgoing>,
 }
 
 impl std::ops::Index<ServerId> for Sessions {
@@ -154,7 +156,7 @@ impl Sessions {
             in_touch: Range::default(),
             changed: false,
             wake_at: Instant(u64::MAX),
-            actions: Vec::new(),
+            outbox: Vec::new(),
         }
     }
 
@@ -183,7 +185,7 @@ impl Sessions {
     /// Sends a request if the session is open. A session that has ended has voided the request anyway.
     pub(crate) fn send(&mut self, server: ServerId, request: Request) {
         if self[server].state == State::Open {
-            self.actions.push(Action::Send(server, request));
+            self.act(Action::Send(server, request));
         }
     }
 
@@ -195,14 +197,27 @@ impl Sessions {
         (0..SET_SIZE).for_each(|slot| self.send_about(inode, slot, request.clone()));
     }
 
-    /// Answers a remote caller.
-    pub(crate) fn reply(&mut self, link: LinkId, reply: Reply) {
-        self.actions.push(Action::Reply(link, reply));
+    /// Sends each server its share of a log entry, as far as their sessions are open.
+    pub(crate) fn send_entry(&mut self, header: Header, batch: Batch) {
+        for share in Outgoing::shares(header, batch) {
+            if share.server().is_some_and(|server| self[server].state == State::Open) {
+                self.outbox.push(share);
+            }
+        }
     }
 
-    /// Empties the outbox into `actions`, and returns when [`run`](Self::run) is next due.
-    pub(crate) fn flush(&mut self, actions: &mut Vec<Action>) -> Instant {
-        actions.append(&mut self.actions);
+    /// Answers a remote caller.
+    pub(crate) fn reply(&mut self, link: LinkId, reply: Reply) {
+        self.act(Action::Reply(link, reply));
+    }
+
+    pub(crate) fn has_unsent(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    /// Empties the outbox into `outgoing`, and returns when [`run`](Self::run) is next due.
+    pub(crate) fn flush(&mut self, outgoing: &mut Vec<Outgoing>) -> Instant {
+        outgoing.append(&mut self.outbox);
         self.wake_at
     }
 
@@ -364,7 +379,7 @@ impl Sessions {
     pub(crate) fn ping(&mut self, server: ServerId, now: Instant) {
         if matches!(self[server].state, State::Opening | State::Open) {
             let lease = Lease { from: now, lasts: self.lease(now) };
-            self.actions.push(Action::Send(server, Request::Ping(lease)));
+            self.act(Action::Send(server, Request::Ping(lease)));
             self.get(server).liveness.note_ping(now);
             self.wake_at = self.wake_at.min(now + self.allow_ping(SILENT_AFTER, server, now));
         }
@@ -454,7 +469,7 @@ impl Sessions {
     }
 
     fn handle_rejected(&mut self, server: ServerId, reason: String, now: Instant) {
-        self.actions.push(Action::Disconnect(server));
+        self.act(Action::Disconnect(server));
         self.handle_lost(server, now);
         match self.get(server).rejected.replace(reason.clone()) {
             None => tracing::error!(%server, reason, "a server turned this client away"),
@@ -465,7 +480,7 @@ impl Sessions {
     /// Ends the session, because later replies would make no sense without the one that is dropped.
     pub(crate) fn handle_invalid(&mut self, server: ServerId, invalid: &Invalid, now: Instant) {
         tracing::error!(%server, %invalid, "a server sent an invalid reply");
-        self.actions.push(Action::Disconnect(server));
+        self.act(Action::Disconnect(server));
         self.handle_lost(server, now);
     }
 
@@ -478,7 +493,7 @@ impl Sessions {
         let checked_since = session.liveness.note_closed().filter(|_| session.state == State::Open);
         session.state = State::Closed { retry_at: checked_since.unwrap_or(now) + RECONNECT_AFTER };
         // What was queued for the old connection must not go out on a new one.
-        self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == server));
+        self.outbox.retain(|outgoing| outgoing.server() != Some(server));
         // The set may now need a server that is silent.
         self.wake_at = now;
         self.note_change(server.set(), now);
@@ -506,7 +521,7 @@ impl Sessions {
                 self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
                 self.note_change(server.set(), now);
             } else {
-                self.actions.push(Action::Disconnect(server));
+                self.act(Action::Disconnect(server));
                 self.handle_lost(server, now);
             }
         }
@@ -530,7 +545,7 @@ impl Sessions {
             Some(at) if now < at => self.wake_at = self.wake_at.min(at),
             Some(_) if server.set().servers().filter(is_heard).count() < WRITE_QUORUM => {
                 let may_end = self.get(server).liveness.note_check(now);
-                self.actions.push(Action::Suspect { server, may_end });
+                self.act(Action::Suspect { server, may_end });
                 self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
             }
             _ => {}
@@ -590,7 +605,8 @@ impl Sessions {
         };
         let Config { volume, id: client, host, .. } = self.config;
         let hello = Hello { volume, server, client, serial, host, name: self.config.name.clone() };
-        self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
+        self.act(Action::Connect(server));
+        self.act(Action::Send(server, Request::Hello(hello)));
         self.ping(server, now);
     }
 
@@ -600,6 +616,10 @@ impl Sessions {
         for (since, quorum) in self.short_since[usize::from(set.0)].iter_mut().zip(QUORUMS) {
             *since = (answering < quorum).then(|| since.unwrap_or(now));
         }
+    }
+
+    fn act(&mut self, action: Action) {
+        self.outbox.push(Outgoing::Ready(action));
     }
 
     fn get(&mut self, server: ServerId) -> &mut Session {
@@ -622,7 +642,7 @@ mod tests {
         for server in sessions.servers() {
             sessions.handle_reply(server, Reply::Welcome, START);
         }
-        sessions.actions.clear();
+        sessions.outbox.clear();
         sessions
     }
 
@@ -630,11 +650,8 @@ mod tests {
     fn probe(sessions: &mut Sessions, millis: u64, dead: Option<ServerId>) -> Vec<ServerId> {
         let now = START + Duration::from_millis(millis);
         sessions.probe(WAITED_FOR, START, now);
-        let alive = |action| match action {
-            Action::Send(server, _) if Some(server) != dead => Some(server),
-            _ => None,
-        };
-        let answered: Vec<_> = sessions.actions.drain(..).filter_map(alive).collect();
+        let alive = |outgoing: Outgoing| outgoing.server().filter(|&server| Some(server) != dead);
+        let answered: Vec<_> = sessions.outbox.drain(..).filter_map(alive).collect();
         answered.iter().for_each(|&server| sessions.handle_heard(server, now));
         sessions.wake_at = now;
         sessions.run(now);

@@ -5,15 +5,14 @@
 //!
 //! Only the grants that stood at the start take part. A grant that arrives later may have had another holder in between.
 
-use sixfold_protocol::entry::Redundancy;
 use sixfold_protocol::message::{InodeRequest, Mode, Promise};
 use sixfold_protocol::timing::{PROMISES_GRACE, STALL_MAX};
 use sixfold_protocol::{GrantId, InodeId, Instant, READ_QUORUM, SET_SIZE, Version};
 
 use super::grants::{Grants, Members, count};
 use super::lock::{Ending, Failed, Progress};
-use super::pipeline::{Header, send_entry};
 use crate::engine::Context;
+use crate::outgoing::Header;
 use crate::recovery::{Promises, Verdict, decide};
 use crate::slow::Wait;
 
@@ -103,10 +102,10 @@ impl Recovery {
         (self.promises, self.sent_at) = (None, cx.now);
         let seq = tip.seq.max(base.seq).saturating_add(1);
         let version = Version { epoch: self.epoch, seq, term: grants.term() };
-        let header = Header { version, prev, members: self.members, committed: base };
-        send_entry(cx, inode, header, &batch, |_| Redundancy::Whole(batch.runs.clone()));
-        Progress::Proposed(version, batch.metadata)
-    }
+        let (members, metadata) = (self.members, batch.metadata.clone());
+        cx.sessions.send_entry(Header { inode, version, prev, members, committed: base, is_recovery_entry: true }, batch);
+        Progress::Proposed(version, metadata)
+}
 
     pub(super) fn wait(&self, inode: InodeId, grants: &Grants) -> Wait {
         match &self.promises {

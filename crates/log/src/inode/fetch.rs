@@ -30,7 +30,7 @@ const READ_AHEAD_MAX: u64 = 8 << 20;
 
 const SMALL_BYTES: u64 = COPY_BYTES as u64;
 
-pub(super) struct Fetches {
+pub(crate) struct Fetches {
     inode: InodeId,
     under_way: Vec<Fetch>,
     /// The bytes that have been read in sequence up to now.
@@ -43,6 +43,20 @@ struct Fetch {
     want: Want,
     sent_at: Instant,
     asked: [Asked; SET_SIZE],
+    decoded: Option<Decoded>,
+}
+
+/// The fragments that a fetch has brought, by index. They are decoded while the engine is free for other threads.
+pub(crate) struct Undecoded {
+    stripes: Range<u64>,
+    given: [Option<FragmentRange>; SET_SIZE],
+}
+
+/// Whole stripes, and their extents.
+pub(crate) struct Decoded {
+    stripes: Range<u64>,
+    bytes: Bytes,
+    extents: Vec<Extent>,
 }
 
 #[derive(Default)]
@@ -112,7 +126,7 @@ impl Fetches {
     fn start(&mut self, cx: &mut Context, grants: Option<&Grants>, at: Version, want: Want, servers: usize) {
         cx.stats.fetches += 1;
         let mut fetch =
-            Fetch { serial: cx.ids.serial(), at, want, sent_at: cx.now, asked: Default::default() };
+            Fetch { serial: cx.ids.serial(), at, want, sent_at: cx.now, asked: Default::default(), decoded: None };
         let mut slots = self.inode.slots();
         if servers == 1 {
             // Any server will do, so a home asks its own and other clients spread out. Fragments come from the four that
@@ -127,9 +141,33 @@ impl Fetches {
     }
 
     pub(super) fn handle_data(&mut self, serial: u64, slot: usize, data: Option<message::Data>) {
-        if let Some(fetch) = self.under_way.iter_mut().find(|fetch| fetch.serial == serial) {
+        if let Some(fetch) = self.find(serial) {
             fetch.asked[slot] = data.map_or(Asked::InVain, Asked::Gave);
         }
+    }
+
+    /// A fetch's fragments, if they may be enough and have yet to be decoded.
+    pub(crate) fn undecoded(&mut self, serial: u64) -> Option<Undecoded> {
+        let slots = self.inode.slots();
+        let Fetch { want: Want::Fragments(stripes), asked, decoded: None, .. } = self.find(serial)? else {
+            return None;
+        };
+        let given = slots.map(|slot| match &asked[slot] {
+            Asked::Gave(message::Data::Fragments(fragments)) => Some(fragments),
+            _ => None,
+        });
+        (given.iter().flatten().count() >= DATA_FRAGMENTS)
+            .then(|| Undecoded { stripes: stripes.clone(), given: given.map(Option::<&_>::cloned) })
+    }
+
+    pub(crate) fn handle_decoded(&mut self, serial: u64, decoded: Decoded) {
+        if let Some(fetch) = self.find(serial) {
+            fetch.decoded = Some(decoded);
+        }
+    }
+
+    fn find(&mut self, serial: u64) -> Option<&mut Fetch> {
+        self.under_way.iter_mut().find(|fetch| fetch.serial == serial)
     }
 
     /// Puts what has arrived into the cache, and asks more servers for what has not.
@@ -143,7 +181,7 @@ impl Fetches {
         is_settled: bool,
     ) -> Result<(), Failed> {
         for mut fetch in std::mem::take(&mut self.under_way) {
-            if fetch.fill(self.inode, cache) {
+            if fetch.fill(cache) {
                 continue;
             }
             if !fetch.awaits(cx, self.inode) || cx.is_overdue(HEDGE_AFTER, self.inode, fetch.sent_at) {
@@ -207,13 +245,10 @@ impl Fetch {
     }
 
     /// Fills the cache if enough has arrived, and returns whether it has.
-    fn fill<S: StateMachine>(&mut self, inode: InodeId, cache: &mut Cache<S>) -> bool {
+    fn fill<S: StateMachine>(&mut self, cache: &mut Cache<S>) -> bool {
         match &self.want {
-            Want::Fragments(stripes) => fill_stripes(inode, cache, stripes, |slot| match &self.asked[slot] {
-                Asked::Gave(message::Data::Fragments(fragments)) => Some(fragments),
-                _ => None,
-            }),
-            Want::Items(keys) => self.asked.iter_mut().any(|asked| {
+            Want::Fragments(_) => self.decoded.take().map(|decoded| decoded.fill(cache)).is_some(),
+Want::Items(keys) => self.asked.iter_mut().any(|asked| {
                 let Asked::Gave(message::Data::Items(page)) = asked else { return false };
                 cache.fill_items(keys.start.clone(), std::mem::take(page));
                 true
@@ -256,35 +291,30 @@ impl Offers {
     pub(super) fn fill<S: StateMachine>(mut self, inode: InodeId, cache: &mut Cache<S>) {
         self.0.retain(|(_, at, ..)| *at == cache.version);
         if let Some((_, _, stripes, _)) = self.0.first().filter(|(_, _, stripes, _)| !stripes.is_empty()) {
-            fill_stripes(inode, cache, stripes, |slot| {
-                let (.., fragments) =
-                    self.0.iter().find(|(from, _, range, _)| *from == slot && range == stripes)?;
-                Some(fragments)
-            });
+            let of_slot = |slot| self.0.iter().find(|(from, _, range, _)| *from == slot && range == stripes);
+            let given = inode.slots().map(|slot| of_slot(slot).map(|(.., fragments)| fragments));
+            decode(given, stripes).into_iter().for_each(|decoded| decoded.fill(cache));
         }
     }
 }
 
-/// Fills the cache with `stripes` if the servers have given enough to decode them, and returns whether they have.
-fn fill_stripes<'a, S: StateMachine>(
-    inode: InodeId,
-    cache: &mut Cache<S>,
-    stripes: &Range<u64>,
-    of_slot: impl Fn(usize) -> Option<&'a FragmentRange>,
-) -> bool {
-    let Some((bytes, extents)) = decode(inode.slots().map(of_slot), stripes) else { return false };
-    assert_eq!(bytes.len() as u64, (stripes.end - stripes.start) * STRIPE as u64, "stripes decode whole");
-    cache.fill_stripes(stripes.start, bytes);
-    cache.fill_allocation(stripes.clone(), extents);
-    true
+impl Undecoded {
+    /// Gives nothing if too few of the fragments belong together.
+    pub(crate) fn decode(self) -> Option<Decoded> {
+        decode(self.given.each_ref().map(Option::as_ref), &self.stripes)
+    }
 }
 
-/// Whole stripes and their extents. Fragments are decoded together only if they are of the same version of their stripe.
-fn decode<'a>(
-    given: [Option<&'a FragmentRange>; SET_SIZE],
-    stripes: &Range<u64>,
-) -> Option<(Bytes, &'a [Extent])> {
-    let first = given.iter().flatten().next().filter(|_| given.iter().flatten().count() >= DATA_FRAGMENTS)?;
+impl Decoded {
+    fn fill<S: StateMachine>(self, cache: &mut Cache<S>) {
+        cache.fill_stripes(self.stripes.start, self.bytes);
+        cache.fill_allocation(self.stripes, &self.extents);
+    }
+}
+
+/// Fragments are decoded together only if they are of the same version of their stripe.
+fn decode(given: [Option<&FragmentRange>; SET_SIZE], stripes: &Range<u64>) -> Option<Decoded> {
+let first = given.iter().flatten().next().filter(|_| given.iter().flatten().count() >= DATA_FRAGMENTS)?;
     let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
     for piece in even_pieces(stripes, given.into_iter().flatten()) {
         let count = (piece.end - piece.start) as usize;
@@ -302,7 +332,8 @@ fn decode<'a>(
             bytes.resize(bytes.len() + count * STRIPE, 0);
         }
     }
-    Some((bytes.into(), &first.extents))
+    assert_eq!(bytes.len() as u64, (stripes.end - stripes.start) * STRIPE as u64, "stripes decode whole");
+    Some(Decoded { stripes: stripes.clone(), bytes: bytes.into(), extents: first.extents.clone() })
 }
 
 /// Cuts `stripes` wherever an extent or a run of fragments begins or ends at any of the servers.

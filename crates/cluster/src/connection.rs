@@ -84,9 +84,9 @@ impl Connection {
     /// task, it calls [`Client::spawn`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         match self.client.start(task) {
-            Backlog::None if !sixfold_fs::x("ALWAYS") => {}
-            Backlog::Bulk if !sixfold_fs::x("INLINE") => self.runtime.wake(),
-            _ => self.runtime.with_or_leave(|_| ()),
+            Backlog::None => {}
+            Backlog::Small => self.runtime.with_or_leave(|_| ()),
+            Backlog::Bulk => self.runtime.wake(),
         }
     }
 

@@ -1,11 +1,14 @@
-//! Threads that write replies to the kernel while several callers keep the reader busy.
+//! Threads that write replies to the kernel while several callers keep the reader busy, or when a reply is large.
 //!
 //! Most of what a step of a path costs the mount is the reply, in which the kernel wakes the caller's core. So one
 //! reader can serve several times as many callers if other threads reply. A second reader would do as well, but
 //! `quirks` must see requests in the kernel's order.
 //!
-//! To the kernel, attributes that are written late are no different from those whose caller wakes late. Only such
-//! replies come here. The reply to a `SETATTR` must not, because `quirks` watches that caller wake from its reply.
+//! A task that wrote a large reply itself would keep every other task waiting while the kernel copied the data.
+//!
+//! To the kernel, attributes that are written late are no different from those whose caller wakes late. Nor is the data
+//! of a direct read. Only such replies come here. The reply to a `SETATTR` must not, because `quirks` watches that caller
+//! wake from its reply. Nor must a read for the page cache, whose reply can itself lower the kernel's size.
 
 use std::collections::VecDeque;
 use std::hint;
@@ -75,14 +78,13 @@ impl Repliers {
         };
     }
 
-    /// Where the next reply should go, unless its task had better write it. One caller would only wait longer.
-    pub(crate) fn queue(&self) -> Option<Arc<ReplyQueue>> {
-        (self.caller_changes >= CALLER_CHANGES_MIN && self.queue.threads_max > 0).then(|| self.queue.clone())
+    /// Whether small replies should go to the repliers. One caller would only wait longer.
+    pub(crate) fn has_many_callers(&self) -> bool {
+        self.caller_changes >= CALLER_CHANGES_MIN
     }
-}
 
-impl Repliers {
-    pub(crate) fn bulk_queue(&self) -> Option<Arc<ReplyQueue>> {
+    /// The way to the repliers, if this machine has any.
+    pub(crate) fn queue(&self) -> Option<Arc<ReplyQueue>> {
         (self.queue.threads_max > 0).then(|| self.queue.clone())
     }
 }
@@ -139,12 +141,12 @@ mod tests {
 
     #[test]
     fn repliers_serve_only_several_callers_on_spare_cores() {
-        assert!(after_answers(8, 2).queue().is_some());
-        assert!(after_answers(8, 1).queue().is_none());
+        assert!(after_answers(8, 2).has_many_callers());
+        assert!(!after_answers(8, 1).has_many_callers());
         assert!(after_answers(2, 2).queue().is_none());
         let mut on_busy_machine = after_answers(8, 2);
         on_busy_machine.note_answer(1, Polled::Skipped);
-        assert!(on_busy_machine.queue().is_none());
+        assert!(!on_busy_machine.has_many_callers());
     }
 
     #[test]

@@ -21,6 +21,7 @@ use crate::ops::{
     Directories, FileLocks, Files, Names, Position, SetLock, WHOLE_FILE, WriteMode, Xattrs, new_inode,
 };
 use crate::quirks::{KernelAttrs, KernelTree};
+use crate::reply::DirectRead;
 use crate::{attrs, kernel};
 
 /// The parts of one mount.
@@ -215,12 +216,14 @@ impl Filesystem for Mount {
     ) {
         // Only a read on behalf of one process names an owner.
         let is_for_pages = owner.is_none();
-        self.serve.on_inode("read", request, ino, reply, |inode| {
-            self.files.clone().read(Position { inode, node: ino, offset }, length, is_for_pages)
-        });
+        let read = |inode| self.files.clone().read(Position { inode, node: ino, offset }, length, is_for_pages);
+        match is_for_pages {
+            true => self.serve.on_inode("read", request, ino, reply, read),
+            false => self.serve.on_inode("read", request, ino, DirectRead(reply), read),
+        }
     }
 
-    fn write(
+fn write(
         &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {

@@ -43,9 +43,3 @@ pub use object::{Object, Snapshot, ragged_ends, with_detached_object};
 pub use reply_cache::ExpiredReplies;
 pub use state_machine::{Answer, COPY_BYTES, Data, Properties, Reads, StateMachine, Stop};
 pub use stats::Stats;
-
-#[doc(hidden)]
-pub fn x(name: &str) -> bool {
-    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    X.contains(name)
-}

@@ -68,7 +68,8 @@ impl WholeEntry {
     fn share(&self, index: usize) -> Request {
         let Header { inode, version, prev, members, committed, is_recovery_entry } = self.header;
         let runs = &self.batch.runs;
-        let fragments = |index: usize| self.fragments[index].get_or_init(|| code::encode(runs, index)).clone();
+        let fragments =
+            |index: usize| self.fragments[index].get_or_init(|| code::encode(runs, index)).clone();
         let redundancy = if is_recovery_entry {
             Redundancy::Whole(runs.clone())
         } else if runs.spans().any(|span| span.end - span.start > REDUNDANT_RUN_MAX) {

@@ -125,8 +125,14 @@ impl Fetches {
 
     fn start(&mut self, cx: &mut Context, grants: Option<&Grants>, at: Version, want: Want, servers: usize) {
         cx.stats.fetches += 1;
-        let mut fetch =
-            Fetch { serial: cx.ids.serial(), at, want, sent_at: cx.now, asked: Default::default(), decoded: None };
+        let mut fetch = Fetch {
+            serial: cx.ids.serial(),
+            at,
+            want,
+            sent_at: cx.now,
+            asked: Default::default(),
+            decoded: None,
+        };
         let mut slots = self.inode.slots();
         if servers == 1 {
             // Any server will do, so a home asks its own and other clients spread out. Fragments come from the four that
@@ -248,7 +254,7 @@ impl Fetch {
     fn fill<S: StateMachine>(&mut self, cache: &mut Cache<S>) -> bool {
         match &self.want {
             Want::Fragments(_) => self.decoded.take().map(|decoded| decoded.fill(cache)).is_some(),
-Want::Items(keys) => self.asked.iter_mut().any(|asked| {
+            Want::Items(keys) => self.asked.iter_mut().any(|asked| {
                 let Asked::Gave(message::Data::Items(page)) = asked else { return false };
                 cache.fill_items(keys.start.clone(), std::mem::take(page));
                 true
@@ -314,7 +320,7 @@ impl Decoded {
 
 /// Fragments are decoded together only if they are of the same version of their stripe.
 fn decode(given: [Option<&FragmentRange>; SET_SIZE], stripes: &Range<u64>) -> Option<Decoded> {
-let first = given.iter().flatten().next().filter(|_| given.iter().flatten().count() >= DATA_FRAGMENTS)?;
+    let first = given.iter().flatten().next().filter(|_| given.iter().flatten().count() >= DATA_FRAGMENTS)?;
     let mut bytes = Vec::with_capacity((stripes.end - stripes.start) as usize * STRIPE);
     for piece in even_pieces(stripes, given.into_iter().flatten()) {
         let count = (piece.end - piece.start) as usize;

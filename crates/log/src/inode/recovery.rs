@@ -103,9 +103,12 @@ impl Recovery {
         let seq = tip.seq.max(base.seq).saturating_add(1);
         let version = Version { epoch: self.epoch, seq, term: grants.term() };
         let (members, metadata) = (self.members, batch.metadata.clone());
-        cx.sessions.send_entry(Header { inode, version, prev, members, committed: base, is_recovery_entry: true }, batch);
+        cx.sessions.send_entry(
+            Header { inode, version, prev, members, committed: base, is_recovery_entry: true },
+            batch,
+        );
         Progress::Proposed(version, metadata)
-}
+    }
 
     pub(super) fn wait(&self, inode: InodeId, grants: &Grants) -> Wait {
         match &self.promises {

@@ -43,6 +43,7 @@ combiner; [words](words.md) translates them.
 | [crowding](crowding.md) | Idle cores beside growing queues, and why fewer packets did not help |
 | [lone-writer](lone-writer.md) | One write, microsecond by microsecond, and what made it quicker |
 | [path-walk](path-walk.md) | Thirteen requests for a `stat`: polling, threads that reply, and who would gain access without `default_permissions` |
+| [streams](streams.md) | Why a stream delayed the small calls of its mount, and what left the mutex |
 | [bulk-data](bulk-data.md) | Why frames are bound by syncs and wake-ups, and how streams keep out of the way |
 | [small-files](small-files.md) | Head starts for `rm -r` and `tar -x`, and how far that is from five times GlusterFS |
 | [cost-of-the-fault-fixes](cost-of-the-fault-fixes.md) | What correctness under faults cost: up to a quarter of the rate, wherever a path is walked |

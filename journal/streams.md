@@ -12,7 +12,7 @@ beside a stream on the same mount, a warm `stat` still had a p99 of 2 to 8 ms, a
 
 ## What changed
 
-`Leader::start` now says what its task has left to do. If that is nothing, as after any answer from the cache, the machine is not run at all. If a large write waits, the network thread is woken to send it.
+While a large write waits to be sent, the reader leaves every run of the machine to the network thread.
 The engine puts a log entry in its outbox whole, and the entry is cut into fragments once the client's mutex is free. Fetched fragments are decoded between two holds of that mutex. Both still happen
 inside `Machine::run` and `Machine::handle`, on the calling thread, so the simulator sees the same messages in the same order. A reply of 512 KiB or more goes to a replier.
 
@@ -33,8 +33,8 @@ Four more runs of the last row's way of writing had a p99 of 1.0 to 1.8 ms.
 | **And fragments are decoded outside the mutex** | 0.41-0.46 | 0.8-1.2 | 1,310-1,820 |
 | And the network thread also runs each large read | 0.41-0.42 | 0.7-1.1 | 1,430-1,830 |
 
-The last row is within the noise, and is gone. Leaving out the run after an answer from the cache did not change a lone `stat` beyond the noise either. It stays, because that run would otherwise
-send a large write that was meant for the network thread. The switches are in the two commits "Try keeping a stream's encoding and large replies off the reader" and "Try decoding fetched fragments outside the client's mutex".
+The last row is within the noise, and is gone. So is leaving out the machine's run after an answer from the cache, which all rows but "Before" had. That changed neither a lone `stat`
+nor the mounts' processor time under `peak` (166 ms for each mount either way). The switches are in the two commits "Try keeping a stream's encoding and large replies off the reader" and "Try decoding fetched fragments outside the client's mutex".
 
 ## What is left
 

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use sixfold_fs::{Backlog, Client, Config, Locking};
+use sixfold_fs::{Client, Config, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::GOODBYE_PATIENCE;
 use sixfold_protocol::{InodeId, ServerId};
@@ -83,11 +83,8 @@ impl Connection {
     /// Tasks run one at a time, so a task must neither block nor use the `Connection`. To start another
     /// task, it calls [`Client::spawn`].
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        match self.client.start(task) {
-            Backlog::None => {}
-            Backlog::Small => self.runtime.with_or_leave(|_| ()),
-            Backlog::Bulk => self.runtime.wake(),
-        }
+        let has_large_write = self.client.start(task);
+        if has_large_write { self.runtime.wake() } else { self.runtime.with_or_leave(|_| ()) }
     }
 
     /// Runs a task, and waits for its result.

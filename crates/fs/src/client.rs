@@ -1,6 +1,7 @@
-//! The handle through which programs use a volume. Its calls are in `file`, `names` and `rename`.
+//! The handle through which programs use a volume. Its calls are in `file`, `lookup`, `names` and `rename`.
 
 mod file;
+mod lookup;
 mod names;
 mod rename;
 
@@ -17,6 +18,7 @@ use sixfold_protocol::validate::Sender;
 use sixfold_protocol::{Clock, InodeId, Instant, LogError};
 
 pub use self::file::{Capacity, Open};
+pub use self::lookup::Found;
 pub use self::names::NewInode;
 pub use self::rename::Rename;
 use crate::create_ahead::CreateAhead;
@@ -87,6 +89,11 @@ impl Client {
             None => Box::pin(self.send(inode, request)).await?,
         }
         .try_into()
+    }
+
+    /// Answers a read if the cache alone can.
+    fn apply_at_once<O: Operation>(&self, inode: InodeId, op: O) -> Option<Result<O::Output>> {
+        self.leader.read_at_once(inode, &self.request(op)).map(TryInto::try_into)
     }
 
     /// Like [`apply`](Self::apply), but it does not wait for room, and reports an intent that is in the way.

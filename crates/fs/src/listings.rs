@@ -1,28 +1,49 @@
-//! Fetching the attributes of a directory's entries together, for programs such as `ls -l`, `find` and `tar`.
+//! Fetching a directory's entries together, for programs that go through it, such as `ls -l`, `find`, `tar` and `grep -r`.
 //!
-//! A listing itself fetches none, because globs and searches for modules want only the names. It leaves a note of each
-//! page that it gave. The first lookup of an entry that is not cached then fetches that entry's whole page.
+//! A listing itself fetches only names, because globs and searches for modules want no more. It leaves a note of each
+//! page that it gave. The first lookup of an entry that is not cached then fetches the attributes of that entry's whole page.
+//! And once a program has begun to read a second file of the page, the small files after it are read ahead.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use sixfold_log::COPY_BYTES;
 use sixfold_protocol::InodeId;
 
 use crate::Client;
+use crate::inode::{Attrs, Kind};
 use crate::item::position_of;
-use crate::ops::{LeaseListed, List};
+use crate::ops::{LeaseListed, List, Read};
 
 /// Enough for a directory of half a million entries.
 const PAGES_MAX: usize = 4096;
+/// A program that goes through a tree comes back to a page from this many directories further down.
+const UNREAD_PAGES_MAX: usize = 8;
+/// Each file that a program reads has this many others read ahead, which bounds what a wrong guess wastes.
+const READ_AHEAD_FILES: usize = 8;
+/// The most that is read ahead in one page. It is a quarter of the usual cache.
+const READ_AHEAD_BYTES_MAX: u64 = 16 << 20;
 
-/// The pages that have been listed and not fetched, each by its directory and the position after which it begins.
 #[derive(Default)]
-pub(crate) struct Listings(Mutex<BTreeSet<(InodeId, u64)>>);
+pub(crate) struct Listings {
+    /// The pages that have been listed and not fetched, each by its directory and the position after which it begins.
+    listed: Mutex<BTreeSet<(InodeId, u64)>>,
+    /// The pages whose attributes were fetched last, the newest first.
+    unread: Mutex<VecDeque<UnreadPage>>,
+}
+
+/// The small files of a page.
+struct UnreadPage {
+    files: Vec<InodeId>,
+    /// Those that nobody has asked for yet.
+    left: VecDeque<InodeId>,
+    first_read: Option<InodeId>,
+}
 
 impl Listings {
     pub(crate) fn note_page(&self, dir: InodeId, after: u64) {
-        let mut pages = self.0.lock();
+        let mut pages = self.listed.lock();
         if pages.len() >= PAGES_MAX {
             pages.clear();
         }
@@ -34,16 +55,47 @@ impl Listings {
     pub(crate) async fn fetch_page(&self, client: &Client, dir: InodeId, name: &[u8]) {
         let Some(after) = self.take_page(dir, position_of(name)) else { return };
         let listed = client.apply(dir, List(after)).await.unwrap_or_default();
-        let uncached =
-            || listed.iter().map(|line| line.entry.inode).filter(|inode| !client.is_cached(*inode));
-        if uncached().filter(|inode| inode.group() == dir.group()).count() > 1 {
+        let uncached = Vec::from_iter(
+            listed.iter().map(|line| line.entry.inode).filter(|inode| !client.is_cached(*inode)),
+        );
+        if uncached.iter().filter(|inode| inode.group() == dir.group()).count() > 1 {
             _ = client.apply(dir, LeaseListed(after)).await;
         }
-        join_all(uncached().map(|inode| client.stat(inode))).await;
+        let attrs = join_all(uncached.iter().map(|&inode| client.stat(inode))).await;
+        self.note_attrs(
+            uncached.into_iter().zip(attrs).filter_map(|(inode, attrs)| Some((inode, attrs.ok()?))),
+        );
+    }
+
+    fn note_attrs(&self, entries: impl Iterator<Item = (InodeId, Attrs)>) {
+        let small = entries.filter(|(_, attrs)| attrs.kind == Kind::File && attrs.size <= COPY_BYTES as u64);
+        let files = Vec::from_iter(small.scan(0, |bytes, (inode, attrs)| {
+            *bytes += attrs.size;
+            (*bytes <= READ_AHEAD_BYTES_MAX).then_some(inode)
+        }));
+        if !files.is_empty() {
+            let mut unread = self.unread.lock();
+            unread.truncate(UNREAD_PAGES_MAX - 1);
+            unread.push_front(UnreadPage { left: files.clone().into(), files, first_read: None });
+        }
+    }
+
+    /// Notes that a program is reading the start of a file.
+    pub(crate) fn note_read(&self, client: &Client, file: InodeId) {
+        let mut unread = self.unread.lock();
+        let Some(page) = unread.iter_mut().find(|page| page.files.contains(&file)) else { return };
+        page.left.retain(|&other| other != file);
+        if *page.first_read.get_or_insert(file) != file {
+            for ahead in page.left.drain(..READ_AHEAD_FILES.min(page.left.len())) {
+                let reader = client.clone();
+                client.spawn(async move { _ = reader.apply(ahead, Read(0..COPY_BYTES as u64)).await });
+            }
+        }
+        unread.retain(|page| !page.left.is_empty());
     }
 
     fn take_page(&self, dir: InodeId, position: u64) -> Option<u64> {
-        let mut pages = self.0.lock();
+        let mut pages = self.listed.lock();
         let page = *pages.range((dir, 0)..(dir, position)).next_back()?;
         pages.take(&page).map(|(_, after)| after)
     }

@@ -18,5 +18,5 @@ mod syscall;
 mod tree;
 
 pub(crate) use attributes::KernelAttrs;
-pub(crate) use syscall::IS_PROC_OURS;
+pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read};
 pub(crate) use tree::KernelTree;

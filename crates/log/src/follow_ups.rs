@@ -16,10 +16,18 @@ use crate::session::Sessions;
 #[derive(Default)]
 pub(crate) struct FollowUps {
     /// The calls that have yet to be made.
-    wanted: Vec<(InodeId, FollowUp)>,
+    wanted: Vec<(Named, FollowUp)>,
     /// By their numbers, so the oldest is first.
     held: BTreeMap<u64, Held>,
     count: u64,
+}
+
+/// An inode that an answer names.
+#[derive(Clone, Copy)]
+pub(crate) struct Named {
+    pub(crate) inode: InodeId,
+    /// The caller is about to read the inode's data.
+    pub(crate) with_data: bool,
 }
 
 /// For whom a follow-up call is made.
@@ -43,7 +51,7 @@ impl FollowUps {
     pub(crate) fn hold(
         &mut self,
         reply: Reply,
-        inodes: &[InodeId],
+        inodes: &[Named],
         (client, asked): (ClientId, Asked),
         now: Instant,
     ) {
@@ -54,7 +62,7 @@ impl FollowUps {
         self.held.insert(self.count, held);
     }
 
-    pub(crate) fn poll_wanted(&mut self) -> Option<(InodeId, FollowUp)> {
+    pub(crate) fn poll_wanted(&mut self) -> Option<(Named, FollowUp)> {
         self.wanted.pop()
     }
 

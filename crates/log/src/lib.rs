@@ -36,7 +36,7 @@ mod state_machine;
 mod stats;
 mod tasks;
 
-pub use client::{Backlog, Leader};
+pub use client::Leader;
 pub use config::{Config, Locking};
 pub use held_locks::HeldLocks;
 pub use object::{Object, Snapshot, ragged_ends, with_detached_object};

@@ -211,10 +211,6 @@ impl Sessions {
         self.act(Action::Reply(link, reply));
     }
 
-    pub(crate) fn has_unsent(&self) -> bool {
-        !self.outbox.is_empty()
-    }
-
     /// Empties the outbox into `outgoing`, and returns when [`run`](Self::run) is next due.
     pub(crate) fn flush(&mut self, outgoing: &mut Vec<Outgoing>) -> Instant {
         outgoing.append(&mut self.outbox);

@@ -44,11 +44,6 @@ impl Tasks {
         }
     }
 
-    /// Whether some task has something to do.
-    pub(crate) fn is_woken(&self) -> bool {
-        self.woken.0.load(Ordering::Acquire)
-    }
-
     /// Polls until every task is waiting. Returns whether any had something to do.
     pub(crate) fn run(&self) -> bool {
         let mut ran = false;

@@ -266,7 +266,12 @@ impl Call {
                 return Ok(Output::Permissions { group, mode });
             }
             Self::Xattr(_) => return client.xattr(inode, XATTR).await.map(Output::Bytes),
-            Self::Lookup(at) => return client.lookup(inode, at.name()).await.map(found),
+            Self::Lookup(at) => {
+                // Half the names are looked up as for an `open`.
+                let will_read = || at.name()[0] % 2 == 0;
+                let result = client.lookup_with(inode, at.name(), |_| false, will_read).await;
+                return result.map(|it| found((it.inode, it.attrs)));
+            }
             Self::List(_) => {
                 let listed = client.list(inode, 0).await?;
                 let mut letters: Vec<u8> = listed.into_iter().flat_map(|line| line.name).collect();

@@ -42,6 +42,21 @@ impl Operation for Stat {
     }
 }
 
+/// Like [`Stat`], for a caller that is about to read the file. A lease on a small file then brings its contents.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct StatToRead;
+
+impl Operation for StatToRead {
+    type Output = Attrs;
+    const PROPERTIES: Properties =
+        Properties { data: Data::ReadSoon, reply_bytes: COPY_BYTES, ..Properties::READ };
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<Attrs> {
+        Stat.apply(inode)
+    }
+}
+
 /// Like [`Stat`], but only the type, mode, owner and group are sure to be current.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct StatPermissions;
@@ -53,7 +68,7 @@ impl Operation for StatPermissions {
 
     /// A walk asks for a directory's permissions, and then looks a name up in it.
     fn reads(&self, state: &InodeState) -> Reads {
-        Reads { items: entries_if_few(state), part: Some(Part::Stable), follow_up: None }
+        Reads { items: entries_if_few(state), part: Some(Part::Stable), ..Reads::default() }
     }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {

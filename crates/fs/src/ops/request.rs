@@ -14,7 +14,7 @@ use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
 use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
-use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, Step, View};
+use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatToRead, Step, View};
 use crate::identity::Identity;
 use crate::inode::{Edit, FileLockOwner, InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
@@ -171,8 +171,8 @@ impl StateMachine for InodeState {
         wire::decode::<DirEntry>(item).ok().map(|entry| entry.inode)
     }
 
-    fn follow_up() -> Request {
-        Request::new(Stat, Identity::default())
+    fn follow_up(with_data: bool) -> Request {
+        Request::new(if with_data { Op::from(StatToRead) } else { Stat.into() }, Identity::default())
     }
 
     fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {

@@ -28,12 +28,6 @@ impl Directories {
 
     /// Some of the entries after a position; none at the end.
     pub(crate) async fn list(self: Arc<Self>, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
-        let mut lines = self.dots(dir, after).await?;
-        lines.extend(self.client.list(dir, after).await?);
-        Ok(lines)
-    }
-
-    async fn dots(&self, dir: InodeId, after: u64) -> Result<Vec<Listed>> {
         let dot = |position, name, inode| Listed {
             position,
             name: Name::from_static(name),
@@ -46,6 +40,7 @@ impl Directories {
         if after < ABOVE {
             lines.push(dot(ABOVE, b"..", self.client.stat(dir).await?.parent));
         }
+        lines.extend(self.client.list(dir, after).await?);
         Ok(lines)
     }
 }

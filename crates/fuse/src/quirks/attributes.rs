@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::{Client, Error};
+use sixfold_fs::{Client, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
@@ -94,15 +94,10 @@ impl KernelAttrs {
         inode.is_directory() || self.client.is_changing(inode) && ignores_links()
     }
 
-    /// The reply to a `LOOKUP` that arrived at `began`. If the size `may_be_old`, the kernel keeps the size that it has.
-    pub(crate) async fn lookup(
-        &self,
-        (node, inode, mut attrs): (INodeNo, InodeId, Attrs),
-        may_be_old: bool,
-        began: Instant,
-        thread: u32,
-    ) -> FileAttr {
-        attrs.size = self.sizes.latest(node).filter(|_| may_be_old).unwrap_or(attrs.size);
+    /// The reply to a `LOOKUP` that arrived at `began`. If the size may be old, the kernel keeps the size that it has.
+    pub(crate) async fn lookup(&self, node: INodeNo, found: Found, began: Instant, thread: u32) -> FileAttr {
+        let Found { inode, mut attrs, has_only_permissions } = found;
+        attrs.size = self.sizes.latest(node).filter(|_| has_only_permissions).unwrap_or(attrs.size);
         let attr = self.node_attr(node, inode, attrs, began).await;
         self.ensure_permissions(node, inode, &attr, ReplyKind::Entry, thread).await;
         attr
@@ -390,13 +385,49 @@ impl KernelAttrs {
         goal: Goal,
     ) -> Option<Option<Permissions>> {
         let refresh = self.refresher.get()?.refresh(inode, node, self.handles.path(inode), goal);
-        // A pause of the mount stops the refresher too. It must use up one step of the wait, and not all of it.
-        let wait = async {
-            for _ in 0..WAIT_STEPS {
-                self.client.sleep(limit / WAIT_STEPS).await;
-            }
-        };
+        let wait = wait_in_steps(limit, |step| self.client.sleep(step));
         let Either::Left((taken, _)) = select(pin!(refresh), pin!(wait)).await else { return None };
         Some(taken)
+    }
+}
+
+/// Waits for `limit` while the mount is running. A pause of the mount stops the refresher too, so a pause must use up
+/// one step of the wait, and not all of it.
+async fn wait_in_steps<F: Future>(limit: Duration, sleep: impl Fn(Duration) -> F) {
+    for _ in 0..WAIT_STEPS {
+        sleep(limit / WAIT_STEPS).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::poll_fn;
+    use std::task::Poll;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_secs(1);
+
+    /// For how long a mount runs until its wait is over, if it is paused for `pause` after its first millisecond.
+    fn running_time(pause: Duration) -> Duration {
+        let now = &Cell::new(Duration::ZERO);
+        let sleep = |time| {
+            let until = now.get() + time;
+            poll_fn(move |_| if now.get() < until { Poll::Pending } else { Poll::Ready(()) })
+        };
+        let (mut wait, mut pause_to_come) = (pin!(wait_in_steps(LIMIT, sleep)), pause);
+        while wait.as_mut().now_or_never().is_none() {
+            now.set(now.get() + Duration::from_millis(1) + std::mem::take(&mut pause_to_come));
+        }
+        now.get() - pause
+    }
+
+    #[test]
+    fn a_long_pause_of_the_mount_leaves_the_refresher_most_of_its_time() {
+        assert_eq!(running_time(Duration::ZERO), LIMIT);
+        assert!((LIMIT * 3 / 4..LIMIT).contains(&running_time(60 * LIMIT)));
     }
 }

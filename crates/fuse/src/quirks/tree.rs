@@ -46,12 +46,12 @@ impl KernelTree {
         &self,
         place: &Place,
         thread: u32,
-        search: impl Future<Output = sixfold_fs::Result<(InodeId, Attrs)>>,
-    ) -> Result<(INodeNo, InodeId, Attrs)> {
+        search: impl Future<Output = sixfold_fs::Result<sixfold_fs::Found>>,
+    ) -> Result<(INodeNo, sixfold_fs::Found)> {
         let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
         context.source.iter().for_each(|source| self.note_use(thread, source.node));
         let is_repeat = self.is_repeat(thread).await;
-        let (inode, attrs) = search.await?;
+        let result @ sixfold_fs::Found { inode, attrs, .. } = search.await?;
         let mut found = Found::plain(place, inode, began, context);
         if let Some(source) = &context.source
             && !self.are_hard_links(source, place, inode, &attrs).await
@@ -81,7 +81,7 @@ impl KernelTree {
             );
         }
         history.note_lookup(thread, lookup);
-        Ok((node, inode, attrs))
+        Ok((node, result))
     }
 
     /// Whether the kernel may be repeating the thread's call after `ESTALE`.

@@ -279,6 +279,7 @@ pub(super) fn needed(data: &Data) -> Option<Needed> {
     let stripes = match data {
         Data::None => return None,
         Data::Append => return Some(Needed::Tail),
+        Data::ReadSoon => 0..Needed::STRIPES_MAX,
         Data::Read(bytes) | Data::Write(bytes) => stripes_of(bytes.clone()),
     };
     (stripes.end - stripes.start <= Needed::STRIPES_MAX).then_some(Needed::Stripes(stripes))

@@ -12,17 +12,18 @@ use sixfold_protocol::message::{Forwarded, InodeReply, Reply};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::read_lease::{Covered, Part, ReadLease};
 use sixfold_protocol::runs::{Stripes, stripes_of};
-use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
+use sixfold_protocol::{ClientId, Instant, STRIPE};
 
 use super::Inode;
 use super::fetch::is_bulk;
 use crate::call::Call;
 use crate::engine::Context;
+use crate::follow_ups::Named;
 use crate::lessor::Asked;
 use crate::{Answer, COPY_BYTES, Data, Object, Reads, StateMachine};
 
 /// The most items that come with a lease.
-const COPIED_ITEMS_MAX: usize = 512;
+const COPIED_ITEMS_MAX: usize = 1024;
 /// The most inodes that one answer follows up.
 const FOLLOW_UPS_MAX: usize = 256;
 
@@ -172,18 +173,19 @@ impl<S: StateMachine> Inode<S> {
 
     /// The inodes that a read's caller will look at next, as far as they have this home. A name that the caller has only
     /// just made is left out, because a follow-up would take the lock of the new inode from its creator.
-    fn named(&self, reads: &Reads, caller: ClientId, now: Instant) -> Vec<InodeId> {
+    fn named(&self, reads: &Reads, caller: ClientId, now: Instant) -> Vec<Named> {
         let items = reads.follow_up.iter().flat_map(|keys| self.cache.items(keys).0.take(FOLLOW_UPS_MAX));
         let items = items.filter(|(key, _)| !self.usage.has_just_changed(key, caller, now));
         let named = items.filter_map(|(_, value)| S::named_by(value));
-        named.filter(|inode| inode.group() == self.id.group()).collect()
+        let named = named.filter(|inode| inode.group() == self.id.group());
+        named.map(|inode| Named { inode, with_data: reads.with_data }).collect()
     }
 }
 
 /// The whole stripes that come with a lease: all of a small object, those that a small read touches, and no bulk.
 fn copied_bytes(data: &Data, length: u64) -> Range<u64> {
     let bytes = match data {
-        Data::Read(_) if length <= COPY_BYTES as u64 => 0..length,
+        Data::Read(_) | Data::ReadSoon if length <= COPY_BYTES as u64 => 0..length,
         Data::Read(bytes) if !is_bulk(bytes, length) => bytes.start.min(length)..bytes.end.min(length),
         _ => 0..0,
     };

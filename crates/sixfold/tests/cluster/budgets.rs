@@ -84,11 +84,12 @@ fn looks_and_writes_keep_to_their_budgets() {
     for expected in [ONE_REQUEST, FREE] {
         let stat = cost(cluster, walked_to("0"), |file| _ = fs::metadata(file).unwrap());
         let read = cost(cluster, walked_to("0"), |file| assert_eq!(fs::read(file).unwrap(), contents));
+        let cat = cost(cluster, walked_to("4"), |file| assert_eq!(fs::read(file).unwrap(), contents));
         let list = cost(cluster, walked_to(""), |dir| {
             let entries = Vec::from_iter(fs::read_dir(dir).unwrap());
             entries.into_iter().for_each(|entry| _ = entry.unwrap().metadata().unwrap());
         });
-        assert_eq!([stat, read, list], [expected; 3]);
+        assert_eq!([stat, read, cat, list], [expected; 4]);
     }
 
     let open = |mount, dir, name| File::options().write(true).open(path(mount, dir, name)).unwrap();

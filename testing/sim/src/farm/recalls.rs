@@ -50,7 +50,7 @@ impl Library {
     async fn look_at_everything(self, client: Client) -> Result<()> {
         client.permissions(InodeId::ROOT).await?;
         for (dir, name) in self.dirs.into_iter().flat_map(|dir| ["file", "dir", "new"].map(|it| (dir, it))) {
-            match client.lookup_with(dir, name.into(), InodeId::is_directory).await {
+            match client.lookup_with(dir, name.into(), InodeId::is_directory, || false).await {
                 Ok(_) | Err(Error::NotFound) => {}
                 Err(error) => return Err(error),
             }

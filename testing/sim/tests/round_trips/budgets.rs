@@ -46,7 +46,7 @@ fn cost<F: Future + Send + 'static>(
 /// One step of a path: the kernel checks the directory's permissions, and looks the name up.
 async fn look_up(client: &Client, dir: InodeId, name: impl Into<Bytes>) -> Result<InodeId, Error> {
     client.permissions(dir).await?;
-    Ok(client.lookup_with(dir, name.into(), InodeId::is_directory).await?.0)
+    Ok(client.lookup_with(dir, name.into(), InodeId::is_directory, || false).await?.inode)
 }
 
 async fn stat(client: Client, dir: InodeId, name: impl Into<Bytes>) {
@@ -58,6 +58,14 @@ async fn read_all(client: Client, file: InodeId) {
     client.permissions(file).await.unwrap();
     assert_eq!(client.read(file, 0, 128 << 10).await.unwrap().len(), SMALL);
     assert!(client.read(file, SMALL as u64, 128 << 10).await.unwrap().is_empty());
+}
+
+/// What `cat` does once it has walked to the directory.
+async fn cat(client: Client, dir: InodeId, name: impl Into<Bytes>) {
+    client.permissions(dir).await.unwrap();
+    let file = client.lookup_with(dir, name.into(), InodeId::is_directory, || true).await.unwrap().inode;
+    client.stat(file).await.unwrap();
+    assert!(!client.read(file, 0, 128 << 10).await.unwrap().is_empty());
 }
 
 /// What `ls -l` does once the path has been walked.
@@ -89,8 +97,10 @@ fn library(files: usize) -> (Lockstep, InodeId, InodeId) {
     let dir = world.create_kind(InodeId::ROOT, "dir".into(), Kind::Directory);
     for number in (0..files).rev() {
         world.file = world.create_kind(dir, number.to_string().into(), Kind::File);
+        if number < FILES {
+            world.write(0, 0, if number == 0 { SMALL } else { 1000 });
+        }
     }
-    world.write(0, 0, SMALL);
     world.pass(LEASE_MAX);
     world.clients[0].leave();
     world.pass(ROUND);
@@ -184,18 +194,46 @@ fn the_contents_of_a_cold_small_file_are_one_request() {
 }
 
 #[test]
+fn a_cold_small_file_is_looked_up_and_read_in_one_request() {
+    for files in [FILES, 10 * FILES] {
+        let (mut world, dir, _) = library_in_reach(files);
+        for name in ["0", "70"] {
+            assert_eq!(cost(&mut world, 1, |client| cat(client, dir, name)), ONE_REQUEST, "among {files}");
+            assert_free_again(&mut world, |client| cat(client, dir, name));
+        }
+    }
+}
+
+#[test]
+fn the_files_of_a_listing_are_read_ahead_once_a_second_one_is_read() {
+    let (mut world, dir, _) = library_in_reach(FILES);
+    let listed = world.call(1, async move |client, _| client.list(dir, 0).await.unwrap()).0;
+    let mut names = listed.into_iter().map(|line| line.name);
+    let first = names.next().unwrap();
+    // One request is for the attributes of them all.
+    assert_eq!(cost(&mut world, 1, |client| cat(client, dir, first)), TWO_REQUESTS);
+    let rest = cost(&mut world, 1, async |client| {
+        for name in names {
+            cat(client.clone(), dir, name).await;
+        }
+    });
+    assert!(rest.requests < FILES * 11 / 10 && rest.round_trips <= FILES / 20, "{rest:?}");
+}
+
+#[test]
 fn a_listing_with_attributes_is_one_request() {
     let (mut world, dir, _) = library_in_reach(FILES);
     assert_eq!(cost(&mut world, 1, |client| list_with_attributes(client, dir)), ONE_REQUEST);
     assert_free_again(&mut world, |client| list_with_attributes(client, dir));
 }
 
-/// That is over the budget. A request brings at most 511 names, or the attributes of 256 files.
+/// That is over the budget. One request brings the names, and each further one the attributes of 256 files, so that
+/// one lookup after a glob cannot make the home lock a whole large directory.
 #[test]
-fn a_listing_of_a_thousand_files_with_attributes_is_seven_requests() {
+fn a_listing_of_a_thousand_files_with_attributes_is_five_requests() {
     let (mut world, dir, _) = library_in_reach(10 * FILES);
     let cost = cost(&mut world, 1, |client| list_with_attributes(client, dir));
-    assert_eq!(cost, Cost { requests: 7, round_trips: 7, syncs: 0 });
+    assert_eq!(cost, Cost { requests: 5, round_trips: 5, syncs: 0 });
     assert_free_again(&mut world, |client| list_with_attributes(client, dir));
 }
 

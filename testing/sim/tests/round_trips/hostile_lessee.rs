@@ -108,7 +108,8 @@ fn leases_on_ever_more_names_take_no_more_of_the_heap_than_the_homes_limit_allow
             }
             for _ in 0..100 {
                 let name = format!("{:255}", siege.asked).into();
-                siege.ask_for_a_lease(InodeId::ROOT, Lookup { name, with_attrs: false });
+                siege
+                    .ask_for_a_lease(InodeId::ROOT, Lookup { name, with_attrs: false, with_contents: false });
             }
             siege.renew_and_pass_a_round();
         }

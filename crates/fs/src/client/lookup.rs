@@ -1,0 +1,85 @@
+//! Looking a name up, and bringing along what its caller will want next.
+
+use sixfold_protocol::InodeId;
+
+use crate::inode::{Attrs, Kind};
+use crate::item::{DirEntry, NAME_BYTES_MAX, Name};
+use crate::ops::{Lookup, StatToRead};
+use crate::{Client, Error, Result};
+
+/// What a name leads to.
+#[derive(Clone, Copy, Debug)]
+pub struct Found {
+    /// The inode.
+    pub inode: InodeId,
+    /// Its attributes.
+    pub attrs: Attrs,
+    /// Of `attrs`, only the [`permissions`](Client::permissions) are sure to be current.
+    pub has_only_permissions: bool,
+}
+
+impl Client {
+    /// What a name leads to.
+    pub async fn lookup(&self, dir: InodeId, name: Name) -> Result<(InodeId, Attrs)> {
+        let found = self.lookup_with(dir, name, |_| false, || false).await?;
+        Ok((found.inode, found.attrs))
+    }
+
+    /// Like [`lookup`](Self::lookup), but of an inode whose `permissions_suffice` it gives only those. If the caller
+    /// `will_read` what it finds, a small file's contents come in the same request as its attributes. That is asked only
+    /// when a request is needed.
+    pub async fn lookup_with(
+        &self,
+        dir: InodeId,
+        name: Name,
+        permissions_suffice: impl Fn(InodeId) -> bool,
+        will_read: impl Fn() -> bool,
+    ) -> Result<Found> {
+        let lookup = Lookup { with_attrs: true, ..plain_lookup(&name)? };
+        let entry = match self.apply_at_once(dir, lookup.clone()) {
+            Some(entry) => entry,
+            None => self.apply(dir, Lookup { with_contents: will_read(), ..lookup }).await,
+        };
+        let mut entry = entry.map_err(Error::not_found_if_gone)?.ok_or(Error::NotFound)?;
+        if !self.is_cached(entry.inode) {
+            Box::pin(self.shared.listings.fetch_page(self, dir, &name)).await;
+        }
+        loop {
+            let DirEntry { inode, kind } = entry;
+            let has_only_permissions = permissions_suffice(inode);
+            let attrs = if has_only_permissions {
+                self.permissions(inode).await
+            } else if kind == Kind::File && !self.is_cached(inode) && !self.is_changing(inode) && will_read()
+            {
+                self.apply(inode, StatToRead).await
+            } else {
+                self.stat(inode).await
+            };
+            match attrs {
+                // The inode may have been replaced, and deleted, since the lookup.
+                Err(gone @ Error::Gone(_)) => {
+                    if std::mem::replace(&mut entry, self.existing(dir, &name).await?) == entry {
+                        return Err(gone);
+                    }
+                }
+                attrs => return Ok(Found { inode, attrs: attrs?, has_only_permissions }),
+            }
+        }
+    }
+
+    /// What a name leads to, if anything. Unlike a lookup, it leaves alone the inode that it finds.
+    pub async fn entry(&self, dir: InodeId, name: &Name) -> Result<Option<DirEntry>> {
+        self.apply(dir, plain_lookup(name)?).await.map_err(Error::not_found_if_gone)
+    }
+
+    pub(super) async fn existing(&self, dir: InodeId, name: &Name) -> Result<DirEntry> {
+        self.entry(dir, name).await?.ok_or(Error::NotFound)
+    }
+}
+
+fn plain_lookup(name: &Name) -> Result<Lookup> {
+    if name.len() > NAME_BYTES_MAX {
+        return Err(Error::NameTooLong);
+    }
+    Ok(Lookup { name: name.clone(), with_attrs: false, with_contents: false })
+}

@@ -212,7 +212,7 @@ fn the_files_of_a_listing_are_read_ahead_once_a_second_one_is_read() {
     let first = names.next().unwrap();
     // One request is for the attributes of them all.
     assert_eq!(cost(&mut world, 1, |client| cat(client, dir, first)), TWO_REQUESTS);
-    let rest = cost(&mut world, 1, async |client| {
+    let rest = cost(&mut world, 1, async move |client| {
         for name in names {
             cat(client.clone(), dir, name).await;
         }

@@ -29,6 +29,7 @@ combiner; [words](words.md) translates them.
 | [permits](permits.md) | Checking a hot directory's permissions without a round trip |
 | [homes](homes.md) | One server as the usual holder of each lock, and when a mount takes the lock instead |
 | [read-leases](read-leases.md) | What a mount keeps under a lease, which parts are leased, and how a write finds its conflicts |
+| [cold-reads](cold-reads.md) | Why a cold job and a cold tree were slow, contents that come with a lookup, and what stays over the budgets |
 | [lease-timing](lease-timing.md) | The claims about homes and leases as tests, the ones that were false, and the figures |
 | [state-machine](state-machine.md) | Parting the file system from the log: opaque state, typed operations, and what they cost |
 

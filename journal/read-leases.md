@@ -13,7 +13,7 @@ that the rules leave open. The options that lost were reasoned about and not bui
 | The answers to its requests | An answer depends on the caller's identity, and on the offset of a read. Each kind of operation would need a key, and a listing could not answer a lookup |
 | **A copy of the inode, on which the mount runs the operation itself** | Chosen. The copy is the same cache that a lock holder has, so no operation has a second implementation. A directory that was read once answers every missing name |
 
-A copy is limited to 128 KiB or 512 names. Beyond that the mount asks the home for another piece, or for large and sequential reads fetches fragments from the servers at the leased
+A copy is limited to 128 KiB or 1,023 names. Beyond that the mount asks the home for another piece, or for large and sequential reads fetches fragments from the servers at the leased
 version. So frames pass no home.
 
 ## Which parts

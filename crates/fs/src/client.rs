@@ -21,15 +21,12 @@ pub use self::file::{Capacity, Open};
 pub use self::lookup::Found;
 pub use self::names::NewInode;
 pub use self::rename::Rename;
-use crate::create_ahead::CreateAhead;
 use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request};
-use crate::speculation::Speculation;
 use crate::transaction::{self, Coordinator};
-use crate::unlink_ahead::UnlinkAhead;
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
 /// A client of one volume. Clones share its locks and its cache.
@@ -50,9 +47,6 @@ struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
     listings: Listings,
-    speculation: Speculation,
-    create_ahead: CreateAhead,
-    unlink_ahead: UnlinkAhead,
     coordinator: Coordinator,
     stats: Mutex<Stats>,
 }
@@ -71,12 +65,6 @@ impl Client {
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
         Stats { log: self.leader.stats(), ..self.shared.stats.lock().clone() }
-    }
-
-    /// Sets how many unlinks or creates in a row must follow a pattern before the client places speculative intents
-    /// for the next ones. Only tests change it.
-    pub fn guess_after(&self, calls: usize) {
-        self.speculation().guess_after(calls);
     }
 
     /// Runs one operation on one inode. Servers and tools use this, and programs want the file system's calls.
@@ -149,10 +137,6 @@ impl Client {
 
     pub(crate) fn numbers(&self) -> &InodeNumbers {
         &self.shared.numbers
-    }
-
-    pub(crate) fn speculation(&self) -> &Speculation {
-        &self.shared.speculation
     }
 
     pub(crate) fn coordinator(&self) -> &Coordinator {

@@ -1,7 +1,7 @@
 //! Why a call to the file system did not succeed.
 
 use serde::Deserialize;
-use sixfold_protocol::{InodeId, LogError};
+use sixfold_protocol::{InodeId, LogError, OpId};
 
 use crate::identity::Permissions;
 use crate::inode::{FileLock, Intent};
@@ -33,10 +33,6 @@ pub enum Error {
     Denied,
     #[error("whether inode {} allows that depends on groups or capabilities that were not given", .0.inode)]
     Undetermined(Permissions),
-    #[error("directory {0} is sticky, so the caller must be shown to own what the name leads to")]
-    Sticky(InodeId),
-    #[error("the directory no longer hands down the group that the new inode was given")]
-    GroupChanged,
     #[error("the file has too many links")]
     TooManyLinks,
     #[error("the file would be too large")]
@@ -63,11 +59,20 @@ pub enum Error {
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[expect(missing_docs, reason = "each variant's documentation covers its fields")]
 pub enum Conflict {
     /// A name no longer leads where the transaction thought, or an intent that a read supposed has been resolved.
     Outdated,
     /// The inode's [abort watermark](crate::inode::InodeState::abort_watermark) has risen to this.
-    BelowAbortWatermark(u64),
+    BelowAbortWatermark { inode: InodeId, mark: u64 },
+    /// Another client has ended the attempt, or may have.
+    Aborted,
+    /// The vote may not wait for this transaction's intent on the inode.
+    Outranked { inode: InodeId, tx: OpId },
+    /// This directory is sticky, so the caller must be shown to own what loses a name in it.
+    Sticky(InodeId),
+    /// The directory no longer hands down the group that the new inode was given.
+    GroupChanged,
     /// Transactions that the present permissions have let through are still under way.
     Busy,
     /// This intent is in the way, and is not worth waiting for any longer.
@@ -105,7 +110,8 @@ impl Error {
     /// Whether a transaction can have met this error only because a name has changed since it was looked up.
     pub(crate) fn may_be_outdated(&self) -> bool {
         use Error::{
-            Denied, Exists, Gone, Invalid, IsDirectory, NotDirectory, NotEmpty, NotFound, NotPermitted,
+            Denied, Exists, FileLockLost, Gone, Invalid, IsDirectory, NotDirectory, NotEmpty, NotFound,
+            NotPermitted,
         };
         matches!(
             self,
@@ -117,6 +123,7 @@ impl Error {
                 | Invalid
                 | Gone(_)
                 | Denied
+                | FileLockLost(_)
                 | NotPermitted
         )
     }

@@ -11,7 +11,7 @@ use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, OpId, STRIPE, WallTime};
 
-use crate::item::{DirEntry, Name};
+use crate::ops::{Edit, Queued};
 
 /// The most ranges that may be locked on one file. Every log entry carries the whole list.
 pub const FILE_LOCKS_MAX: usize = 4096;
@@ -21,11 +21,11 @@ pub const FILE_LOCKS_MAX: usize = 4096;
 pub struct InodeState {
     /// Whether the inode exists, and its attributes if so.
     pub life: Life,
-    /// A transaction can no longer commit here if its [`Primary::seen`] is below this.
+    /// A transaction can no longer commit here if its [`Decider::seen`] is below this.
     pub abort_watermark: u64,
-    /// Edits that wait on a commit at another inode, in the order in which they were laid.
+    /// Edits that wait for their transactions to be decided, in the order in which they were laid.
     pub intents: Vec<Intent>,
-    /// Transactions that committed here, and may still have intents elsewhere.
+    /// Records that have been cleared out of vote slots, and whose transactions may still have intents elsewhere.
     pub tx_records: Vec<TxRecord>,
     /// The locks that programs hold through `flock` and `fcntl`.
     pub file_locks: Vec<FileLock>,
@@ -66,7 +66,7 @@ impl InodeState {
         };
         let is_settled =
             links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && self.file_locks.is_empty();
-        let is_dying = links == 1 && self.edits().any(|edit| *edit == Edit::Unlink);
+        let is_dying = links == 1 && self.edits().any(|edit| matches!(edit, Edit::Unlink(_)));
         let locks = BTreeSet::from_iter(self.file_locks.iter().map(FileLock::id)).into_iter().collect();
         Metadata { life, length, stripes, low_water_mark: 0, is_settled, is_dying, locks, state }
     }
@@ -124,11 +124,6 @@ pub struct Attrs {
 }
 
 impl Attrs {
-    /// The same new inode, made at another time.
-    pub(crate) fn created_at(self, time: WallTime) -> Self {
-        Self { atime: time, mtime: time, ctime: time, ..self }
-    }
-
     /// An empty file of root's with one name, born at `time`.
     pub fn new(kind: Kind, mode: u16, time: WallTime) -> Self {
         Self {
@@ -167,128 +162,52 @@ pub enum Kind {
     BlockDevice,
 }
 
-/// One inode's part in a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub enum Edit {
-    /// Points a name elsewhere, provided that it points where the transaction thought.
-    Name {
-        /// The name in this directory.
-        name: Name,
-        /// What it must lead to now.
-        from: Option<DirEntry>,
-        /// What it will lead to.
-        to: Option<DirEntry>,
-    },
-    /// Creates the inode.
-    Birth {
-        /// Its first attributes.
-        attrs: Attrs,
-        /// Where it points, if it is a symlink.
-        target: Bytes,
-    },
-    /// Counts one more name.
-    Link,
-    /// Counts one name fewer. A directory must be empty.
-    Unlink,
-    /// Gives a directory a new parent.
-    Parent(InodeId),
-    /// Changes nothing, but requires that the caller owns this inode, as a sticky directory demands.
-    RequireOwner,
-    /// Tells a sticky directory that whatever loses a name in it has an [`Edit::RequireOwner`].
-    OwnerRequired,
-    /// Changes nothing, but requires that this directory hands this group down to a new inode, or none.
-    RequireInheritedGroup(Option<u32>),
-    /// Changes nothing, but keeps new edits of names out of this directory, so that a `chmod` gets its turn.
-    PauseNames,
-    /// Changes nothing, but holds a place in the queue for this name.
-    Reservation(Name),
-    /// Changes nothing, but counts as outdated while there is a reservation for this name.
-    HeedReservations(Name),
-    /// Makes the intent count as this directory's half of the commit.
-    Vote {
-        /// The vote slot that keeps the record once the intent has been carried out.
-        slot: u32,
-        /// The record to keep.
-        record: TxRecord,
-    },
-    /// Changes nothing, but is laid only while the client still has its locks on this file, which is being moved.
-    RequireFileLocks,
-}
-
-impl Edit {
-    /// Whether a stat must know if this edit happens.
-    pub(crate) fn changes_stat(&self) -> bool {
-        match self {
-            Self::Name { from, to, .. } => subdirectories(from) != subdirectories(to),
-            _ => !self.changes_nothing(),
-        }
-    }
-
-    /// Whether this edit, once its intent is laid, makes `later` wait.
-    pub(crate) fn blocks(&self, later: &Self) -> bool {
-        match (self, later) {
-            (Self::PauseNames, Self::Name { .. }) => true,
-            (Self::Name { name: a, .. }, Self::Name { name: b, .. }) => a == b,
-            _ if self.changes_nothing() || later.changes_nothing() => false,
-            (Self::Name { .. }, Self::Parent(_)) | (Self::Parent(_), Self::Name { .. }) => false,
-            _ => true,
-        }
-    }
-
-    /// Whether the edit leaves alone all that programs can see, and relies on none of it to stay as it is.
-    fn changes_nothing(&self) -> bool {
-        use Edit::{
-            HeedReservations, OwnerRequired, PauseNames, RequireFileLocks, RequireInheritedGroup,
-            Reservation, Vote,
-        };
-        matches!(
-            self,
-            Reservation(_)
-                | HeedReservations(_)
-                | Vote { .. }
-                | OwnerRequired
-                | PauseNames
-                | RequireFileLocks
-                | RequireInheritedGroup(_)
-        )
-    }
-}
-
-/// What an entry adds to its directory's link count.
-pub(crate) fn subdirectories(entry: &Option<DirEntry>) -> u32 {
-    entry.is_some_and(|entry| entry.kind == Kind::Directory).into()
-}
-
 /// Edits that have been checked and are kept possible, but happen only if their transaction commits.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Intent {
     /// The transaction.
     pub tx: OpId,
-    /// The inode on which the transaction commits, or the two that vote on it.
-    pub primaries: Vec<Primary>,
+    /// The number of the vote slot in which its deciders keep their records.
+    pub slot: u32,
+    /// Says which of two transactions may wait for the other.
+    pub rank: u64,
+    /// The transaction has committed once each of these has voted. With none, it never commits.
+    pub deciders: Vec<Decider>,
     /// What is to happen here.
     pub edits: Vec<Edit>,
-    /// When the transaction began. A read that finds it committed, but cannot resolve the intent, shows this as the
-    /// ctime.
+    /// When the inode was asked. A read that finds the transaction committed, but cannot resolve the intent, shows this as
+    /// the ctime.
     pub time: WallTime,
 }
 
-/// An inode on which a transaction commits or votes.
+impl Intent {
+    /// The place in a name's queue that this intent is, if it is one.
+    pub(crate) fn place(&self) -> Option<&Queued> {
+        if let [Edit::Queued(place)] = &self.edits[..] { Some(place) } else { None }
+    }
+}
+
+/// One of the inodes that a transaction asks last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct Primary {
+pub struct Decider {
     /// The inode.
     pub inode: InodeId,
-    /// The `seq` of one of that inode's log entries that was committed before the transaction began, or 0. This is the
-    /// transaction's age there: raising the inode's [abort watermark](InodeState::abort_watermark) above it aborts the
-    /// transaction.
+    /// What it is to the transaction.
+    pub role: Role,
+    /// The `seq` of one of that inode's log entries that was committed before the attempt began, or 0. Raising the inode's
+    /// [abort watermark](InodeState::abort_watermark) above this aborts the attempt.
     pub seen: u64,
 }
 
-impl Intent {
-    /// Whether this intent is one of the two that together commit their transaction.
-    pub fn is_vote(&self) -> bool {
-        self.edits.iter().any(|edit| matches!(edit, Edit::Vote { .. }))
-    }
+/// What a decider is to its transaction, and so how it shows that it has voted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Role {
+    /// Its names change. It keeps a record.
+    Directory,
+    /// It is being created. Once it is alive, it has voted.
+    NewInode,
+    /// It loses a name. Once it has no link, it has voted, and until then it keeps a record.
+    Victim,
 }
 
 /// The proof that a transaction committed, which is kept until all its intents are resolved.
@@ -296,7 +215,7 @@ impl Intent {
 pub struct TxRecord {
     /// The transaction.
     pub tx: OpId,
-    /// The inodes on which it laid intents.
+    /// The other inodes on which it laid intents.
     pub others: Vec<InodeId>,
 }
 

@@ -6,19 +6,13 @@ sixfold_log::counts! {
     log: sixfold_log::Stats;
     /// Calls that waited for the servers to free the space of overwritten or deleted data.
     waits_for_room,
-    /// Renames that lost a race for a name, and waited their turn for it.
-    reservations,
-    /// Renames that were put to the vote of their two directories.
-    votes,
+    /// Attempts at transactions that met a conflict, and were made again.
+    transactions_retried,
+    /// Replaces and unlinks that queued for their name.
+    transactions_queued,
     /// Other clients' transactions that this one aborted.
     transactions_aborted,
-    /// Unlinks and creates whose intent had been laid beforehand.
-    speculative_intents_used,
-    /// The creates among those.
-    speculative_creates,
-    /// Intents that were laid for a call that did not come.
-    speculative_intents_withdrawn,
-    /// Reads that went by what the primaries said, because an intent could not be resolved.
+    /// Reads that went by what the deciders said, because an intent could not be resolved.
     reads_past_intents,
 }
 

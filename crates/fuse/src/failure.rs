@@ -50,7 +50,7 @@ fn errno(error: &Error) -> Errno {
         Error::NotEmpty => Errno::ENOTEMPTY,
         Error::NameTooLong => Errno::ENAMETOOLONG,
         Error::Invalid => Errno::EINVAL,
-        Error::NotPermitted | Error::Sticky(_) => Errno::EPERM,
+        Error::NotPermitted => Errno::EPERM,
         Error::Denied | Error::Undetermined(_) => Errno::EACCES,
         Error::TooManyLinks => Errno::EMLINK,
         Error::FileTooLarge => Errno::EFBIG,
@@ -58,7 +58,7 @@ fn errno(error: &Error) -> Errno {
         Error::TooManyFileLocks => Errno::ENOLCK,
         Error::NoXattr => Errno::ENODATA,
         // The kernel answers this by walking the path again, if the call had one.
-        Error::Gone(_) | Error::GroupChanged => Errno::ESTALE,
+        Error::Gone(_) => Errno::ESTALE,
         Error::NoInodeNumbers | Error::Log(LogError::Full(_) | LogError::Reclaiming(_)) => Errno::ENOSPC,
         Error::Log(LogError::ReadOnly { .. } | LogError::LostData { is_readable: true, .. }) => Errno::EROFS,
         Error::FileLockLost(_) | Error::Conflict(_) | Error::Log(_) => Errno::EIO,

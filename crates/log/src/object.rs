@@ -13,7 +13,7 @@ use sixfold_protocol::message::{Mode, Want};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
-use sixfold_protocol::{InodeId, Instant, LogError, STRIPE, SetId, Version, WallTime, wire};
+use sixfold_protocol::{InodeId, Instant, LogError, STRIPE, SetId, TermId, Version, WallTime, wire};
 
 use crate::cache::Cache;
 use crate::session::Sessions;
@@ -27,6 +27,7 @@ pub struct Object<'a, S> {
     now: Instant,
     wall: WallTime,
     sessions: &'a Sessions,
+    term: Option<TermId>,
     /// The `seq` of the newest log entry that is known to be committed.
     committed: u64,
     cache: &'a mut Cache<S>,
@@ -46,7 +47,22 @@ impl<'a, S: StateMachine> Object<'a, S> {
         committed: u64,
         cache: &'a mut Cache<S>,
     ) -> Self {
-        Self { id, now, wall, sessions, committed, cache, batch: None, changed: false, wants: Vec::new() }
+        Self {
+            id,
+            now,
+            wall,
+            sessions,
+            term: None,
+            committed,
+            cache,
+            batch: None,
+            changed: false,
+            wants: Vec::new(),
+        }
+    }
+
+    pub(crate) fn in_term(self, term: Option<TermId>) -> Self {
+        Self { term, ..self }
     }
 
     /// Ends the batch. Returns what it has changed, if anything, and what its waiting operations need.
@@ -80,6 +96,11 @@ impl<'a, S: StateMachine> Object<'a, S> {
     /// The time of day.
     pub fn wall(&self) -> WallTime {
         self.wall
+    }
+
+    /// The lock term in which the batch runs. A read under a lease has none.
+    pub fn term(&self) -> Option<TermId> {
+        self.term
     }
 
     /// The `seq` of the last log entry before this batch.
@@ -227,7 +248,8 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.cache.item(key).flatten()
     }
 
-    pub(crate) fn low_water_mark(&self) -> u64 {
+    /// The reply cache may have been pruned of what the log entries up to this `seq` wrote.
+    pub fn low_water_mark(&self) -> u64 {
         self.cache.metadata.low_water_mark
     }
 

@@ -278,12 +278,8 @@ pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);
-/// How long an intent waits for its call, and so how long it can hold up another machine's `stat`.
-pub const SPECULATION_MAX: Duration = millis(100);
-/// Two renames that both withdrew pause for different times, up to this much for each try so far.
-pub const MOVE_PAUSE_STEP: Duration = millis(4);
-/// Twice as many files get a speculative intent as have gone in this time, so that none waits too long.
-pub const UNLINK_RATE_OVER: Duration = millis(25);
+/// What a lookup has found is taken for the name's entry in a change that begins within this time.
+pub const HINT_USED_FOR: Duration = secs(1);
 
 // The mount.
 
@@ -379,8 +375,8 @@ const _: () = {
     );
     // A run of failed attempts ends a call before the limit on unexplained waits does.
     assert!(ms(STALL_MAX.least) < ms(FAILURE_STREAK_GAP) && ms(FAILED_ATTEMPTS_MAX) < ms(WAIT_MAX));
-    // Nobody aborts a live client's transaction merely because its intent is speculative or its resolve is deferred.
-    assert!(ms(SPECULATION_MAX) + ms(DEFER_MAX) < ms(INTENT_PATIENCE.least));
+    // Nobody aborts a live client's transaction merely because its resolve is deferred.
+    assert!(ms(DEFER_MAX) < ms(INTENT_PATIENCE.least));
     // Garbage collection leaves an inode alone for longer than a lease, and a full set waits for that collection.
     assert!(ms(outlasting(LEASE_MAX)) < ms(GC_GRACE.least));
     assert!(ms(GC_GRACE.least) + (SET_SIZE as u128 - 1) * ms(GC_STAGGER) < ms(FREED_WITHIN));

@@ -106,7 +106,7 @@ impl GarbageCollector {
             steps.extend(self.begin(
                 inode,
                 Step::Conclude(record.tx),
-                conclude(client, inode, record.clone(), true),
+                conclude(client, inode, record.clone()),
             ));
         }
         done + join_all(steps).await.into_iter().sum::<u64>()

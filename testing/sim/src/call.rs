@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_fs::identity::{Identity, Privileges};
-use sixfold_fs::inode::{Attrs, Edit, Kind};
+use sixfold_fs::inode::{Attrs, Kind};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{
-    Allocate, CommitEdits, FreeFileLock, Op, Prune, SetAttrs, SetXattr, TakeFileLock, Write,
+    Allocate, Edit, FreeFileLock, Op, Prune, SetAttrs, SetName, SetXattr, TakeFileLock, Vote, Write,
 };
 use sixfold_fs::{Client, Error, LogError, NewInode, Rename, Result};
 use sixfold_protocol::InodeId;
@@ -56,15 +56,16 @@ impl Place {
     /// What this name leads to before and after, if one of the `edits` is about it.
     fn change_by(self, edits: &[Edit]) -> Option<(Option<DirEntry>, Option<DirEntry>)> {
         edits.iter().find_map(|edit| match edit {
-            Edit::Name { name, from, to } if *name == self.name() => Some((*from, *to)),
+            Edit::SetName(SetName { name, from, to }) if *name == self.name() => Some((*from, *to)),
             _ => None,
         })
     }
 
     /// Whether this write operation of `inode` commits an edit of this name, or an intent on its directory.
     fn is_committed_by(self, inode: InodeId, write_op: &Op) -> bool {
-        let Op::CommitEdits(CommitEdits { record, edits, .. }) = write_op else { return false };
-        record.others.contains(&self.dir.inode) || inode == self.dir.inode && self.change_by(edits).is_some()
+        let Op::Vote(Vote { intent, decides: Some(others), .. }) = write_op else { return false };
+        let edits_name = inode == self.dir.inode && self.change_by(&intent.edits).is_some();
+        intent.deciders.len() == 1 && (others.contains(&self.dir.inode) || edits_name)
     }
 }
 
@@ -233,22 +234,27 @@ impl Call {
         fits && self.handles().iter().any(|handle| handle.inode == inode)
     }
 
-    /// Whether it is a rename, and the votes of its two directories make this very change.
+    /// Whether the votes of its directories make this very change.
     pub(crate) fn is_voted_for<'a>(&self, vote_of: impl Fn(InodeId) -> &'a [Edit]) -> bool {
-        let Self::Rename(from, to, how) = self.bare() else { return false };
-        let changes = [from, to].map(|place| place.change_by(vote_of(place.dir.inode)));
+        let change = |at: &Place| at.change_by(vote_of(at.dir.inode));
+        let (from, to, how) = match self.bare() {
+            Self::Create(at, ..) => return matches!(change(at), Some((None, Some(_)))),
+            Self::Unlink(at) | Self::Rmdir(at) => return matches!(change(at), Some((Some(_), None))),
+            Self::Rename(from, to, how) => (from, to, how),
+            _ => return false,
+        };
+        let changes = [from, to].map(change);
         let [Some((moved, left_behind)), Some((replaced, arrived))] = changes else { return false };
         let leaves = replaced.filter(|_| *how == Rename::Exchange);
-        from.dir != to.dir && moved.is_some() && arrived == moved && left_behind == leaves
+        moved.is_some() && arrived == moved && left_behind == leaves
     }
 
-    /// Makes the call on a real client. No two of our files have one owner, so no client could guess a create by
-    /// itself. If it is to `foresee` one, it is told.
-    pub(crate) async fn make(self, client: &Client, foresee: bool) -> Result<Output> {
+    /// Makes the call on a real client.
+    pub(crate) async fn make(self, client: &Client) -> Result<Output> {
         let inode = self.subject().inode;
         let found = |(inode, attrs): (InodeId, Attrs)| Output::Found(Handle { tag: attrs.uid, inode });
         match self {
-            Self::As(user, call) => return Box::pin(call.make(&user.on(client), foresee)).await,
+            Self::As(user, call) => return Box::pin(call.make(&user.on(client))).await,
             Self::SetMode(_, mode) => {
                 client.set_attrs(inode, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await?;
             }
@@ -288,10 +294,6 @@ impl Call {
             }
             Self::Create(at, uid, kind) => {
                 let new = NewInode { kind, mode: 0o755, uid, gid: 0, device: 0, target: Bytes::new() };
-                if foresee {
-                    client.expect_create(inode, &new).await;
-                    client.sleep(Duration::from_millis(1) * (uid % 4).pow(4)).await;
-                }
                 return client.create(inode, at.name(), new).await.map(found);
             }
             Self::Write(_, offset, ink) => client.write(inode, offset, ink.to_bytes()).await?,
@@ -388,7 +390,7 @@ impl fmt::Display for Observed {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_fs::inode::{Intent, TxRecord};
+    use sixfold_fs::inode::{Decider, Intent, Role};
     use sixfold_protocol::{ClientId, OpId, WallTime};
 
     use super::*;
@@ -402,27 +404,17 @@ mod tests {
         assert!(!Call::Append(Handle::ROOT, ink).is_decided_by(InodeId(2), &append(ink)));
 
         let tx = OpId { client: ClientId(0), counter: 0 };
-        let intend = |edits| {
-            Op::Intend(sixfold_fs::ops::Intend(Intent {
-                tx,
-                primaries: Vec::new(),
-                edits,
-                time: WallTime(0),
-            }))
+        let vote = |deciders, decides| {
+            let deciders = vec![Decider { inode: root, role: Role::Directory, seen: 0 }; deciders];
+            let edits = vec![SetName { name: "a".into(), from: None, to: None }.into()];
+            let intent = Intent { tx, slot: 0, rank: 0, deciders, edits, time: WallTime(0) };
+            Op::from(Vote { decides, ..Vote::new(intent) })
         };
-        let edits = vec![Edit::Name { name: "a".into(), from: None, to: None }];
-        let commit = Op::from(CommitEdits {
-            record: TxRecord { tx, others: Vec::new() },
-            edits: edits.clone(),
-            seen: 0,
-        });
         let unlink = |letter| Call::Unlink(Place { dir: Handle::ROOT, letter });
-        assert!(unlink(b'a').is_decided_by(root, &commit));
-        let vote = Edit::Vote { slot: 0, record: TxRecord { tx, others: Vec::new() } };
-        let vote = intend(vec![edits[0].clone(), vote]);
-        assert!(!unlink(b'a').is_decided_by(root, &vote));
-        assert!(!unlink(b'b').is_decided_by(root, &commit));
-        assert!(!unlink(b'a').is_decided_by(root, &intend(edits)));
+        assert!(unlink(b'a').is_decided_by(root, &vote(1, Some(Vec::new()))));
+        assert!(!unlink(b'a').is_decided_by(root, &vote(2, Some(Vec::new()))));
+        assert!(!unlink(b'b').is_decided_by(root, &vote(1, Some(Vec::new()))));
+        assert!(!unlink(b'a').is_decided_by(root, &vote(1, None)));
     }
 
     #[test]
@@ -432,7 +424,7 @@ mod tests {
             [(Handle::ROOT, b'a'), (other, b'b'), (other, b'c')].map(|(dir, letter)| Place { dir, letter });
         let file = Some(DirEntry { inode: InodeId(2), kind: Kind::File });
         let votes = [(a, file, None), (b, None, file)]
-            .map(|(at, from, to)| (at.dir.inode, [Edit::Name { name: at.name(), from, to }]));
+            .map(|(at, from, to)| (at.dir.inode, [Edit::from(SetName { name: at.name(), from, to })]));
         let is_voted_for = |call: Call, votes: &[(InodeId, [Edit; 1])]| {
             call.is_voted_for(|dir| votes.iter().find(|vote| vote.0 == dir).map_or(&[], |vote| &vote.1))
         };
@@ -440,6 +432,8 @@ mod tests {
         assert!(is_voted_for(rename(a, b), &votes));
         assert!(!is_voted_for(rename(a, b), &votes[..1]) && !is_voted_for(rename(a, b), &votes[1..]));
         assert!(!is_voted_for(rename(a, c), &votes) && !is_voted_for(rename(b, a), &votes));
-        assert!(!is_voted_for(Call::Unlink(a), &votes));
+        assert!(
+            !is_voted_for(Call::Unlink(b), &votes) && !is_voted_for(Call::Create(a, 2, Kind::File), &votes)
+        );
     }
 }

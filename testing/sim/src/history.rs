@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use sixfold_fs::Error;
-use sixfold_fs::ops::{Intend, Op};
+use sixfold_fs::ops::{Op, Vote};
 use sixfold_protocol::ClientId;
 
 use crate::call::{Call, Ending, Handle, Observed, Output};
@@ -77,10 +77,7 @@ impl History {
         self.running
             .insert(task, Running { caller, client: client.id(), call: call.clone(), start, paused_before });
         self.clients.insert(node, client.id());
-        let foresee = world.guesses_always(node);
-        client
-            .clone()
-            .spawn(async move { drop(reporter.send((task, call.make(&client, foresee).await.into()))) });
+        client.clone().spawn(async move { drop(reporter.send((task, call.make(&client).await.into()))) });
     }
 
     /// Excuses the calls of a client that a fault has struck.
@@ -112,8 +109,9 @@ impl History {
             // A dead client cannot take back what it has forwarded, and nobody else knows of it.
             let (forwards, votes) = (world.forwards(running.caller.node), world.votes(running.caller.node));
             let is_its_own = |inode, write_op: &Op| match write_op {
-                Op::Intend(Intend(intent)) if intent.is_vote() => {
-                    observed.call.is_voted_for(|dir| votes.edits(intent.tx, dir))
+                Op::Vote(Vote { intent, .. }) if intent.deciders.len() == 2 => {
+                    intent.deciders.iter().all(|decider| !votes.edits(intent.tx, decider.inode).is_empty())
+                        && observed.call.is_voted_for(|dir| votes.edits(intent.tx, dir))
                 }
                 _ => observed.call.is_decided_by(inode, write_op),
             };

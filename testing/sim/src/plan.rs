@@ -30,7 +30,7 @@ pub(crate) struct Plan {
     pub(crate) shared_files: usize,
     /// What the tasks do. One that is listed twice is done twice as often.
     pub(crate) moves: Vec<Move>,
-    /// Tasks also clear directories, and every listing, unlink or create gives speculative intents.
+    /// Tasks also clear directories.
     pub(crate) clears: bool,
     /// Calls and faults come in bursts, so that the faults fall among the calls.
     pub(crate) bursts: u32,

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sixfold_fs::inode::{Attrs, Edit, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, Primary};
+use sixfold_fs::inode::{self, Attrs, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life};
+use sixfold_fs::ops::{Birth, Edit, Move, PauseNames};
 use sixfold_fs::{Client, Error, Locking, NewInode};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::timing::LEASE_MAX;
@@ -111,22 +112,24 @@ fn linked(intents: Vec<Intent>) -> InodeState {
     InodeState { life: Life::Alive(attrs), intents, ..InodeState::default() }
 }
 
-fn intents(count: u64, primary: InodeId, edit: &Edit) -> Vec<Intent> {
+fn intents(count: u64, decider: InodeId, edit: &Edit) -> Vec<Intent> {
     let intent = |counter| Intent {
         tx: OpId { client: ClientId(1), counter },
-        primaries: vec![Primary { inode: primary, seen: 0 }],
+        slot: 0,
+        rank: 0,
+        deciders: vec![Decider { inode: decider, role: inode::Role::Directory, seen: 0 }],
         edits: vec![edit.clone()],
         time: WallTime(0),
     };
     (0..count).map(intent).collect()
 }
 
-/// Leaves intents that name a ruined inode as their primary, and after a while has a client die.
+/// Leaves intents that name a ruined inode as their decider, and after a while has a client die.
 fn wait_for_a_ruined_inode(inodes: u64, intents_each: u64, time: Duration) {
     let (mut scene, ruined) = (Scene::new(0), attackers(0));
     let locked = scene.create("locked");
     scene.ruin(ruined);
-    let state = linked(intents(intents_each, ruined, &Edit::RequireOwner));
+    let state = linked(intents(intents_each, ruined, &Move(InodeId::ROOT).into()));
     (1..=inodes).for_each(|number| scene.plant(attackers(number), 1, 0..SET_SIZE, &state));
     scene.pass(time);
     scene.assert_collection_goes_on(locked);
@@ -146,7 +149,7 @@ fn many_inodes_that_wait_for_a_ruined_inode_hold_up_no_other_garbage() {
 fn a_dead_clients_lock_is_freed_on_a_file_whose_intents_wait_for_a_ruined_inode() {
     let (mut scene, ruined, locked) = (Scene::new(0), attackers(0), attackers(1));
     scene.ruin(ruined);
-    scene.plant(locked, 1, 0..SET_SIZE, &linked(intents(100, ruined, &Edit::HeedReservations("a".into()))));
+    scene.plant(locked, 1, 0..SET_SIZE, &linked(intents(100, ruined, &PauseNames.into())));
     scene.pass(Duration::from_secs(5));
     scene.assert_collection_goes_on(locked);
 }
@@ -156,7 +159,7 @@ fn a_dead_clients_lock_is_freed_on_a_file_whose_intents_wait_for_a_ruined_inode(
 fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
     let mut scene = Scene::new(0);
     let birth =
-        Edit::Birth { attrs: Attrs::new(Kind::Symlink, 0, WallTime(0)), target: vec![1; 4000].into() };
+        Birth { attrs: Attrs::new(Kind::Symlink, 0, WallTime(0)), target: vec![1; 4000].into() }.into();
     let huge = linked(intents(300, InodeId::new(1, SetId(7), false), &birth));
     let nameless = Attrs { links: 0, ..Attrs::new(Kind::File, 0, WallTime(0)) };
     let orphan = InodeState { life: Life::Alive(nameless), ..InodeState::default() };

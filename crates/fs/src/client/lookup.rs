@@ -40,7 +40,9 @@ impl Client {
             Some(entry) => entry,
             None => self.apply(dir, Lookup { with_contents: will_read(), ..lookup }).await,
         };
-        let mut entry = entry.map_err(Error::not_found_if_gone)?.ok_or(Error::NotFound)?;
+        let entry = entry.map_err(Error::not_found_if_gone)?;
+        self.coordinator().hints.note(dir, &name, entry, self.now());
+        let mut entry = entry.ok_or(Error::NotFound)?;
         if !self.is_cached(entry.inode) {
             Box::pin(self.shared.listings.fetch_page(self, dir, &name)).await;
         }
@@ -72,7 +74,7 @@ impl Client {
         self.apply(dir, plain_lookup(name)?).await.map_err(Error::not_found_if_gone)
     }
 
-    pub(super) async fn existing(&self, dir: InodeId, name: &Name) -> Result<DirEntry> {
+    async fn existing(&self, dir: InodeId, name: &Name) -> Result<DirEntry> {
         self.entry(dir, name).await?.ok_or(Error::NotFound)
     }
 }

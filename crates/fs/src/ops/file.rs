@@ -10,13 +10,13 @@ use sixfold_log::{COPY_BYTES, Data, Properties, Reads, Snapshot, ragged_ends};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
-use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, OpId, STRIPE, WallTime};
+use sixfold_protocol::{FILE_BYTES_MAX, IO_BYTES_MAX, STRIPE, WallTime};
 
 use super::directory::entries_if_few;
-use super::view::{refuse, wait_for};
-use super::{Operation, Step, View};
+use super::view::refuse;
+use super::{Edit, Operation, Step, View};
 use crate::identity::Identity;
-use crate::inode::{Attrs, Edit, InodeState};
+use crate::inode::{Attrs, InodeState};
 use crate::item::{Family, TARGET_BYTES_MAX};
 use crate::{Conflict, Error};
 
@@ -77,22 +77,6 @@ impl Operation for StatPermissions {
 
     fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
         snapshot.stable_part()?.attrs().map(Attrs::shown)
-    }
-}
-
-/// Like [`Stat`], without waiting for this transaction, which the caller knows has not committed.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct StatBefore(pub OpId);
-
-impl Operation for StatBefore {
-    type Output = Attrs;
-    const PROPERTIES: Properties = Properties::READ;
-    no_limits!(0);
-
-    fn apply(&self, inode: &mut View) -> Step<Attrs> {
-        let mut others = inode.state().intents.iter().filter(|intent| intent.tx != self.0);
-        wait_for(others.find(|intent| intent.edits.iter().any(Edit::changes_stat)))?;
-        Ok(inode.attrs()?.shown())
     }
 }
 
@@ -243,8 +227,8 @@ impl SetAttrs {
     /// A rename that this directory has let through may not have committed yet, and must not do so after a `chmod`
     /// that forbids it. So the `chmod` waits for it, but only once no others can begin, or it might wait for ever.
     fn wait_for_users_of_permissions(&self, inode: &View) -> Step<()> {
-        let is_paused = inode.state().edits().any(|edit| *edit == Edit::PauseNames);
-        match inode.wait_for_intents(|edit| matches!(edit, Edit::Name { .. })) {
+        let is_paused = inode.state().edits().any(|edit| matches!(edit, Edit::PauseNames(_)));
+        match inode.wait_for_intents(|edit| edit.name().is_some()) {
             Err(_) if !is_paused => refuse(Conflict::Busy),
             waited => waited,
         }

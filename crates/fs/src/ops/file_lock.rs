@@ -10,8 +10,8 @@ use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 
 use super::view::refuse;
-use super::{Operation, Step, View};
-use crate::inode::{Edit, FILE_LOCKS_MAX, FileLock, FileLockOwner};
+use super::{Edit, Operation, Step, View};
+use crate::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner};
 use crate::{Conflict, Error, validate};
 
 /// Gives the lowest of the locks that are in the way of this one, if any.
@@ -59,7 +59,7 @@ impl Operation for TakeFileLock {
         }
         // A client that has since lost its lock may have begun to change one of the file's names. That change must
         // commit or abort now, or it could land under the new holder's lock.
-        inode.wait_for_intents(|edit| matches!(edit, Edit::Link | Edit::Unlink | Edit::RequireFileLocks))?;
+        inode.wait_for_intents(|edit| matches!(edit, Edit::Link(_) | Edit::Unlink(_) | Edit::Move(_)))?;
         let mut locks = locks_without(inode, lock.owner, &lock.bytes, lock.serial);
         locks.retain(|held| {
             let touches = held.bytes.end == lock.bytes.start || lock.bytes.end == held.bytes.start;

@@ -16,7 +16,7 @@ use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
 use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatToRead, Step, View};
 use crate::identity::Identity;
-use crate::inode::{Edit, FileLockOwner, InodeState, Intent, Kind};
+use crate::inode::{FileLockOwner, InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
 use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error, Result, forms};
@@ -34,8 +34,8 @@ pub struct Request {
     pub lock_owners: Vec<FileLockOwner>,
     /// If there are any, a read runs as if these transactions' intents had been carried out (`true`) or dropped.
     pub verdicts: Vec<(OpId, bool)>,
-    /// The transactions that had intents when a read of a directory was first tried. The read waits for no later
-    /// ones, or a busy directory would starve it.
+    /// The transactions that had intents when a read was first tried. The read waits for no later ones, or a busy
+    /// inode would starve it.
     #[serde(skip)]
     earlier: Option<BTreeSet<OpId>>,
     /// The transaction that the operation waits for, and since when.
@@ -86,7 +86,7 @@ impl Request {
         if !self.lock_owners.iter().all(|owner| state.file_locks.iter().any(|held| held.owner == *owner)) {
             return Err(Error::FileLockLost(object.id()).into());
         }
-        if object.id().is_directory() && self.earlier.is_none() && !self.op.properties().is_write {
+        if self.earlier.is_none() && !self.op.properties().is_write {
             self.earlier = Some(state.intents.iter().map(|intent| intent.tx).collect());
         }
         self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))
@@ -108,14 +108,9 @@ impl Request {
 
     /// Whether to go on waiting for an intent. If not, the caller is told of it, and clears it away.
     fn is_worth_waiting(&self, object: &Object<InodeState>, intent: &Intent, since: Instant) -> bool {
-        let sets = || intent.primaries.iter().map(|primary| primary.inode.set()).chain([object.id().set()]);
-        let may_wait = match &self.op {
-            // Votes are laid in no fixed order, so two that waited for each other would deadlock.
-            Op::Intend(own) => !own.0.is_vote(),
-            op if op.properties().is_write => true,
-            // A read can get past an intent that nobody is able to resolve.
-            _ => sets().all(|set| object.is_writable(set)),
-        };
+        let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).chain([object.id().set()]);
+        // A read can get past an intent that nobody is able to resolve.
+        let may_wait = self.op.properties().is_write || sets().all(|set| object.is_writable(set));
         may_wait && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
     }
 }
@@ -150,7 +145,7 @@ impl StateMachine for InodeState {
             Part::Whole => self.intents.is_empty() && self.tx_records.is_empty(),
             Part::Stable => attrs.kind == Kind::Directory || attrs.mode & SET_ID_BITS == 0,
             Part::Item(key) => {
-                !self.edits().any(|edit| matches!(edit, Edit::Name { name, .. } if entry_key(name) == *key))
+                !self.edits().any(|edit| edit.name().is_some_and(|name| entry_key(name) == *key))
             }
         })
     }
@@ -168,7 +163,7 @@ impl StateMachine for InodeState {
     }
 
     fn named_by(item: &[u8]) -> Option<InodeId> {
-        wire::decode::<DirEntry>(item).ok().map(|entry| entry.inode)
+        DirEntry::decode(item).map(|entry| entry.inode)
     }
 
     fn follow_up(with_data: bool) -> Request {
@@ -222,13 +217,20 @@ mod tests {
     use sixfold_protocol::ClientId;
 
     use super::*;
-    use crate::inode::{Attrs, Edit, Kind, Life};
-    use crate::ops::Stat;
+    use crate::inode::{Attrs, Kind, Life};
+    use crate::ops::{Link, Stat};
 
     #[test]
     fn a_stat_past_a_committed_intent_gives_one_answer_at_any_time() {
         let tx = OpId { client: ClientId::default(), counter: 1 };
-        let intents = vec![Intent { tx, primaries: Vec::new(), edits: vec![Edit::Link], time: WallTime(2) }];
+        let intents = vec![Intent {
+            tx,
+            slot: 0,
+            rank: 0,
+            deciders: Vec::new(),
+            edits: vec![Link.into()],
+            time: WallTime(2),
+        }];
         let life = Life::Alive(Attrs::new(Kind::File, 0o644, WallTime(1)));
         let state = InodeState { life, intents, ..InodeState::default() };
         let mut request = Request { verdicts: vec![(tx, true)], ..Request::new(Stat, Identity::default()) };

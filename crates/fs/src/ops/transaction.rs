@@ -1,33 +1,26 @@
-//! One inode's part in a transaction. [`crate::transaction`] is the coordinator's part.
-//!
-//! An edit is checked when its intent is written, and from then on the intent holds off everything that could make the
-//! check untrue. So carrying the edit out needs no data and cannot fail.
-//!
-//! A primary keeps a [`TxRecord`] in its state until it is told to forget it. A directory that voted keeps the record
-//! in an item, a **vote slot**, until the same client uses that slot again.
-
-use std::ops::Range;
+//! One inode's part in a transaction. [`crate::transaction`] is the client's part, and the rules that are cited by
+//! number are those under "Transactions" in docs/PROTOCOL.md.
 
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_log::Properties;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
-use sixfold_protocol::validate::{Checked, METADATA_BYTES_MAX, Sender, count};
-use sixfold_protocol::{ClientId, FILE_BYTES_MAX, LogError, OpId, WallTime, wire};
+use sixfold_protocol::validate::{Checked, Sender, count, ensure};
+use sixfold_protocol::{ClientId, InodeId, LogError, OpId, TermId, wire};
 
 use super::directory::search;
+use super::edit::{Edit, Queued, SetName};
 use super::view::{refuse, wait_for};
 use super::{Operation, Step, View};
-use crate::inode::{Attrs, Edit, Intent, Kind, Life, Primary, TxRecord, subdirectories};
-use crate::item::{Family, entry_key, vote_slot_key};
-use crate::permission::{Rights, inherited_group};
-use crate::validate::{self, NAMED_MAX};
+use crate::inode::{Attrs, Decider, Intent, Kind, Life, Role, TxRecord};
+use crate::item::{DirEntry, Family, Name, entry_key, vote_slot_key};
+use crate::permission::inherited_group;
+use crate::validate::{self, NAMED_MAX, PARTS_MAX};
 use crate::{Conflict, Error};
 
-const LINKS_MAX: u32 = 65_000;
-/// A state that encodes to this many bytes takes no new intent or record. The room above is for file locks.
-const STATE_BYTES_FULL: usize = METADATA_BYTES_MAX * 2 / 3;
+/// Every log entry carries the inode's intents. This many of the largest still fit.
+const INTENTS_MAX: usize = 1024;
 /// Every log entry carries the state, so vote slots are cleared only while the state has fewer records than this.
 const TX_RECORDS_MAX: usize = 256;
 
@@ -36,69 +29,232 @@ const TX_RECORDS_MAX: usize = 256;
 const ENDING: Properties =
     Properties { is_step: true, skips_backpressure: true, ..Properties::IDEMPOTENT_WRITE };
 
-/// Checks a transaction's edits of this inode, and keeps them possible.
+/// Checks a transaction's edits of this inode, and keeps them possible. A sole decider makes them at once.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Intend(pub Intent);
+pub struct Vote {
+    pub intent: Intent,
+    /// The vote waits for intents of a lower rank than this, and is refused if it meets any other (rule 8).
+    pub waits_below: u64,
+    /// Given to a decider only: the inodes that have voted before it.
+    pub decides: Option<Vec<InodeId>>,
+    pub conditions: Conditions,
+    pub turn: Turn,
+}
 
-impl Operation for Intend {
-    type Output = ();
-    const PROPERTIES: Properties = Properties { is_step: true, is_worth_a_lock: false, ..Properties::WRITE };
+/// What a vote requires besides its edits. A `chmod` or `chown` waits for the intent, so each stays true.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Conditions {
+    /// The caller must own this inode, as a sticky directory demands.
+    pub is_owner: bool,
+    /// Whatever loses a name in this directory has voted on its owner.
+    pub owners_vote: bool,
+    /// The directory must hand this down to a new inode.
+    pub inherited_group: Option<InheritedGroup>,
+    /// The vote may run only in this lock term (rule 3).
+    pub term: Option<TermId>,
+}
+
+/// The group that a directory hands down to a new inode, if any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct InheritedGroup(pub Option<u32>);
+
+/// How a vote treats the queue for the name of its last edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Turn {
+    /// It passes the queue.
+    Pass,
+    /// It joins the queue if there is one, or if the name leads to another file than the edit expects.
+    Join,
+    /// It has a place, and waits until that place is the first.
+    Take,
+}
+
+/// What an inode has done with a [`Vote`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Ballot {
+    Voted,
+    /// It has given the transaction a place in the queue instead. This is what the name will lead to by its turn.
+    Queued(Option<DirEntry>),
+}
+
+impl Operation for Vote {
+    type Output = Ballot;
+    const PROPERTIES: Properties = Properties::WRITE;
 
     fn properties(&self) -> Properties {
+        let (edits, decides) = (&self.intent.edits, self.decides.is_some());
+        let sets_names = edits.iter().any(|edit| edit.name().is_some());
         Properties {
-            creates: self.0.edits.iter().any(|edit| matches!(edit, Edit::Birth { .. })),
+            creates: edits.iter().any(|edit| matches!(edit, Edit::Birth(_))),
+            may_forward: self.conditions.term.is_none(),
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
-            is_void_if_deleted: !self.0.is_vote(),
-            skips_backpressure: self.0.is_vote(),
-            is_worth_a_lock: self.0.is_vote(),
+            is_void_if_deleted: !decides,
+            skips_backpressure: decides,
+            is_worth_a_lock: decides && sets_names,
+            is_step: !decides,
             ..Self::PROPERTIES
         }
     }
 
     fn validate(&self, sender: Sender) -> Checked {
-        sender.is("a transaction", self.0.tx.client).and_then(|()| validate::intent(&self.0))
+        let Self { intent, waits_below: _, decides, conditions, turn } = self;
+        let Conditions { is_owner: _, owners_vote: _, inherited_group: _, term: _ } = conditions;
+        sender.is("a transaction", intent.tx.client)?;
+        ensure(*turn == Turn::Pass || self.target().is_some(), "a vote takes turns for no name")?;
+        count("the number of inodes in a transaction", decides.as_ref().map_or(0, Vec::len), PARTS_MAX)?;
+        validate::intent(intent)
     }
 
     fn changes(&self) -> Vec<Part> {
-        edited_names(&self.0.edits)
+        edited_names(&self.intent.edits)
     }
 
-    fn apply(&self, inode: &mut View) -> Step<()> {
-        let Self(intent) = self;
-        for Primary { seen, .. } in
-            intent.primaries.iter().filter(|it| intent.is_vote() && it.inode == inode.id())
-        {
-            check_abort_watermark(inode, *seen)?;
+    fn apply(&self, inode: &mut View) -> Step<Ballot> {
+        let Intent { tx, slot, deciders, edits, .. } = &self.intent;
+        let decider = deciders.iter().find(|decider| decider.inode == inode.id());
+        let mark = inode.state().abort_watermark;
+        if decider.is_some_and(|decider| decider.seen < mark) {
+            return refuse(Conflict::BelowAbortWatermark { inode: inode.id(), mark });
         }
-        check(inode, &intent.edits)?;
+        if self.conditions.term.is_some_and(|term| Some(term) != inode.term()) {
+            return refuse(Conflict::Aborted);
+        }
+        let in_the_way = |laid: &Edit| edits.iter().any(|edit| edit.rules().waits_for(laid, inode.id()));
+        wait_by_rank(inode, self.waits_below, in_the_way)?;
+        if inode.state().intents.len() >= INTENTS_MAX && self.turn != Turn::Take {
+            wait_by_rank(inode, self.waits_below, |_| true)?;
+        }
+        if let Some(victim) = self.take_turns(inode)? {
+            return Ok(Ballot::Queued(victim));
+        }
+        self.check(inode, edits)?;
+
         // A directory's times move now, so that a stat need not wait for every change of a name.
-        touch_directory(inode, &intent.edits);
-        inode.state_mut().intents.push(intent.clone());
-        Ok(())
+        if edits.iter().any(|edit| matches!(edit, Edit::SetName(SetName { from, to, .. }) if from != to)) {
+            let (attrs, mtime) = (inode.attrs()?, inode.wall());
+            inode.store_attrs(Attrs { mtime, ..attrs });
+        }
+        if decider.is_some() && deciders.len() == 1 {
+            inode.state_mut().intents.retain(|place| place.tx != *tx);
+            edits.iter().for_each(|edit| edit.rules().make(inode));
+            remember(inode, *slot, TxRecord { tx: *tx, others: self.decides.clone().unwrap_or_default() });
+        } else {
+            inode.state_mut().intents.push(self.intent.clone());
+        }
+        Ok(Ballot::Voted)
+    }
+}
+
+impl Vote {
+    /// A vote with no conditions, whose transaction holds nothing else.
+    pub fn new(intent: Intent) -> Self {
+        Self {
+            intent,
+            waits_below: u64::MAX,
+            decides: None,
+            conditions: Conditions::default(),
+            turn: Turn::Pass,
+        }
+    }
+
+    fn target(&self) -> Option<&SetName> {
+        if let Some(Edit::SetName(target)) = self.intent.edits.last() { Some(target) } else { None }
+    }
+
+    fn check(&self, inode: &mut View, edits: &[Edit]) -> Step<()> {
+        edits.iter().try_for_each(|edit| edit.rules().check(inode))?;
+        // A transaction that has the wrong idea of a name must hear that first, for it may need no change at all.
+        edits.iter().try_for_each(|edit| edit.rules().check_permission(inode))?;
+        let Conditions { is_owner, owners_vote, inherited_group: group, term: _ } = self.conditions;
+        let takes_name =
+            |edit: &Edit| matches!(edit, Edit::SetName(it) if it.from.is_some() && it.from != it.to);
+        if !owners_vote && edits.iter().any(takes_name) && inode.permission()?.is_restricted_by_sticky_bit() {
+            return refuse(Conflict::Sticky(inode.id()));
+        }
+        if is_owner {
+            inode.permission()?.ownership()?;
+        }
+        match group {
+            Some(group) if group.0 != inherited_group(inode.permission()?.file) => {
+                refuse(Conflict::GroupChanged)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Lets the vote go on if it is its turn. If the transaction joins the queue instead, gives its future victim.
+    fn take_turns(&self, inode: &mut View) -> Step<Option<Option<DirEntry>>> {
+        let Some(target) = self.target().filter(|_| self.turn != Turn::Pass) else { return Ok(None) };
+        if self.turn == Turn::Take {
+            let mut queue = queue(&inode.state().intents, &target.name).map(|(intent, _)| intent).peekable();
+            let first = queue.peek().copied();
+            if !queue.any(|place| place.tx == self.intent.tx) {
+                return refuse(Conflict::Aborted);
+            }
+            return wait_for(first.filter(|first| first.tx != self.intent.tx)).map(|()| None);
+        }
+
+        let present = search(inode, &target.name)?;
+        let last =
+            queue(&inode.state().intents, &target.name).last().map(|(intent, place)| (intent.tx, place.to));
+        if last.is_none() && present == target.from {
+            return Ok(None);
+        }
+        let victim = last.map_or(present, |(_, to)| to);
+        // In any of these cases the call has more to decide than which file loses a link.
+        if victim == target.to || victim == target.from || victim.is_some_and(|it| it.kind == Kind::Directory)
+        {
+            let after_last = last.map(|(tx, _)| Conflict::Outranked { inode: inode.id(), tx });
+            return refuse(after_last.unwrap_or(Conflict::Outdated));
+        }
+        // A transaction that is going to be refused must not get a place, since all behind it would lose theirs.
+        let mut edits = self.intent.edits.clone();
+        edits.pop();
+        edits.push(SetName { from: present, ..target.clone() }.into());
+        self.check(inode, &edits)?;
+        let edits = vec![Queued { name: target.name.clone(), to: target.to }.into()];
+        let deciders = Vec::from_iter(self.intent.deciders.first().copied());
+        inode.state_mut().intents.push(Intent { deciders, edits, ..self.intent.clone() });
+        Ok(Some(victim))
+    }
+}
+
+/// The places in the queue for a name, in order.
+fn queue<'a>(intents: &'a [Intent], name: &Name) -> impl Iterator<Item = (&'a Intent, &'a Queued)> {
+    intents.iter().filter_map(move |intent| Some((intent, intent.place().filter(|it| it.name == *name)?)))
+}
+
+/// Holds an operation up behind the intents that have an edit `in_the_way`, if all have a rank below `waits_below`.
+pub(super) fn wait_by_rank(inode: &View, waits_below: u64, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
+    let mut blockers = inode.state().intents.iter().filter(|intent| intent.edits.iter().any(&in_the_way));
+    match blockers.clone().find(|intent| intent.rank >= waits_below) {
+        Some(intent) => refuse(Conflict::Outranked { inode: inode.id(), tx: intent.tx }),
+        None => wait_for(blockers.next()),
+    }
+}
+
+/// Keeps a decider's record of a transaction that has committed, unless nobody can need one (rules 5 and 6).
+fn remember(inode: &mut View, slot: u32, record: TxRecord) {
+    if !record.others.is_empty() {
+        inode.store_item(vote_slot_key(record.tx.client, slot), Some(wire::encode(&record).into()));
     }
 }
 
 /// Changes nothing, but recalls the read leases that a transaction's edits of this inode will conflict with. The home then
 /// counts those parts as changing, and so does not lease them again before the edits come.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct RecallLeases {
-    pub tx: OpId,
-    pub edits: Vec<Edit>,
-}
+pub struct RecallLeases(pub Vec<Edit>);
 
 impl Operation for RecallLeases {
     type Output = ();
-    const PROPERTIES: Properties =
-        Properties { is_step: true, is_worth_a_lock: false, ..Properties::IDEMPOTENT_WRITE };
+    const PROPERTIES: Properties = Properties { is_step: true, ..Properties::IDEMPOTENT_WRITE };
 
-    fn validate(&self, sender: Sender) -> Checked {
-        let Self { tx, edits } = self;
-        sender.is("a transaction", tx.client).and_then(|()| validate::edits(*tx, edits))
+    fn validate(&self, _: Sender) -> Checked {
+        validate::edits(&self.0)
     }
 
     fn changes(&self) -> Vec<Part> {
-        let Self { tx: _, edits } = self;
-        edited_names(edits)
+        edited_names(&self.0)
     }
 
     fn apply(&self, _: &mut View) -> Step<()> {
@@ -106,64 +262,39 @@ impl Operation for RecallLeases {
     }
 }
 
-/// Changes the times of the new inode in a transaction's intent, if that intent is still there.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct SetCreationTime {
-    pub tx: OpId,
-    pub time: WallTime,
+/// A name's leases are recalled before the vote, because the transaction may commit at any moment after that.
+fn edited_names(edits: &[Edit]) -> Vec<Part> {
+    edits.iter().filter_map(Edit::name).map(|name| Part::Item(entry_key(name))).collect()
 }
 
-impl Operation for SetCreationTime {
-    type Output = ();
-    const PROPERTIES: Properties = Properties::IDEMPOTENT_WRITE;
+/// Moves the ctime of an inode that is being renamed and does not vote.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Touch;
 
-    fn validate(&self, sender: Sender) -> Checked {
-        let Self { tx, time: _ } = self;
-        sender.is("a transaction", tx.client)
-    }
+impl Operation for Touch {
+    type Output = ();
+    const PROPERTIES: Properties = Properties { is_step: true, ..Properties::IDEMPOTENT_WRITE };
+    no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<()> {
-        if let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx)
-            && let [Edit::Birth { attrs, .. }] = &mut inode.state_mut().intents[index].edits[..]
-        {
-            *attrs = attrs.created_at(self.time);
-        }
+        let attrs = inode.attrs()?;
+        inode.store_attrs(attrs);
         Ok(())
     }
 }
 
-/// Checks and makes a transaction's edits of its primary. This alone decides the transaction.
+/// Waits until a transaction has no intent here. It counts as a write, so that an abandoned intent is cleared away and
+/// not read past.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct CommitEdits {
-    pub record: TxRecord,
-    pub edits: Vec<Edit>,
-    /// The [`Primary::seen`] in the transaction's intents.
-    pub seen: u64,
-}
+pub struct AwaitResolved(pub OpId);
 
-impl Operation for CommitEdits {
+impl Operation for AwaitResolved {
     type Output = ();
-    const PROPERTIES: Properties = Properties { skips_backpressure: true, ..Properties::WRITE };
-
-    fn validate(&self, sender: Sender) -> Checked {
-        let Self { record, edits, seen: _ } = self;
-        sender.is("a transaction", record.tx.client)?;
-        validate::tx_record(record).and_then(|()| validate::edits(record.tx, edits))
-    }
-
-    fn changes(&self) -> Vec<Part> {
-        edited_names(&self.edits)
-    }
+    const PROPERTIES: Properties = Properties { is_step: true, ..Properties::IDEMPOTENT_WRITE };
+    no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<()> {
-        check_abort_watermark(inode, self.seen)?;
-        check(inode, &self.edits)?;
-        touch_directory(inode, &self.edits);
-        self.edits.iter().for_each(|edit| make(inode, edit));
-        if !self.record.others.is_empty() {
-            inode.state_mut().tx_records.push(self.record.clone());
-        }
-        Ok(())
+        wait_for(inode.state().intents.iter().find(|intent| intent.tx == self.0))
     }
 }
 
@@ -180,19 +311,43 @@ impl Operation for Resolve {
     no_limits!(tx, committed);
 
     fn apply(&self, inode: &mut View) -> Step<()> {
-        if let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx) {
-            let intent = inode.state_mut().intents.remove(index);
-            if self.committed {
-                intent.edits.iter().for_each(|edit| make(inode, edit));
-            } else if inode.state().life == Life::Unborn {
-                inode.end_life();
+        let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx) else {
+            return Ok(());
+        };
+        let intents = &mut inode.state_mut().intents;
+        let intent = intents.remove(index);
+        if let Some(dropped) = intent.place() {
+            // Rule 10.
+            let is_behind = |later: &mut Intent| later.place().is_some_and(|it| it.name == dropped.name);
+            intents.extract_if(index.., is_behind).for_each(drop);
+        } else if self.committed {
+            intent.edits.iter().for_each(|edit| edit.rules().make(inode));
+            let (own, others): (Vec<&Decider>, _) =
+                intent.deciders.iter().partition(|it| it.inode == inode.id());
+            if own.iter().any(|own| !is_implied(inode, own.role)) {
+                let others = others.iter().map(|other| other.inode).collect();
+                remember(inode, intent.slot, TxRecord { tx: self.tx, others });
             }
+        } else if inode.state().life == Life::Unborn {
+            inode.end_life();
         }
         Ok(())
     }
 }
 
-/// Drops the records of transactions that have no intents left.
+/// Whether a decider's state shows by itself that it has voted (rule 6).
+fn is_implied(inode: &View, role: Role) -> bool {
+    let state = inode.state();
+    match (role, state.attrs()) {
+        (Role::Directory, _) => false,
+        (Role::NewInode, attrs) => attrs.is_some(),
+        (Role::Victim, Some(attrs)) => attrs.links == 0,
+        // An inode whose birth is not resolved yet may have a name already.
+        (Role::Victim, None) => state.intents.is_empty(),
+    }
+}
+
+/// Drops the records that were cleared out of vote slots, once their transactions have no intents left.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Forget(pub Vec<OpId>);
 
@@ -212,217 +367,107 @@ impl Operation for Forget {
     }
 }
 
-/// Like [`HasCommitted`], but if the transaction has no record or vote here, sees that it never will.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Decide {
+/// Gives whether a decider has voted for a transaction, as things stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct HasVoted {
     pub tx: OpId,
-    /// The [`Primary::seen`] for this inode in the transaction's intents.
-    pub seen: u64,
+    pub slot: u32,
+    /// The inode that is asked, as the transaction's intents describe it.
+    pub decider: Decider,
+    /// The inode whose intent the answer is for (rule 7).
+    pub asker: InodeId,
 }
+
+impl Operation for HasVoted {
+    type Output = bool;
+    const PROPERTIES: Properties = Properties::READ;
+    no_limits!(tx, slot, decider, asker);
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        let is_vote = |intent: &Intent| intent.tx == self.tx && intent.deciders.len() == 2;
+        if inode.state().intents.iter().any(is_vote) || is_implied(inode, self.decider.role) {
+            return Ok(true);
+        }
+        let record = self.record(inode)?;
+        Ok(record.is_some_and(|record| self.asker == inode.id() || record.others.contains(&self.asker)))
+    }
+}
+
+impl HasVoted {
+    fn record(&self, inode: &mut View) -> Step<Option<TxRecord>> {
+        let cleared = inode.state().tx_records.iter().find(|record| record.tx == self.tx).cloned();
+        if cleared.is_some() || inode.state().attrs().is_none() {
+            return Ok(cleared);
+        }
+        let key = vote_slot_key(self.tx.client, self.slot);
+        let in_slot = inode.item(&key)?.map(|value| decode_slot(inode, &key, &value)).transpose()?;
+        Ok(in_slot.filter(|record| record.tx == self.tx))
+    }
+}
+
+/// Like [`HasVoted`], but a decider that has not voted sees to it that it never will (rule 2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Decide(pub HasVoted);
 
 impl Operation for Decide {
     type Output = bool;
     const PROPERTIES: Properties = ENDING;
-    no_limits!(tx, seen);
+    no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
-        let committed = HasCommitted(self.tx).apply(inode)?;
+        let has_voted = self.0.apply(inode)?;
         let state = inode.state();
-        // A commit may be waiting here for the inode's own birth to be resolved.
-        let may_commit = state.attrs().is_some() || !state.intents.is_empty();
+        // A vote may be waiting here for the inode's own birth to be resolved.
+        let may_vote = state.attrs().is_some() || !state.intents.is_empty();
         // No transaction can have seen a log entry that is not written yet, so the watermark never passes the log.
-        let abort_watermark = self.seen.min(inode.seq()).saturating_add(1);
-        if !committed && state.abort_watermark < abort_watermark && may_commit {
+        let abort_watermark = self.0.decider.seen.min(inode.seq()).saturating_add(1);
+        if !has_voted && state.abort_watermark < abort_watermark && may_vote {
             inode.state_mut().abort_watermark = abort_watermark;
         }
-        Ok(committed)
+        Ok(has_voted)
     }
 }
 
-/// Gives whether a transaction has committed here or has this inode's vote, as things stand.
+/// Tells a client whether its transaction committed, once this directory has voted for it and has been resolved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct HasCommitted(pub OpId);
+pub struct Outcome(pub HasVoted);
 
-impl Operation for HasCommitted {
+impl Operation for Outcome {
     type Output = bool;
     const PROPERTIES: Properties = Properties::READ;
     no_limits!(0);
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
-        let (Self(tx), state) = (*self, inode.state());
-        Ok(state.tx_records.iter().any(|record| record.tx == tx)
-            || state.intents.iter().any(|intent| intent.tx == tx && intent.is_vote())
-            || vote_slots(inode, vote_slot_key(tx.client, 0)..vote_slot_key(tx.client, u32::MAX).next())?
-                .iter()
-                .any(|(_, record)| record.tx == tx))
-    }
-}
-
-/// Waits until no earlier reservation for the same name is ahead of this one. One that has been cleared away
-/// waits no more.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct AwaitTurn(pub OpId);
-
-impl Operation for AwaitTurn {
-    type Output = ();
-    const PROPERTIES: Properties = Properties::READ;
-    no_limits!(0);
-
-    fn apply(&self, inode: &mut View) -> Step<()> {
-        inode.attrs()?;
-        let intents = &inode.state().intents;
-        let place = intents.iter().position(|intent| intent.tx == self.0).unwrap_or(0);
-        wait_for(intents[..place].iter().find(|intent| intent.edits == intents[place].edits))
-    }
-}
-
-/// A name's leases are recalled when its edit is intended, because the transaction may commit at any moment after that.
-fn edited_names(edits: &[Edit]) -> Vec<Part> {
-    let name = |edit: &Edit| if let Edit::Name { name, .. } = edit { Some(entry_key(name)) } else { None };
-    edits.iter().filter_map(name).map(Part::Item).collect()
-}
-
-/// Refuses a transaction that [`Decide`] may already have reported as aborted.
-fn check_abort_watermark(inode: &View, seen: u64) -> Step<()> {
-    let watermark = inode.state().abort_watermark;
-    if seen < watermark { refuse(Conflict::BelowAbortWatermark(watermark)) } else { Ok(()) }
-}
-
-/// Checks that the edits can be made now, and that the caller may make them.
-fn check(inode: &mut View, edits: &[Edit]) -> Step<()> {
-    inode.wait_for_intents(|laid| edits.iter().any(|edit| laid.blocks(edit)))?;
-    if wire::size(inode.state()) >= STATE_BYTES_FULL {
-        return Err(Error::from(LogError::Stalled(inode.id())).into());
-    }
-    for edit in edits {
-        if let Edit::Birth { .. } = edit {
-            inode.check_room()?;
-            if inode.state().life != Life::Unborn {
-                return Err(Error::Gone(inode.id()).into());
-            }
-            continue;
+        let committed = self.0.record(inode)?.is_some();
+        // A directory that has been removed, or has pruned its reply cache since the vote, may have cleared the slot.
+        if !committed && (inode.attrs()?.links == 0 || self.0.decider.seen < inode.low_water_mark()) {
+            return Err(Error::from(LogError::Unknown { inode: inode.id(), down: Vec::new() }).into());
         }
-        let attrs = inode.attrs()?;
-        let is_directory = attrs.kind == Kind::Directory;
-        let has_reservation = |inode: &View, name| {
-            inode
-                .state()
-                .edits()
-                .any(|edit| matches!(edit, Edit::Reservation(reservation) if reservation == name))
-        };
-        match edit {
-            Edit::PauseNames => {}
-            _ if attrs.links == 0 => return Err(Error::NotFound.into()),
-            Edit::Name { name, from, .. } if search(inode, name)? != *from => {
-                return refuse(Conflict::Outdated);
-            }
-            Edit::HeedReservations(name) if has_reservation(inode, name) => {
-                return refuse(Conflict::Outdated);
-            }
-            Edit::Link if is_directory => return Err(Error::NotPermitted.into()),
-            Edit::Link if attrs.links >= LINKS_MAX => return Err(Error::TooManyLinks.into()),
-            Edit::Unlink if is_directory && attrs.size > 0 => return Err(Error::NotEmpty.into()),
-            _ => {}
-        }
-    }
-    // A transaction that has the wrong idea of a name must hear that first, for it may need no change at all.
-    edits.iter().try_for_each(|edit| check_permission(inode, edit, edits))
-}
-
-fn check_permission(inode: &View, edit: &Edit, edits: &[Edit]) -> Step<()> {
-    match edit {
-        Edit::Name { from, to, .. } if from != to => {
-            let check = inode.permission()?;
-            check.access(Rights::WRITE | Rights::EXECUTE)?;
-            if from.is_some() && check.is_restricted_by_sticky_bit() && !edits.contains(&Edit::OwnerRequired)
-            {
-                return Err(Error::Sticky(inode.id()).into());
-            }
-        }
-        // A move to another parent rewrites the directory's `..`.
-        Edit::Parent(parent) if *parent != inode.attrs()?.parent => {
-            inode.permission()?.access(Rights::WRITE)?
-        }
-        Edit::RequireOwner => inode.permission()?.ownership()?,
-        Edit::RequireInheritedGroup(gid) if *gid != inherited_group(inode.permission()?.file) => {
-            return Err(Error::GroupChanged.into());
-        }
-        _ => {}
-    }
-    Ok(())
-}
-
-fn touch_directory(inode: &mut View, edits: &[Edit]) {
-    if let Some(attrs) = inode.state().attrs()
-        && edits.iter().any(|edit| matches!(edit, Edit::Name { from, to, .. } if from != to))
-    {
-        let mtime = inode.wall();
-        inode.store_attrs(Attrs { mtime, ..attrs });
-    }
-}
-
-/// Carries out an edit that has passed [`check`].
-fn make(inode: &mut View, edit: &Edit) {
-    match (edit, inode.state().attrs()) {
-        (Edit::Birth { attrs, target }, _) => {
-            inode.state_mut().life = Life::Alive(*attrs);
-            if attrs.kind == Kind::Symlink {
-                inode.store_item(Family::Target.key(&[]), Some(target.clone()));
-            }
-        }
-        (Edit::Name { name, from, to }, Some(mut attrs)) => {
-            // The arithmetic saturates, because a faulty leader may have stored false counts.
-            let size = (attrs.size + u64::from(to.is_some())).saturating_sub(from.is_some().into());
-            attrs.size = size.min(FILE_BYTES_MAX);
-            attrs.links = attrs.links.saturating_add(subdirectories(to)).saturating_sub(subdirectories(from));
-            inode.state_mut().life = Life::Alive(attrs);
-            inode.store_item(entry_key(name), to.map(|entry| wire::encode(&entry).into()));
-        }
-        (Edit::Link, Some(attrs)) => {
-            _ = inode.store_attrs(Attrs { links: attrs.links.saturating_add(1), ..attrs })
-        }
-        (Edit::Unlink, Some(attrs)) => {
-            let links = if attrs.kind == Kind::Directory { 0 } else { attrs.links.saturating_sub(1) };
-            inode.store_attrs(Attrs { links, ..attrs });
-        }
-        (Edit::Parent(parent), Some(attrs)) => _ = inode.store_attrs(Attrs { parent: *parent, ..attrs }),
-        (Edit::Vote { slot, record }, _) => {
-            inode.store_item(vote_slot_key(record.tx.client, *slot), Some(wire::encode(record).into()))
-        }
-        (
-            Edit::RequireOwner
-            | Edit::OwnerRequired
-            | Edit::RequireFileLocks
-            | Edit::RequireInheritedGroup(_),
-            _,
-        ) => {}
-        (Edit::Reservation(_) | Edit::HeedReservations(_) | Edit::PauseNames, _) | (_, None) => {}
+        Ok(committed)
     }
 }
 
 /// Moves the records of the `chosen` clients from their vote slots to the state, where garbage collection concludes
 /// them.
 pub(super) fn clear_vote_slots(inode: &mut View, chosen: impl Fn(ClientId) -> bool) -> Step<()> {
-    let old = vote_slots(inode, Family::VoteSlot.keys())?
-        .into_iter()
-        .filter(|(_, record)| chosen(record.tx.client));
-    for (key, record) in old.take(TX_RECORDS_MAX.saturating_sub(inode.state().tx_records.len())) {
+    if inode.state().attrs().is_none() {
+        return Ok(());
+    }
+    let mut old = Vec::new();
+    for (key, value) in inode.items(Family::VoteSlot.keys(), usize::MAX)? {
+        let record = decode_slot(inode, &key, &value)?;
+        old.extend(chosen(record.tx.client).then_some((key, record)));
+    }
+    for (key, record) in old.into_iter().take(TX_RECORDS_MAX.saturating_sub(inode.state().tx_records.len())) {
         inode.store_item(key, None);
         inode.state_mut().tx_records.push(record);
     }
     Ok(())
 }
 
-fn vote_slots(inode: &mut View, keys: Range<Key>) -> Step<Vec<(Key, TxRecord)>> {
-    if inode.state().attrs().is_none_or(|attrs| attrs.kind != Kind::Directory) {
-        return Ok(Vec::new());
-    }
-    let items = inode.items(keys, usize::MAX)?.into_iter();
-    let slot = |(key, value): (Key, Bytes)| {
-        // The record may be moved to the state, and a server refuses a log entry that has an invalid one there.
-        let record = inode.decode(&key, &value)?;
-        validate::tx_record(&record).map_err(|_| inode.damaged(&key))?;
-        Ok((key, record))
-    };
-    items.map(slot).collect()
+/// The record may be moved to the state, and a server refuses a log entry that has an invalid one there.
+fn decode_slot(inode: &View, key: &Key, value: &Bytes) -> Step<TxRecord> {
+    let record = inode.decode(key, value)?;
+    validate::tx_record(&record).map_err(|_| inode.damaged(key))?;
+    Ok(record)
 }

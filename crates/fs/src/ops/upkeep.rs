@@ -69,7 +69,10 @@ impl Operation for CollectOrphan {
             Life::Gone => false,
         };
         if is_abandoned {
-            clear_vote_slots(inode, |_| true)?;
+            // A file's records are those of a victim, which needs none once it has no link.
+            if inode.id().is_directory() {
+                clear_vote_slots(inode, |_| true)?;
+            }
             inode.end_life();
         }
         Ok(())

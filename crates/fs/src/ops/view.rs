@@ -8,8 +8,9 @@ use sixfold_log::{Object, Stop};
 use sixfold_protocol::OpId;
 use sixfold_protocol::item::Key;
 
+use super::Edit;
 use crate::identity::{Identity, Permissions};
-use crate::inode::{Attrs, Edit, InodeState, Intent, Kind, Life};
+use crate::inode::{Attrs, InodeState, Intent, Kind, Life};
 use crate::permission::Check;
 use crate::{Conflict, Error};
 
@@ -46,7 +47,7 @@ impl<'a, 'b> View<'a, 'b> {
         if let Some(attrs) = self.state().attrs() {
             return Ok(attrs);
         }
-        wait_for(self.state().intents.iter().find(|intent| !intent.edits.is_empty()))?;
+        wait_for(self.state().intents.first())?;
         Err(Error::Gone(self.id()).into())
     }
 

@@ -1,18 +1,33 @@
 //! Getting past the intent of a transaction whose client seems to have died.
 
-use futures::future::try_join_all;
-use sixfold_protocol::InodeId;
+use futures::future::{join_all, try_join_all};
+use sixfold_protocol::{InodeId, OpId};
 
-use crate::inode::{Intent, Primary};
-use crate::ops::{Decide, HasCommitted, Operation, Output, Request, Resolve};
+use crate::inode::{Intent, TxRecord};
+use crate::ops::{Decide, Forget, HasVoted, Operation, Output, Request, Resolve};
 use crate::{Client, Conflict, Error, Result};
 
 /// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction.
 pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent) -> Result<()> {
-    let decide = |primary: &Primary| Decide { tx: intent.tx, seen: primary.seen };
-    let committed = verdict(client, intent, decide).await.map_err(Error::nothing_changed)?;
+    let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
     client.apply_once(inode, Resolve { tx: intent.tx, committed }).await.map_err(Error::nothing_changed)
+}
+
+/// Resolves the intents that a record names, after which `decider` no longer needs the record.
+pub async fn conclude(client: &Client, decider: InodeId, record: TxRecord) -> Result<()> {
+    resolve(client, record.tx, record.others, true).await?;
+    client.apply(decider, Forget(vec![record.tx])).await
+}
+
+pub(super) async fn resolve(
+    client: &Client,
+    tx: OpId,
+    inodes: impl IntoIterator<Item = InodeId>,
+    committed: bool,
+) -> Result<()> {
+    let resolves = inodes.into_iter().map(|inode| client.apply(inode, Resolve { tx, committed }));
+    join_all(resolves).await.into_iter().collect()
 }
 
 /// Deals with an intent that has held `request` up for too long. If there is no output, send the request again.
@@ -26,7 +41,7 @@ pub(crate) async fn get_past(
         return resolve_abandoned(client, inode, &intent).await.map(|()| None);
     }
     let is_writable = |inode: InodeId| client.is_writable(inode.set());
-    if intent.primaries.iter().map(|primary| primary.inode).chain([inode]).all(is_writable)
+    if intent.deciders.iter().map(|decider| decider.inode).chain([inode]).all(is_writable)
         && resolve_abandoned(client, inode, &intent).await.is_ok()
     {
         return Ok(None);
@@ -36,7 +51,7 @@ pub(crate) async fn get_past(
 
 /// Reads without resolving any intent, because four servers are enough to read but not to resolve.
 ///
-/// A transaction that has not committed still may, and a transaction's record is forgotten once its intents are
+/// A transaction that has not committed still may, and a transaction's vote slot is used again once its intents are
 /// resolved. So an answer stands only if a second round finds the same verdicts and the same answer.
 async fn read_past(
     client: &Client,
@@ -48,7 +63,7 @@ async fn read_past(
     let (mut intents, mut last_round) = (vec![intent], None);
     loop {
         let ask = async |intent: &Intent| {
-            Ok::<_, Error>((intent.tx, verdict(client, intent, |_| HasCommitted(intent.tx)).await?))
+            Ok::<_, Error>((intent.tx, verdict(client, inode, intent, |question| question).await?))
         };
         let verdicts = try_join_all(intents.iter().map(ask)).await?;
         let mut supposing = request.clone();
@@ -64,11 +79,19 @@ async fn read_past(
     }
 }
 
-/// Whether every primary of an intent says yes to a question.
-async fn verdict<O>(client: &Client, intent: &Intent, question: impl Fn(&Primary) -> O) -> Result<bool>
+/// Whether every decider of an intent on `asker` says yes. An intent that has no deciders never commits.
+async fn verdict<O>(
+    client: &Client,
+    asker: InodeId,
+    intent: &Intent,
+    op: impl Fn(HasVoted) -> O,
+) -> Result<bool>
 where
     O: Operation<Output = bool>,
 {
-    let ask = |primary: &Primary| client.apply_once(primary.inode, question(primary));
-    Ok(!try_join_all(intent.primaries.iter().map(ask)).await?.contains(&false))
+    let Intent { tx, slot, ref deciders, .. } = *intent;
+    let asked = deciders
+        .iter()
+        .map(|&decider| client.apply_once(decider.inode, op(HasVoted { tx, slot, decider, asker })));
+    Ok(!deciders.is_empty() && !try_join_all(asked).await?.contains(&false))
 }

@@ -1,12 +1,15 @@
 //! Runs waiting calls against the cache, and gathers their changes for one log entry.
 
+use std::cell::Cell;
+
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::message::{Forwarded, Want};
-use sixfold_protocol::{InodeId, LogError, Version};
+use sixfold_protocol::{InodeId, LogError, TermId, Version};
 
 use super::Results;
 use super::queue::Queue;
 use crate::cache::Cache;
+use crate::call::Call;
 use crate::engine::Context;
 use crate::reply_cache::{Caller, Tried, run_once};
 use crate::{Object, StateMachine};
@@ -20,6 +23,8 @@ pub(super) struct Limits {
     /// Only calls with lower serials run.
     pub(super) cutoff: u64,
     pub(super) may_write: bool,
+    /// The lock term in which they run.
+    pub(super) term: Option<TermId>,
 }
 
 /// What a batch has done. None of its answers may be given before its changes, and all earlier ones, are committed.
@@ -34,7 +39,7 @@ pub(super) struct Ran<S: StateMachine> {
     pub(super) wants: Vec<Want>,
 }
 
-/// Tries each call in `queue` once. `own` describes this client's own writes to the reply cache.
+/// Tries each call in `queue`, and tries the blocked ones again for as long as others change the inode. `own` describes this client's own writes to the reply cache.
 pub(super) fn run<S: StateMachine>(
     cx: &mut Context,
     inode: InodeId,
@@ -44,10 +49,12 @@ pub(super) fn run<S: StateMachine>(
     own: Caller,
     limits: Limits,
 ) -> Ran<S> {
-    let mut object = Object::new(inode, (cx.now, cx.wall), cx.sessions, committed.seq, cache);
+    let mut object =
+        Object::new(inode, (cx.now, cx.wall), cx.sessions, committed.seq, cache).in_term(limits.term);
     let (mut results, mut deferrable, mut too_old) = (Vec::new(), Vec::new(), Vec::new());
     let (mut bytes, mut is_urgent) = (0, false);
-    queue.offer_each(|mut call| {
+    let (has_blocked, may_unblock) = (Cell::new(false), Cell::new(false));
+    let mut try_call = |mut call: Call<S>| {
         // Nothing can change a deleted inode, so a write to one needs no log entry.
         let is_allowed =
             !call.is_write() || limits.may_write && call.is_clear_of_leases || object.is_deleted();
@@ -60,7 +67,10 @@ pub(super) fn run<S: StateMachine>(
             call.note_seen(Some(committed.seq));
         }
         let answer = match run_once(&mut object, &mut call, remote.unwrap_or(own)) {
-            Tried::Waiting => return Some(call),
+            Tried::Waiting => {
+                has_blocked.set(has_blocked.get() || call.blocked_by.is_some());
+                return Some(call);
+            }
             Tried::Done(answer) => answer,
             Tried::Repeated(answer) => {
                 cx.stats.repeats_stopped += 1;
@@ -74,11 +84,16 @@ pub(super) fn run<S: StateMachine>(
         };
         let changed = object.take_changed();
         assert!(call.is_write() || !changed, "a read has changed its inode");
+        may_unblock.set(may_unblock.get() || changed && has_blocked.get());
         bytes += call.bytes();
         is_urgent |= changed && !call.properties.may_defer;
         if call.properties.may_defer { &mut deferrable } else { &mut results }.push((call, answer));
         None
-    });
+    };
+    queue.offer_each(&mut try_call);
+    while has_blocked.take() & may_unblock.take() {
+        queue.offer_each(|call| if call.blocked_by.is_some() { try_call(call) } else { Some(call) });
+    }
     let (changes, wants) = object.finish();
     too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq), &[]));
     Ran { results, deferrable, changes, is_urgent, wants }

@@ -128,7 +128,7 @@ forms! {
     }
 
     struct VolumeId(u64) for id::VolumeId;
-    struct TermId(u64) for id::TermId;
+    pub struct TermId(u64) for id::TermId;
     struct BootId(u32) for id::BootId;
     struct Instant(u64) for time::Instant;
     struct GrantId for id::GrantId { 0 boot: BootId, 1 serial: u64 }

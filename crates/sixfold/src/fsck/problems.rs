@@ -88,9 +88,12 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
 fn leftovers(inode: InodeId, stored: &Stored) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
     for intent in &stored.state.intents {
-        let primaries =
-            Vec::from_iter(intent.primaries.iter().map(|primary| format!("inode {}", primary.inode)));
-        let detail = format!("waits for {} to decide {:?}", primaries.join(" and "), intent.tx);
+        let deciders =
+            Vec::from_iter(intent.deciders.iter().map(|decider| format!("inode {}", decider.inode)));
+        let detail = match deciders.is_empty() {
+            true => format!("is paused by {:?}", intent.tx),
+            false => format!("waits for {} to decide {:?}", deciders.join(" and "), intent.tx),
+        };
         found.push((Kind::LeftoverIntent, detail));
     }
     for commit in &stored.state.tx_records {

@@ -209,7 +209,9 @@ mod tests {
     fn leftovers_are_caught() {
         let intent = Intent {
             tx: OpId { client: ClientId(0), counter: 0 },
-            primaries: vec![],
+            slot: 0,
+            rank: 0,
+            deciders: vec![],
             time: WallTime(0),
             edits: vec![],
         };

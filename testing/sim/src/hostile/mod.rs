@@ -8,9 +8,9 @@ mod forge;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sixfold_fs::inode::{Attrs, InodeState, Kind, Life, TxRecord};
+use sixfold_fs::inode::{Attrs, Decider, InodeState, Kind, Life, TxRecord};
 use sixfold_fs::item::vote_slot_key;
-use sixfold_fs::ops::{self, Decide, Hold, Op, Read};
+use sixfold_fs::ops::{self, Decide, HasVoted, Hold, Op, Read};
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::item::Key;
@@ -308,7 +308,8 @@ impl Attacker {
                 let op = if forge.one_in(2) {
                     Hold { recover: false }.into()
                 } else {
-                    Decide { tx, seen: forge.extreme() }.into()
+                    let decider = Decider { seen: forge.extreme(), ..forge.any() };
+                    Decide(HasVoted { tx, decider, ..forge.any() }).into()
                 };
                 self.forward(forge, honest, op, Vec::new());
             }

@@ -94,7 +94,7 @@ impl Run {
         for _ in 0..self.rng.scale(1..200) {
             let file = self.rng.pick(&self.workload.shared);
             let (call, client) = (self.workload.append(file), self.world.client(stranger).expect("it runs"));
-            client.clone().spawn(async move { drop(call.make(&client, false).await) });
+            client.clone().spawn(async move { drop(call.make(&client).await) });
             self.pass(Duration::from_millis(20))?;
         }
         self.pass(SETTLING)?;

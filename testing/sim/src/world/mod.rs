@@ -104,25 +104,16 @@ impl World {
         world
     }
 
-    /// The workload's calls come in no order, so its clients must give speculative intents without any evidence.
-    pub(crate) fn guesses_always(&self, node: NodeId) -> bool {
-        self.plan.clears && node < self.servers() + self.plan.lockings.len()
-    }
-
     pub(crate) fn add_node(&mut self, host: Option<ServerId>, locking: Locking) -> NodeId {
         let Plan { sets, cache_bytes, disk_micros, .. } = self.plan;
         let config = Config { host, locking, cache_bytes, ..Config::new(VolumeId(1), sets, ClientId(0)) };
-        let guesses_always = self.guesses_always(self.nodes());
         let clock = MachineClock::new(self.time.clone(), self.plan.clocks_drift, &mut self.rng);
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
         // The clients that come after the workload's also look into the servers.
         let works = self.nodes() < self.servers() + self.plan.lockings.len();
         let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
-        self.nodes.push(Node {
-            guesses_always,
-            ..Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies))
-        });
+        self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
         if let (Scenario::Attack(_), Some(node)) = (&self.plan.scenario, self.nodes.last_mut()) {
             node.limits = sixfold_server::Limits::tiny();
         }

@@ -96,8 +96,6 @@ pub(super) struct Node {
     pub(super) config: Config,
     pub(super) role: Role,
     pub(super) limits: Limits,
-    /// Its client lays the intent of every unlink that it can foresee.
-    pub(super) guesses_always: bool,
     pub(super) clock: Arc<MachineClock>,
     pub(super) drive: Drive,
     pub(super) process: Option<Process>,
@@ -130,7 +128,6 @@ impl Node {
             config,
             role,
             limits: Limits::default(),
-            guesses_always: false,
             clock: Arc::new(clock),
             drive,
             process: None,
@@ -165,11 +162,7 @@ impl Node {
         (self.config.id, self.leases) = (ClientId(rng.u64(..)), Leases::default());
         let config = self.config.clone();
         let Some(server) = config.host else {
-            let client = Client::new(config, self.clock.clone());
-            if self.guesses_always {
-                client.guess_after(0);
-            }
-            self.process = Some(Process::Client(client));
+            self.process = Some(Process::Client(Client::new(config, self.clock.clone())));
             return Ok(());
         };
         self.drive.do_damage();

@@ -1,19 +1,19 @@
 //! The votes that one node may have laid.
 //!
-//! A rename between two directories needs both. So a vote that a dead node left with a home can make its
-//! rename happen late only if the other vote had left that node too, and had not been refused.
+//! A transaction that has two deciders needs both. So a vote that a dead node left with a home can make its
+//! call happen late only if the other vote had left that node too, and had not been refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use sixfold_fs::InodeState;
-use sixfold_fs::inode::{Edit, Intent};
-use sixfold_fs::ops::{Intend, Op, Output, Request};
+use sixfold_fs::inode::Intent;
+use sixfold_fs::ops::{Ballot, Edit, Op, Output, Request};
 use sixfold_fs::{Error, LogError};
 use sixfold_log::StateMachine;
 use sixfold_protocol::message::{Forwarded, InodeRequest};
 use sixfold_protocol::{InodeId, OpId};
 
-/// A transaction, and one of its two directories.
+/// A transaction, and one of its two deciders.
 type Voter = (OpId, InodeId);
 
 #[derive(Default)]
@@ -39,16 +39,16 @@ impl Votes {
             }
             InodeRequest::Forward(forward)
                 if forward.seen.is_some()
-                    && let Ok(Op::Intend(Intend(intent))) = Request::decode(&forward.op).map(|it| it.op) =>
+                    && let Ok(Op::Vote(vote)) = Request::decode(&forward.op).map(|it| it.op) =>
             {
-                self.note_try(dir, &intent, Some(forward.serial));
+                self.note_try(dir, &vote.intent, Some(forward.serial));
             }
             _ => {}
         }
     }
 
     fn note_try(&mut self, dir: InodeId, intent: &Intent, serial: Option<u64>) {
-        if intent.is_vote() {
+        if intent.deciders.len() == 2 {
             let vote = self.sent.entry((intent.tx, dir)).or_default();
             vote.edits.clone_from(&intent.edits);
             vote.tries.insert(serial);
@@ -62,7 +62,7 @@ impl Votes {
         };
         match answer {
             Forwarded::Done { result, .. } => match InodeState::decode_answer(result) {
-                Ok(Ok(Output::Done(())) | Err(Error::Log(LogError::Unknown { .. }))) => {}
+                Ok(Ok(Output::Ballot(Ballot::Voted)) | Err(Error::Log(LogError::Unknown { .. }))) => {}
                 _ => vote.tries.clear(),
             },
             Forwarded::Late { in_doubt: false }
@@ -74,7 +74,7 @@ impl Votes {
         }
     }
 
-    /// What a directory's vote would do, if it may have been laid or may yet be.
+    /// What a decider's vote would do, if it may have been laid or may yet be.
     pub(crate) fn edits(&self, tx: OpId, dir: InodeId) -> &[Edit] {
         self.sent.get(&(tx, dir)).filter(|vote| !vote.tries.is_empty()).map_or(&[], |vote| &vote.edits)
     }
@@ -82,7 +82,8 @@ impl Votes {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_fs::inode::TxRecord;
+    use sixfold_fs::inode::{Decider, Role};
+    use sixfold_fs::ops::Unlink;
     use sixfold_protocol::{ClientId, WallTime};
 
     use super::*;
@@ -90,8 +91,8 @@ mod tests {
     /// Whether a vote counts after so many tries, and this answer to the first.
     fn counts(tries: u64, answer: Forwarded) -> bool {
         let (mut votes, tx) = (Votes::default(), OpId { client: ClientId(1), counter: 1 });
-        let edits = vec![Edit::Vote { slot: 0, record: TxRecord { tx, others: Vec::new() } }];
-        let intent = Intent { tx, primaries: Vec::new(), edits, time: WallTime(0) };
+        let deciders = vec![Decider { inode: InodeId::ROOT, role: Role::Victim, seen: 0 }; 2];
+        let intent = Intent { tx, slot: 0, rank: 0, deciders, edits: vec![Unlink.into()], time: WallTime(0) };
         (0..tries).for_each(|serial| votes.note_try(InodeId::ROOT, &intent, Some(serial)));
         votes.note_answer(0, &answer);
         !votes.edits(tx, InodeId::ROOT).is_empty()
@@ -104,9 +105,13 @@ mod tests {
             take_lock: false,
             seen: None,
         };
-        assert!(counts(1, done(Ok(Output::Done(())))) && counts(1, Forwarded::Declined { in_doubt: true }));
+        assert!(
+            counts(1, done(Ok(Output::Ballot(Ballot::Voted))))
+                && counts(1, Forwarded::Declined { in_doubt: true })
+        );
         assert!(!counts(0, Forwarded::Declined { in_doubt: true }));
         assert!(!counts(2, done(Err(Error::Conflict(sixfold_fs::Conflict::Outdated)))));
+        assert!(!counts(2, done(Ok(Output::Ballot(Ballot::Queued(None))))));
         assert!(!counts(1, Forwarded::Late { in_doubt: false }));
         assert!(counts(2, Forwarded::Late { in_doubt: false }));
     }

@@ -1,0 +1,351 @@
+//! The changes that a transaction can make to one inode. Each kind declares all its rules in its [`Rules`].
+//!
+//! An edit is checked when its inode votes. From then on its intent holds off everything that could make the check
+//! untrue, so making the edit needs no data and cannot fail.
+
+use bytes::Bytes;
+use serde::Deserialize;
+use sixfold_protocol::validate::{Checked, count};
+use sixfold_protocol::{FILE_BYTES_MAX, InodeId, wire};
+
+use super::directory::search;
+use super::view::refuse;
+use super::{Step, View};
+use crate::inode::{Attrs, Kind, Life};
+use crate::item::{DirEntry, Family, Name, TARGET_BYTES_MAX, entry_key};
+use crate::permission::Rights;
+use crate::{Conflict, Error, validate};
+
+const LINKS_MAX: u32 = 65_000;
+
+/// All that there is to say about one kind of edit.
+pub(crate) trait Rules {
+    /// Checks the fields against their limits.
+    fn validate(&self) -> Checked {
+        Ok(())
+    }
+
+    /// Whether the edit must wait for an intent that has the edit `laid` on the same `inode`.
+    fn waits_for(&self, laid: &Edit, inode: InodeId) -> bool;
+
+    /// Whether a vote that has intents elsewhere can be waiting for this edit of `inode`.
+    fn can_deadlock(&self, inode: InodeId) -> bool;
+
+    /// Whether a `stat` must know if the edit happens.
+    fn changes_stat(&self) -> bool;
+
+    /// Checks that the edit is possible now.
+    fn check(&self, inode: &mut View) -> Step<()>;
+
+    /// Checks that the caller may make the edit.
+    fn check_permission(&self, _: &View) -> Step<()> {
+        Ok(())
+    }
+
+    /// Makes the edit, which has passed both checks.
+    fn make(&self, inode: &mut View);
+}
+
+macro_rules! edits {
+    ($($name:ident,)*) => {
+        /// One of the changes that a transaction makes to an inode.
+        #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+        pub enum Edit {
+            $($name($name),)*
+        }
+
+        $(impl From<$name> for Edit {
+            fn from(edit: $name) -> Self {
+                Self::$name(edit)
+            }
+        })*
+
+        impl Edit {
+            pub(crate) fn rules(&self) -> &dyn Rules {
+                match self { $(Self::$name(edit) => edit,)* }
+            }
+        }
+    };
+}
+
+edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, }
+
+impl Edit {
+    pub(crate) fn changes_stat(&self) -> bool {
+        self.rules().changes_stat()
+    }
+
+    /// The name that the edit holds, if any.
+    pub(crate) fn name(&self) -> Option<&Name> {
+        if let Self::SetName(edit) = self { Some(&edit.name) } else { None }
+    }
+}
+
+/// Points a name of a directory elsewhere, provided that it points where the transaction thought.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct SetName {
+    pub name: Name,
+    pub from: Option<DirEntry>,
+    pub to: Option<DirEntry>,
+}
+
+impl Rules for SetName {
+    fn validate(&self) -> Checked {
+        let Self { name, from: _, to: _ } = self;
+        validate::name(name)
+    }
+
+    fn waits_for(&self, laid: &Edit, _: InodeId) -> bool {
+        laid.name() == Some(&self.name) || matches!(laid, Edit::Unlink(_) | Edit::PauseNames(_))
+    }
+
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        true
+    }
+
+    /// The directory's times move when it votes, so only its link count is left to change.
+    fn changes_stat(&self) -> bool {
+        subdirectories(self.from) != subdirectories(self.to)
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        linked(inode)?;
+        if search(inode, &self.name)? == self.from { Ok(()) } else { refuse(Conflict::Outdated) }
+    }
+
+    fn check_permission(&self, inode: &View) -> Step<()> {
+        if self.from != self.to {
+            inode.permission()?.access(Rights::WRITE | Rights::EXECUTE)?;
+        }
+        Ok(())
+    }
+
+    fn make(&self, inode: &mut View) {
+        let (&Self { from, to, .. }, Some(mut attrs)) = (self, inode.state().attrs()) else { return };
+        // The arithmetic saturates, because a faulty leader may have stored false counts.
+        let size = (attrs.size + u64::from(to.is_some())).saturating_sub(from.is_some().into());
+        attrs.size = size.min(FILE_BYTES_MAX);
+        attrs.links = attrs.links.saturating_add(subdirectories(to)).saturating_sub(subdirectories(from));
+        inode.state_mut().life = Life::Alive(attrs);
+        inode.store_item(entry_key(&self.name), to.map(|entry| wire::encode(&entry).into()));
+    }
+}
+
+/// Creates the inode.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Birth {
+    pub attrs: Attrs,
+    /// Where the inode points, if it is a symlink.
+    pub target: Bytes,
+}
+
+impl Rules for Birth {
+    fn validate(&self) -> Checked {
+        let Self { attrs, target } = self;
+        count("the length of a symlink's target", target.len(), TARGET_BYTES_MAX)?;
+        validate::attrs(attrs)
+    }
+
+    fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
+        false
+    }
+
+    /// Nobody else knows of the inode before its transaction has committed.
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        false
+    }
+
+    fn changes_stat(&self) -> bool {
+        true
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        inode.check_room()?;
+        let is_new = inode.state().life == Life::Unborn && inode.state().intents.is_empty();
+        if is_new { Ok(()) } else { Err(Error::Gone(inode.id()).into()) }
+    }
+
+    fn make(&self, inode: &mut View) {
+        inode.state_mut().life = Life::Alive(self.attrs);
+        if self.attrs.kind == Kind::Symlink {
+            inode.store_item(Family::Target.key(&[]), Some(self.target.clone()));
+        }
+    }
+}
+
+/// Counts one more name of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Link;
+
+impl Rules for Link {
+    /// The name that is going may be the file's last.
+    fn waits_for(&self, laid: &Edit, _: InodeId) -> bool {
+        matches!(laid, Edit::Link(_) | Edit::Unlink(_))
+    }
+
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        true
+    }
+
+    fn changes_stat(&self) -> bool {
+        true
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        match linked(inode)? {
+            Attrs { kind: Kind::Directory, .. } => Err(Error::NotPermitted.into()),
+            Attrs { links: LINKS_MAX.., .. } => Err(Error::TooManyLinks.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn make(&self, inode: &mut View) {
+        update(inode, |attrs| attrs.links = attrs.links.saturating_add(1));
+    }
+}
+
+/// Counts one name fewer. A directory must be empty.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Unlink;
+
+impl Rules for Unlink {
+    /// Two of these need not wait for each other, because a directory lets only one transaction take each name.
+    fn waits_for(&self, laid: &Edit, inode: InodeId) -> bool {
+        matches!(laid, Edit::Link(_))
+            || inode.is_directory() && matches!(laid, Edit::SetName(_) | Edit::Move(_))
+    }
+
+    /// On a file, only a [`Link`] waits for this edit, and that is its transaction's first.
+    fn can_deadlock(&self, inode: InodeId) -> bool {
+        inode.is_directory()
+    }
+
+    fn changes_stat(&self) -> bool {
+        true
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        match inode.attrs()? {
+            Attrs { links: 0, .. } => Err(Error::Gone(inode.id()).into()),
+            Attrs { kind: Kind::Directory, size: 1.., .. } => Err(Error::NotEmpty.into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn make(&self, inode: &mut View) {
+        update(inode, |attrs| {
+            attrs.links = if attrs.kind == Kind::Directory { 0 } else { attrs.links.saturating_sub(1) }
+        });
+    }
+}
+
+/// Records that one of the inode's names moves, and into which directory.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Move(pub InodeId);
+
+impl Rules for Move {
+    fn waits_for(&self, laid: &Edit, inode: InodeId) -> bool {
+        inode.is_directory() && matches!(laid, Edit::Move(_) | Edit::Unlink(_))
+    }
+
+    fn can_deadlock(&self, inode: InodeId) -> bool {
+        inode.is_directory()
+    }
+
+    fn changes_stat(&self) -> bool {
+        true
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        linked(inode).map(drop)
+    }
+
+    /// A move to another parent rewrites a directory's `..`.
+    fn check_permission(&self, inode: &View) -> Step<()> {
+        if inode.id().is_directory() && inode.attrs()?.parent != self.0 {
+            inode.permission()?.access(Rights::WRITE)?;
+        }
+        Ok(())
+    }
+
+    fn make(&self, inode: &mut View) {
+        update(inode, |attrs| attrs.parent = self.0);
+    }
+}
+
+/// Changes nothing, but keeps new edits of names out of a directory, so that a `chmod` gets its turn.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct PauseNames;
+
+/// Changes nothing, but holds a place in the queue for a name. A directory lays this edit in place of a vote.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Queued {
+    pub name: Name,
+    /// What the name will lead to after this transaction, and so the victim of the next.
+    pub to: Option<DirEntry>,
+}
+
+impl Rules for PauseNames {
+    fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
+        false
+    }
+
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        true
+    }
+
+    fn changes_stat(&self) -> bool {
+        false
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        inode.directory().map(drop)
+    }
+
+    fn make(&self, _: &mut View) {}
+}
+
+impl Rules for Queued {
+    fn validate(&self) -> Checked {
+        let Self { name, to: _ } = self;
+        validate::name(name)
+    }
+
+    fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
+        false
+    }
+
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        false
+    }
+
+    fn changes_stat(&self) -> bool {
+        false
+    }
+
+    /// Only the directory may give a place.
+    fn check(&self, _: &mut View) -> Step<()> {
+        Err(Error::Invalid.into())
+    }
+
+    fn make(&self, _: &mut View) {}
+}
+
+/// What an entry adds to its directory's link count.
+fn subdirectories(entry: Option<DirEntry>) -> u32 {
+    entry.is_some_and(|entry| entry.kind == Kind::Directory).into()
+}
+
+/// The attributes of an inode that still has a name.
+fn linked(inode: &View) -> Step<Attrs> {
+    let attrs = inode.attrs()?;
+    if attrs.links == 0 { Err(Error::NotFound.into()) } else { Ok(attrs) }
+}
+
+/// Changes the attributes, and so the ctime.
+fn update(inode: &mut View, change: impl FnOnce(&mut Attrs)) {
+    if let Some(mut attrs) = inode.state().attrs() {
+        change(&mut attrs);
+        inode.store_attrs(attrs);
+    }
+}

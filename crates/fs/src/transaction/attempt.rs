@@ -1,0 +1,318 @@
+//! One attempt at a transaction: who votes, in which order, and what their answers add up to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use futures::future::{join, join_all, pending, select};
+use sixfold_protocol::timing::RECALL_AHEAD_AFTER;
+use sixfold_protocol::{InodeId, OpId, TermId};
+
+use super::abandoned::resolve;
+use super::{Lessons, Transaction, ancestry};
+use crate::inode::{Decider, Intent, Role};
+use crate::item::DirEntry;
+use crate::ops::{
+    Ballot, Conditions, Decide, Edit, HasVoted, Hold, Move, Outcome, RecallLeases, Resolve, SetName, Touch,
+    Turn, Unlink, Vote,
+};
+use crate::{Client, Conflict, Error, Locking, Result};
+
+pub(super) struct Attempt<'a> {
+    client: &'a Client,
+    transaction: Transaction,
+    lessons: &'a Lessons,
+    tx: OpId,
+    slot: u32,
+    rank: u64,
+    /// The edits of each inode that votes.
+    parts: BTreeMap<InodeId, Vec<Edit>>,
+    /// The target's directory comes first. Every intent must show the same [`Decider::seen`] as the vote, or whoever aborts
+    /// the attempt could raise an abort watermark that the vote then passes.
+    deciders: Vec<Decider>,
+    /// The lock term of a new inode that decides.
+    term: Option<TermId>,
+    turn: Turn,
+    /// The inodes that may have an intent.
+    laid: BTreeSet<InodeId>,
+}
+
+impl<'a> Attempt<'a> {
+    pub(super) fn new(client: &'a Client, transaction: Transaction, lessons: &'a Lessons) -> Self {
+        let tx = client.new_id();
+        let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&tx.counter.to_le_bytes(), tx.client.0);
+        let rank = u64::from(lessons.attempts) << 16 | tie_break >> 48;
+        let turn = if transaction.takes_any_victim { Turn::Join } else { Turn::Pass };
+        let vote_slots = &mut *client.coordinator().vote_slots.lock();
+        let slot = (0..u32::MAX).take_while(|number| !vote_slots.insert(*number)).count() as u32;
+        let (parts, deciders, laid) = Default::default();
+        Self { client, transaction, lessons, tx, slot, rank, parts, deciders, term: None, turn, laid }
+    }
+
+    /// Gives the transaction back if it has committed.
+    pub(super) async fn run(mut self) -> Result<Transaction> {
+        let (client, renamed) = (self.client, self.find_parts());
+        let vote = async {
+            let outcome = self.collect_votes().await;
+            // If the commit itself is in doubt, the intents stay for those who can reach the deciders (rule 4).
+            if !outcome.as_ref().is_err_and(Error::is_unknown) {
+                self.resolve_later(outcome.is_ok());
+            }
+            outcome
+        };
+        let ctimes = join_all(renamed.into_iter().map(|inode| client.apply(inode, Touch)));
+        join(vote, ctimes).await.0.map(|()| self.transaction)
+    }
+
+    /// Works out each inode's edits. Returns the inodes that are renamed but cannot refuse, and so do not vote.
+    fn find_parts(&mut self) -> Vec<InodeId> {
+        let Transaction { target, source, arrival, .. } = &self.transaction;
+        let (mut edits, mut renamed) = (Vec::<(InodeId, Edit)>::new(), Vec::new());
+        let names = || source.iter().chain([target]);
+        for (dir, SetName { from, to, .. }) in names() {
+            let Some(DirEntry { inode, .. }) = from.filter(|_| from != to) else { continue };
+            match names().find(|(_, other)| other.to == *from) {
+                None => edits.push((inode, Unlink.into())),
+                Some((new_dir, _)) if inode.is_directory() && new_dir != dir || self.may_refuse(inode) => {
+                    edits.push((inode, Move(*new_dir).into()))
+                }
+                Some(_) => renamed.push(inode),
+            }
+        }
+        edits.extend(target.1.to.map(|entry| entry.inode).zip(arrival.clone()));
+        // The target's edit must be its directory's last, because that is the one which takes turns.
+        edits.extend(names().map(|(dir, edit)| (*dir, edit.clone().into())));
+        self.parts.clear();
+        edits.into_iter().for_each(|(inode, edit)| self.parts.entry(inode).or_default().push(edit));
+        renamed
+    }
+
+    fn may_refuse(&self, inode: InodeId) -> bool {
+        self.must_be_owned(inode) || self.client.has_file_locks(inode)
+    }
+
+    /// Whether an inode loses a name in a sticky directory.
+    fn must_be_owned(&self, inode: InodeId) -> bool {
+        let Transaction { target, source, .. } = &self.transaction;
+        source.iter().chain([target]).any(|(dir, SetName { from, to, .. })| {
+            self.lessons.sticky.contains(dir) && from != to && from.is_some_and(|entry| entry.inode == inode)
+        })
+    }
+
+    async fn collect_votes(&mut self) -> Result<()> {
+        self.choose_deciders().await.map_err(Error::nothing_changed)?;
+        if let [_, second] = self.deciders[..] {
+            return self.ask_both(second).await;
+        }
+        let first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
+        self.ask_first(&first).await?;
+        for (&moved, edits) in self.parts.iter().filter(|(inode, _)| inode.is_directory()) {
+            for edit in edits {
+                if let Edit::Move(Move(parent)) = edit {
+                    ancestry::check(self.client, moved, *parent, self.rank).await?;
+                }
+            }
+        }
+        match self.ask_directory().await? {
+            Ballot::Voted => Ok(()),
+            Ballot::Queued(victim) => self.take_turn(victim).await,
+        }
+    }
+
+    /// The directory of the target.
+    fn directory(&self) -> InodeId {
+        self.transaction.target.0
+    }
+
+    async fn choose_deciders(&mut self) -> Result<()> {
+        let (client, dir) = (self.client, self.directory());
+        let second = match Vec::from_iter(self.parts.iter().filter(|(inode, _)| **inode != dir))[..] {
+            [(&inode, edits)] if self.parts[&dir].iter().all(|edit| edit.name().is_some()) => match edits[..]
+            {
+                [Edit::SetName(_)] => Some((inode, Role::Directory)),
+                [Edit::Birth(_)] => Some((inode, Role::NewInode)),
+                [Edit::Unlink(_)] => Some((inode, Role::Victim)),
+                _ => None,
+            },
+            _ => None,
+        };
+        // One vote would hide its name for as long as the other waited for servers.
+        let can_write = |inode: InodeId| client.is_writable(inode.set());
+        let mut second = second
+            .filter(|(inode, _)| client.locking() != Locking::PerOp && can_write(dir) && can_write(*inode));
+        match second {
+            Some((new, Role::NewInode)) => {
+                if !client.is_ours(new) {
+                    client.apply(new, Hold { recover: false }).await?;
+                }
+                self.term = client.term(new);
+                second = second.filter(|_| self.term.is_some());
+            }
+            // The source could not be kept waiting while the transaction queued.
+            Some((_, Role::Directory)) => self.turn = Turn::Pass,
+            _ => {}
+        }
+        let decider = |(inode, role)| {
+            let seen = client.seen(inode).max(self.lessons.abort_watermarks.get(&inode).copied());
+            Decider { inode, role, seen: seen.unwrap_or(0) }
+        };
+        self.deciders = [(dir, Role::Directory)].into_iter().chain(second).map(decider).collect();
+        Ok(())
+    }
+
+    /// Asks inodes that do not decide. If one is slow, it may be waiting for a lost reader, so the directory has its read
+    /// leases recalled meanwhile. Otherwise the transaction could wait for that reader twice.
+    async fn ask_first(&mut self, inodes: &[InodeId]) -> Result<()> {
+        let (client, dir) = (self.client, self.directory());
+        let recall_ahead = async {
+            client.sleep(client.allow(RECALL_AHEAD_AFTER, dir.set())).await;
+            _ = client.apply_once(dir, RecallLeases(self.parts[&dir].clone())).await;
+            pending().await
+        };
+        let votes = join_all(inodes.iter().map(|inode| self.ask(*inode)));
+        let answers = select(pin!(votes), pin!(recall_ahead)).await.factor_first().0;
+        inodes.iter().zip(&answers).for_each(|(inode, answer)| self.note_answer(*inode, answer));
+        let heaviest = answers.into_iter().max_by_key(weight);
+        heaviest.transpose().map(drop).map_err(Error::nothing_changed)
+    }
+
+    /// Asks the sole decider.
+    async fn ask_directory(&mut self) -> Result<Ballot> {
+        let answer = self.ask(self.directory()).await;
+        match answer {
+            Ok(Ballot::Voted) => _ = self.laid.remove(&self.directory()),
+            _ => self.note_answer(self.directory(), &answer),
+        }
+        answer
+    }
+
+    async fn ask_both(&mut self, second: Decider) -> Result<()> {
+        let (of_directory, of_second) = join(self.ask(self.directory()), self.ask(second.inode)).await;
+        self.note_answer(self.directory(), &of_directory);
+        self.note_answer(second.inode, &of_second);
+        match (of_directory, of_second) {
+            (Ok(Ballot::Queued(victim)), _) => self.take_turn(victim).await,
+            (Ok(Ballot::Voted), Err(doubt))
+                if doubt.is_unknown() && self.client.is_writable(second.inode.set()) =>
+            {
+                match self.find_outcome(second).await {
+                    Ok(true) => Ok(()),
+                    Ok(false) => Err(Error::Conflict(Conflict::Aborted)),
+                    Err(_) => Err(doubt),
+                }
+            }
+            (one, other) => std::cmp::max_by_key(other, one, weight).map(drop),
+        }
+    }
+
+    /// Goes on after the directory has given the transaction a place in the queue, and named its victim.
+    async fn take_turn(&mut self, victim: Option<DirEntry>) -> Result<()> {
+        self.client.count(|stats| stats.transactions_queued += 1);
+        let guess = std::mem::replace(&mut self.transaction.target.1.from, victim);
+        if let Some(guess) = guess.filter(|guess| self.laid.remove(&guess.inode)) {
+            let (client, tx) = (self.client.clone(), self.tx);
+            self.client
+                .spawn(async move { _ = client.apply(guess.inode, Resolve { tx, committed: false }).await });
+        }
+        (self.turn, self.deciders) = (Turn::Take, vec![self.deciders[0]]);
+        self.find_parts();
+        // The victim is only a forecast, so its refusal may be beside the point.
+        let forecast_refused = |error: Error| match error.may_be_outdated() {
+            true => Error::Conflict(Conflict::Outdated),
+            false => error,
+        };
+        self.ask_first(victim.map(|entry| entry.inode).as_slice()).await.map_err(forecast_refused)?;
+        match self.ask_directory().await? {
+            Ballot::Voted => Ok(()),
+            Ballot::Queued(_) => Err(Error::Invalid),
+        }
+    }
+
+    async fn ask(&self, inode: InodeId) -> Result<Ballot> {
+        let (is_directory, edits) = (inode == self.directory(), self.parts[&inode].clone());
+        let (is_victim, is_new) =
+            (matches!(edits[..], [Edit::Unlink(_)]), matches!(edits[..], [Edit::Birth(_)]));
+        let (&Self { tx, slot, rank, .. }, time) = (self, self.client.wall());
+        let others = self.laid.iter().copied().filter(|other| is_directory && *other != inode);
+        let vote = Vote {
+            intent: Intent { tx, slot, rank, deciders: self.deciders.clone(), edits, time },
+            waits_below: self.waits_below(inode),
+            decides: self.deciders.iter().any(|decider| decider.inode == inode).then(|| others.collect()),
+            conditions: Conditions {
+                is_owner: self.must_be_owned(inode),
+                owners_vote: self.lessons.sticky.contains(&inode),
+                inherited_group: self.transaction.inherited_group.filter(|_| is_directory),
+                term: self.term.filter(|_| is_new),
+            },
+            turn: if is_directory { self.turn } else { Turn::Pass },
+        };
+        match self.client.apply_under_file_locks(inode, vote).await {
+            // Rule 6. The directory will refuse, unless its entry is left over from a fault.
+            Err(Error::Gone(_)) if is_victim => Ok(Ballot::Voted),
+            // This client was so slow that garbage collection took the new inode for abandoned.
+            Err(Error::Gone(_)) if is_new => Err(Error::Conflict(Conflict::Aborted)),
+            answer => answer,
+        }
+    }
+
+    /// Rules 8 and 9.
+    fn waits_below(&self, voter: InodeId) -> u64 {
+        let is_asked_later = |inode: InodeId| inode == self.directory() && self.deciders.len() == 1;
+        let mut others = self.parts.iter().filter(|(inode, _)| **inode != voter && !is_asked_later(**inode));
+        if self.turn == Turn::Take {
+            0
+        } else if others.any(|(inode, edits)| edits.iter().any(|edit| edit.rules().can_deadlock(*inode))) {
+            self.rank
+        } else {
+            u64::MAX
+        }
+    }
+
+    fn note_answer(&mut self, inode: InodeId, answer: &Result<Ballot>) {
+        if weight(answer) <= Weight::InDoubt {
+            self.laid.insert(inode);
+        }
+    }
+
+    /// Finishes the attempt as another client would, because the second decider cannot say whether it has voted. Another
+    /// client may have done so already, and the second decider may since have been deleted. So only the directory knows.
+    async fn find_outcome(&self, second: Decider) -> Result<bool> {
+        let (&Self { client, tx, slot, .. }, dir) = (self, self.directory());
+        let question = |decider| HasVoted { tx, slot, decider, asker: dir };
+        let committed = client.apply_once(second.inode, Decide(question(second))).await?;
+        client.apply(dir, Resolve { tx, committed }).await?;
+        client.apply(dir, Outcome(question(self.deciders[0]))).await
+    }
+
+    /// Resolves the intents in the background, and then frees the vote slot unless a record may still be needed.
+    fn resolve_later(&self, committed: bool) {
+        let (client, tx, slot, laid) = (self.client.clone(), self.tx, self.slot, self.laid.clone());
+        self.client.spawn(async move {
+            if resolve(&client, tx, laid, committed).await.is_ok() || !committed {
+                client.coordinator().vote_slots.lock().remove(&slot);
+            }
+        });
+    }
+}
+
+/// Of the answers to several votes, the heaviest is the attempt's.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Weight {
+    Laid,
+    InDoubt,
+    /// From here on the vote is surely not laid, and never will be.
+    Refusal,
+    /// Another attempt may do better, or may not involve the inode that has refused.
+    Conflict,
+    /// No attempt can do better while the inode's set is as it is.
+    Failure,
+}
+
+fn weight(answer: &Result<Ballot>) -> Weight {
+    match answer {
+        Ok(_) => Weight::Laid,
+        Err(error) if error.is_unknown() => Weight::InDoubt,
+        Err(Error::Conflict(_)) => Weight::Conflict,
+        Err(Error::Log(_)) => Weight::Failure,
+        Err(_) => Weight::Refusal,
+    }
+}

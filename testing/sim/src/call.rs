@@ -234,19 +234,27 @@ impl Call {
         fits && self.handles().iter().any(|handle| handle.inode == inode)
     }
 
-    /// Whether the votes of its directories make this very change.
+    /// Whether the votes of a transaction's two deciders make this very change.
     pub(crate) fn is_voted_for<'a>(&self, vote_of: impl Fn(InodeId) -> &'a [Edit]) -> bool {
         let change = |at: &Place| at.change_by(vote_of(at.dir.inode));
         let (from, to, how) = match self.bare() {
-            Self::Create(at, ..) => return matches!(change(at), Some((None, Some(_)))),
-            Self::Unlink(at) | Self::Rmdir(at) => return matches!(change(at), Some((Some(_), None))),
+            Self::Create(at, tag, _) => {
+                let Some((None, Some(new))) = change(at) else { return false };
+                return matches!(vote_of(new.inode), [Edit::Birth(birth)] if birth.attrs.uid == *tag);
+            }
+            call @ (Self::Unlink(at) | Self::Rmdir(at)) => {
+                let Some((Some(victim), None)) = change(at) else { return false };
+                return victim.inode.is_directory() == matches!(call, Self::Rmdir(_))
+                    && matches!(vote_of(victim.inode), [Edit::Unlink(_)]);
+            }
             Self::Rename(from, to, how) => (from, to, how),
             _ => return false,
         };
         let changes = [from, to].map(change);
         let [Some((moved, left_behind)), Some((replaced, arrived))] = changes else { return false };
         let leaves = replaced.filter(|_| *how == Rename::Exchange);
-        moved.is_some() && arrived == moved && left_behind == leaves
+        let is_allowed = replaced.is_none() || *how != Rename::NoReplace;
+        is_allowed && moved.is_some() && arrived == moved && left_behind == leaves
     }
 
     /// Makes the call on a real client.
@@ -391,6 +399,7 @@ impl fmt::Display for Observed {
 #[cfg(test)]
 mod tests {
     use sixfold_fs::inode::{Decider, Intent, Role};
+    use sixfold_fs::ops::{Birth, Unlink};
     use sixfold_protocol::{ClientId, OpId, WallTime};
 
     use super::*;
@@ -433,7 +442,23 @@ mod tests {
         assert!(!is_voted_for(rename(a, b), &votes[..1]) && !is_voted_for(rename(a, b), &votes[1..]));
         assert!(!is_voted_for(rename(a, c), &votes) && !is_voted_for(rename(b, a), &votes));
         assert!(
-            !is_voted_for(Call::Unlink(b), &votes) && !is_voted_for(Call::Create(a, 2, Kind::File), &votes)
+            !is_voted_for(Call::Unlink(a), &votes) && !is_voted_for(Call::Create(b, 2, Kind::File), &votes)
         );
+    }
+
+    #[test]
+    fn a_create_or_an_unlink_is_voted_for_only_together_with_its_own_file() {
+        let (at, inode) = (Place { dir: Handle::ROOT, letter: b'a' }, InodeId(2));
+        let file = Some(DirEntry { inode, kind: Kind::File });
+        let is_voted_for = |call: Call, from, to, of_file: Edit| {
+            let votes = [[SetName { name: at.name(), from, to }.into()], [of_file]];
+            call.is_voted_for(|voter| &votes[usize::from(voter == inode)])
+        };
+        let attrs = Attrs { uid: 7, ..Attrs::new(Kind::File, 0, WallTime(0)) };
+        let birth = || Birth { attrs, target: Bytes::new() }.into();
+        assert!(is_voted_for(Call::Create(at, 7, Kind::File), None, file, birth()));
+        assert!(!is_voted_for(Call::Create(at, 8, Kind::File), None, file, birth()));
+        assert!(is_voted_for(Call::Unlink(at), file, None, Unlink.into()));
+        assert!(!is_voted_for(Call::Rmdir(at), file, None, Unlink.into()));
     }
 }

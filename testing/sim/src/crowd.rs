@@ -68,8 +68,8 @@ impl Crowd {
     fn new(clients: usize, routines: &[Routine]) -> Self {
         let mut rng = Rng::with_seed(1);
         let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
-        let (network_micros, disk_micros, clears) = (400, 1000, false);
-        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, clears, ..drawn };
+        let (network_micros, disk_micros) = (400, 1000);
+        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, ..drawn };
         let mut world = World::new(&plan, rng, Trace::new(Detail::Silent));
         let nodes: Vec<_> = (0..clients).map(|_| world.add_node(None, Locking::Home)).collect();
         let programs = nodes

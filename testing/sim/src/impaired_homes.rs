@@ -32,7 +32,7 @@ struct Scene {
 impl Scene {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let plan = Plan { scenario: Scenario::Calm, sets: 1, clears: false, ..Plan::draw(&mut rng) };
+        let plan = Plan { scenario: Scenario::Calm, sets: 1, ..Plan::draw(&mut rng) };
         let mut world = World::new(&plan, rng.fork(), Trace::new(Detail::Silent));
         EVERYBODY.iter().for_each(|_| _ = world.add_node(None, Locking::Home));
         let mut scene =

@@ -36,8 +36,8 @@ impl Outage {
     fn with_tombstones(tombstones: u64) -> Self {
         let mut rng = Rng::with_seed(1);
         let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
-        let (network_micros, disk_micros, clears) = (400, 1000, false);
-        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, clears, ..drawn };
+        let (network_micros, disk_micros) = (400, 1000);
+        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, ..drawn };
         let mut outage = Self { world: World::new(&plan, rng, Trace::new(Detail::Silent)) };
         (0..SET_SIZE).for_each(|server| outage.world.stop(server, Stop::Crash));
         for server in 0..AWAY {

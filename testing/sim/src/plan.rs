@@ -30,8 +30,6 @@ pub(crate) struct Plan {
     pub(crate) shared_files: usize,
     /// What the tasks do. One that is listed twice is done twice as often.
     pub(crate) moves: Vec<Move>,
-    /// Tasks also clear directories.
-    pub(crate) clears: bool,
     /// Calls and faults come in bursts, so that the faults fall among the calls.
     pub(crate) bursts: u32,
     pub(crate) burst_calls: u32,
@@ -130,7 +128,6 @@ impl Plan {
             lockings,
             tasks_per_client: 4,
             shared_files: 1,
-            clears: false,
             cache_bytes,
             clocks_drift: !rng.one_in(4),
             ..Self::draw_plain(rng)
@@ -162,7 +159,6 @@ impl Plan {
             sequel: None,
             moves,
             sole_writer: false,
-            clears: false,
             shared_files: 1,
             tasks_per_client: 3,
             ..self.clone()
@@ -200,8 +196,7 @@ impl Plan {
             moves.extend(&family[..2]);
             moves.extend((0..rng.scale(2..24)).map(|_| rng.pick(family)));
         }
-        let clears = moves.iter().filter(|it| **it == Move::Unlink).count() >= 2;
-        if clears {
+        if moves.iter().filter(|it| **it == Move::Unlink).count() >= 2 {
             moves.extend(Move::CLEARING.repeat(3));
         }
         if scenario.has(Fault::ClockJump) {
@@ -221,7 +216,6 @@ impl Plan {
             tasks_per_client: rng.usize(1..=3),
             shared_files: rng.scale(1..4) as usize,
             moves,
-            clears,
             bursts,
             burst_calls,
             bursts_per_backup: rng.pick(&[2, bursts]),

@@ -31,7 +31,7 @@ struct Scene(World);
 impl Scene {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let plan = Plan { scenario: Scenario::Calm, sets: 1, clears: false, ..Plan::draw(&mut rng) };
+        let plan = Plan { scenario: Scenario::Calm, sets: 1, ..Plan::draw(&mut rng) };
         let mut scene = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
         [MORTAL, SURVIVOR].iter().for_each(|_| _ = scene.0.add_node(None, Locking::Eager));
         scene.pass(2 * LEASE_MAX);

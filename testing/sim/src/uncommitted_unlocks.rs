@@ -37,7 +37,7 @@ impl Scene {
     /// A file whose first 20 bytes `HOLDER` has locked.
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let plan = Plan { scenario: Scenario::Calm, sets: 1, clears: false, ..Plan::draw(&mut rng) };
+        let plan = Plan { scenario: Scenario::Calm, sets: 1, ..Plan::draw(&mut rng) };
         let mut world = World::new(&plan, rng.fork(), Trace::new(Detail::Silent));
         [HOLDER, WAITER].iter().for_each(|_| _ = world.add_node(None, Locking::Home));
         let mut scene = Self { world, rng, file: InodeId::ROOT, _open: None };

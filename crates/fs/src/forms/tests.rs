@@ -5,9 +5,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::encode_answer;
 use crate::identity::Permissions;
-use crate::inode::{Attrs, Edit, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, Primary, TxRecord};
+use crate::inode::{Attrs, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, Role, TxRecord};
 use crate::item::DirEntry;
-use crate::ops::{Listed, Output};
+use crate::ops::{Ballot, Birth, Link, Listed, Move, Output, PauseNames, Queued, SetName, Unlink};
 use crate::{Conflict, Error};
 
 // The samples name every field, so that a new field cannot be left out of them, and no two neighbours are equal.
@@ -40,23 +40,27 @@ fn attrs(kind: Kind) -> Attrs {
     }
 }
 
-fn intent() -> Intent {
-    let edits = vec![
-        Edit::Name { name: "name".into(), from: None, to: Some(ENTRY) },
-        Edit::Birth { attrs: attrs(Kind::File), target: "target".into() },
-        Edit::Link,
-        Edit::Unlink,
-        Edit::Parent(INODE),
-        Edit::RequireOwner,
-        Edit::OwnerRequired,
-        Edit::RequireInheritedGroup(Some(4)),
-        Edit::PauseNames,
-        Edit::Reservation("a".into()),
-        Edit::HeedReservations("b".into()),
-        Edit::Vote { slot: 5, record: TxRecord { tx: TX, others: Vec::new() } },
-        Edit::RequireFileLocks,
+fn intents() -> Vec<Intent> {
+    let edits = [
+        SetName { name: "name".into(), from: None, to: Some(ENTRY) }.into(),
+        Birth { attrs: attrs(Kind::File), target: "target".into() }.into(),
+        Link.into(),
+        Unlink.into(),
+        Move(INODE).into(),
+        PauseNames.into(),
+        Queued { name: "queued".into(), to: Some(ENTRY) }.into(),
     ];
-    Intent { tx: TX, primaries: vec![Primary { inode: INODE, seen: 6 }], edits, time: WallTime(7) }
+    let deciders =
+        [Role::Directory, Role::NewInode, Role::Victim].map(|role| Decider { inode: INODE, role, seen: 6 });
+    let intent = |edit| Intent {
+        tx: TX,
+        slot: 4,
+        rank: 5,
+        deciders: deciders.into(),
+        edits: vec![edit],
+        time: WallTime(7),
+    };
+    edits.map(intent).into()
 }
 
 fn states() -> Vec<u8> {
@@ -66,7 +70,7 @@ fn states() -> Vec<u8> {
     let state = |life| InodeState {
         life,
         abort_watermark: 1,
-        intents: vec![intent()],
+        intents: intents(),
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
         file_locks: vec![LOCK],
         permissions_changed_after: Some(3),
@@ -82,10 +86,12 @@ fn answers() -> Vec<u8> {
         Output::Bytes("bytes".into()),
         Output::Names(vec!["name".into()]),
         Output::Attrs(attrs(Kind::File)),
-        Output::Inode(Some(INODE)),
+        Output::Inode(INODE),
         Output::DirEntry(Some(ENTRY)),
         Output::Listing(vec![Listed { position: 2, name: "name".into(), entry: ENTRY }]),
         Output::FileLock(Some(LOCK)),
+        Output::Ballot(Ballot::Voted),
+        Output::Ballot(Ballot::Queued(Some(ENTRY))),
     ];
     let errors = {
         use Error::*;
@@ -101,17 +107,20 @@ fn answers() -> Vec<u8> {
             NotPermitted,
             Denied,
         ];
-        let more = [GroupChanged, TooManyLinks, FileTooLarge, ValueTooLarge, NoXattr, TooManyFileLocks];
-        let with_fields =
-            [undetermined, Sticky(INODE), Gone(INODE), FileLockLost(INODE), Log(LogError::Full(SetId(7)))];
+        let more = [TooManyLinks, FileTooLarge, ValueTooLarge, NoXattr, TooManyFileLocks, NoInodeNumbers];
+        let with_fields = [undetermined, Gone(INODE), FileLockLost(INODE), Log(LogError::Full(SetId(7)))];
         plain.into_iter().chain(more).chain(with_fields)
     };
     let conflicts = [
         Conflict::Outdated,
-        Conflict::BelowAbortWatermark(1),
+        Conflict::BelowAbortWatermark { inode: INODE, mark: 1 },
         Conflict::Busy,
-        Conflict::Blocked(Box::new(intent())),
+        Conflict::Aborted,
+        Conflict::Blocked(Box::new(intents().remove(0))),
         Conflict::FileLock(Box::new(LOCK)),
+        Conflict::Outranked { inode: INODE, tx: TX },
+        Conflict::Sticky(INODE),
+        Conflict::GroupChanged,
     ];
     let answers = outputs.map(Ok).into_iter().chain(errors.chain(conflicts.map(Error::Conflict)).map(Err));
     answers.flat_map(|answer| encode_answer(&answer)).collect()

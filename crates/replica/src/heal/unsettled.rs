@@ -9,8 +9,8 @@
 //! become unsettled. If it only waits for a program to close it, as an open file with a lock or without a name does, it
 //! leaves the queue until an open reference on it ends. Tombstones have [a queue of their own](super::tombstones).
 //!
-//! Work on an inode can wait for ever, as when its intent names a primary that a faulty writer has ruined, and any number
-//! of inodes can name that primary. So no fixed number of workers would be enough. Instead each inode gets a short turn,
+//! Work on an inode can wait for ever, as when its intent names a decider that a faulty writer has ruined, and any number
+//! of inodes can name that decider. So no fixed number of workers would be enough. Instead each inode gets a short turn,
 //! and work that outlasts its turn goes on in the background.
 
 use std::collections::{BTreeMap, BTreeSet};

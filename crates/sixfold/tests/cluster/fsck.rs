@@ -7,9 +7,9 @@ use std::thread;
 
 use serde_json::Value;
 use sixfold_cluster::{Connection, Options};
-use sixfold_fs::inode::{Edit, Intent, Kind, Primary, TxRecord};
+use sixfold_fs::inode::{self, Decider, Intent, Kind};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{CommitEdits, Intend, Operation};
+use sixfold_fs::ops::{Ballot, Edit, Link, Move, SetName, Unlink, Vote};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{InodeId, OpId, SetId, WallTime};
 
@@ -28,26 +28,20 @@ impl Vandal {
         OpId { client: self.0.client().id(), counter: 1 }
     }
 
-    pub(crate) fn intend_to_link(&self, inode: InodeId, primary: InodeId) {
-        let primaries = vec![Primary { inode: primary, seen: 0 }];
-        let intent = Intent { tx: self.tx(), primaries, edits: vec![Edit::Link], time: WallTime(0) };
-        self.apply(inode, Intend(intent));
+    pub(crate) fn intend_to_link(&self, inode: InodeId, decider: InodeId) {
+        self.vote(inode, Link.into(), decider, None);
     }
 
-    fn apply(&self, inode: InodeId, op: impl Operation<Output = ()> + Send + 'static) {
-        let client = self.0.client().clone();
-        assert_eq!(self.0.block_on(async move { client.apply(inode, op).await }), Ok(()));
+    fn vote(&self, inode: InodeId, edit: Edit, decider: InodeId, decides: Option<Vec<InodeId>>) {
+        let deciders = vec![Decider { inode: decider, role: inode::Role::Directory, seen: u64::MAX }];
+        let intent =
+            Intent { tx: self.tx(), slot: 0, rank: 0, deciders, edits: vec![edit], time: WallTime(0) };
+        let (client, vote) = (self.0.client().clone(), Vote { decides, ..Vote::new(intent) });
+        assert_eq!(self.0.block_on(async move { client.apply(inode, vote).await }), Ok(Ballot::Voted));
     }
 
-    fn edit(&self, inode: InodeId, edit: Edit) {
-        self.apply(
-            inode,
-            CommitEdits {
-                record: TxRecord { tx: self.tx(), others: Vec::new() },
-                edits: vec![edit],
-                seen: u64::MAX,
-            },
-        );
+    fn edit(&self, inode: InodeId, edit: impl Into<Edit>) {
+        self.vote(inode, edit.into(), inode, Some(Vec::new()));
     }
 
     fn point(&self, dir: InodeId, name: &'static str, from: Option<InodeId>, to: Option<InodeId>) {
@@ -55,7 +49,7 @@ impl Vandal {
             inode,
             kind: if inode.is_directory() { Kind::Directory } else { Kind::File },
         };
-        self.edit(dir, Edit::Name { name: name.into(), from: from.map(entry), to: to.map(entry) });
+        self.edit(dir, SetName { name: name.into(), from: from.map(entry), to: to.map(entry) });
     }
 }
 
@@ -77,29 +71,22 @@ fn report(cluster: &Cluster, flags: &str) -> Value {
 fn every_planted_fault_is_reported_and_nothing_else() {
     let cluster = Cluster::up("--mounts 1");
     let names =
-        ["orphan", "extra", "outer/", "outer/inner/", "stray/", "home/", "intended", "leaked", "sound"];
+        ["orphan", "extra", "outer/", "outer/inner/", "stray/", "home/", "intended", "leaked/", "sound"];
     let [orphan, extra, outer, inner, stray, home, intended, leaked, _] =
         names.map(|name| make(&cluster, name));
-    assert_eq!(report(&cluster, "")["files"], 5);
+    assert_eq!(report(&cluster, "")["files"], 4);
 
     // The servers cannot tidy up a transaction that involves a set which does not exist.
     let (vandal, nowhere) = (Vandal::new(&cluster), InodeId::new(1, SetId(99), false));
     vandal.point(InodeId::ROOT, "orphan", Some(orphan), None);
-    vandal.edit(extra, Edit::Link);
+    vandal.edit(extra, Link);
     vandal.point(InodeId::ROOT, "outer", Some(outer), None);
     vandal.point(inner, "outer", None, Some(outer));
-    vandal.edit(stray, Edit::Parent(home));
+    vandal.edit(stray, Move(home));
     vandal.point(home, "dangling", None, Some(nowhere));
     vandal.intend_to_link(intended, nowhere);
     vandal.point(InodeId::ROOT, "leaked", Some(leaked), None);
-    vandal.apply(
-        leaked,
-        CommitEdits {
-            record: TxRecord { tx: vandal.tx(), others: vec![nowhere] },
-            edits: vec![Edit::Unlink],
-            seen: u64::MAX,
-        },
-    );
+    vandal.vote(leaked, Unlink.into(), leaked, Some(vec![nowhere]));
 
     let report = report(&cluster, "--wait 15");
     let problems = report["problems"].as_array().unwrap().iter();
@@ -155,11 +142,11 @@ fn renames_under_way_are_no_fault_and_hide_none() {
         let checks = scope.spawn(|| {
             let sound = cluster.tool("fsck");
             // A client that vanishes leaves its last log entry prepared, until the servers settle it.
-            Vandal::new(&cluster).edit(surplus, Edit::Link);
+            Vandal::new(&cluster).edit(surplus, Link);
             let left_behind = cluster.tool("fsck --wait 15");
             let vandal = Vandal::new(&cluster);
-            vandal.edit(surplus, Edit::Unlink);
-            vandal.edit(extra, Edit::Link);
+            vandal.edit(surplus, Unlink);
+            vandal.edit(extra, Link);
             (sound, left_behind, cluster.tool("fsck --wait 2"))
         });
         let checks = checks.join();

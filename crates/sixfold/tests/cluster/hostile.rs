@@ -8,9 +8,9 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use sixfold_cluster::{Access, Connection, Options, Runtime};
-use sixfold_fs::inode::{Attrs, Edit, Intent, Kind, Primary};
+use sixfold_fs::inode::{self, Attrs, Decider, Intent, Kind};
 use sixfold_fs::item::DirEntry;
-use sixfold_fs::ops::{self, GetXattr, Intend, Resolve, SetAttrs};
+use sixfold_fs::ops::{self, Birth, Edit, GetXattr, SetAttrs, SetName, Vote};
 use sixfold_fs::{Client, Config};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
@@ -184,14 +184,15 @@ fn a_false_count_of_inode_numbers_fails_creates_and_says_why() {
 
 /// Makes an edit of one inode, with none of the other parts of its transaction.
 async fn edit_alone(client: &Client, inode: InodeId, edit: Edit) -> sixfold_fs::Result<()> {
-    let (tx, primaries) = (client.new_id(), vec![Primary { inode, seen: 0 }]);
-    client.apply(inode, Intend(Intent { tx, primaries, edits: vec![edit], time: WallTime(0) })).await?;
-    client.apply(inode, Resolve { tx, committed: true }).await
+    let deciders = vec![Decider { inode, role: inode::Role::Directory, seen: 0 }];
+    let intent =
+        Intent { tx: client.new_id(), slot: 0, rank: 0, deciders, edits: vec![edit], time: WallTime(0) };
+    client.apply(inode, Vote { decides: Some(Vec::new()), ..Vote::new(intent) }).await.map(drop)
 }
 
 async fn add_name(client: &Client, name: String, inode: InodeId, kind: Kind) -> sixfold_fs::Result<()> {
     let to = Some(DirEntry { inode, kind });
-    edit_alone(client, InodeId::ROOT, Edit::Name { name: name.into(), from: None, to }).await
+    edit_alone(client, InodeId::ROOT, SetName { name: name.into(), from: None, to }.into()).await
 }
 
 #[test]
@@ -206,7 +207,7 @@ fn a_mount_outlives_inodes_whose_attributes_are_absurd() {
             let inode = InodeId::new((1 << 40) + number as u64, SetId(0), is_directory);
             let plain = Attrs::new(kinds[number / 4], 0o7777, WallTime(time));
             let attrs = Attrs { links, size, uid: links, device: u32::MAX, parent: inode, ..plain };
-            edit_alone(&client, inode, Edit::Birth { attrs, target: "\0".into() }).await?;
+            edit_alone(&client, inode, Birth { attrs, target: "\0".into() }.into()).await?;
             add_name(&client, number.to_string(), inode, kinds[usize::from(is_directory)]).await?;
         }
         Ok(())

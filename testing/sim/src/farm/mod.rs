@@ -60,8 +60,8 @@ impl Farm {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
         let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
-        let (network_micros, disk_micros, clears) = (400, 1000, false);
-        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, clears, ..drawn };
+        let (network_micros, disk_micros) = (400, 1000);
+        let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, ..drawn };
         let mut farm = Self { world: World::new(&plan, rng.fork(), Trace::new(Detail::Silent)), rng };
         farm.pass(2 * LEASE_MAX);
         farm

@@ -8,7 +8,7 @@ mod forge;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sixfold_fs::inode::{Attrs, Decider, InodeState, Kind, Life, TxRecord};
+use sixfold_fs::inode::{self, Attrs, Decider, InodeState, Kind, Life, TxRecord};
 use sixfold_fs::item::vote_slot_key;
 use sixfold_fs::ops::{self, Decide, HasVoted, Hold, Op, Read};
 use sixfold_protocol::access::{Principal, Role};
@@ -308,7 +308,9 @@ impl Attacker {
                 let op = if forge.one_in(2) {
                     Hold { recover: false }.into()
                 } else {
-                    let decider = Decider { seen: forge.extreme(), ..forge.any() };
+                    // In another role the inode might count as having voted, and leave its abort watermark alone.
+                    let decider =
+                        Decider { inode: honest, role: inode::Role::Directory, seen: forge.extreme() };
                     Decide(HasVoted { tx, decider, ..forge.any() }).into()
                 };
                 self.forward(forge, honest, op, Vec::new());

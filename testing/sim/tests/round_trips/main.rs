@@ -7,9 +7,9 @@ mod lockstep;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::inode::{Decider, FileLock, FileLockOwner, Kind, Role};
 use sixfold_fs::item::{DirEntry, Family, XATTR_BYTES_MAX};
-use sixfold_fs::ops::{self, CollectOrphan, Decide, Prune, RevokeFileLocks, Write};
+use sixfold_fs::ops::{self, CollectOrphan, Decide, HasVoted, Prune, RevokeFileLocks, Write};
 use sixfold_fs::{Client, Config, Error, Locking, LogError, NewInode, Rename};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::LinkId;
@@ -161,7 +161,7 @@ fn orphan_collection_meant_for_an_unborn_file_spares_an_unlinked_one() {
 }
 
 #[test]
-fn clearing_a_directory_uses_speculative_intents_and_a_spared_file_keeps_its_link() {
+fn clearing_a_directory_takes_a_round_trip_for_each_file_and_a_spared_file_keeps_its_link() {
     let mut world = Lockstep::new(Locking::Home);
     let dir = world.create_kind(InodeId::ROOT, "dir".into(), Kind::Directory);
     (0..40).for_each(|number| _ = world.create_kind(dir, format!("{number}").into(), Kind::File));
@@ -180,12 +180,10 @@ fn clearing_a_directory_uses_speculative_intents_and_a_spared_file_keeps_its_lin
             world.call(1, async move |client, _| client.stat(line.entry.inode).await.unwrap().links).0;
         assert_eq!(links, u32::from(index >= 30));
     }
-    // One for each spared file, and one for a 41st that was never made.
-    assert_eq!(world.clients[0].stats().speculative_intents_withdrawn, 10 + 1);
 }
 
 #[test]
-fn filling_a_directory_uses_speculative_intents_and_each_file_has_its_own_time_and_mode() {
+fn filling_a_directory_takes_a_round_trip_for_each_file_and_each_has_its_own_time_and_mode() {
     let mut world = Lockstep::new(Locking::Home);
     for number in 0..20 {
         let mode = if number == 10 { 0o600 } else { 0o644 };
@@ -194,7 +192,7 @@ fn filling_a_directory_uses_speculative_intents_and_each_file_has_its_own_time_a
         let create = async move |client: Client, _| client.create(InodeId::ROOT, name, new).await.unwrap();
         let ((file, made), rounds) = world.call(0, create);
         // The first few go to the home, until it tells the client to take the directory's lock.
-        assert!(rounds.len() == 1 || matches!(number, ..5 | 10 | 11), "create {number} took {rounds:?}");
+        assert!(rounds.len() == 1 || number < 5, "create {number} took {rounds:?}");
         let seen = world.call(1, async move |client, _| client.stat(file).await.unwrap()).0;
         assert_eq!((seen, seen.mode), (made, mode));
         assert!(seen.mtime >= began);
@@ -548,7 +546,9 @@ fn a_write_whose_cached_reply_was_pruned_is_not_run_again() {
 #[test]
 fn no_abort_can_fence_off_the_transactions_that_begin_after_it() {
     let mut world = Lockstep::new(Locking::Eager);
-    let decide = Decide { tx: OpId { client: world.clients[0].id(), counter: u64::MAX }, seen: u64::MAX };
+    let tx = OpId { client: world.clients[0].id(), counter: u64::MAX };
+    let decider = Decider { inode: InodeId::ROOT, role: Role::Directory, seen: u64::MAX };
+    let decide = Decide(HasVoted { tx, slot: 0, decider, asker: world.file });
     world.call(1, async |client, _| client.apply(InodeId::ROOT, decide).await).0.unwrap();
     world.create("later".into());
 }

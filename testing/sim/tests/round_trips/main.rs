@@ -211,24 +211,25 @@ fn an_exchange_that_two_other_moves_have_overtaken_ends() {
                 })
                 .0
         };
-    // A transaction visits them in this order, so both its walks come before it checks the name in `outer`.
-    let [inner, _, outer, aside] = ["inner", "other", "outer", "aside"]
+    let [inner, outer, aside, source] = ["inner", "outer", "aside", "source"]
         .map(|name| world.create_kind(ROOT, name.into(), Kind::Directory));
+    world.create_kind(source, "other".into(), Kind::Directory);
     rename(&mut world, 0, (ROOT, "inner"), (outer, "inner"), Rename::Replace).unwrap();
     world.pass(LEASE_MAX);
 
-    // The exchange looks both names up, and is then held up before its first intent.
+    // The exchange looks both names up, and is then held up before its first intent. It asks `outer` last, so its walk
+    // meets its own intent on `inner` before it hears that the name has changed.
     world.delayed = Some(Vec::new());
     let (client, (answer, answered)) = (world.clients[1].clone(), mpsc::channel());
     world.clients[1].spawn(async move {
         answer
-            .send(client.rename(outer, "inner".into(), ROOT, "other".into(), Rename::Exchange).await)
+            .send(client.rename(source, "other".into(), outer, "inner".into(), Rename::Exchange).await)
             .unwrap()
     });
     world.pass(20 * ROUND);
     rename(&mut world, 0, (outer, "inner"), (aside, "inner"), Rename::Replace).unwrap();
     rename(&mut world, 0, (ROOT, "outer"), (inner, "outer"), Rename::Replace).unwrap();
-    assert_eq!(world.end_delay(), SET_SIZE);
+    assert_eq!(world.end_delay(), 3 * SET_SIZE);
     world.pass(1000 * ROUND);
     assert_eq!(answered.try_recv(), Ok(Err(Error::NotFound)));
 }
@@ -369,7 +370,8 @@ fn a_prune_clears_only_old_vote_slots_and_keeps_their_votes() {
             client.sleep(LEASE_MAX).await;
             match client.ask(ServerId(0), Query::Inspect(vec![from])).await {
                 Ok(Answer::Inspected(inspected)) => {
-                    sixfold_fs::InodeState::decode(from, &inspected[0].metadata).unwrap().tx_records.len()
+                    let state = sixfold_fs::InodeState::decode(from, &inspected[0].metadata).unwrap();
+                    state.tx_records.iter().filter(|record| record.others == [to]).count()
                 }
                 answer => panic!("{answer:?}"),
             }
@@ -453,6 +455,8 @@ fn an_entry_that_does_not_decode_is_an_error_and_no_free_name() {
     let (mut world, name) = (Lockstep::new(Locking::Eager), || Bytes::from_static(b"spoiled"));
     world.spoiled = Some(Family::DirEntry as u8);
     world.create(name());
+    // The entry is stored when the intent is resolved.
+    world.pass(LEASE_MAX);
     world.spoiled = None;
     let errors = world.call(1, async move |client, file| {
         let found = client.lookup(InodeId::ROOT, name()).await.err();
@@ -549,6 +553,6 @@ fn no_abort_can_fence_off_the_transactions_that_begin_after_it() {
     let tx = OpId { client: world.clients[0].id(), counter: u64::MAX };
     let decider = Decider { inode: InodeId::ROOT, role: Role::Directory, seen: u64::MAX };
     let decide = Decide(HasVoted { tx, slot: 0, decider, asker: world.file });
-    world.call(1, async |client, _| client.apply(InodeId::ROOT, decide).await).0.unwrap();
+    world.call(1, async move |client, _| client.apply(InodeId::ROOT, decide).await).0.unwrap();
     world.create("later".into());
 }

@@ -34,10 +34,10 @@ pub struct Args {
     #[serde(skip)]
     pub json: bool,
 
-    /// Writing clients [manifest, log, floor: 40; frames: 8].
+    /// Writing clients [manifest, log, publish, floor: 40; frames: 8].
     #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
     pub writers: Option<u32>,
-    /// Reading clients [manifest, log: 3; frames: 8].
+    /// Reading clients [manifest, log, publish: 3; frames: 8].
     #[arg(long, value_parser = value_parser!(u32).range(0..=100_000))]
     pub readers: Option<u32>,
     /// Clients [rename, peak: one for each given mount, or else 40 and 600; farm-floor: 600; smallfiles: 1].
@@ -56,6 +56,9 @@ pub struct Args {
     /// The share of writes to a hot file for which it is opened and closed (manifest, log, peak).
     #[arg(long, value_name = "PERCENT", default_value_t = 25, value_parser = value_parser!(u32).range(0..=100))]
     pub reopening: u32,
+    /// Where each new version is written before it is renamed (publish).
+    #[arg(long, default_value = "apart")]
+    pub drafts: Drafts,
     /// Files in the library (peak).
     #[arg(long, value_name = "FILES", default_value_t = 65_536)]
     #[arg(value_parser = value_parser!(u32).range(Library::FILES_MIN as i64..))]
@@ -109,6 +112,8 @@ pub enum Workload {
     Log,
     /// Many clients move files between busy directories.
     Rename,
+    /// Many clients replace one name by rename, while a few read it.
+    Publish,
     /// Some clients write large files, and others read them.
     Frames,
     /// The whole studio at once, in an open loop with bursts.
@@ -122,6 +127,16 @@ pub enum Workload {
     Floor,
     /// The physical limit for peak: its arrivals, with only sockets and fdatasync. MOUNT is as for floor.
     FarmFloor,
+}
+
+/// Where a file is written before it replaces a published name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Drafts {
+    /// In one of a few other directories.
+    Apart,
+    /// In the name's own directory.
+    Beside,
 }
 
 /// One half of a run.
@@ -176,7 +191,7 @@ impl Args {
             Workload::Manifest | Workload::Log => {
                 self.writers() + self.readers() + u32::from(self.greedy.is_some())
             }
-            Workload::Frames => self.writers() + self.readers(),
+            Workload::Frames | Workload::Publish => self.writers() + self.readers(),
             Workload::Rename => self.clients.or(given).unwrap_or(40),
             Workload::Peak => self.clients.or(given).unwrap_or(600),
             Workload::FarmFloor => self.clients.unwrap_or(600),

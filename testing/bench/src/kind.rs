@@ -70,6 +70,7 @@ impl Kind {
                 &[Self::HotWrite, Self::HotAppend]
             }
             Workload::Rename => &[Self::Rename, Self::Replace, Self::RaceWon, Self::MoveDirectory],
+            Workload::Publish => &[Self::Publish],
             Workload::Frames => &[Self::FrameWrite],
             Workload::Paths => &[Self::Stat],
             Workload::Smallfiles => &[Self::Untar],

@@ -16,7 +16,7 @@ mod workloads;
 
 use std::path::PathBuf;
 
-pub use args::{Args, Greedy, Part, Stage, Workload};
+pub use args::{Args, Drafts, Greedy, Part, Stage, Workload};
 pub use cost::{Cost, Costs, Meter, combine_costs};
 pub use kind::Kind;
 pub use report::{Cpu, Figures, Floor, Report, Second};

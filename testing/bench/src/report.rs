@@ -209,6 +209,7 @@ impl Report {
         let of = |kind, figure: fn(&Figures) -> f64| self.kinds.get(&kind).map(figure);
         let particular = match self.args.workload {
             Workload::Lone => vec![("reopen_p50_ms", of(Kind::OpenWriteClose, |kind| kind.p50_ms))],
+            Workload::Publish => vec![("read_p99_ms", of(Kind::PublishedRead, |kind| kind.p99_ms))],
             Workload::Frames => vec![
                 ("written_mb_s", of(Kind::FrameWrite, |kind| kind.megabytes_per_second)),
                 ("read_mb_s", of(Kind::FrameRead, |kind| kind.megabytes_per_second)),

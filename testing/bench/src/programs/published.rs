@@ -13,20 +13,23 @@ use rand::rngs::SmallRng;
 use super::content::{Record, Salt};
 use super::history::History;
 use super::{Done, Program, files, keys};
-use crate::Part;
 use crate::kind::{Kind, Mix};
 use crate::site::View;
+use crate::{Drafts, Part};
 
 pub(crate) const MIX: Mix = &[(Kind::Publish, 1), (Kind::PublishedRead, 2)];
+pub(crate) const WRITING: Mix = &[(Kind::Publish, 1)];
+pub(crate) const READING: Mix = &[(Kind::PublishedRead, 1)];
 pub(crate) const DIRECTORIES: usize = 8;
 
-const NAMES: usize = 64;
+pub(crate) const NAMES: usize = 64;
 const FILE_BYTES: usize = 700;
 
 /// What the clients of one part know about the names.
 pub(crate) struct Published {
     salt: Salt,
     part: Part,
+    drafts: Drafts,
     histories: Vec<Mutex<History>>,
 }
 
@@ -36,19 +39,19 @@ pub(crate) struct Publisher {
 }
 
 impl Published {
-    pub(crate) fn new(salt: Salt, part: Part) -> Self {
-        Self { salt, part, histories: (0..NAMES).map(|_| Mutex::default()).collect() }
+    pub(crate) fn new(salt: Salt, part: Part, names: usize, drafts: Drafts) -> Self {
+        Self { salt, part, drafts, histories: (0..names).map(|_| Mutex::default()).collect() }
     }
 
     pub(crate) fn create_directory(&self, root: &Path, directory: usize) -> Result<()> {
         fs::create_dir_all(drafts(root, directory))?;
-        (directory..NAMES)
+        (directory..self.histories.len())
             .step_by(DIRECTORIES)
             .try_for_each(|name| files::create_deep(&path(root, name), &self.encode(name, 0)))
     }
 
     pub(crate) fn audit(&self, root: &Path) -> Result<()> {
-        (0..NAMES).try_for_each(|name| self.read(root, name))?;
+        (0..self.histories.len()).try_for_each(|name| self.read(root, name))?;
         (0..DIRECTORIES).try_for_each(|directory| files::expect_names(&drafts(root, directory), |_| true, []))
     }
 
@@ -77,9 +80,13 @@ fn drafts(root: &Path, directory: usize) -> PathBuf {
 
 impl Program for Publisher {
     fn operate(&mut self, kind: Kind, random: &mut SmallRng) -> Result<Done> {
-        let (View { client, root, .. }, name) = (&self.view, keys::zipf(random, NAMES));
+        let (View { client, root, .. }, name) =
+            (&self.view, keys::zipf(random, self.published.histories.len()));
         if kind == Kind::Publish {
-            let draft = drafts(root, *client as usize).join(format!("client-{client}"));
+            let draft = match self.published.drafts {
+                Drafts::Apart => drafts(root, *client as usize).join(format!("client-{client}")),
+                Drafts::Beside => path(root, name).with_extension(format!("client-{client}")),
+            };
             let write = self.published.histories[name].lock().begin();
             files::create(&draft, &self.published.encode(name, write.sequence))?;
             fs::rename(draft, path(root, name))?;
@@ -99,7 +106,8 @@ mod tests {
     #[test]
     fn a_stale_empty_or_missing_file_is_caught() {
         let scratch = Scratch::new();
-        let (root, published) = (scratch.root(), Arc::new(Published::new(Scratch::SALT, Scratch::PART)));
+        let (root, published) =
+            (scratch.root(), Arc::new(Published::new(Scratch::SALT, Scratch::PART, NAMES, Drafts::Apart)));
         (0..DIRECTORIES).for_each(|directory| published.create_directory(&root, directory).unwrap());
         let mut publisher = Publisher { published: published.clone(), view: scratch.view(0) };
         scratch.repeat(&mut publisher, Kind::Publish).unwrap();

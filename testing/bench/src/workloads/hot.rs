@@ -14,7 +14,7 @@ use crate::programs::hot::{Habit, HotFile, Spec};
 use crate::site::View;
 
 /// Paced, so that a quicker file system does not bring more readers upon itself.
-const READS_PER_SECOND: f64 = 100.0;
+pub(super) const READS_PER_SECOND: f64 = 100.0;
 const GREEDY_THREADS: u32 = 64;
 
 /// Who uses one hot file.

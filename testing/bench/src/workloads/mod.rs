@@ -19,6 +19,7 @@ use crate::programs::log::Log;
 use crate::programs::manifest::Manifest;
 use crate::programs::own::{self, OwnFiles};
 use crate::programs::paths::{self, Walker};
+use crate::programs::published::{self, Published, Publisher};
 use crate::programs::queues::{self, Mover, Queues};
 use crate::programs::tree::{self, Tree};
 use crate::site::{Site, View};
@@ -47,6 +48,7 @@ pub(crate) fn plan(args: &Args, site: &Site) -> Result<Plan> {
         Workload::Manifest => planner.hot_files::<Manifest>("manifest")?,
         Workload::Log => planner.hot_files::<Log>("log")?,
         Workload::Rename => planner.queues(0, 0..clients, pace),
+        Workload::Publish => planner.one_published_name(),
         Workload::Frames => planner.frames(
             (site.views(0..writers), Pace::share_of(args.rate, writers)),
             (site.views(writers..clients), Pace::Closed),
@@ -86,6 +88,27 @@ impl Planner<'_> {
         }
         if let Some(View { witness, .. }) = self.site.views(clients).next() {
             self.plan.audit(move || queues.audit(&witness));
+        }
+    }
+
+    fn one_published_name(&mut self) {
+        let published =
+            Arc::new(Published::new(self.site.salt("published"), self.site.part, 1, self.args.drafts));
+        if let Some(View { root, witness, .. }) = self.site.view(0) {
+            let (maker, auditor) = (published.clone(), published.clone());
+            let create =
+                move || (0..published::DIRECTORIES).try_for_each(|it| maker.create_directory(&root, it));
+            self.plan.fixture(create);
+            self.plan.audit(move || auditor.audit(&witness));
+        }
+        let writers = self.args.writers();
+        for view in self.site.views(0..self.args.clients()) {
+            let schedule = match view.client < writers {
+                true => Pace::share_of(self.args.rate, writers).of(published::WRITING),
+                false => Pace::steady(hot::READS_PER_SECOND).of(published::READING),
+            };
+            let (client, publisher) = (view.client, Publisher { published: published.clone(), view });
+            self.plan.program(client, schedule, move || Ok(publisher));
         }
     }
 

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use sixfold_protocol::InodeId;
+use sixfold_protocol::{InodeId, OpId};
 
 pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned};
@@ -24,6 +24,9 @@ use crate::item::{DirEntry, Name};
 use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
 use crate::{Client, Conflict, Error, Result};
 
+/// Ranks must stop rising, or three calls in a ring could each overtake the next for ever.
+const SENIORITY_MAX: u32 = 8;
+
 /// A name, with its directory.
 pub(crate) type Place = (InodeId, Name);
 
@@ -33,6 +36,8 @@ pub(crate) struct Coordinator {
     pub(crate) hints: Hints,
     /// The numbers of the vote slots whose records may still be asked for.
     vote_slots: Mutex<BTreeSet<u32>>,
+    /// The attempts that are still collecting votes.
+    under_way: Mutex<BTreeSet<OpId>>,
 }
 
 /// A change of one or two names. The edits of the inodes that lose or change a name follow from these.
@@ -65,7 +70,10 @@ impl Transaction {
 /// What a call has learnt from its attempts so far.
 #[derive(Default)]
 struct Lessons {
-    attempts: u32,
+    /// How many attempts have failed, up to [`SENIORITY_MAX`].
+    seniority: u32,
+    /// Orders the calls that have the same seniority.
+    tie_break: u32,
     /// The directories that need to know who owns their files. They cannot see that themselves.
     sticky: Vec<InodeId>,
     /// The abort watermarks that it has met. By the next attempt, the leader may have forgotten the inode.
@@ -85,9 +93,10 @@ pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
     let hints = client.coordinator().hints.take(client, names);
     let mut are_hints = hints.is_some() && !names.is_empty();
     let mut entries = if let Some(hints) = hints { hints } else { look_up().await? };
-    let mut lessons = Lessons::default();
+    let OpId { client: seed, counter } = client.new_id();
+    let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0) as u32;
+    let mut lessons = Lessons { tie_break, ..Lessons::default() };
     loop {
-        lessons.attempts = lessons.attempts.saturating_add(1);
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
             Attempt::new(client, transaction, &lessons).run().await.map_err(Error::not_found_if_gone)
@@ -114,8 +123,14 @@ pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
 }
 
 impl Lessons {
+    /// The rank of the next attempt. It is above that of a link.
+    fn rank(&self) -> u64 {
+        u64::from(self.seniority + 1) << 32 | u64::from(self.tie_break)
+    }
+
     /// The attempt's own intents are on their way out by now, so it may wait for anything.
     async fn learn(&mut self, client: &Client, conflict: Conflict) -> Result<()> {
+        self.seniority = SENIORITY_MAX.min(self.seniority + 1);
         match conflict {
             Conflict::Outranked { inode, tx } => {
                 client.apply(inode, AwaitResolved(tx)).await.map_err(Error::nothing_changed)?

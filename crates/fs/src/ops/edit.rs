@@ -34,6 +34,11 @@ pub(crate) trait Rules {
     /// Whether a `stat` must know if the edit happens.
     fn changes_stat(&self) -> bool;
 
+    /// What the edit adds to the link count. Removing a directory counts as one.
+    fn added_links(&self) -> i64 {
+        0
+    }
+
     /// Checks that the edit is possible now.
     fn check(&self, inode: &mut View) -> Step<()>;
 
@@ -105,7 +110,11 @@ impl Rules for SetName {
 
     /// The directory's times move when it votes, so only its link count is left to change.
     fn changes_stat(&self) -> bool {
-        subdirectories(self.from) != subdirectories(self.to)
+        self.added_links() != 0
+    }
+
+    fn added_links(&self) -> i64 {
+        i64::from(subdirectories(self.to)) - i64::from(subdirectories(self.from))
     }
 
     fn check(&self, inode: &mut View) -> Step<()> {
@@ -191,6 +200,10 @@ impl Rules for Link {
         true
     }
 
+    fn added_links(&self) -> i64 {
+        1
+    }
+
     fn check(&self, inode: &mut View) -> Step<()> {
         match linked(inode)? {
             Attrs { kind: Kind::Directory, .. } => Err(Error::NotPermitted.into()),
@@ -222,6 +235,10 @@ impl Rules for Unlink {
 
     fn changes_stat(&self) -> bool {
         true
+    }
+
+    fn added_links(&self) -> i64 {
+        -1
     }
 
     fn check(&self, inode: &mut View) -> Step<()> {

@@ -1,6 +1,5 @@
 //! An operation with its caller and its conditions, and the state machine that runs it.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
 use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
+use super::earlier::Earlier;
 use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatToRead, Step, View};
 use crate::identity::Identity;
 use crate::inode::{FileLockOwner, InodeState, Intent, Kind};
@@ -34,10 +34,9 @@ pub struct Request {
     pub lock_owners: Vec<FileLockOwner>,
     /// If there are any, a read runs as if these transactions' intents had been carried out (`true`) or dropped.
     pub verdicts: Vec<(OpId, bool)>,
-    /// The transactions that had intents when a read was first tried. The read waits for no later ones, or a busy
-    /// inode would starve it.
+    /// For a read, the intents that it must wait for.
     #[serde(skip)]
-    earlier: Option<BTreeSet<OpId>>,
+    earlier: Option<Earlier>,
     /// The transaction that the operation waits for, and since when.
     #[serde(skip)]
     blocker: Option<(OpId, Instant)>,
@@ -86,8 +85,9 @@ impl Request {
         if !self.lock_owners.iter().all(|owner| state.file_locks.iter().any(|held| held.owner == *owner)) {
             return Err(Error::FileLockLost(object.id()).into());
         }
-        if self.earlier.is_none() && !self.op.properties().is_write {
-            self.earlier = Some(state.intents.iter().map(|intent| intent.tx).collect());
+        let must_wait_again = |earlier: &Earlier| self.op == Op::Stat(Stat) && earlier.may_miscount(state);
+        if self.earlier.as_ref().is_none_or(must_wait_again) && !self.op.properties().is_write {
+            self.earlier = Some(Earlier::of(state));
         }
         self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))
     }

@@ -1,14 +1,13 @@
 //! An inode as one operation sees it.
 
-use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use sixfold_log::{Object, Stop};
-use sixfold_protocol::OpId;
 use sixfold_protocol::item::Key;
 
 use super::Edit;
+use super::earlier::Earlier;
 use crate::identity::{Identity, Permissions};
 use crate::inode::{Attrs, InodeState, Intent, Kind, Life};
 use crate::permission::Check;
@@ -22,14 +21,14 @@ pub struct View<'a, 'b> {
     object: &'a mut Object<'b, InodeState>,
     identity: &'a Identity,
     /// If set, the only transactions that a read must wait for.
-    earlier: Option<&'a BTreeSet<OpId>>,
+    earlier: Option<&'a Earlier>,
 }
 
 impl<'a, 'b> View<'a, 'b> {
     pub(super) fn new(
         object: &'a mut Object<'b, InodeState>,
         identity: &'a Identity,
-        earlier: Option<&'a BTreeSet<OpId>>,
+        earlier: Option<&'a Earlier>,
     ) -> Self {
         Self { object, identity, earlier }
     }
@@ -37,7 +36,8 @@ impl<'a, 'b> View<'a, 'b> {
     /// Holds the operation up behind the first intent that has an edit `in_the_way`.
     pub(super) fn wait_for_intents(&self, in_the_way: impl Fn(&Edit) -> bool) -> Step<()> {
         let blocks = |intent: &&Intent| {
-            intent.edits.iter().any(&in_the_way) && self.earlier.is_none_or(|txs| txs.contains(&intent.tx))
+            intent.edits.iter().any(&in_the_way)
+                && self.earlier.is_none_or(|earlier| earlier.contains(intent.tx))
         };
         wait_for(self.state().intents.iter().find(blocks))
     }

@@ -7,8 +7,13 @@ use crate::inode::{Intent, TxRecord};
 use crate::ops::{Decide, Forget, HasVoted, Operation, Output, Request, Resolve};
 use crate::{Client, Conflict, Error, Result};
 
-/// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction.
+/// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction. It leaves
+/// alone an attempt that this client is still making.
 pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent) -> Result<()> {
+    // A client's question would not end its own lock term on a new inode, and so would not bar the birth (rule 3).
+    if client.coordinator().under_way.lock().contains(&intent.tx) {
+        return Ok(());
+    }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
     client.apply_once(inode, Resolve { tx: intent.tx, committed }).await.map_err(Error::nothing_changed)

@@ -8,7 +8,7 @@
 use sixfold_protocol::InodeId;
 
 use crate::ops::Parent;
-use crate::{Client, Error, Result};
+use crate::{Client, Conflict, Error, Result};
 
 /// Checks a move that has its directory's vote.
 pub(super) async fn check(client: &Client, moved: InodeId, parent: InodeId, rank: u64) -> Result<()> {
@@ -36,7 +36,13 @@ async fn path_to_loop(
             return Ok(Some(path));
         }
         path.push(ancestor);
-        ancestor = client.apply(ancestor, Parent { waits_below: rank }).await?;
+        ancestor = match client.apply(ancestor, Parent { waits_below: rank }).await {
+            // The directory below has been moved since it was asked, and this one then removed.
+            Err(Error::NotFound | Error::Gone(_)) if path.len() > 1 => {
+                return Err(Error::Conflict(Conflict::Outdated));
+            }
+            parent => parent?,
+        };
     }
     Ok(None)
 }

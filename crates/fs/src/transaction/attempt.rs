@@ -17,6 +17,10 @@ use crate::ops::{
 };
 use crate::{Client, Conflict, Error, Locking, Result};
 
+/// A link never waits once its file has voted. So any victim's vote may wait for a link, even if its transaction has
+/// meanwhile been queued.
+const LINK_RANK: u64 = 0;
+
 pub(super) struct Attempt<'a> {
     client: &'a Client,
     transaction: Transaction,
@@ -39,8 +43,9 @@ pub(super) struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     pub(super) fn new(client: &'a Client, transaction: Transaction, lessons: &'a Lessons) -> Self {
         let tx = client.new_id();
-        let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&tx.counter.to_le_bytes(), tx.client.0);
-        let rank = u64::from(lessons.attempts) << 16 | tie_break >> 48;
+        let rank =
+            if matches!(transaction.arrival, Some(Edit::Link(_))) { LINK_RANK } else { lessons.rank() };
+        client.coordinator().under_way.lock().insert(tx);
         let turn = if transaction.takes_any_victim { Turn::Join } else { Turn::Pass };
         let vote_slots = &mut *client.coordinator().vote_slots.lock();
         let slot = (0..u32::MAX).take_while(|number| !vote_slots.insert(*number)).count() as u32;
@@ -53,6 +58,7 @@ impl<'a> Attempt<'a> {
         let (client, renamed) = (self.client, self.find_parts());
         let vote = async {
             let outcome = self.collect_votes().await;
+            client.coordinator().under_way.lock().remove(&self.tx);
             // If the commit itself is in doubt, the intents stay for those who can reach the deciders (rule 4).
             if !outcome.as_ref().is_err_and(Error::is_unknown) {
                 self.resolve_later(outcome.is_ok());
@@ -259,7 +265,7 @@ impl<'a> Attempt<'a> {
         let is_asked_later = |inode: InodeId| inode == self.directory() && self.deciders.len() == 1;
         let mut others = self.parts.iter().filter(|(inode, _)| **inode != voter && !is_asked_later(**inode));
         if self.turn == Turn::Take {
-            0
+            LINK_RANK + 1
         } else if others.any(|(inode, edits)| edits.iter().any(|edit| edit.rules().can_deadlock(*inode))) {
             self.rank
         } else {

@@ -119,12 +119,13 @@ impl Operation for Vote {
         if self.conditions.term.is_some_and(|term| Some(term) != inode.term()) {
             return refuse(Conflict::Aborted);
         }
+        self.wait_for_turn(inode)?;
         let in_the_way = |laid: &Edit| edits.iter().any(|edit| edit.rules().waits_for(laid, inode.id()));
         wait_by_rank(inode, self.waits_below, in_the_way)?;
         if inode.state().intents.len() >= INTENTS_MAX && self.turn != Turn::Take {
             wait_by_rank(inode, self.waits_below, |_| true)?;
         }
-        if let Some(victim) = self.take_turns(inode)? {
+        if let Some(victim) = self.join_queue(inode)? {
             return Ok(Ballot::Queued(victim));
         }
         self.check(inode, edits)?;
@@ -182,18 +183,20 @@ impl Vote {
         }
     }
 
-    /// Lets the vote go on if it is its turn. If the transaction joins the queue instead, gives its future victim.
-    fn take_turns(&self, inode: &mut View) -> Step<Option<Option<DirEntry>>> {
-        let Some(target) = self.target().filter(|_| self.turn != Turn::Pass) else { return Ok(None) };
-        if self.turn == Turn::Take {
-            let mut queue = queue(&inode.state().intents, &target.name).map(|(intent, _)| intent).peekable();
-            let first = queue.peek().copied();
-            if !queue.any(|place| place.tx == self.intent.tx) {
-                return refuse(Conflict::Aborted);
-            }
-            return wait_for(first.filter(|first| first.tx != self.intent.tx)).map(|()| None);
+    /// Holds a vote that has a place up until that place is the first. This comes before any refusal, or a call that passes
+    /// the queue and a call in the queue could refuse each other for ever.
+    fn wait_for_turn(&self, inode: &View) -> Step<()> {
+        let Some(target) = self.target().filter(|_| self.turn == Turn::Take) else { return Ok(()) };
+        let places = || queue(&inode.state().intents, &target.name).map(|(intent, _)| intent);
+        if !places().any(|place| place.tx == self.intent.tx) {
+            return refuse(Conflict::Aborted);
         }
+        wait_for(places().next().filter(|first| first.tx != self.intent.tx))
+    }
 
+    /// Gives the transaction a place in the queue if it needs one, and then returns its future victim.
+    fn join_queue(&self, inode: &mut View) -> Step<Option<Option<DirEntry>>> {
+        let Some(target) = self.target().filter(|_| self.turn == Turn::Join) else { return Ok(None) };
         let present = search(inode, &target.name)?;
         let last =
             queue(&inode.state().intents, &target.name).last().map(|(intent, place)| (intent.tx, place.to));

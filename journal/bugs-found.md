@@ -160,6 +160,11 @@ until the home's memory was full. A home now drops such records when the inode h
 Reading also found two faults in counting memory, which have no test. A home did not subtract a cache that it dropped with a lost quorum, and a hostile home could give a client
 leases on names whose values had any size.
 
+### A home took a lock back from the client that it had advised to take it
+
+Found by `lock_moves.rs`, once every create left a resolve to be forwarded in the background. The client's requests for the lock reached the other five servers before its last forwarded
+request reached the home. The home gave the lock up, asked for it again to run that request, and then gave no advice for a second. It now hands such a request back.
+
 ### A salvage made a sound stripe unreadable
 
 Seed 31 of the script in which a server's credential lies about its peers. The lies stopped the set while a recovery entry was on three servers, and had a fourth rejected. The salvage

@@ -208,7 +208,7 @@ pub enum Forwarded {
     Leased(Version),
     /// The operation has not run, because its [`Forward::seen`] is missing or too old. The `seq` given here will do.
     BelowLowWaterMark(u64),
-    /// The operation's time ran out while it waited behind other work.
+    /// The operation's time ran out while it waited behind other work, or its client has taken the lock meanwhile.
     Late {
         /// This try or an earlier one may have run.
         in_doubt: bool,

@@ -135,6 +135,8 @@ pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
 /// If another client wants an inode sooner than this after its lock has moved to a client, the next one must have had the
 /// inode to itself for this long. So the lock does not keep moving to and fro.
 pub const LOCK_MOVE_PAYS_AFTER: Duration = secs(10);
+/// For this long after a home has given a lock up on its own advice, what that client had forwarded may still arrive.
+pub const STRAGGLERS_WITHIN: Duration = millis(5);
 /// Writes that are further apart than this are occasional, and are left to the home.
 pub const WRITE_STREAK_GAP: Duration = secs(2);
 /// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.

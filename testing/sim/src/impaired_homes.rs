@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Locking, NewInode, Result};
-use sixfold_protocol::timing::{LEASE_AFTER, LEASE_MAX};
+use sixfold_protocol::timing::{LEASE_AFTER, LEASE_MAX, LOCK_MOVE_PAYS_AFTER};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::plan::{Plan, Scenario};
@@ -107,6 +107,10 @@ fn a_recovery_by_a_home_that_is_cut_off_from_two_peers_holds_no_write_up() {
         let mut scene = Scene::new(seed);
         // A lone writer takes the lock, and dies before it has announced its last commit.
         scene.run(&WRITERS[..1], 2 * LEASE_AFTER);
+        if !scene.world.client(WRITERS[0]).unwrap().is_ours(scene.file) {
+            // The lock has moved once already while the scene was set, so the home waits longer.
+            scene.run(&WRITERS[..1], LOCK_MOVE_PAYS_AFTER);
+        }
         scene.world.stop(WRITERS[0], Stop::Crash);
         scene.calls = Default::default();
         scene.run(&[], Duration::from_millis(1500 + 10 * seed));

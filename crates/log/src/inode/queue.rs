@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sixfold_protocol::message::{Forwarded, Mode};
 use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN};
-use sixfold_protocol::{InodeId, Instant, LogError};
+use sixfold_protocol::{ClientId, InodeId, Instant, LogError};
 
 use super::Results;
 use crate::StateMachine;
@@ -165,6 +165,17 @@ impl<S: StateMachine> Queue<S> {
                 call.hand_back(cx, Forwarded::Declined { in_doubt: call.in_doubt }, &[]);
             }
             call.is_own()
+        });
+    }
+
+    /// Has a remote caller try its calls again, wherever the lock is by then.
+    pub(super) fn hand_back_calls_of(&mut self, cx: &mut Context, client: ClientId) {
+        self.calls.retain(|call| {
+            let is_theirs = call.remote_caller().is_some() && call.id.client == client;
+            if is_theirs {
+                call.hand_back(cx, Forwarded::Late { in_doubt: call.in_doubt }, &[]);
+            }
+            !is_theirs
         });
     }
 

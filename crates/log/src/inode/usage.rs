@@ -8,7 +8,8 @@ use std::time::Duration;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::{
-    ALONE_AFTER, LEASE_AFTER, LOCK_MOVE_PAYS_AFTER, PART_LEASE_USED_FOR, START_WITHIN, WRITE_STREAK_GAP,
+    ALONE_AFTER, LEASE_AFTER, LOCK_MOVE_PAYS_AFTER, PART_LEASE_USED_FOR, START_WITHIN, STRAGGLERS_WITHIN,
+    WRITE_STREAK_GAP,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
 
@@ -35,6 +36,8 @@ pub(super) struct Usage {
     walks: Lately,
     /// The client that was last advised to take the lock and when, until another client calls.
     advised: Option<(ClientId, Instant)>,
+    /// When the home last gave the lock up.
+    handed_off_at: Instant,
     /// Another client called so soon after the last advice that the move of the lock did not pay.
     is_wary: bool,
     /// How many writes the last caller has made in a row, and when it made the last.
@@ -111,6 +114,14 @@ impl Usage {
         self.advised = Some((client, now));
     }
 
+    /// The client that has just taken the lock on the home's advice, if any has.
+    pub(super) fn new_holder(&self, now: Instant) -> Option<ClientId> {
+        let is_taking = |(_, at): &(ClientId, Instant)| {
+            now - *at < WRITE_STREAK_GAP && now - self.handed_off_at < STRAGGLERS_WITHIN
+        };
+        self.advised.filter(is_taking).map(|(client, _)| client)
+    }
+
     /// A client that goes on walking through the directory asks for its lease again, at the latest when it is this old.
     pub(super) fn note_walk(&mut self, client: ClientId, now: Instant) {
         self.walks.note(Some(client), now, PART_LEASE_USED_FOR + ALONE_AFTER.least());
@@ -124,6 +135,7 @@ impl Usage {
     /// Notes that some client has taken the lock from the home, most likely in order to write. That has recalled every
     /// lease, and may soon do so again, as when a client that cannot reach this home keeps asking another.
     pub(super) fn note_handoff(&mut self, now: Instant) {
+        self.handed_off_at = now;
         self.calls.note(None, now, ALONE_AFTER.least());
         self.writes.note(None, now, LEASE_AFTER);
         self.parts.entry(Part::Stable).or_default().note(None, now, LEASE_AFTER);

@@ -26,8 +26,8 @@ const ANSWERS_MAX: usize = 16_384;
 pub(crate) struct Caller {
     /// The client has had the answers to all its writes to this object whose counters are below this.
     pub(crate) confirmed: u64,
-    /// None of the client's unanswered writes has been tried yet, so its cached answers need not be fetched.
-    pub(crate) clean: bool,
+    /// None of the client's unanswered writes had been tried when it said so. It then needs none of its cached answers.
+    pub(crate) is_clean: bool,
 }
 
 /// What came of trying a call.
@@ -104,7 +104,9 @@ fn consult<S: StateMachine>(
         let is_void = !call.in_doubt || call.properties.is_void_if_deleted;
         return Err(Tried::Done(Err(if is_void { LogError::Gone(inode).into() } else { unknown() })));
     }
-    if !caller.clean && object.item_among(&key, || Key::family(Key::REPLY_CACHE)).is_err() {
+    // A remote caller's word is old. It still holds if no log entry has been written since the one that the caller saw.
+    let may_skip_fetch = caller.is_clean && (call.is_own() || call.seen == Some(object.seq()));
+    if !may_skip_fetch && object.item_among(&key, || Key::family(Key::REPLY_CACHE)).is_err() {
         return Err(Tried::Waiting);
     }
     let replies = match object.cached_item(&key).map(|value| object.decode(&key, value)) {
@@ -112,7 +114,7 @@ fn consult<S: StateMachine>(
         Some(Ok(replies)) => replies,
         Some(Err(error)) => return Err(Tried::Done(Err(if call.in_doubt { unknown() } else { error }))),
     };
-    if !caller.clean {
+    if !(caller.is_clean && call.is_own()) {
         if let Some((_, answer)) = replies.answers.iter().find(|(counter, _)| *counter == call.id.counter) {
             return Err(Tried::Repeated(S::decode_answer(answer).unwrap_or_else(|_| Err(unknown()))));
         }

@@ -179,6 +179,8 @@ pub struct Forward {
     pub in_doubt: bool,
     /// The client has had the answers to all its writes to this inode whose counters are below this.
     pub confirmed: u64,
+    /// None of the client's unanswered writes to this inode had been tried when this request was sent.
+    pub is_clean: bool,
     /// The `seq` of a log entry of this inode that was committed before any try that may have run. A write that has
     /// none is not run: it is answered with [`Forwarded::BelowLowWaterMark`].
     pub seen: Option<u64>,

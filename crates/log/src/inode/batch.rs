@@ -62,7 +62,7 @@ pub(super) fn run<S: StateMachine>(
         if !(is_allowed && has_room && call.serial < limits.cutoff) {
             return Some(call);
         }
-        let remote = call.remote_caller().map(|remote| Caller { confirmed: remote.confirmed, clean: false });
+        let remote = call.remote_caller().map(|remote| remote.caller);
         if remote.is_none() {
             call.note_seen(Some(committed.seq));
         }

@@ -135,6 +135,7 @@ fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
         start_by: _,
         lease_from: _,
         reaches_five: _,
+        is_clean: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
     P::check_op(forwarded, sender)

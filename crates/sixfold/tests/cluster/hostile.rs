@@ -104,6 +104,7 @@ fn no_server_dies_of_a_forwarded_read_of_an_oversized_name() {
                 start_by: Instant(0),
                 lease_from: None,
                 reaches_five: true,
+                is_clean: false,
             }));
         }
     });

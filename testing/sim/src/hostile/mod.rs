@@ -181,6 +181,7 @@ impl Attacker {
             confirmed: 0,
             lease_from: None,
             reaches_five: true,
+            is_clean: false,
             seen: None,
             start_by: Instant(u64::MAX),
         };

@@ -80,6 +80,7 @@ mod tests {
                 start_by,
                 lease_from: None,
                 reaches_five: true,
+                is_clean: false,
             };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             forwards.note_sent(InodeId::ROOT, &forward, sent, deadline);

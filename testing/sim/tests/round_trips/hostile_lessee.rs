@@ -49,6 +49,7 @@ impl Siege {
             start_by: now + LEASE_MAX,
             lease_from: Some(now),
             reaches_five: true,
+            is_clean: false,
         };
         self.world.send_as_stranger(self.home, Request::Inode(inode, InodeRequest::Forward(forward.into())));
     }

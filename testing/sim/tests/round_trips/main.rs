@@ -59,6 +59,7 @@ fn a_home_keeps_only_the_end_of_a_log() {
             start_by,
             lease_from: None,
             reaches_five: true,
+            is_clean: false,
         };
         world.clients[0].execute(LinkId(0), world.file, forward, request);
         world.pass(10 * ROUND);
@@ -508,6 +509,7 @@ fn forward_an_append(world: &mut Lockstep, home: usize, in_doubt: bool) -> u64 {
         start_by,
         lease_from: None,
         reaches_five: true,
+        is_clean: false,
     };
     world.clients[home].execute(LinkId(0), world.file, forward, request);
     world.pass(20 * ROUND);

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 
 use sixfold_protocol::OpId;
 
-use crate::InodeState;
+use super::Edit;
+use crate::inode::{InodeState, Intent};
 
 /// An inode's intents at the moment when a read was first tried. No later transaction can have returned before the
 /// read began.
@@ -25,7 +26,7 @@ impl Earlier {
         self.txs.contains(&tx)
     }
 
-    /// Whether the earlier intents have gone, and left a link count that the inode may never have had.
+    /// Whether the earlier intents that a `stat` waits for have gone, and left a link count that the inode may never have had.
     ///
     /// A later `mkdir` may have returned and be unresolved, while an `rmdir` after it has been resolved. But a count
     /// moves in steps of one, so the stored count was true at some moment if it lies between the true ones then and now.
@@ -33,7 +34,9 @@ impl Earlier {
         let (stored, now) = (links(state), possible_links(state));
         let may_be_below = *now.end() > stored && *self.links.end() > stored;
         let may_be_above = *now.start() < stored && *self.links.start() < stored;
-        (may_be_below || may_be_above) && !state.intents.iter().any(|intent| self.contains(intent.tx))
+        let is_awaited =
+            |intent: &Intent| self.contains(intent.tx) && intent.edits.iter().any(Edit::changes_stat);
+        (may_be_below || may_be_above) && !state.intents.iter().any(is_awaited)
     }
 }
 
@@ -54,8 +57,8 @@ mod tests {
     use sixfold_protocol::{ClientId, WallTime};
 
     use super::*;
-    use crate::inode::{Attrs, Intent, Kind, Life};
-    use crate::ops::{Edit, Link, Unlink};
+    use crate::inode::{Attrs, Kind, Life};
+    use crate::ops::{Link, Unlink};
 
     fn state(links: u32, laid: Option<(u64, Edit)>) -> InodeState {
         let intent = |(counter, edit)| {

@@ -12,7 +12,7 @@ use sixfold_protocol::access::Role;
 
 use crate::allocator;
 use crate::metrics::{self, Page};
-use crate::process::{NICENESS, ask_for_priority, on_termination, say};
+use crate::process::{MOUNT_NICENESS, ask_for_priority, on_termination, say};
 
 /// How long to wait for the FUSE session to end after an unmount. It ends that soon unless files are still open.
 const TIDY_WITHIN: Duration = Duration::from_millis(100);
@@ -43,7 +43,7 @@ pub(crate) struct Args {
     #[arg(long)]
     allow_other: bool,
     /// Its priority, as for `nice`, if it has the right. Programs wait for it, so it should run ahead of them.
-    #[arg(long, value_name = "N", default_value_t = NICENESS, allow_negative_numbers = true)]
+    #[arg(long, value_name = "N", default_value_t = MOUNT_NICENESS, allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(i32).range(-20..20))]
     nice: i32,
     #[command(flatten)]

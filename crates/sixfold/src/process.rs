@@ -12,8 +12,10 @@ use signal_hook::iterator::Signals;
 /// Begins the last message of a process that fails. `sixfold dev` looks for it in a node's log.
 pub(crate) const ERROR_PREFIX: &str = "sixfold: error: ";
 
-/// The priority of servers and mounts. Programs wait for them, so they should run ahead of those programs.
-pub(crate) const NICENESS: i32 = -15;
+/// Programs wait for a mount, so it should run ahead of them.
+pub(crate) const MOUNT_NICENESS: i32 = -15;
+/// Every mount waits for a server, so a server should run ahead of the mounts on its own machine too.
+pub(crate) const SERVER_NICENESS: i32 = -20;
 
 /// Sets the priority of this thread and of the threads that it starts later. Without the right to, it does nothing.
 pub(crate) fn ask_for_priority(niceness: i32) {

@@ -13,7 +13,7 @@ use sixfold_server::{Probe, ServeError, with_kept_volume};
 use sixfold_store::{Format, StoreError};
 
 use crate::metrics::{self, Page};
-use crate::process::{NICENESS, ask_for_priority, on_termination, say};
+use crate::process::{SERVER_NICENESS, ask_for_priority, on_termination, say};
 
 /// How long a server that is told to stop may wait for its disk, and for the pings with which leaders announce commits.
 const DRAIN_MAX: Duration = Duration::from_secs(1);
@@ -56,7 +56,7 @@ const UNFORMATTED: &str = "Is its disk mounted? If the disk replaces one that is
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     // On a shared machine, each reply wakes a client that would otherwise take the processor from the server.
-    ask_for_priority(NICENESS);
+    ask_for_priority(SERVER_NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
     let access = Access::new(
         Volume::load(&args.volume)?,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use parking_lot::Mutex;
+use sixfold_machine::sync::Mutex;
 use socket2::SockRef;
 
 use crate::frame::Outbox;

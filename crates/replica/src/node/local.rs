@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::entry::Extent;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{self, Scope};
@@ -13,6 +12,7 @@ use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
+use sixfold_protocol::sync::{Mutex, MutexGuard};
 use sixfold_protocol::{InodeId, Instant, ServerId, Version};
 use sixfold_store::{Replica, Store, TombstoneBatch, WalRecord};
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use fuser::FileHandle;
+use parking_lot::Mutex;
 use sixfold_fs::{Client, Open};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::sync::Mutex;
 
 use crate::ops::Place;
 use crate::paths::Paths;

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sixfold_fs::Client;
 use sixfold_protocol::activity::{FileLockWait, FileUsage, Usage};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::query::Query;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::ACTIVITY_REPORT_EVERY;
 use sixfold_protocol::{InodeId, SET_SIZE};
 

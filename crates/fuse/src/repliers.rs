@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use sixfold_protocol::sync::Mutex;
+use parking_lot::Mutex;
 use sixfold_protocol::timing::BUSY_POLL_MAX;
 use sixfold_transport::Pool;
 

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use sixfold_protocol::sync::Mutex;
+use parking_lot::Mutex;
 
 #[derive(Default)]
 pub(crate) struct Tasks {

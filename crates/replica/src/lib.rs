@@ -27,11 +27,11 @@ mod sync_point;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use parking_lot::Mutex;
 use sixfold_protocol::histogram::Histogram;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::Request;
 use sixfold_protocol::query::Health;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::{BootId, Clock, Instant, ServerId, Ticket, VolumeId};
 use sixfold_store::{Store, StoreError};
 

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::activity::{Caller, Usage};
 use sixfold_protocol::hash::{HashMap, HashSet};
@@ -16,7 +17,6 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::{ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, SILENCE_MAX, outlasting};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 

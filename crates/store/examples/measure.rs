@@ -10,10 +10,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::runs::Fragments;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::{FRAGMENT, InodeId, ServerId, Version, VolumeId};
 use sixfold_store::{Done, FolderDisk, Identity, Job, Options, Store, WalRecord};
 

@@ -7,9 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use sixfold_format::Form;
 use sixfold_protocol::InodeId;
-use sixfold_protocol::sync::Mutex;
 
 use crate::disk::{Batch, Disk, FileName, Index};
 use crate::error::{Result, StoreError};

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use mio::{Events, Poll, Token, Waker};
-use sixfold_machine::sync::Mutex;
+use parking_lot::Mutex;
 use sixfold_machine::{Action, Event, LinkId};
 
 use crate::links::{Admitted, Link, Links};

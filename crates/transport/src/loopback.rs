@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use sixfold_machine::sync::Mutex;
+use parking_lot::Mutex;
 use sixfold_machine::{Action, Event, LinkId};
 
 use crate::pipe::UNSENT_BYTES_MAX;

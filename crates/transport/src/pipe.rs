@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use sixfold_machine::sync::Mutex;
+use parking_lot::Mutex;
 use socket2::SockRef;
 
 use crate::frame::Outbox;

@@ -7,8 +7,8 @@
 use std::sync::{Arc, Weak};
 
 use mio::{Events, Token};
+use parking_lot::Mutex;
 use sixfold_machine::hash::HashMap;
-use sixfold_machine::sync::Mutex;
 
 use crate::channel::{Channel, TURN_BYTES};
 

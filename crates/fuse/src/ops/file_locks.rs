@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::{FILE_LOCK_POLL_MAX, FILE_LOCK_POLL_MIN};
 
 use crate::failure::Result;

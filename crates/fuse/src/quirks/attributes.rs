@@ -14,13 +14,13 @@ use std::time::{Duration, Instant};
 
 use fuser::{FileAttr, INodeNo, Notifier};
 use futures::future::{Either, select};
+use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::{Client, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
 
 use super::KernelTree;

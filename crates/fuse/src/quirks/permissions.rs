@@ -6,10 +6,10 @@
 //! reply with new permissions waits until the `refresher` has seen the kernel take them.
 
 use fuser::{FileAttr, INodeNo};
+use parking_lot::Mutex;
 use sixfold_fs::identity::Permissions;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::sync::Mutex;
 
 /// What the kernel has been told, for each of its nodes. An inode has several nodes if it has aliases.
 #[derive(Default)]

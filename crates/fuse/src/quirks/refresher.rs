@@ -13,6 +13,7 @@ use std::{io, thread};
 
 use fuser::INodeNo;
 use futures::channel::oneshot;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, chownat, openat, statx};
 use rustix::io::Errno;
 use sixfold_cluster::Connection;
@@ -20,7 +21,6 @@ use sixfold_fs::identity::Permissions;
 use sixfold_fs::item::Name;
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashSet;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 

@@ -5,8 +5,8 @@ use std::os::fd::AsRawFd;
 
 use fuser::{INodeNo, Notifier};
 use futures::channel::oneshot;
+use parking_lot::Mutex;
 use sixfold_cluster::Connection;
-use sixfold_protocol::sync::Mutex;
 use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 256;

@@ -17,9 +17,9 @@ use std::time::Instant;
 
 use fuser::INodeNo;
 use futures::future::{Either, select};
+use parking_lot::Mutex;
 use sixfold_fs::Client;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::{THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 

@@ -4,11 +4,11 @@ use std::sync::OnceLock;
 use std::time::Instant;
 
 use fuser::{Errno, INodeNo};
+use parking_lot::Mutex;
 use sixfold_fs::inode::Attrs;
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::THREAD_POLL;
 
 use super::history::{Context, Lookup, RequestHistory, Risk};

@@ -20,9 +20,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::query::{Answer, Inspected, Query};
-use sixfold_protocol::sync::Mutex;
 use sixfold_protocol::timing::SYNC_POLL;
 use sixfold_protocol::{InodeId, ServerId};
 

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::entry::Extent;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{self, Scope};
@@ -12,7 +13,6 @@ use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
-use sixfold_protocol::sync::{Mutex, MutexGuard};
 use sixfold_protocol::{InodeId, Instant, ServerId, Version};
 use sixfold_store::{Replica, Store, TombstoneBatch, WalRecord};
 

@@ -19,7 +19,7 @@ use lsm_tree::fs::{Fs, FsOpenOptions, StdFs};
 use lsm_tree::io::ErrorKind;
 use lsm_tree::verify::{IntegrityError, verify_integrity};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
-use sixfold_protocol::sync::Mutex;
+use parking_lot::Mutex;
 
 use super::{Batch, Index, Scan};
 use crate::error::{Result, StoreError};

@@ -2,12 +2,13 @@
 //!
 //! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
 //! the load and the faults in it, and [`recovery`] has what must hold afterwards. Some seeds add a short run
-//! with a script of its own: a [`contest`], a [`brief_cut`], [`wrong_folders`], an [`overtaken_rename`],
+//! with a script of its own: a [`contest`], a [`brief_cut`], [`wrong_folders`], a [`divergence`], an [`overtaken_rename`],
 //! or the two about read leases, [`lease_faults`] and [`lease_costs`].
 
 mod brief_cut;
 mod bursts;
 mod contest;
+mod divergence;
 #[cfg(test)]
 mod flood;
 mod lease_costs;
@@ -78,6 +79,10 @@ pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
             27 => Run::calm(rng, detail).follow_script(Run::play_overtaken_rename),
             _ => Run::new(Plan::draw(&mut rng).with_users(), rng, detail).finish(),
         });
+    }
+    if seed % 32 == 6 {
+        let rng = Rng::with_seed(seed.rotate_left(32)).fork();
+        report = report.followed_by(|| Run::calm(rng, detail).follow_script(Run::play_divergence));
     }
     if seed % 4 == 1 { report.followed_by(|| run_leases(seed, detail)) } else { report }
 }

@@ -27,12 +27,12 @@ use crate::workload::WHOLE_FILE;
 use crate::world::{NodeId, Stop};
 
 /// Time for each server to tell its peers of a change, and for a holder to say what is committed.
-const NEWS: Duration = Duration::from_millis(1500);
+pub(super) const NEWS: Duration = Duration::from_millis(1500);
 /// Time for servers that have started to greet each other, and to catch up where they can.
-const SETTLING: Duration = Duration::from_secs(15);
+pub(super) const SETTLING: Duration = Duration::from_secs(15);
 
 /// What each of some servers is to be started on.
-type Folders = Vec<(NodeId, Snapshot)>;
+pub(super) type Folders = Vec<(NodeId, Snapshot)>;
 /// What an operator sees of a set before choosing a plan.
 type Greetings = [Greeting; SET_SIZE];
 
@@ -110,9 +110,19 @@ impl Run {
         self.check_durability()
     }
 
-    /// Three or four old folders start beside a server that was merely down, while the newer servers are still down.
-    /// Readers recover the old contents there, and the laggard keeps the result when the right folders return.
+    /// The laggard keeps what readers have recovered on the old folders, and the right folders return.
     fn play_fork_with_a_laggard(&mut self) -> Verdict {
+        let (right, newer) = self.fork_with_a_laggard()?;
+        self.put_back(right)?;
+        newer.iter().for_each(|&server| self.world.start(server));
+        self.salvage_if_needed()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// Three or four old folders start beside a server that was merely down, and readers recover the old contents there.
+    /// Returns the right folders, and the newer servers, which are still down.
+    pub(super) fn fork_with_a_laggard(&mut self) -> Result<(Folders, Vec<NodeId>), String> {
         (self.plan.scenario, self.plan.bursts) = (Scenario::WrongFolders, 4);
         self.set_up()?;
         self.run_bursts()?;
@@ -139,11 +149,7 @@ impl Run {
         }
         self.pass(SETTLING)?;
         self.world.stop(stranger, Stop::Crash);
-        self.put_back(right)?;
-        newer.iter().for_each(|&server| self.world.start(server));
-        self.salvage_if_needed()?;
-        self.check_healing()?;
-        self.check_durability()
+        Ok((right, newer.to_vec()))
     }
 
     /// Three folders are old but for their superblocks, as if they had been copied only a moment ago. The other three
@@ -239,21 +245,45 @@ impl Run {
         self.check_durability()
     }
 
-    /// One folder goes back too little to be noticed, and serves. Then it is restored to a copy with the changes that it had
-    /// lost. It has diverged, but is the only one with any fault, so it must catch up unasked.
+    /// One server misses some writes, and two others start on old folders. Nothing that those writes touched can be
+    /// recovered or repaired until the right folders are back, and the servers must spend little on trying.
     #[cfg(test)]
-    fn play_lone_divergence(&mut self) -> Verdict {
-        self.make_history()?;
-        let server = self.rng.usize(..SET_SIZE);
-        let earlier = self.world.drive(server).disk.snapshot();
-        let append = self.workload.append(self.workload.shared[0]);
-        self.probe(self.tasks[0].node, append, Service::DELAYED)?;
-        let later = self.swap(vec![(server, earlier)]);
-        self.pass(SETTLING)?;
+    fn play_hopeless_recovery(&mut self) -> Verdict {
+        let (old, servers) = (self.make_history()?, self.some_servers(3));
+        self.world.stop(servers[0], Stop::PowerCut);
         self.run_bursts()?;
-        self.pass(NEWS)?;
-        self.swap(later);
+        let (node, file) = (self.tasks[0].node, self.workload.shared[0]);
+        let append = self.workload.append(file);
+        self.probe(node, append, Service::DELAYED)?;
+        let right = self.swap(servers[1..].iter().map(|&server| (server, old[server].clone())).collect());
+        self.world.start(servers[0]);
+
+        let mut steps_per_second = |seconds| {
+            let (start, steps) = (self.world.now(), self.steps);
+            while self.world.now() < start + Duration::from_secs(seconds) {
+                if let Ending::Ok(output) =
+                    self.probe(node, Call::Read(file, WHOLE_FILE), Service::BOUNDED)?
+                {
+                    return Err(format!("three fragments were enough to read {output:?}"));
+                }
+            }
+            Ok((self.steps - steps) / (self.world.now() - start).as_secs())
+        };
+        steps_per_second(80)?;
+        let stuck = steps_per_second(40)?;
+
+        self.swap(right);
+        self.pass(SETTLING)?;
+        self.probe(node, Call::Read(file, WHOLE_FILE), Service::PROMPT)?;
+        self.check_progress()?;
         self.check_healing()?;
+        let steps = self.steps;
+        self.pass(SETTLING)?;
+        let idle = (self.steps - steps) / SETTLING.as_secs();
+        eprintln!("STEPS {stuck} {idle}");
+        if stuck > 2 * idle {
+            return Err(format!("a set that is stuck takes {stuck} steps a second, and an idle one {idle}"));
+        }
         self.check_durability()
     }
 
@@ -291,7 +321,7 @@ impl Run {
     }
 
     /// Runs the workload twice, and returns a copy of each folder from between.
-    fn make_history(&mut self) -> Result<Vec<Snapshot>, String> {
+    pub(super) fn make_history(&mut self) -> Result<Vec<Snapshot>, String> {
         (self.plan.scenario, self.plan.bursts) = (Scenario::WrongFolders, 4);
         self.set_up()?;
         self.run_bursts()?;
@@ -304,7 +334,7 @@ impl Run {
         Ok(old)
     }
 
-    fn some_servers(&mut self, count: usize) -> Vec<NodeId> {
+    pub(super) fn some_servers(&mut self, count: usize) -> Vec<NodeId> {
         some_of_set(self.rng.usize(..SET_SIZE), count, &mut self.rng)
     }
 
@@ -313,7 +343,7 @@ impl Run {
     }
 
     /// Restarts servers on other folders, all at once, and returns those that they had.
-    fn swap(&mut self, folders: Folders) -> Folders {
+    pub(super) fn swap(&mut self, folders: Folders) -> Folders {
         folders.iter().for_each(|(server, _)| self.world.stop(*server, Stop::PowerCut));
         let restart = |(server, folder): (NodeId, Snapshot)| {
             let disk = self.world.drive(server).disk.clone();
@@ -325,7 +355,7 @@ impl Run {
         folders.into_iter().map(restart).collect()
     }
 
-    fn put_back(&mut self, right: Folders) -> Verdict {
+    pub(super) fn put_back(&mut self, right: Folders) -> Verdict {
         if self.rng.bool() {
             self.swap(right);
             return Ok(());
@@ -344,7 +374,7 @@ impl Run {
     }
 
     /// Does what `sixfold heal --salvage` does, if the set has not come back by itself.
-    fn salvage_if_needed(&mut self) -> Verdict {
+    pub(super) fn salvage_if_needed(&mut self) -> Verdict {
         self.salvage_if_needed_by(|servers| Plan::keeping(&sides(servers)[0], servers))
     }
 
@@ -420,8 +450,8 @@ mod tests {
     }
 
     #[test]
-    fn a_store_that_alone_has_diverged_catches_up_unasked() {
-        check_calm_runs(20, Run::play_lone_divergence);
+    fn recoveries_and_repairs_that_cannot_succeed_are_seldom_tried() {
+        check_calm_runs(10, Run::play_hopeless_recovery);
     }
 
     #[test]

@@ -1,0 +1,129 @@
+//! Runs in which a store has diverged: it lacks changes that a peer remembers, and has others that the peer never saw.
+//!
+//! Within the fault budget, such a store must catch up unasked. After a fork it is the right folder, and must wait.
+
+use sixfold_fs::Locking;
+use sixfold_protocol::SET_SIZE;
+
+use super::Run;
+use super::wrong_folders::{NEWS, SETTLING};
+use crate::Verdict;
+use crate::call::Call;
+use crate::check::Service;
+use crate::dice::Dice;
+use crate::workload::WHOLE_FILE;
+use crate::world::Stop;
+
+impl Run {
+    pub(super) fn play_divergence(&mut self) -> Verdict {
+        match self.rng.u32(..3) {
+            0 => self.play_lone_divergence(true),
+            1 => self.play_late_witness(),
+            _ => self.play_early_return(),
+        }
+    }
+
+    /// One folder goes back too little to be noticed, and serves. Then it is restored to a copy with the changes that it
+    /// had lost. If `all_restart` in between, its peers might have gone back instead, for all that the superblocks show.
+    fn play_lone_divergence(&mut self, all_restart: bool) -> Verdict {
+        self.make_history()?;
+        let server = self.rng.usize(..SET_SIZE);
+        let earlier = self.world.drive(server).disk.snapshot();
+        let append = self.workload.append(self.workload.shared[0]);
+        self.probe(self.tasks[0].node, append, Service::DELAYED)?;
+        let later = self.swap(vec![(server, earlier)]);
+        if all_restart {
+            (0..SET_SIZE).for_each(|server| self.world.stop(server, Stop::PowerCut));
+            (0..SET_SIZE).for_each(|server| self.world.start(server));
+        }
+        self.pass(SETTLING)?;
+        self.run_bursts()?;
+        self.pass(NEWS)?;
+        self.swap(later);
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// One folder goes back while the only peer that could tell is down. It repairs what it lacks, and takes writes.
+    /// Then a second folder goes back under load, and the witness returns. Both have to copy from the first.
+    fn play_late_witness(&mut self) -> Verdict {
+        self.make_history()?;
+        let servers = self.some_servers(SET_SIZE);
+        let (witness, first, second) = (servers[0], servers[1], servers[2]);
+        let earlier = self.world.drive(first).disk.snapshot();
+        let cuts = Vec::from_iter(servers[2..].iter().flat_map(|&peer| [(first, peer), (peer, first)]));
+        self.world.network.block(&cuts);
+        let writer = self.world.add_node(None, Locking::Eager);
+        let append = self.workload.append(self.workload.shared[0]);
+        self.probe(writer, append, Service::DELAYED)?;
+        self.pass(NEWS)?;
+        self.world.stop(witness, Stop::PowerCut);
+        self.swap(vec![(first, earlier)]);
+        self.world.network.unblock(&cuts);
+        self.pass(SETTLING)?;
+
+        let earlier = self.world.drive(second).disk.snapshot();
+        self.run_bursts()?;
+        self.pass(NEWS)?;
+        self.hand_out_calls();
+        let wait = self.rng.micros(10..100_000);
+        self.pass(wait)?;
+        self.swap(vec![(second, earlier)]);
+        if self.rng.bool() {
+            let wait = self.rng.millis(1..4_000);
+            self.hand_out_calls();
+            self.pass(wait)?;
+        }
+        self.world.start(witness);
+        self.run_bursts()?;
+        self.pass(SETTLING)?;
+        self.check_progress()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+
+    /// After a fork one right folder returns ahead of the rest, whose servers may be down. With the laggard and the two
+    /// newer servers it would make a read quorum, in which the laggard's old contents have the highest epoch.
+    fn play_early_return(&mut self) -> Verdict {
+        let (mut right, newer) = self.fork_with_a_laggard()?;
+        let first = right.split_off(right.len() - 1);
+        for (server, _) in right.iter().filter(|_| !self.rng.one_in(3)) {
+            self.world.stop(*server, Stop::PowerCut);
+        }
+        self.swap(first);
+        newer.iter().for_each(|&server| self.world.start(server));
+        self.pass(SETTLING)?;
+        let reader = self.world.add_node(None, Locking::Eager);
+        self.probe(reader, Call::Read(self.workload.shared[0], WHOLE_FILE), Service::BOUNDED)?;
+        self.world.stop(reader, Stop::Crash);
+        self.put_back(right)?;
+        self.salvage_if_needed()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::run::{Run, check_calm_runs};
+
+    #[test]
+    fn a_store_that_alone_has_diverged_catches_up_unasked() {
+        check_calm_runs(20, |run| run.play_lone_divergence(false));
+    }
+
+    #[test]
+    fn a_store_that_alone_has_diverged_catches_up_although_all_its_peers_have_restarted() {
+        check_calm_runs(20, |run| run.play_lone_divergence(true));
+    }
+
+    #[test]
+    fn a_store_that_is_found_late_to_have_diverged_does_not_block_the_next_repair() {
+        check_calm_runs(40, Run::play_late_witness);
+    }
+
+    #[test]
+    fn a_right_folder_that_returns_first_after_a_fork_waits_for_the_rest() {
+        check_calm_runs(20, Run::play_early_return);
+    }
+}

@@ -42,6 +42,12 @@ pub const fn surely_within(time: Duration) -> Duration {
     time.saturating_sub(time.checked_div(32).unwrap())
 }
 
+/// The rest before another try at work that needs the servers to change, and has been `failing_for` so long. It adds
+/// little to any outage, and keeps a set that waits for its operator from spending all its time on retries.
+pub fn rest_after(failing_for: Duration) -> Duration {
+    (failing_for / 16).min(REST_MAX)
+}
+
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -195,6 +201,8 @@ pub const FAILURE_STREAK_GAP: Duration = secs(7);
 /// The pause after an attempt that failed, in which other clients get their chance. It grows while attempts go on
 /// failing, because an inode that cannot be recovered would otherwise keep its servers busy.
 pub const BACK_OFF: Range<Duration> = millis(40)..millis(250);
+/// The longest [rest](rest_after) between two recoveries that cannot decide, or two repairs that cannot finish.
+const REST_MAX: Duration = secs(4);
 /// How long four promises wait for the others, whose disks may be slow. It need not grow with the latency, because a
 /// recovery that cannot do without those promises goes on waiting anyway.
 pub const PROMISES_GRACE: Duration = millis(300);
@@ -377,6 +385,8 @@ const _: () = {
     );
     // A run of failed attempts ends a call before the limit on unexplained waits does.
     assert!(ms(STALL_MAX.least) < ms(FAILURE_STREAK_GAP) && ms(FAILED_ATTEMPTS_MAX) < ms(WAIT_MAX));
+    // A rest does not end such a run.
+    assert!(ms(REST_MAX) + ms(PROMISES_GRACE) < ms(FAILURE_STREAK_GAP));
     // Nobody aborts a live client's transaction merely because its resolve is deferred.
     assert!(ms(DEFER_MAX) < ms(INTENT_PATIENCE.least));
     // Garbage collection leaves an inode alone for longer than a lease, and a full set waits for that collection.

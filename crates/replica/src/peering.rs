@@ -9,8 +9,8 @@
 //!   **confirmed** with three intact peers.
 //! - Two such stores abstain until they have caught up, and three do not even catch up. The right data
 //!   folders can then be put back, and will have missed nothing.
-//! - A store that has **diverged** from the folder that served in its place neither votes nor catches up. It may be the
-//!   right folder, and its peers the wrong ones. Unless its peers show that it is the wrong one, an operator decides.
+//! - A store that has **diverged** from the folder that served in its place may be the right folder, and its peers the
+//!   wrong ones. It is treated like an old store once its peers rule out such a fork. Otherwise an operator decides.
 
 use std::collections::BTreeSet;
 
@@ -195,12 +195,11 @@ impl Peering {
             tracing::warn!(%peer, "the salvage is called off, because a peer has restarted");
         }
         let Superblock { history, peers, .. } = &greeting.superblock;
-        // A store that has diverged keeps what it knew of its peers before, for `has_only_stood_in`. Once it votes
-        // again it must follow them like any other store, or it would not notice if they all went back.
-        let has_diverged = self.loss() == Some(Loss::Diverged)
-            || self.superblock.history.has_diverged(&peers[self.id.slot()]);
         let remembered = &mut self.superblock.peers[peer.slot()];
-        if greeting.votes && history.is_current(remembered) && (self.is_vouched_for || !has_diverged) {
+        // A right folder that is put back may meet rebuilt peers before it hears that it has diverged. It must not take
+        // them for the ones that it knew.
+        let may_follow = self.is_vouched_for || history.rebuilds() == remembered.rebuilds();
+        if greeting.votes && history.is_current(remembered) && may_follow {
             let rebuilds = believable(history.rebuilds(), remembered.rebuilds());
             remembered.clone_from(history);
             remembered.runs.iter_mut().for_each(|run| run.rebuilds = rebuilds);
@@ -277,7 +276,7 @@ impl Peering {
     /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
-        let has_diverged = self.loss() == Some(Loss::Diverged) && !self.has_only_stood_in();
+        let has_diverged = self.loss() == Some(Loss::Diverged) && !self.is_fork_ruled_out();
         let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
         self.is_vouched_for |= has_waited && !needs_salvage && self.count_intact_in_reach() >= WITNESSES_MIN;
         let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
@@ -346,28 +345,20 @@ impl Peering {
         usize::from(self.loss().is_some()) + self.peers.iter().filter(has_lost_data).count()
     }
 
-    /// Whether a store that has diverged is itself the old copy, and may catch up. All five peers are then intact, and
-    /// several have voted with this store. A right folder that is put back among five wrong ones is known to none of
-    /// them, but for one that was down all along.
+    /// Whether a store that has diverged cannot be the right folder among peers that have forked from it.
     ///
-    /// Peers that were never rebuilt can show it in two more ways. Several know nothing against this store, as in a new set
-    /// where they have yet to hear from it. Or three have not restarted since this store last knew them, so they cannot have
-    /// changed folders, and every quorum has included one of them. A rebuilt peer shows neither: it passes for intact
-    /// whatever it was rebuilt from, so a right folder would note its run on first meeting it.
-    fn has_only_stood_in(&self) -> bool {
-        let (mut have_voted_with_it, mut know_nothing_against_it, mut have_run_on) = (0, 0, 0);
-        for (peer, known) in self.peers.iter().zip(&self.superblock.peers) {
-            let Some(Greeting { boot, superblock, .. }) = &peer.greeting else { continue };
-            let remembered = &superblock.peers[self.id.slot()];
-            let agrees = self.superblock.history.is_current(remembered);
-            have_voted_with_it += usize::from(agrees && remembered.latest().is_some());
-            if superblock.history.rebuilds() == 0 {
-                know_nothing_against_it += usize::from(agrees);
-                have_run_on += usize::from(known.latest().is_some_and(|then| then.boot == *boot));
-            }
-        }
-        self.are_all_peers_intact()
-            && (have_voted_with_it > 1 || know_nothing_against_it > 1 || have_run_on >= WITNESSES_MIN)
+    /// A fork takes a quorum, and only one of its four members can have missed a write by being down. So at least three
+    /// served on wrong folders: this server and two peers. Each of those two is now either not intact, or has been
+    /// rebuilt, after which a store passes for intact whatever it was rebuilt from. All five peers must be heard,
+    /// because the member that had been down is intact, and may be alone in remembering the wrong folders.
+    fn is_fork_ruled_out(&self) -> bool {
+        let is_as_remembered = |(peer, remembered): &(&Peer, &History)| {
+            let rebuilds = peer.greeting.as_ref().map(|greeting| greeting.superblock.history.rebuilds());
+            peer.is_intact() && rebuilds == Some(remembered.rebuilds())
+        };
+        self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
+            && self.losses() <= SET_SIZE - READ_QUORUM
+            && self.peers.iter().zip(&self.superblock.peers).filter(is_as_remembered).count() >= WITNESSES_MIN
     }
 
     fn count_intact_in_reach(&self) -> usize {
@@ -413,9 +404,11 @@ mod tests {
     fn a_store_that_lost_its_first_generation_catches_up_unless_its_peers_may_be_the_wrong_ones() {
         assert!(may_heal_after_diverging(Superblock::default(), 0));
         assert!(!may_heal_after_diverging(Superblock::default(), 1));
-        let mut knows_another_folder = Superblock::default();
-        knows_another_folder.peers[2] = first_generation(30, 0);
-        assert!(!may_heal_after_diverging(knows_another_folder, 0));
+        let mut knows_other_folders = Superblock::default();
+        knows_other_folders.peers[2] = first_generation(30, 0);
+        assert!(may_heal_after_diverging(knows_other_folders.clone(), 0));
+        knows_other_folders.peers[3] = first_generation(40, 0);
+        assert!(!may_heal_after_diverging(knows_other_folders, 0));
     }
 
     fn greeting_of(peer: u16, history: History, remembered: History) -> Greeting {

@@ -83,6 +83,8 @@ pub(super) enum Ending {
     BackOff,
     /// The term has come to nothing, which counts as a failed attempt.
     Fail,
+    /// The same, because the servers that answer know too little to recover the inode.
+    Undecided,
 }
 
 /// An attempt has come to nothing.

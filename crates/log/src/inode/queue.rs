@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sixfold_protocol::message::{Forwarded, Mode};
-use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN};
-use sixfold_protocol::{ClientId, InodeId, Instant, LogError};
+use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN, rest_after};
+use sixfold_protocol::{ClientId, InodeId, Instant, LogError, ServerId};
 
 use super::Results;
 use crate::StateMachine;
@@ -26,11 +26,19 @@ pub(super) struct Queue<S: StateMachine> {
     paused_until: Instant,
     /// From the first to the last of the latest run of failed attempts.
     failures: Option<Range<Instant>>,
+    undecided: Option<Box<Undecided>>,
+}
+
+/// A run of recoveries that could not decide. While the same servers answer, the next will hardly do better.
+struct Undecided {
+    since: Instant,
+    rest_until: Instant,
+    down: Vec<ServerId>,
 }
 
 impl<S: StateMachine> Queue<S> {
     pub(super) fn new(inode: InodeId) -> Self {
-        Self { inode, calls: VecDeque::new(), paused_until: Instant(0), failures: None }
+        Self { inode, calls: VecDeque::new(), paused_until: Instant(0), failures: None, undecided: None }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -104,7 +112,7 @@ impl<S: StateMachine> Queue<S> {
     }
 
     pub(super) fn is_paused(&self, at: Instant) -> bool {
-        at < self.paused_until
+        at < self.paused_until || self.undecided.as_ref().is_some_and(|run| at < run.rest_until)
     }
 
     pub(super) fn pause_until(&mut self, until: Instant) {
@@ -118,6 +126,20 @@ impl<S: StateMachine> Queue<S> {
 
     pub(super) fn note_failed_attempt(&mut self, now: Instant) {
         self.failures = Some(self.recent_failures(now).map_or(now, |run| run.start)..now);
+    }
+
+    pub(super) fn note_undecided(&mut self, cx: &Context) {
+        let run = self.undecided.take().filter(|run| cx.now - run.rest_until < FAILURE_STREAK_GAP);
+        let since = run.map_or(cx.now, |run| run.since);
+        let (rest_until, down) = (cx.now + rest_after(cx.now - since), cx.sessions.down(self.inode.set()));
+        self.undecided = Some(Box::new(Undecided { since, rest_until, down }));
+        self.note_failed_attempt(cx.now);
+        self.back_off(cx.now);
+    }
+
+    /// Ends the rest after an undecided recovery if other servers answer now.
+    pub(super) fn follow_servers(&mut self, cx: &Context) {
+        self.undecided.take_if(|run| run.down != cx.sessions.down(self.inode.set()));
     }
 
     fn recent_failures(&self, now: Instant) -> Option<&Range<Instant>> {

@@ -85,7 +85,7 @@ impl Recovery {
                 if let Some(verdict) = verdict {
                     cx.sessions.send_to_all(inode, InodeRequest::Committed(verdict.base));
                 }
-                Progress::Ended(Ending::Fail)
+                Progress::Ended(Ending::Undecided)
             }
         }
     }

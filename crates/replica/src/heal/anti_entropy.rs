@@ -13,7 +13,7 @@ use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
-use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL};
+use sixfold_protocol::timing::{ANTI_ENTROPY_EVERY, ANTI_ENTROPY_POLL, rest_after};
 use sixfold_protocol::{InodeId, SET_SIZE, ServerId, Version};
 
 use super::backlog::REPAIRS_MAX;
@@ -43,17 +43,22 @@ impl Occasion {
 
 impl Healer {
     pub(super) async fn run_anti_entropy(self) {
+        let mut failing_since = None;
         loop {
             self.local().backlog().begin_pass();
             let occasion = Occasion::of(self.local().peering());
             let result = self.pass(occasion).await;
             self.end_pass(occasion, &result);
             let may_rest = matches!(result, Ok(()) | Err(RetryReason::Disputed));
-            let rest = if may_rest { ANTI_ENTROPY_EVERY } else { 5 * ANTI_ENTROPY_POLL };
+            failing_since = failing_since.or(Some(self.now())).filter(|_| !may_rest);
+            let rest = failing_since.map_or(ANTI_ENTROPY_EVERY, |since| {
+                rest_after(self.now() - since).max(5 * ANTI_ENTROPY_POLL)
+            });
             for _ in 0..rest.div_duration_f32(ANTI_ENTROPY_POLL) as u32 {
                 self.peers.sleep(ANTI_ENTROPY_POLL).await;
                 let local = &mut self.local();
                 if local.backlog().is_pass_requested() || Occasion::of(local.peering()) != occasion {
+                    failing_since = None;
                     break;
                 }
             }

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use rangemap::RangeSet;
+use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::Store;
 
@@ -24,8 +25,10 @@ pub(crate) struct Backlog {
     /// Those of the wanted inodes that a client is using.
     urgent: BTreeSet<InodeId>,
     repairing: BTreeSet<InodeId>,
-    /// The inodes that have turned out to be behind, and are not yet whole.
-    behind: BTreeSet<InodeId>,
+    /// Inodes whose repair has failed, and is not due again unless a client needs it.
+    resting: BTreeSet<InodeId>,
+    /// The inodes that have turned out to be behind, and are not yet whole, each with the time since when.
+    behind: BTreeMap<InodeId, Instant>,
     /// One for each inode that is whole again, but would not be after a power cut.
     syncing: Vec<SyncPoint>,
     /// By inode, the stripes whose fragments have failed their checksums.
@@ -52,7 +55,7 @@ impl Backlog {
     }
 
     pub(super) fn want(&mut self, inode: InodeId, urgent: bool) {
-        if !self.repairing.contains(&inode) {
+        if !self.repairing.contains(&inode) && (urgent || !self.resting.contains(&inode)) {
             self.wanted.insert(inode);
             if urgent {
                 self.urgent.insert(inode);
@@ -101,7 +104,7 @@ impl Backlog {
 
     /// Whether the inode's buffered entries may yet be of use to a repair.
     pub(crate) fn is_repairing(&self, inode: InodeId) -> bool {
-        self.behind.contains(&inode) && self.repairing.contains(&inode)
+        self.behind.contains_key(&inode) && (self.repairing.contains(&inode) || self.resting.contains(&inode))
     }
 
     pub(super) fn start_next(&mut self) -> Option<InodeId> {
@@ -120,19 +123,34 @@ impl Backlog {
     /// An inode that is still not whole waits for another try.
     pub(super) fn unclaim(&mut self, inode: InodeId) {
         self.repairing.remove(&inode);
+        self.want_if_unfinished(inode);
+    }
+
+    fn want_if_unfinished(&mut self, inode: InodeId) {
         let is_repairable = self.damaged.contains_key(&inode) && !self.unrepairable.contains(&inode);
-        if self.behind.contains(&inode) || is_repairable {
+        if self.behind.contains_key(&inode) || is_repairable {
             self.want(inode, false);
         }
     }
 
-    pub(super) fn note_behind(&mut self, inode: InodeId) {
-        self.behind.insert(inode);
+    /// Returns how long an inode whose repair has failed is to rest, unless it is resting already or is not behind.
+    pub(super) fn begin_rest(&mut self, inode: InodeId, now: Instant) -> Option<Duration> {
+        let since = *self.behind.get(&inode)?;
+        self.resting.insert(inode).then(|| rest_after(now - since))
+    }
+
+    pub(super) fn end_rest(&mut self, inode: InodeId) {
+        self.resting.remove(&inode);
+        self.want_if_unfinished(inode);
+    }
+
+    pub(super) fn note_behind(&mut self, inode: InodeId, now: Instant) {
+        self.behind.entry(inode).or_insert(now);
     }
 
     /// Notes that an inode will be whole once `point` is synced.
     pub(super) fn note_whole(&mut self, inode: InodeId, point: SyncPoint) {
-        if self.behind.remove(&inode) {
+        if self.behind.remove(&inode).is_some() {
             self.syncing.push(point);
         }
     }

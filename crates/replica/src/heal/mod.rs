@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::SYNC_POLL;
-use sixfold_protocol::{InodeId, ServerId};
+use sixfold_protocol::{InodeId, Instant, ServerId};
 
 pub(crate) use self::backlog::Backlog;
 pub use self::unsettled::{Abandoned, Collector};
@@ -122,6 +122,10 @@ impl Healer {
 
     fn local(&self) -> Local<'_> {
         Local::lock(&self.node)
+    }
+
+    fn now(&self) -> Instant {
+        self.local().now()
     }
 
     fn with_local<T>(&self, work: impl FnOnce(&mut Local) -> crate::Result<T>) -> Result<T> {

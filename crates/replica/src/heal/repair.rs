@@ -70,11 +70,16 @@ impl Healer {
             Ok(_) => self.repair_fragments(inode).await,
             Err(reason) => Err(reason),
         };
-        if let Err(reason) = &result {
-            tracing::debug!(%inode, %reason, "a repair must wait");
-            self.peers.sleep(REPAIR_RETRY_AFTER).await;
-        }
+        let Err(reason) = result else { return self.local().backlog().unclaim(inode) };
+        tracing::debug!(%inode, %reason, "a repair must wait");
+        self.peers.sleep(REPAIR_RETRY_AFTER).await;
+        let now = self.now();
+        let rest = self.local().backlog().begin_rest(inode, now);
         self.local().backlog().unclaim(inode);
+        if let Some(rest) = rest {
+            self.peers.sleep(rest).await;
+            self.local().backlog().end_rest(inode);
+        }
     }
 
     pub(super) async fn repair(&self, inode: InodeId) -> Result<Found> {
@@ -163,7 +168,8 @@ impl Healer {
         if !self.with_local(|local| is_behind(local, inode, target))? {
             return Ok(Found::InSync);
         }
-        self.local().backlog().note_behind(inode);
+        let now = self.now();
+        self.local().backlog().note_behind(inode, now);
         let sources = whole(views).filter(|(_, view)| view.replica_state.last.seq >= target.seq);
         let sources: Vec<ServerId> = sources.map(|(server, _)| *server).collect();
         if !committed && self.learn_recovery_entry(inode, target, &sources).await? {

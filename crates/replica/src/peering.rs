@@ -67,6 +67,8 @@ struct Peer {
     /// The peer's history includes every generation that this server, or any peer in reach, remembers of it.
     is_current: bool,
     is_reachable: bool,
+    /// The last anti-entropy pass relied on the peer, which has been intact and on the same folder ever since.
+    is_witness: bool,
     is_being_greeted: bool,
     greet_at: Instant,
 }
@@ -179,8 +181,11 @@ impl Peering {
     /// Whether healing may change this store. If too few intact stores would be left to read from, the others
     /// are kept exactly as they were found.
     pub(crate) fn may_heal(&self) -> bool {
-        let leaves_a_quorum = self.is_vouched_for && self.losses() <= SET_SIZE - READ_QUORUM;
-        self.loss().is_none() || self.is_at(Step::Run) || leaves_a_quorum
+        self.loss().is_none() || self.is_at(Step::Run) || self.may_catch_up()
+    }
+
+    fn may_catch_up(&self) -> bool {
+        self.is_vouched_for && self.losses() <= SET_SIZE - READ_QUORUM
     }
 
     pub(crate) fn greeting(&self) -> Greeting {
@@ -206,6 +211,7 @@ impl Peering {
         }
         let known = &mut self.peers[peer.slot()];
         let was_intact = known.greeting.is_none() || known.is_intact();
+        known.is_witness &= known.greeting.as_ref().is_some_and(|last| last.boot == greeting.boot);
         (known.greeting, known.is_reachable) = (Some(greeting.clone()), true);
         self.judge_peers();
         if was_intact && !self.is_intact(peer) {
@@ -244,6 +250,7 @@ impl Peering {
     fn judge_peers(&mut self) {
         for slot in 0..SET_SIZE {
             self.peers[slot].is_current = self.is_current(slot);
+            self.peers[slot].is_witness &= self.peers[slot].is_intact();
         }
     }
 
@@ -279,6 +286,9 @@ impl Peering {
         let has_diverged = self.loss() == Some(Loss::Diverged) && !self.is_fork_ruled_out();
         let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
         self.is_vouched_for |= has_waited && !needs_salvage && self.count_intact_in_reach() >= WITNESSES_MIN;
+        if self.may_catch_up() && self.peers.iter().filter(|peer| peer.is_witness).count() >= WITNESSES_MIN {
+            self.note_caught_up();
+        }
         let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
         if votes != std::mem::replace(&mut self.votes, votes) {
             self.confirmed.clear();
@@ -314,6 +324,17 @@ impl Peering {
             self.confirmed.retain(|&other| is_locked(other));
         }
         self.loss().is_some() && self.confirmed.insert(inode)
+    }
+
+    /// Notes that an anti-entropy pass has finished, which relied on these peers.
+    ///
+    /// A store loses data only between two runs, so the pass has repaired even a loss that a returning peer reveals later.
+    /// A new pass might never finish then: if a second store has lost data meanwhile, neither votes, and the other four
+    /// may be unable to settle the entries that were in flight.
+    pub(crate) fn note_pass(&mut self, witnesses: &[ServerId]) {
+        for (slot, peer) in self.peers.iter_mut().enumerate() {
+            peer.is_witness = witnesses.iter().any(|witness| witness.slot() == slot);
+        }
     }
 
     /// Notes that the store has synced all that was acknowledged before it lost data.
@@ -460,6 +481,32 @@ mod tests {
         }
         peering.review(true);
         assert!(peering.are_all_peers_intact() && !peering.may_heal());
+    }
+
+    /// Server 0 finishes a pass with servers 1 to 3. Then `change` strikes server 1, and server 5 shows that 0 is old.
+    fn is_caught_up_by_an_earlier_pass(change: impl Fn(&mut Greeting)) -> bool {
+        let mut peering = put_back(|peer| peer);
+        let greeting = |peer: u16| greeting_of(peer, first_generation(peer.into(), 0), History::default());
+        (1..=4).for_each(|peer| _ = peering.handle_greeting(ServerId(peer), &greeting(peer)));
+        peering.review(true);
+        peering.note_pass(&[1, 2, 3].map(ServerId));
+
+        let (mut changed, mut accusing) = (greeting(1), greeting(5));
+        change(&mut changed);
+        peering.handle_greeting(ServerId(1), &changed);
+        peering.handle_greeting(ServerId(1), &greeting(1));
+        accusing.superblock.peers[0] = first_generation(10, 0);
+        accusing.superblock.peers[0].advance(BootId(10), 0);
+        assert!(peering.handle_greeting(ServerId(5), &accusing));
+        peering.review(true);
+        peering.ending_loss.is_some()
+    }
+
+    #[test]
+    fn an_earlier_pass_repairs_a_loss_unless_one_of_its_witnesses_may_have_had_a_wrong_folder() {
+        assert!(is_caught_up_by_an_earlier_pass(|_| {}));
+        assert!(!is_caught_up_by_an_earlier_pass(|greeting| greeting.boot = BootId(99)));
+        assert!(!is_caught_up_by_an_earlier_pass(|greeting| greeting.superblock.loss = Some(Loss::Old)));
     }
 
     #[test]

@@ -49,7 +49,7 @@ impl Healer {
             let occasion = Occasion::of(self.local().peering());
             let result = self.pass(occasion).await;
             self.end_pass(occasion, &result);
-            let may_rest = matches!(result, Ok(()) | Err(RetryReason::Disputed));
+            let may_rest = matches!(result, Ok(_) | Err(RetryReason::Disputed));
             failing_since = failing_since.or(Some(self.now())).filter(|_| !may_rest);
             let rest = failing_since.map_or(ANTI_ENTROPY_EVERY, |since| {
                 rest_after(self.now() - since).max(5 * ANTI_ENTROPY_POLL)
@@ -65,17 +65,13 @@ impl Healer {
         }
     }
 
-    fn end_pass(&self, occasion: Occasion, result: &Result<()>) {
+    fn end_pass(&self, occasion: Occasion, result: &Result<Vec<ServerId>>) {
         let local = &mut self.local();
         local.backlog().end_pass(result.is_ok());
-        if let Err(reason) = result {
-            return tracing::debug!(%reason, "an anti-entropy pass did not finish");
-        }
-        if occasion.is_salvage {
-            local.set_salvage(None);
-        }
-        if occasion.has_lost_data {
-            local.note_store_caught_up();
+        match result {
+            Ok(_) if occasion.is_salvage => local.note_salvaged(),
+            Ok(witnesses) => local.note_pass(witnesses),
+            Err(reason) => tracing::debug!(%reason, "an anti-entropy pass did not finish"),
         }
     }
 
@@ -89,7 +85,8 @@ impl Healer {
         goes_on.then_some(()).ok_or(RetryReason::TooFewSources)
     }
 
-    async fn pass(&self, occasion: Occasion) -> Result<()> {
+    /// Returns the peers that the pass has relied on.
+    async fn pass(&self, occasion: Occasion) -> Result<Vec<ServerId>> {
         // A bucket that is equal at any moment of the pass needs no repair. Most buckets that differ only because a
         // write is on its way are equal a moment later.
         let mut differing = self.compare(self.others(), occasion).await?;
@@ -106,7 +103,8 @@ impl Healer {
         let point = SyncPoint::all(self.local().store());
         self.wait_until_synced(point).await?;
         // The peers that the pass relied on may have turned out to be old meanwhile.
-        self.keep_witnesses(occasion, &mut differing)
+        self.keep_witnesses(occasion, &mut differing)?;
+        Ok(differing.into_keys().collect())
     }
 
     async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {

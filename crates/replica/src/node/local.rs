@@ -146,7 +146,12 @@ impl<'a> Local<'a> {
     }
 
     /// Lets a store that had lost data vote on every inode again, once its superblock is synced.
-    pub(crate) fn note_store_caught_up(&mut self) {
+    pub(crate) fn note_pass(&mut self, witnesses: &[ServerId]) {
+        self.0.peering.note_pass(witnesses);
+    }
+
+    pub(crate) fn note_salvaged(&mut self) {
+        self.0.peering.set_salvage(None);
         self.0.peering.note_caught_up();
     }
 

@@ -4,6 +4,7 @@
 
 use sixfold_fs::Locking;
 use sixfold_protocol::SET_SIZE;
+use sixfold_protocol::timing::SILENCE_MAX;
 
 use super::Run;
 use super::wrong_folders::{NEWS, SETTLING};
@@ -59,6 +60,8 @@ impl Run {
         self.pass(NEWS)?;
         self.world.stop(witness, Stop::PowerCut);
         self.swap(vec![(first, earlier)]);
+        // The greetings that the cuts have held back must not arrive after all.
+        self.pass(SILENCE_MAX + NEWS)?;
         self.world.network.unblock(&cuts);
         self.pass(SETTLING)?;
 

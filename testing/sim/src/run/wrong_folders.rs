@@ -257,7 +257,9 @@ impl Run {
         self.probe(node, append, Service::DELAYED)?;
         let right = self.swap(servers[1..].iter().map(|&server| (server, old[server].clone())).collect());
         self.world.start(servers[0]);
+        self.pass(SETTLING)?;
 
+        let node = self.world.add_node(None, Locking::Home);
         let mut steps_per_second = |seconds| {
             let (start, steps) = (self.world.now(), self.steps);
             while self.world.now() < start + Duration::from_secs(seconds) {

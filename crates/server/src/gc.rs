@@ -71,6 +71,10 @@ impl GarbageCollector {
         {
             done += recovery.await;
         }
+        // The other steps are writes. In a read-only set each would only recover its inode again and again until it failed.
+        if !client.is_writable(inode.set()) {
+            return done;
+        }
         // A client's open reference may have reached only some of the servers, so any one of them can keep the file.
         if stays_nameless(&before, &after) && !now.referenced && peers().all(|view| !view.referenced) {
             let was_born = after.life != Life::Unborn;

@@ -31,7 +31,8 @@ pub(super) struct Queue<S: StateMachine> {
 
 /// A run of recoveries that could not decide. While the same servers answer, the next will hardly do better.
 struct Undecided {
-    since: Instant,
+    /// The sum of the rests so far. The time in which nobody wanted the inode does not count.
+    rested: Duration,
     rest_until: Instant,
     down: Vec<ServerId>,
 }
@@ -98,6 +99,7 @@ impl<S: StateMachine> Queue<S> {
 
     /// A new lock term may show that what blocked a call has gone.
     pub(super) fn unblock(&mut self) {
+        self.undecided = None;
         self.calls.iter_mut().for_each(|call| call.blocked_by = None);
     }
 
@@ -129,12 +131,10 @@ impl<S: StateMachine> Queue<S> {
     }
 
     pub(super) fn note_undecided(&mut self, cx: &Context) {
-        let run = self.undecided.take().filter(|run| cx.now - run.rest_until < FAILURE_STREAK_GAP);
-        let since = run.map_or(cx.now, |run| run.since);
-        let (rest_until, down) = (cx.now + rest_after(cx.now - since), cx.sessions.down(self.inode.set()));
-        self.undecided = Some(Box::new(Undecided { since, rest_until, down }));
+        let rested = self.undecided.as_ref().map_or(Duration::ZERO, |run| run.rested);
+        let (rest, down) = (rest_after(rested).max(BACK_OFF.start), cx.sessions.down(self.inode.set()));
+        self.undecided = Some(Box::new(Undecided { rested: rested + rest, rest_until: cx.now + rest, down }));
         self.note_failed_attempt(cx.now);
-        self.back_off(cx.now);
     }
 
     /// Ends the rest after an undecided recovery if other servers answer now.

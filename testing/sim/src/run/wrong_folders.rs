@@ -282,7 +282,6 @@ impl Run {
         let steps = self.steps;
         self.pass(SETTLING)?;
         let idle = (self.steps - steps) / SETTLING.as_secs();
-        eprintln!("STEPS {stuck} {idle}");
         if stuck > 2 * idle {
             return Err(format!("a set that is stuck takes {stuck} steps a second, and an idle one {idle}"));
         }

@@ -45,7 +45,7 @@ pub const fn surely_within(time: Duration) -> Duration {
 /// The rest before another try at work that needs the servers to change, and has been `failing_for` so long. It adds
 /// little to any outage, and keeps a set that waits for its operator from spending all its time on retries.
 pub fn rest_after(failing_for: Duration) -> Duration {
-    (failing_for / 16).min(REST_MAX)
+    (failing_for / 8).min(REST_MAX)
 }
 
 const fn millis(count: u64) -> Duration {
@@ -202,7 +202,7 @@ pub const FAILURE_STREAK_GAP: Duration = secs(7);
 /// failing, because an inode that cannot be recovered would otherwise keep its servers busy.
 pub const BACK_OFF: Range<Duration> = millis(40)..millis(250);
 /// The longest [rest](rest_after) between two recoveries that cannot decide, or two repairs that cannot finish.
-const REST_MAX: Duration = secs(5);
+const REST_MAX: Duration = secs(4);
 /// How long four promises wait for the others, whose disks may be slow. It need not grow with the latency, because a
 /// recovery that cannot do without those promises goes on waiting anyway.
 pub const PROMISES_GRACE: Duration = millis(300);

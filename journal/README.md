@@ -11,6 +11,8 @@ combiner; [words](words.md) translates them.
 | [takeover](takeover.md) | What a new holder does with a dead one's records, and why seals became barriers |
 | [salvage](salvage.md) | Why the operator chooses what a salvage keeps, writing off instead of erasing, and a store that was called healed too soon |
 | [failed-recoveries](failed-recoveries.md) | Recovery entries that piled up in one row, and why a server needs only the newest |
+| [diverged-stores](diverged-stores.md) | When a store that has diverged may catch up: one rule in place of three |
+| [hopeless-retries](hopeless-retries.md) | Recoveries and repairs that cannot succeed until a server returns |
 | [wrong-folders](wrong-folders.md) | Empty and old folders on several servers: generations, forks, the quarantine and the salvage |
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
 | [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |

@@ -181,12 +181,12 @@ Decoding small entries from their extra fragments would save some of these write
 
 Seed 204856. A disk lost its last syncs, too few for any peer to notice, and served on. It was then restored to a snapshot that had those syncs. So it had diverged, no peer had voted with its
 history, and it waited for an operator although it was the only store with a fault. Nothing was lost. The superblocks look the same when five disks have gone back a little and the sixth is right,
-but those five servers must have restarted. A diverged store now also catches up if three peers are still in the run that it remembers. If three or more have restarted, it still waits for the operator.
+but those five servers must have restarted. We let a diverged store also catch up if three peers were still in the run that it remembered. [One rule](diverged-stores.md) has since replaced that case and two others.
 
-A review of that rule, and of the one for [a new set](wrong-folders.md), found three ways for a right folder to be overwritten. Each now has a test in `peering.rs`.
+A review of that rule, and of the one for a new set, found three ways for a right folder to be overwritten. Each now has a test in `peering.rs`.
 
-- A right folder came back among five rebuilt peers. It noted the runs of three that had never met its stand-in, heard from a fourth that it had diverged, and took the three for peers that had run on. Only peers that were never rebuilt now count.
-- A peer that had never served made up the two agreeing peers together with a rebuilt one. Both must now never have been rebuilt, unless both have voted with the store.
+- A right folder came back among five rebuilt peers. It noted the runs of three that had never met its stand-in, heard from a fourth that it had diverged, and took the three for peers that had run on. A peer that has been rebuilt since the store knew it does not count.
+- A peer that had never served made up the two agreeing peers together with a rebuilt one.
 - A diverged store stopped noting its peers' generations until it had caught up, although it voted meanwhile. If all five had gone back in that time, it would have caught up from them. It now notes them again as soon as it may vote.
 
 ### A repair of a copy in quarantine stopped the server
@@ -445,21 +445,18 @@ Seed 37810. A read asked for its data, a later call ran meanwhile, and that call
 Found by a test of real processes. To keep a half-connected home from recovering an inode on four servers, we had it decline such reads. With two servers really down, all four homes declined, and a
 read-only mount cannot recover by itself. Without the refusal, calls took 2.4 s beside a cut link. So a request now says whether its client reaches five servers, and only then is it declined.
 
-### Not fixed: a diverged store that never catches up
+### A diverged store that never caught up
 
-Two of those 100,000 seeds, at 332261e, end with a store that stays `Diverged`. Neither gives a wrong answer or loses data, and both need an operator.
+Two of those 100,000 seeds, at 332261e, end with a store that stays `Diverged`. Neither gave a wrong answer or lost data, but both needed an operator within the fault budget.
 
 - **12659.** Server 4 loses one batch of its WAL unnoticed, and serves. It is then put back to a copy that has the batch. The superblocks now look just as they would if four other disks had gone back
   a little and this folder were the right one, so a lower threshold could overwrite a right folder. The set goes on with five.
 - **93516.** Server 1 loses its last generation, and the only peer that remembers it is cut off. Server 1 rejoins and takes writes. Then server 4 is rolled back, and the witness returns and shows server 1 to have diverged.
   Each of the two now needs the other as a source, and calls fail until a salvage.
 
-At 0db1190 the same 100,000 seeds were run again. Seed 93516 still fails, and 12659 passes, though nothing was done about its case.
+Both are mended by [a single rule for diverged stores](diverged-stores.md). The script that repeats 93516 under load then found a deadlock over entries in flight, which that page also has.
 
-A trial let a diverged store catch up once three intact peers had voted with it. That healed 93516, but after a fork it could overwrite a right folder, so it was dropped. One rule that might serve both would decide by the data
-and not by the superblocks: catch up wherever the store holds nothing that its intact peers lack, and keep the rest aside.
+### Runs that outlasted the simulator's limit on steps
 
-### Not fixed: runs that outlast the simulator's limit on steps
-
-Seeds 20663 and 43730, at 0db1190. Two servers have lost their data under load, which is beyond the fault budget, and the other four cannot decide the root's last entry. Each call then fails after 20 to 45 s, as it should,
-but the workload has so many calls left that the run passes 20 million steps. Most messages are the servers' own retries of recovery and repair. A pause that grows while recoveries fail took two fifths off those, which was not enough.
+Seeds 20663 and 43730, at 0db1190. Two servers have lost their data while a third was behind, which is beyond the fault budget. Each call then fails after 20 to 45 s, as it should,
+but the servers' own retries of recovery and repair took the run past 20 million steps. [Those retries now rest](hopeless-retries.md), and the runs end after about 6 million.

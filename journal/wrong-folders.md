@@ -101,9 +101,7 @@ for a copy taken within one generation, a store notes at each start where its wr
 block, which cut the list from 64 runs to 16.
 
 Our first rule kept every diverged store out until a salvage. A second audit showed that one restored snapshot can diverge too, within the fault budget, if the
-only peers that saw its later generations start late. Such a store now catches up by itself, once all five peers are intact and two of them have voted with it.
-The simulator later found a store that stayed out for ever all the same. Its disk had lost the very first generation of a new set, of which only one peer had heard, so no peer had a generation to agree on.
-A peer that remembers none now agrees too, if neither it nor the other agreeing peer was ever rebuilt. Freshly formatted wrong folders do not get through that way, because the right folder remembers their predecessors and so does not take them for intact.
+only peers that saw its later generations start late. Such a store now [catches up by itself](diverged-stores.md) once its peers rule out a fork.
 
 The third recipe had another cause. The last acknowledged entries of every inode are only prepared, and the salvage went by committed versions. The
 rebuilt stores then counted as witnesses that those entries had never been acknowledged. The salvage now commits an entry that all but one of the complete

@@ -271,7 +271,8 @@ impl Run {
             }
             Ok((self.steps - steps) / (self.world.now() - start).as_secs())
         };
-        steps_per_second(80)?;
+        // The rests first have to grow.
+        steps_per_second(160)?;
         let stuck = steps_per_second(40)?;
 
         self.swap(right);

@@ -1,0 +1,30 @@
+# Retries that cannot succeed
+
+## The problem
+
+When two servers lose data while a third is behind, the latest writes are on three servers. No recovery or repair of those inodes can succeed until a right folder returns. The servers tried all the same: each repair ten times
+a second, and each recovery four times or more on every server, with a synced promise on four disks each time. [Two seeds](bugs-found.md#runs-that-outlasted-the-simulators-limit-on-steps) ran out of steps that way.
+
+## What we tried
+
+| | Steps in seed 20663 | In seed 43730 |
+|---|---|---|
+| Before | over 20 million | over 20 million |
+| Recoveries that cannot decide, repairs and anti-entropy passes rest for a sixteenth of the time that they have failed | 11.7 million | 12.1 million |
+| Garbage collection also begins no write in a read-only set | 5.8 million | 6.4 million |
+| The rest is an eighth, and a recovery counts only its earlier rests | **5.6 million** | **6.0 million** |
+
+An idle set would take about 2.7 million for the same 1,500 s. The rest is 4 s at most. A leader ends it as soon as other servers answer, and a client that needs a repair ends the repair's.
+
+We did not raise the pause after every kind of failed attempt. One reader of a damaged stripe would then hold up all readers of that file at its home.
+
+## Wrong guesses
+
+- We took the recoveries for garbage collection's own. Most were run on behalf of its writes, such as deleting an orphan, which could not have committed anyway.
+- The rest first grew with the time since the first failure, and began again after a gap of 7 s. But the servers take turns at an inode, so each kept beginning again. And two
+  brief failures a few seconds apart would have given a long rest.
+
+## What is left
+
+- A leader keeps the rest with its cache of the inode, so one that is short of memory forgets it. Both seeds have caches of 16 KiB, and still run about 20 recoveries a second.
+- Each stuck inode still costs a few questions every 4 s.

@@ -14,7 +14,8 @@ intact peers. [Two more seeds](bugs-found.md#a-diverged-store-that-never-caught-
 
 | Option | Verdict |
 |---|---|
-| A fourth case: three intact peers have voted with the store (f137408) | Unsafe. After a fork, the lagging server and two newer ones are three such peers. With them the store makes a read quorum, in which the laggard's old contents have the highest epoch. |
+| A fourth case: three intact peers have voted with the store | Healed 93516, but after a fork it could overwrite a right folder. |
+| Treat it like an old store at once | After a fork, the first right folder to return makes a read quorum with the lagging server and two newer ones. The laggard's old contents have the highest epoch there. |
 | Decide by the data: catch up wherever the store holds nothing that its peers lack, and keep the rest aside | A version does not name its ancestors. Once the peers have written again, a version that they built on looks just like one that they lost. So nearly all that is behind would be kept aside, which takes a second replica of an inode on one store. Where the data can tell, repair already refuses to overwrite, or uses the quarantine. Not built. |
 | Set the whole store aside, and rebuild an empty one | Destroys nothing at first. But in 93516 the diverged store has one of only four copies of the latest writes. Not built. |
 | Count how many stores can have been on wrong folders | **Built.** |
@@ -29,7 +30,7 @@ is vouched for itself, or a right folder would adopt rebuilt peers just before i
 That rule healed both seeds, and we took it for enough. A script that repeats 93516 under load still failed in 1 run of 40. An entry was in flight when the second disk went back, and had reached three servers. The
 diverged store could not finish a pass until that entry was settled, and no recovery could settle it while two stores did not vote and the witness was behind.
 
-But the store had finished a pass already, and a disk goes back only between two runs. So any pass of the present run now ends a loss, if three of its witnesses have stayed intact and have not restarted. Without that condition,
+But the store had finished a pass already, and its disk had gone back before that run. So any pass of the present run now ends a loss from an earlier run, if three of its witnesses have stayed intact and have not restarted. Without that condition,
 four old folders that had compared themselves with each other could pass for repaired when two of them were swapped for the right ones.
 
 ## The price

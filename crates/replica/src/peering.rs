@@ -230,6 +230,12 @@ impl Peering {
         };
         let is_news = self.superblock.loss != Some(loss);
         if is_news {
+            // A virtual machine that is reverted with its memory loses data within a run, and so after its last pass.
+            if remembered.rebuilds() > own.rebuilds()
+                || remembered.runs.iter().any(|run| run.boot == self.boot)
+            {
+                self.note_pass(&[]);
+            }
             tracing::error!(%peer, "this store counts for nothing until it has caught up, because {loss}");
             self.note_loss(loss);
         }
@@ -328,7 +334,7 @@ impl Peering {
 
     /// Notes that an anti-entropy pass has finished, which relied on these peers.
     ///
-    /// A store loses data only between two runs, so the pass has repaired even a loss that a returning peer reveals later.
+    /// The pass has repaired any loss from before this run, even one that a returning peer reveals only later.
     /// A new pass might never finish then: if a second store has lost data meanwhile, neither votes, and the other four
     /// may be unable to settle the entries that were in flight.
     pub(crate) fn note_pass(&mut self, witnesses: &[ServerId]) {
@@ -483,8 +489,9 @@ mod tests {
         assert!(peering.are_all_peers_intact() && !peering.may_heal());
     }
 
-    /// Server 0 finishes a pass with servers 1 to 3. Then `change` strikes server 1, and server 5 shows that 0 is old.
-    fn is_caught_up_by_an_earlier_pass(change: impl Fn(&mut Greeting)) -> bool {
+    /// Server 0 finishes a pass with servers 1 to 3, in run 11. Then `change` strikes server 1, and server 5 shows that
+    /// server 0 has lost a generation of the run `lost_in`.
+    fn is_caught_up_by_an_earlier_pass(lost_in: u32, change: impl Fn(&mut Greeting)) -> bool {
         let mut peering = put_back(|peer| peer);
         let greeting = |peer: u16| greeting_of(peer, first_generation(peer.into(), 0), History::default());
         (1..=4).for_each(|peer| _ = peering.handle_greeting(ServerId(peer), &greeting(peer)));
@@ -496,7 +503,7 @@ mod tests {
         peering.handle_greeting(ServerId(1), &changed);
         peering.handle_greeting(ServerId(1), &greeting(1));
         accusing.superblock.peers[0] = first_generation(10, 0);
-        accusing.superblock.peers[0].advance(BootId(10), 0);
+        accusing.superblock.peers[0].advance(BootId(lost_in), 0);
         assert!(peering.handle_greeting(ServerId(5), &accusing));
         peering.review(true);
         peering.ending_loss.is_some()
@@ -504,9 +511,14 @@ mod tests {
 
     #[test]
     fn an_earlier_pass_repairs_a_loss_unless_one_of_its_witnesses_may_have_had_a_wrong_folder() {
-        assert!(is_caught_up_by_an_earlier_pass(|_| {}));
-        assert!(!is_caught_up_by_an_earlier_pass(|greeting| greeting.boot = BootId(99)));
-        assert!(!is_caught_up_by_an_earlier_pass(|greeting| greeting.superblock.loss = Some(Loss::Old)));
+        assert!(is_caught_up_by_an_earlier_pass(10, |_| {}));
+        assert!(!is_caught_up_by_an_earlier_pass(10, |greeting| greeting.boot = BootId(99)));
+        assert!(!is_caught_up_by_an_earlier_pass(10, |greeting| greeting.superblock.loss = Some(Loss::Old)));
+    }
+
+    #[test]
+    fn an_earlier_pass_does_not_repair_a_loss_within_its_own_run() {
+        assert!(!is_caught_up_by_an_earlier_pass(11, |_| {}));
     }
 
     #[test]

@@ -145,7 +145,7 @@ impl<'a> Local<'a> {
         }
     }
 
-    /// Lets a store that had lost data vote on every inode again, once its superblock is synced.
+    /// A store that had lost data then votes on every inode again, once its superblock is synced.
     pub(crate) fn note_pass(&mut self, witnesses: &[ServerId]) {
         self.0.peering.note_pass(witnesses);
     }

@@ -445,6 +445,12 @@ Seed 37810. A read asked for its data, a later call ran meanwhile, and that call
 Found by a test of real processes. To keep a half-connected home from recovering an inode on four servers, we had it decline such reads. With two servers really down, all four homes declined, and a
 read-only mount cannot recover by itself. Without the refusal, calls took 2.4 s beside a cut link. So a request now says whether its client reaches five servers, and only then is it declined.
 
+### Two blocked reads kept out the resolve that they waited for
+
+Seed 714067, with no fault at all. A new file still had its intent, and two reads of 1 MiB waited at its home for the creator's resolve. A third reader kept recalling the home. A recalled holder runs
+one batch of its oldest calls, and the two reads filled it each time, were blocked again, and so ended the turn. That went on for the second after which an intent's transaction is taken for dead. The
+batch is now counted from the newest call that jumps the queue.
+
 ### A diverged store that never caught up
 
 Two of those 100,000 seeds, at 332261e, end with a store that stays `Diverged`. Neither gave a wrong answer or lost data, but both needed an operator within the fault budget.

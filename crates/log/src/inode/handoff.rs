@@ -45,8 +45,11 @@ impl Handoff {
             // The queue is not in order of arrival if a call has come back from a home.
             let mut calls = Vec::from_iter(queue.iter().filter(|call| call.blocked_by.is_none()));
             calls.sort_by_key(|call| call.serial);
+            // A call that jumps the queue is always in the turn. Older calls that it is to unblock could otherwise fill
+            // every turn, and never run.
+            let last_jumper = calls.iter().rposition(|call| call.properties.jumps_queue);
             let mut bytes = 0;
-            let beyond = calls.into_iter().find(|call| {
+            let beyond = calls.into_iter().skip(last_jumper.unwrap_or(0)).find(|call| {
                 let is_full = bytes >= BATCH_BYTES;
                 bytes += call.bytes();
                 is_full

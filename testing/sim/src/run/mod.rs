@@ -10,6 +10,8 @@ mod bursts;
 mod contest;
 mod divergence;
 #[cfg(test)]
+mod first_readers;
+#[cfg(test)]
 mod flood;
 mod lease_costs;
 mod lease_faults;

@@ -31,7 +31,8 @@ That rule healed both seeds, and we took it for enough. A script that repeats 93
 diverged store could not finish a pass until that entry was settled, and no recovery could settle it while two stores did not vote and the witness was behind.
 
 But the store had finished a pass already, and its disk had gone back before that run. So any pass of the present run now ends a loss from an earlier run, if three of its witnesses have stayed intact and have not restarted. Without that condition,
-four old folders that had compared themselves with each other could pass for repaired when two of them were swapped for the right ones.
+four old folders that had compared themselves with each other could pass for repaired when two of them were swapped for the right ones. Only unit tests guard that condition: planted as a bug, its
+absence failed no seed in two minutes. The first rule has a planted bug, which seed 6 catches. 1,200 runs of the script pass.
 
 ## The price
 

@@ -19,8 +19,13 @@ pub struct Runs<const UNIT: usize>(BTreeMap<u64, Bytes>);
 
 impl<const UNIT: usize> Runs<UNIT> {
     /// Takes runs that came from a peer or a disk, unless they are not [well formed](Self::is_well_formed).
-    pub fn checked(runs: Vec<(u64, Bytes)>) -> Option<Self> {
-        Some(Self(runs.into_iter().collect())).filter(Self::is_well_formed)
+    pub fn checked(runs: BTreeMap<u64, Bytes>) -> Option<Self> {
+        Some(Self(runs)).filter(Self::is_well_formed)
+    }
+
+    /// The runs as [`checked`](Self::checked) takes them.
+    pub fn by_first_stripe(&self) -> &BTreeMap<u64, Bytes> {
+        &self.0
     }
 
     /// Sets the stripes from `first` on. `bytes` must be whole units.
@@ -99,6 +104,15 @@ impl<const UNIT: usize> Runs<UNIT> {
 
     fn span(first: u64, bytes: &Bytes) -> Range<u64> {
         first..first + (bytes.len() / UNIT) as u64
+    }
+}
+
+impl<const UNIT: usize> IntoIterator for Runs<UNIT> {
+    type Item = (u64, Bytes);
+    type IntoIter = std::collections::btree_map::IntoIter<u64, Bytes>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
     }
 }
 

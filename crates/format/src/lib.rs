@@ -1,21 +1,30 @@
 //! Encodings that can gain a field without a break.
 //!
-//! A type that the program works with is never encoded itself. It has a **form**: a type of its own, declared with
+//! A type that the program works with does not say how it is encoded. It has a **form**: a type of its own, declared with
 //! [`forms!`], whose fields and variants have numbers. Reordering or renaming live code therefore changes no byte,
-//! and a field that is added to a live type does not compile until its form says how the field is kept.
+//! and a field that is added to a live type does not compile until its form says how the field is kept. A form has no
+//! values: it writes a live value straight to bytes, and reads one straight from them.
 //!
 //! A form is a CBOR array with each field at the index of its number. The decoder skips fields that it does not
-//! know, and gives a missing field its default if the form says `#[cbor(default)]` or the field is an `Option`. Any
+//! know, and gives a missing field its default if the form says `#[default]` or the field is an `Option`. Any
 //! other missing field is an error. So is an unknown variant, except that one inside an optional field makes that
 //! field `None`, so a new variant always needs a new version. A number must never be given to a second field.
 
+mod token;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use minicbor::{Decode, Decoder, Encode, Encoder};
+
+use crate::token::Counter;
+pub use crate::token::{Fields, Flaw, Reader, Sink};
+
+/// A list's stated length is believed only this far before its elements have been read.
+const RESERVED_MAX: u64 = 64;
 
 /// Bytes that are not a value of the expected form.
 #[derive(Debug, thiserror::Error)]
@@ -23,19 +32,31 @@ use minicbor::{Decode, Decoder, Encode, Encoder};
 pub struct Malformed(pub String);
 
 /// The encoded shape of a live type.
-pub trait Form: Encode<()> + for<'a> Decode<'a, ()> {
+pub trait Form {
     /// The type that the program works with.
     type Live;
 
-    /// Converts a live value. Bulk bytes are shared, not copied.
-    fn of(live: &Self::Live) -> Self;
+    /// Encodes `live`.
+    fn write(live: &Self::Live, sink: &mut impl Sink);
 
-    /// Converts back, unless the value breaks an invariant of the live type.
-    fn into_live(self) -> Result<Self::Live, Malformed>;
+    /// Decodes one value, unless it breaks an invariant of the live type.
+    fn read(reader: &mut Reader) -> Result<Self::Live, Flaw>;
+
+    /// The value that a missing field of this form has, if such a field may be missing.
+    #[inline]
+    fn absent() -> Option<Self::Live> {
+        None
+    }
+
+    /// Whether `live` is that value. Such fields are left off the end of an array.
+    #[inline]
+    fn is_absent(_live: &Self::Live) -> bool {
+        false
+    }
 
     /// Appends the encoding of `live` to `buffer`.
     fn append(live: &Self::Live, buffer: &mut Vec<u8>) {
-        minicbor::encode(Self::of(live), buffer).expect("writing to memory cannot fail");
+        Self::write(live, buffer);
     }
 
     /// The encoding of `live`.
@@ -45,19 +66,26 @@ pub trait Form: Encode<()> + for<'a> Decode<'a, ()> {
         buffer.into()
     }
 
+    /// How many bytes `live` encodes to. Bulk data is counted, and not copied.
+    fn size(live: &Self::Live) -> usize {
+        let mut counter = Counter(0);
+        Self::write(live, &mut counter);
+        counter.0
+    }
+
     /// The value whose encoding is exactly `bytes`.
     fn parse(bytes: &[u8]) -> Result<Self::Live, Malformed> {
-        let mut decoder = Decoder::new(bytes);
-        let form: Self = decoder.decode().map_err(|error| Malformed(error.to_string()))?;
-        if decoder.position() < bytes.len() {
-            return Err(Malformed("bytes follow the value".into()));
+        let mut reader = Reader(bytes);
+        match Self::read(&mut reader) {
+            Ok(live) if reader.0.is_empty() => Ok(live),
+            Ok(_) => Err(Malformed("bytes follow the value".into())),
+            Err(flaw) => Err(Malformed(format!("{flaw}, at byte {}", bytes.len() - reader.0.len()))),
         }
-        form.into_live()
     }
 }
 
-/// Declares forms, each with its conversions to and from its live type. The caller must depend on `minicbor`.
-/// Optional fields that are never encoded are listed after `; without`.
+/// Declares forms. Fields are listed in the order of their numbers, and optional fields that are never encoded are
+/// listed after `; without`.
 ///
 /// ```
 /// mod live {
@@ -74,169 +102,261 @@ pub trait Form: Encode<()> + for<'a> Decode<'a, ()> {
 #[macro_export]
 macro_rules! forms {
     () => {};
+    (@default) => { None };
+    (@default default) => { Some(Default::default) };
+    (@write $sink:ident; $($number:literal $field:ident: $form:ty,)*) => {{
+        const { assert!($crate::are_ascending(&[$($number),*]), "fields must be listed in the order of their numbers") };
+        let lengths = [0, $(if <$form as $crate::Form>::is_absent($field) { 0 } else { $number + 1 }),*];
+        let length = lengths.into_iter().fold(0, usize::max);
+        $crate::Sink::array($sink, length);
+        let _next = 0;
+        $(
+            if length > $number {
+                (_next..$number).for_each(|_: usize| $crate::Sink::null($sink));
+                <$form as $crate::Form>::write($field, $sink);
+            }
+            let _next = $number + 1;
+        )*
+    }};
+    (@read $reader:ident; $($(#[$default:ident])? $number:literal $field:ident: $form:ty,)*) => {
+        #[allow(unused_mut, reason = "there may be no fields")]
+        let mut fields = $reader.fields()?;
+        $(let $field = fields.read::<$form>($number, $crate::forms!(@default $($default)?))?;)*
+        fields.finish()?;
+    };
     ($(#[$meta:meta])* $vis:vis struct $name:ident($form:ty) for $live:ty; $($rest:tt)*) => {
         $(#[$meta])*
-        #[derive(minicbor::Encode, minicbor::Decode)]
-        #[cbor(transparent)]
-        $vis struct $name(#[n(0)] $form);
+        $vis enum $name {}
 
         impl $crate::Form for $name {
             type Live = $live;
 
-            fn of(live: &$live) -> Self {
-                Self($crate::Form::of(&live.0))
+            #[inline]
+            fn write(live: &$live, sink: &mut impl $crate::Sink) {
+                <$form as $crate::Form>::write(&live.0, sink);
             }
 
-            fn into_live(self) -> ::std::result::Result<$live, $crate::Malformed> {
+            #[inline]
+            fn read(reader: &mut $crate::Reader) -> ::std::result::Result<$live, $crate::Flaw> {
                 type Live = $live;
-                Ok(Live { 0: $crate::Form::into_live(self.0)? })
+                Ok(Live { 0: <$form as $crate::Form>::read(reader)? })
             }
         }
         $crate::forms!($($rest)*);
     };
     ($(#[$meta:meta])* $vis:vis struct $name:ident for $live:ty {
-        $($(#[$field_meta:meta])* $number:literal $field:ident: $form:ty),* $(,)?
+        $($(#[$default:ident])? $number:literal $field:ident: $form:ty),* $(,)?
         $(; without $($transient:ident),+)?
     } $($rest:tt)*) => {
         $(#[$meta])*
-        #[derive(minicbor::Encode, minicbor::Decode)]
-        $vis struct $name { $(#[n($number)] $(#[$field_meta])* $field: $form),* }
+        $vis enum $name {}
 
         impl $crate::Form for $name {
             type Live = $live;
 
-            #[allow(unused_variables, reason = "a struct may have no fields")]
-            fn of(live: &$live) -> Self {
-                Self { $($field: $crate::Form::of(&live.$field)),* }
+            fn write(live: &$live, sink: &mut impl $crate::Sink) {
+                type Live = $live;
+                let Live { $($field,)* .. } = live;
+                $crate::forms!(@write sink; $($number $field: $form,)*)
             }
 
-            fn into_live(self) -> ::std::result::Result<$live, $crate::Malformed> {
+            fn read(reader: &mut $crate::Reader) -> ::std::result::Result<$live, $crate::Flaw> {
                 type Live = $live;
-                Ok(Live { $($field: $crate::Form::into_live(self.$field)?,)* $($($transient: None),+)? })
+                $crate::forms!(@read reader; $($(#[$default])? $number $field: $form,)*);
+                Ok(Live { $($field,)* $($($transient: None),+)? })
             }
         }
         $crate::forms!($($rest)*);
     };
     ($(#[$meta:meta])* $vis:vis enum $name:ident for $live:ty {$(
         $number:literal $variant:ident
-        $(($($(#[$part_meta:meta])* $part_number:literal $part:ident: $part_form:ty),* $(,)?))?
-        $({$($(#[$field_meta:meta])* $field_number:literal $field:ident: $field_form:ty),* $(,)?})?
+        $(($($(#[$part_default:ident])? $part_number:literal $part:ident: $part_form:ty),* $(,)?))?
+        $({$($(#[$field_default:ident])? $field_number:literal $field:ident: $field_form:ty),* $(,)?})?
     ),* $(,)?} $($rest:tt)*) => {
         $(#[$meta])*
-        #[derive(minicbor::Encode, minicbor::Decode)]
-        $vis enum $name {$(
-            #[n($number)]
-            $variant {
-                $($(#[n($part_number)] $(#[$part_meta])* $part: $part_form),*)?
-                $($(#[n($field_number)] $(#[$field_meta])* $field: $field_form),*)?
-            }
-        ),*}
+        $vis enum $name {}
 
         impl $crate::Form for $name {
             type Live = $live;
 
-            fn of(live: &$live) -> Self {
+            fn write(live: &$live, sink: &mut impl $crate::Sink) {
                 type Live = $live;
+                $crate::Sink::array(sink, 2);
                 match live {$(
-                    Live::$variant $(($($part),*))? $({$($field),*})? => Self::$variant {
-                        $($($part: $crate::Form::of($part)),*)? $($($field: $crate::Form::of($field)),*)?
+                    Live::$variant $(($($part),*))? $({$($field),*})? => {
+                        $crate::Sink::number(sink, $number);
+                        $crate::forms!(@write sink;
+                            $($($part_number $part: $part_form,)*)? $($($field_number $field: $field_form,)*)?)
                     }
-                ),*}
+                )*}
             }
 
-            fn into_live(self) -> ::std::result::Result<$live, $crate::Malformed> {
+            #[deny(unreachable_patterns, reason = "two variants must not have one number")]
+            fn read(reader: &mut $crate::Reader) -> ::std::result::Result<$live, $crate::Flaw> {
                 type Live = $live;
-                Ok(match self {$(
-                    Self::$variant { $($($part),*)? $($($field),*)? } => Live::$variant
-                        $(($($crate::Form::into_live($part)?),*))? $({$($field: $crate::Form::into_live($field)?),*})?
-                ),*})
+                reader.array_of(2)?;
+                match reader.number()? {
+                    $($number => {
+                        $crate::forms!(@read reader;
+                            $($($(#[$part_default])? $part_number $part: $part_form,)*)?
+                            $($($(#[$field_default])? $field_number $field: $field_form,)*)?);
+                        Ok(Live::$variant $(($($part),*))? $({$($field),*})?)
+                    })*
+                    _ => Err($crate::Flaw::UnknownVariant),
+                }
             }
         }
         $crate::forms!($($rest)*);
     };
 }
 
+#[doc(hidden)]
+pub const fn are_ascending(numbers: &[usize]) -> bool {
+    match numbers {
+        [first, second, ..] => *first < *second && are_ascending(numbers.split_at(1).1),
+        _ => true,
+    }
+}
+
 /// Gives `Form` to a type of the standard library or of this crate.
 macro_rules! form {
-    ([$($generics:tt)*] $form:ty => $live:ty, |$value:ident| $of:expr, |$this:ident| $into_live:expr) => {
+    ([$($generics:tt)*] $form:ty => $live:ty, |$value:ident, $sink:ident| $write:expr, |$reader:ident| $read:expr) => {
         impl<$($generics)*> Form for $form {
             type Live = $live;
 
-            fn of($value: &$live) -> Self {
-                $of
+            #[inline]
+            fn write($value: &$live, $sink: &mut impl Sink) {
+                $write
             }
 
-            fn into_live(self) -> Result<$live, Malformed> {
-                let $this = self;
-                $into_live
+            #[inline]
+            fn read($reader: &mut Reader) -> Result<$live, Flaw> {
+                $read
             }
         }
     };
-    ($($plain:ty),*) => {$(form!([] $plain => $plain, |live| *live, |form| Ok(form));)*};
+    ($($number:ty),*) => {$(
+        form!([] $number => $number, |live, sink| sink.number(*live as u64),
+            |reader| reader.number()?.try_into().map_err(|_| Flaw::TooLarge));
+    )*};
 }
 
-form!((), bool, u8, u16, u32, u64, usize, Duration);
-form!([] String => String, |live| live.clone(), |form| Ok(form));
-form!([F: Form] Box<F> => Box<F::Live>, |live| Box::new(F::of(live)), |form| (*form).into_live().map(Box::new));
-form!([T: Form, E: Form] Result<T, E> => Result<T::Live, E::Live>, |live| live.as_ref().map(T::of).map_err(E::of),
-    |form| form.map_or_else(|error| error.into_live().map(Err), |value| value.into_live().map(Ok)));
-form!([F: Form<Live: Ord>] Set<F> => BTreeSet<F::Live>, |live| Self(live.iter().map(F::of).collect()),
-    |form| form.0.into_iter().map(F::into_live).collect());
-form!([F: Form] Option<F> => Option<F::Live>, |live| live.as_ref().map(F::of), |form| form.map(F::into_live).transpose());
-form!([F: Form] Vec<F> => Vec<F::Live>, |live| live.iter().map(F::of).collect(),
-    |form| form.into_iter().map(F::into_live).collect());
-form!([F: Form] Range<F> => Range<F::Live>, |live| F::of(&live.start)..F::of(&live.end),
-    |form| Ok(form.start.into_live()?..form.end.into_live()?));
-form!([A: Form, B: Form] (A, B) => (A::Live, B::Live), |live| (A::of(&live.0), B::of(&live.1)),
-    |form| Ok((form.0.into_live()?, form.1.into_live()?)));
-form!([F: Form, const N: usize] [F; N] => [F::Live; N], |live| live.each_ref().map(F::of),
-    |form| Vec::from(form).into_live()?.try_into().map_err(|_| unreachable!("the lengths are equal")));
-form!([K: Form<Live: Ord>, V: Form] Map<K, V> => BTreeMap<K::Live, V::Live>,
-    |live| Self(live.iter().map(|(key, value)| (K::of(key), V::of(value))).collect()),
-    |form| form.0.into_iter().map(Form::into_live).collect());
-form!([F: Form] Shared<F> => Arc<F::Live>, |live| Self(F::of(live)), |form| form.0.into_live().map(Arc::new));
-form!([] Wide => i128, |live| Self((live >> 64) as i64, *live as u64),
-    |form| Ok(i128::from(form.0) << 64 | i128::from(form.1)));
-form!([] Blob => Bytes, |live| Self(live.clone()), |form| Ok(form.0));
+form!(u8, u16, u32, usize);
+form!([] u64 => u64, |live, sink| sink.number(*live), |reader| reader.number());
+form!([] () => (), |_live, sink| sink.array(0), |reader| reader.array_of(0));
+form!([] bool => bool, |live, sink| sink.flag(*live), |reader| reader.flag());
+form!([] String => String, |live, sink| sink.text(live), |reader| reader.text().map(String::from));
+form!([] Blob => Bytes, |live, sink| sink.bytes(live), |reader| reader.bytes().map(Bytes::copy_from_slice));
+form!([F: Form] Box<F> => Box<F::Live>, |live, sink| F::write(live, sink), |reader| F::read(reader).map(Box::new));
+form!([F: Form] Shared<F> => Arc<F::Live>, |live, sink| F::write(live, sink), |reader| F::read(reader).map(Arc::new));
+form!([A: Form, B: Form] (A, B) => (A::Live, B::Live), |live, sink| write_pair::<A, B>(&live.0, &live.1, sink),
+    |reader| reader.array_of(2).and_then(|()| Ok((A::read(reader)?, B::read(reader)?))));
+form!([F: Form] Range<F> => Range<F::Live>, |live, sink| write_pair::<F, F>(&live.start, &live.end, sink),
+    |reader| <(F, F)>::read(reader).map(|(start, end)| start..end));
+form!([] Duration => Duration, |live, sink| write_pair::<u64, u32>(&live.as_secs(), &live.subsec_nanos(), sink), |reader| {
+    let (seconds, nanos) = <(u64, u64)>::read(reader)?;
+    Duration::from_secs(seconds).checked_add(Duration::from_nanos(nanos)).ok_or(Flaw::TooLarge)
+});
+form!([] Wide => i128, |live, sink| {
+    sink.array(2);
+    sink.signed((live >> 64) as i64);
+    sink.number(*live as u64);
+}, |reader| reader.array_of(2).and_then(|()| Ok(i128::from(reader.signed()?) << 64 | i128::from(reader.number()?))));
+form!([T: Form, E: Form] Result<T, E> => Result<T::Live, E::Live>, |live, sink| match live {
+    Ok(value) => write_pair::<u8, T>(&0, value, sink),
+    Err(error) => write_pair::<u8, E>(&1, error, sink),
+}, |reader| match reader.array_of(2).and_then(|()| reader.number())? {
+    0 => T::read(reader).map(Ok),
+    1 => E::read(reader).map(Err),
+    _ => Err(Flaw::UnknownVariant),
+});
+form!([F: Form] Vec<F> => Vec<F::Live>, |live, sink| write_all::<F>(live.iter(), sink), |reader| {
+    let length = reader.array()?;
+    let mut list = Vec::with_capacity(length.min(RESERVED_MAX) as usize);
+    for _ in 0..length {
+        list.push(F::read(reader)?);
+    }
+    Ok(list)
+});
+form!([F: Form, const N: usize] [F; N] => [F::Live; N], |live, sink| write_all::<F>(live.iter(), sink), |reader| {
+    reader.array_of(N)?;
+    let mut array = [const { None }; N];
+    for element in &mut array {
+        *element = Some(F::read(reader)?);
+    }
+    Ok(array.map(|element| element.expect("every element has been read")))
+});
+form!([F: Form<Live: Ord>] Set<F> => BTreeSet<F::Live>, |live, sink| write_all::<F>(live.iter(), sink),
+    |reader| Vec::<F>::read(reader).map(BTreeSet::from_iter));
+form!([K: Form<Live: Ord>, V: Form] Map<K, V> => BTreeMap<K::Live, V::Live>, |live, sink| {
+    sink.array(live.len());
+    live.iter().for_each(|(key, value)| write_pair::<K, V>(key, value, sink));
+}, |reader| {
+    let mut map = BTreeMap::new();
+    for _ in 0..reader.array()? {
+        let (key, value) = <(K, V)>::read(reader)?;
+        map.insert(key, value);
+    }
+    Ok(map)
+});
+
+impl<F: Form> Form for Option<F> {
+    type Live = Option<F::Live>;
+
+    #[inline]
+    fn write(live: &Self::Live, sink: &mut impl Sink) {
+        match live {
+            Some(value) => F::write(value, sink),
+            None => sink.null(),
+        }
+    }
+
+    #[inline]
+    fn read(reader: &mut Reader) -> Result<Self::Live, Flaw> {
+        if reader.null() { Ok(None) } else { F::read(reader).map(Some) }
+    }
+
+    #[inline]
+    fn absent() -> Option<Self::Live> {
+        Some(None)
+    }
+
+    #[inline]
+    fn is_absent(live: &Self::Live) -> bool {
+        live.is_none()
+    }
+}
+
+/// Writes two values as the form `(A, B)` does.
+#[inline]
+pub fn write_pair<A: Form, B: Form>(first: &A::Live, second: &B::Live, sink: &mut impl Sink) {
+    sink.array(2);
+    A::write(first, sink);
+    B::write(second, sink);
+}
+
+fn write_all<'a, F: Form<Live: 'a>>(
+    elements: impl ExactSizeIterator<Item = &'a F::Live>,
+    sink: &mut impl Sink,
+) {
+    sink.array(elements.len());
+    elements.for_each(|element| F::write(element, sink));
+}
 
 /// The form of a `BTreeMap`: its pairs, in order.
-#[derive(Encode, Decode)]
-#[cbor(transparent)]
-pub struct Map<K, V>(#[n(0)] Vec<(K, V)>);
+pub struct Map<K, V>(PhantomData<(K, V)>);
 
 /// The form of a `BTreeSet`: its elements, in order.
-#[derive(Encode, Decode)]
-#[cbor(transparent)]
-pub struct Set<F>(#[n(0)] Vec<F>);
+pub struct Set<F>(PhantomData<F>);
 
 /// The form of an `Arc`, which is encoded as its contents.
-#[derive(Encode, Decode)]
-#[cbor(transparent)]
-pub struct Shared<F>(#[n(0)] F);
+pub struct Shared<F>(PhantomData<F>);
 
 /// The form of an `i128`, which CBOR lacks: its high and low halves.
-#[derive(Default, Encode, Decode)]
-pub struct Wide(#[n(0)] i64, #[n(1)] u64);
+pub enum Wide {}
 
 /// The form of [`Bytes`]: one byte string, not a list of numbers.
-#[derive(Default)]
-pub struct Blob(pub Bytes);
-
-impl<C> Encode<C> for Blob {
-    fn encode<W: minicbor::encode::Write>(
-        &self,
-        encoder: &mut Encoder<W>,
-        _: &mut C,
-    ) -> Result<(), minicbor::encode::Error<W::Error>> {
-        encoder.bytes(&self.0)?.ok()
-    }
-}
-
-impl<C> Decode<'_, C> for Blob {
-    fn decode(decoder: &mut Decoder, _: &mut C) -> Result<Self, minicbor::decode::Error> {
-        Ok(Self(Bytes::copy_from_slice(decoder.bytes()?)))
-    }
-}
+pub enum Blob {}
 
 #[cfg(test)]
 mod tests {
@@ -269,8 +389,8 @@ mod tests {
     forms! {
         struct OldForm for Old { 0 size: u64, 1 kind: OldKindForm }
         enum OldKindForm for OldKind { 0 File }
-        struct NewForm for New { 0 size: u64, 1 kind: NewKindForm, #[cbor(default)] 2 tags: Vec<Blob> }
-        enum NewKindForm for NewKind { 0 File { #[cbor(default)] 0 sealed: bool }, 1 Link(0 time: Wide) }
+        struct NewForm for New { 0 size: u64, 1 kind: NewKindForm, #[default] 2 tags: Vec<Blob> }
+        enum NewKindForm for NewKind { 0 File { #[default] 0 sealed: bool }, 1 Link(0 time: Wide) }
     }
 
     const OLD: Old = Old { size: 7, kind: OldKind::File };
@@ -286,6 +406,33 @@ mod tests {
         let new = New { tags: vec!["a".into()], size: 7, kind: NewKind::File { sealed: true } };
         let bytes = <(NewForm, u8)>::to_bytes(&(new, 9));
         assert_eq!(<(OldForm, u8)>::parse(&bytes).unwrap(), (OLD, 9));
+    }
+
+    #[test]
+    fn numbers_of_every_width_are_written_as_the_cbor_library_writes_them() {
+        for number in (0..64).flat_map(|bit| [(1_u64 << bit) - 1, 1 << bit]).chain([23, 24, u64::MAX]) {
+            assert_eq!(u64::to_bytes(&number), minicbor::to_vec(number).unwrap());
+            assert_eq!(u64::parse(&u64::to_bytes(&number)).unwrap(), number);
+            assert_eq!(u32::parse(&u64::to_bytes(&number)).ok(), u32::try_from(number).ok());
+            let (high, wide) = (!number as i64, i128::from(!number as i64) << 64);
+            assert_eq!(Wide::to_bytes(&wide), minicbor::to_vec((high, 0)).unwrap());
+            assert_eq!(Wide::parse(&Wide::to_bytes(&wide)).unwrap(), wide);
+        }
+    }
+
+    #[test]
+    fn an_unknown_variant_in_an_optional_field_makes_it_none() {
+        #[derive(Debug, PartialEq)]
+        struct Outer<T> {
+            inner: Option<T>,
+            after: u8,
+        }
+        forms! {
+            struct OldOuter for Outer<Old> { 0 inner: Option<OldForm>, 2 after: u8 }
+            struct NewOuter for Outer<New> { 0 inner: Option<NewForm>, 2 after: u8 }
+        }
+        let new = Outer { inner: Some(New { tags: Vec::new(), size: 7, kind: NewKind::Link(1) }), after: 9 };
+        assert_eq!(OldOuter::parse(&NewOuter::to_bytes(&new)).unwrap(), Outer { inner: None, after: 9 });
     }
 
     #[test]

@@ -9,8 +9,6 @@
 
 pub mod forms;
 
-use std::convert::Infallible;
-
 use minicbor::Decoder;
 use minicbor::data::Type;
 pub use sixfold_format::{Form, Malformed};
@@ -47,7 +45,7 @@ macro_rules! encoded {
             }
 
             fn size(&self) -> usize {
-                $crate::wire::size_of_form::<$form>(self)
+                <$form as $crate::wire::Form>::size(self)
             }
 
             fn parse(bytes: &[u8]) -> ::std::result::Result<Self, $crate::wire::Malformed> {
@@ -59,7 +57,7 @@ macro_rules! encoded {
 
 /// `value` as bytes.
 pub fn encode(value: &impl Encoded) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    let mut buffer = Vec::with_capacity(128);
     value.append(&mut buffer);
     buffer
 }
@@ -67,24 +65,6 @@ pub fn encode(value: &impl Encoded) -> Vec<u8> {
 /// How many bytes `value` encodes to.
 pub fn size(value: &impl Encoded) -> usize {
     value.size()
-}
-
-/// How many bytes `live` encodes to in the form `F`. Bulk data is counted, and not copied.
-pub fn size_of_form<F: Form>(live: &F::Live) -> usize {
-    struct Counter(usize);
-
-    impl minicbor::encode::Write for Counter {
-        type Error = Infallible;
-
-        fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
-            self.0 += bytes.len();
-            Ok(())
-        }
-    }
-
-    let mut counter = Counter(0);
-    minicbor::encode(F::of(live), &mut counter).expect("counting cannot fail");
-    counter.0
 }
 
 /// The value whose encoding is exactly `bytes`.

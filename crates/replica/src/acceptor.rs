@@ -1,8 +1,8 @@
 //! The way of a log entry through a server, from its arrival to its acknowledgement.
 //!
-//! 1. [`Acceptor::append`] checks who sent the entry, and puts it in its inode's [`Buffer`].
-//! 2. [`Acceptor::take_buffered`] applies what is known to be committed, and accepts each entry that the [`rules`]
-//!    allow. So one path serves an entry that is in order, one that came early, and one that repair has caught up with.
+//! 1. [`Acceptor::append`] checks who sent the entry. Nearly every entry follows the last one, and is accepted at once.
+//! 2. Any other goes in its inode's [`Buffer`]. [`Acceptor::take_buffered`] applies what is known to be committed, and
+//!    accepts each entry that the same [`rules`] then allow.
 //! 3. [`Acceptor::log_before_reply`] appends the entry to the write-ahead log, and holds its acknowledgement back.
 //! 4. [`Acceptor::acknowledge_synced`] sends the acknowledgement once the store has synced the entry.
 //!
@@ -83,6 +83,12 @@ impl Acceptor {
         // entry's acknowledgement for that of its own. So an entry keeps its grant only if its sender holds that grant.
         let grant = grant_of(cx, &entry);
         if locks.writer(inode, grant) == Some(link) {
+            if self.commit_at_once(cx, locks, inode, committed)?
+                && !entry.is_recovery_entry()
+                && self.obstacle(cx, link, inode, &entry)?.is_none()
+            {
+                return self.accept(cx, link, inode, entry);
+            }
             locks.count_unaccepted(inode, grant, 1);
         } else {
             Arc::make_mut(&mut entry).members[cx.peering.id().slot()] = None;
@@ -99,6 +105,9 @@ impl Acceptor {
         entry: Option<Arc<LogEntry>>,
         committed: Version,
     ) -> Result<()> {
+        if entry.is_none() && self.commit_at_once(cx, locks, inode, committed)? {
+            return Ok(());
+        }
         let before = self.buffer(inode).map_or(0, Buffer::bytes);
         let buffer = self.buffers.entry(inode).or_insert_with(|| Buffer::new(cx.now));
         entry.into_iter().for_each(|entry| buffer.insert(entry, cx.now));
@@ -106,6 +115,26 @@ impl Acceptor {
         self.take_buffered(cx, locks, inode)?;
         self.newly_buffered_bytes += self.buffer(inode).map_or(0, Buffer::bytes).saturating_sub(before);
         Ok(())
+    }
+
+    /// Brings the copy to a `committed` version that it holds, unless something is buffered that may have to go first.
+    /// Returns whether the news needs nothing more.
+    fn commit_at_once(
+        &self,
+        cx: &mut Context,
+        locks: &mut LockTable,
+        inode: InodeId,
+        committed: Version,
+    ) -> Result<bool> {
+        if self.buffers.contains_key(&inode) {
+            return Ok(false);
+        }
+        let copy = cx.store.replica(inode)?;
+        let ReplicaState { committed: reached, partial, .. } = copy.replica_state;
+        Ok(committed <= reached
+            || !partial
+                && copy.holds(committed)
+                && log_commit(cx, locks, inode, WalRecord::Committed(committed))?)
     }
 
     /// Applies what is known to be committed, and accepts what builds on that, until neither gets further.
@@ -160,12 +189,7 @@ impl Acceptor {
         } else {
             return Ok(false);
         };
-        invariants::append_checked(cx.store, inode, record)?;
-        let after = cx.store.replica(inode)?.replica_state;
-        if after.last != before.last {
-            locks.note_caught_up(inode);
-        }
-        Ok(after.committed != before.committed)
+        log_commit(cx, locks, inode, record)
     }
 
     /// Accepts one log entry, if there is one whose grant still stands and that may be prepared now.
@@ -187,13 +211,33 @@ impl Acceptor {
         }
         buffer.remove(entry.version);
         locks.count_unaccepted(inode, grant_of(cx, &entry), -1);
+        self.accept(cx, link, inode, entry)?;
+        Ok(true)
+    }
+
+    fn accept(&mut self, cx: &mut Context, link: LinkId, inode: InodeId, entry: Arc<LogEntry>) -> Result<()> {
         cx.stats.entries_accepted += 1;
         if frees_space(&entry) {
             cx.room.expect(cx.now);
         }
         let reply = InodeReply::Accepted(entry.version);
         self.log_before_reply(cx, inode, WalRecord::Accept(entry), Some((link, reply)))?;
-        Ok(true)
+        Ok(())
+    }
+
+    /// What an entry whose grant stands would have to wait for.
+    fn obstacle(
+        &self,
+        cx: &mut Context,
+        link: LinkId,
+        inode: InodeId,
+        entry: &LogEntry,
+    ) -> Result<Option<Obstacle>> {
+        let state = cx.replica_state(inode)?;
+        match rules::may_prepare(entry, state, cx.store.replica(inode)?) {
+            Ok(()) => self.lack_of_room(cx, link, inode, entry),
+            Err(obstacle) => Ok(Some(obstacle)),
+        }
     }
 
     /// Of the buffered entries whose grant still stands, the first that the copy can take, or else the first of all.
@@ -207,10 +251,11 @@ impl Acceptor {
         let mut first = None;
         for entry in buffer.uncommitted() {
             let Some(link) = locks.writer(inode, grant_of(cx, entry)) else { continue };
-            let state = cx.replica_state(inode)?;
-            match rules::may_prepare(entry, state, cx.store.replica(inode)?) {
-                Ok(()) => return Ok(Some((link, entry.clone(), self.lack_of_room(cx, link, inode, entry)?))),
-                Err(obstacle) => _ = first.get_or_insert((link, entry, obstacle)),
+            match self.obstacle(cx, link, inode, entry)? {
+                room @ (None | Some(Obstacle::NoRoom | Obstacle::TooMuchUnsettled)) => {
+                    return Ok(Some((link, entry.clone(), room)));
+                }
+                Some(obstacle) => _ = first.get_or_insert((link, entry, obstacle)),
             }
         }
         Ok(first.map(|(link, entry, obstacle)| (link, entry.clone(), Some(obstacle))))
@@ -264,7 +309,7 @@ impl Acceptor {
             }
             if unsynced.is_empty() {
                 self.unsynced.remove(&inode);
-                locks.touch(inode);
+                locks.note_ready(inode);
             }
         }
     }
@@ -412,6 +457,17 @@ impl Acceptor {
         }
         Ok(())
     }
+}
+
+/// Logs a record that commits a version, and returns whether the copy's committed version has moved.
+fn log_commit(cx: &mut Context, locks: &mut LockTable, inode: InodeId, record: WalRecord) -> Result<bool> {
+    let before = cx.store.replica(inode)?.replica_state;
+    invariants::append_checked(cx.store, inode, record)?;
+    let after = cx.store.replica(inode)?.replica_state;
+    if after.last != before.last {
+        locks.note_caught_up(inode);
+    }
+    Ok(after.committed != before.committed)
 }
 
 /// The grant under which this server may accept a log entry. It has none if the entry's writer left it out.

@@ -29,7 +29,7 @@ pub struct Done(Finished);
 
 enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
-    Read(Reader, Data, Instant),
+    Read(Reader, Result<Data>, Instant),
 }
 
 impl Job {
@@ -38,7 +38,7 @@ impl Job {
         Done(match self.0 {
             Work::Store(job, began) => Finished::Store(job.run(), began),
             Work::Read(reader, read, asked_at) => {
-                Finished::Read(reader, Data::Fragments(read.load()), asked_at)
+                Finished::Read(reader, read.load().map(Data::Fragments), asked_at)
             }
         })
     }
@@ -102,7 +102,7 @@ impl DiskJobs {
                 if is_slow(took) {
                     stalls.report(Wait::Read, cx.now, || reader.explain_wait(cx, took));
                 }
-                reads.finish(cx, reader, data);
+                reads.finish(cx, reader, data?);
                 Ok(())
             }
         }

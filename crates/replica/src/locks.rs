@@ -31,14 +31,16 @@ pub(crate) struct LockTable {
     contended: BTreeSet<InodeId>,
     /// Inodes whose locks are to be reviewed.
     touched: BTreeSet<InodeId>,
+    /// Inodes whose locks were last reviewed while their copies could not be shown.
+    unready: BTreeSet<InodeId>,
     /// What the ticket clock showed, and when.
     ticket_clock: (Ticket, Instant),
 }
 
 impl LockTable {
     pub(crate) fn new(now: Instant) -> Self {
-        let (queues, by_session, contended, touched) = Default::default();
-        Self { queues, by_session, contended, touched, ticket_clock: (Ticket(0), now) }
+        let (queues, by_session, contended, touched, unready) = Default::default();
+        Self { queues, by_session, contended, touched, unready, ticket_clock: (Ticket(0), now) }
     }
 
     /// Queues a request, in place of whatever the session held or asked for before.
@@ -113,8 +115,15 @@ impl LockTable {
     }
 
     /// Has an inode's lock reviewed in the next run.
-    pub(crate) fn touch(&mut self, inode: InodeId) {
+    fn touch(&mut self, inode: InodeId) {
         self.touched.insert(inode);
+    }
+
+    /// Has an inode's lock reviewed again, if its last review could grant nothing because the copy was not ready.
+    pub(crate) fn note_ready(&mut self, inode: InodeId) {
+        if self.unready.remove(&inode) {
+            self.touch(inode);
+        }
     }
 
     pub(crate) fn touch_all(&mut self) {
@@ -148,6 +157,9 @@ impl LockTable {
         let Some(queue) = self.queues.get_mut(&inode) else { return Ok(Vec::new()) };
         let revoked = queue.grant(cx, inode, is_synced)?;
         let deaf = queue.recall(cx, inode);
+        if !is_synced {
+            self.unready.insert(inode);
+        }
         if queue.has_waiters() {
             self.contended.insert(inode);
         } else {

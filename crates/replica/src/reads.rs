@@ -118,7 +118,7 @@ impl Reads {
                         }
                         None
                     }
-                    read => read.map(|read| Data::Fragments(read.load())),
+                    read => read.map(Read::load).transpose()?.map(Data::Fragments),
                 }
             }
             Want::Items(_) | Want::Fragments(_) => None,

@@ -97,7 +97,7 @@ fn read_bulk(driver: &mut Driver) {
         Mutex::new(stripes.map(|stripes| driver.store.fragments(inode(0), at, stripes).unwrap().unwrap()));
     let load_all = || {
         for read in std::iter::from_fn(|| reads.lock().next()) {
-            assert_eq!(read.load().fragments.count() as u64, BULK_FRAGMENTS);
+            assert_eq!(read.load().unwrap().fragments.count() as u64, BULK_FRAGMENTS);
         }
     };
     thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(load_all))));
@@ -129,7 +129,10 @@ fn open(folder: &Path) {
     for file in (0..50_000).map(|_| inode(fastrand::u64(..files))) {
         let start = Instant::now();
         let at = driver.store.replica(file).unwrap().replica_state.committed;
-        assert_eq!(driver.store.fragments(file, at, 0..1).unwrap().unwrap().load().fragments.count(), 1);
+        assert_eq!(
+            driver.store.fragments(file, at, 0..1).unwrap().unwrap().load().unwrap().fragments.count(),
+            1
+        );
         times.push(start.elapsed());
     }
     report("read", times);

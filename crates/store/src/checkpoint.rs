@@ -20,6 +20,7 @@ use crate::format::{
     self,
     row::{self, Kind},
 };
+use crate::lookup::SpanLookups;
 use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
 use crate::span::{Dead, Place, Spans, not_empty};
@@ -57,6 +58,8 @@ pub(crate) struct Checkpoint {
     /// One for each of the memtable's deltas, in the same order.
     changed: Vec<Changed>,
     tombstones: QueueChange,
+    /// The reads that need the index as it is before this checkpoint.
+    lookups: SpanLookups,
     /// The addresses that are reserved for the memtable's fragments.
     room: Range<u64>,
     /// As of when the checkpoint began. Running it adds what it frees.
@@ -79,12 +82,13 @@ impl Checkpoint {
         memtable: Arc<Memtable>,
         changed: Vec<Changed>,
         tombstones: QueueChange,
+        lookups: SpanLookups,
         room: Range<u64>,
         mark: Mark,
         wal_kept_bytes: u64,
     ) -> Self {
         assert_eq!(memtable.deltas().len(), changed.len());
-        Self { memtable, changed, tombstones, room, mark, wal_kept_bytes, outcome: None }
+        Self { memtable, changed, tombstones, lookups, room, mark, wal_kept_bytes, outcome: None }
     }
 
     /// All bulk fragments below this address must be synced before the checkpoint runs, since its rows name them.
@@ -111,6 +115,7 @@ impl Checkpoint {
         writes.set::<format::Mark>(row::mark(), Some(&mark));
 
         writes.pack.write(storage)?;
+        self.lookups.complete(storage)?;
         storage.commit(writes.batch)?;
         if let Err(error) = storage.disk().shorten(FileName::Wal(!mark.start.file), self.wal_kept_bytes) {
             tracing::warn!(%error, "cannot shorten the WAL");

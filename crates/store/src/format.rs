@@ -7,8 +7,7 @@ pub(crate) mod row;
 
 use std::ops::Range;
 
-use minicbor::{Decode, Encode};
-use sixfold_format::{Blob, Form, Malformed, Map, Shared, forms};
+use sixfold_format::{Blob, Flaw, Form, Map, Reader, Shared, Sink, forms};
 use sixfold_protocol::{FRAGMENT, STRIPE, entry, generation, id, item, metadata, runs};
 
 use crate::disk::Disk;
@@ -68,7 +67,7 @@ forms! {
 
     /// The row of an inode or of a tombstone.
     pub(crate) struct InodeRow for state::InodeRow {
-        0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>>, #[cbor(default)] 3 is_written_off: bool,
+        0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>>, #[default] 3 is_written_off: bool,
     }
     struct Replica for record::Replica {
         0 replica_state: ReplicaState, 1 metadata: Metadata, 2 prepared: Vec<Shared<LogEntry>>,
@@ -97,33 +96,36 @@ forms! {
 }
 
 /// A span in a row or a WAL record. It is never a hole or in memory, and has no place if its fragments are lost.
-#[derive(Encode, Decode)]
-pub(crate) struct Span {
-    #[n(0)]
+pub(crate) enum Span {}
+
+struct StoredSpan {
     stripes: Range<u64>,
-    #[n(1)]
     version: u64,
-    #[n(2)]
     address_and_tail: Option<(u64, u16)>,
+}
+
+forms! {
+    struct StoredSpanForm for StoredSpan { 0 stripes: Range<u64>, 1 version: u64, 2 address_and_tail: Option<(u64, u16)> }
 }
 
 impl Form for Span {
     type Live = span::Span;
 
-    fn of(span: &span::Span) -> Self {
+    fn write(span: &span::Span, sink: &mut impl Sink) {
         assert!(!span.stripes.is_empty(), "an empty span would replace the row of the span before it");
         let address_and_tail = match span.place {
             Place::ExtentStore { address, tail } => Some((address, tail)),
             Place::Lost => None,
             Place::Hole | Place::Memory(_) => panic!("stripes {:?} have no place on disk", span.stripes),
         };
-        Self { stripes: span.stripes.clone(), version: span.version, address_and_tail }
+        let stored = StoredSpan { stripes: span.stripes.clone(), version: span.version, address_and_tail };
+        StoredSpanForm::write(&stored, sink);
     }
 
-    fn into_live(self) -> std::result::Result<span::Span, Malformed> {
-        let Self { stripes, version, address_and_tail } = self;
+    fn read(reader: &mut Reader) -> std::result::Result<span::Span, Flaw> {
+        let StoredSpan { stripes, version, address_and_tail } = StoredSpanForm::read(reader)?;
         if stripes.is_empty() || address_and_tail.is_some_and(|(_, tail)| usize::from(tail) > FRAGMENT) {
-            return Err(Malformed("a span is empty, or its last fragment is too long".into()));
+            return Err(Flaw::Unsound);
         }
         let place =
             address_and_tail.map_or(Place::Lost, |(address, tail)| Place::ExtentStore { address, tail });
@@ -132,20 +134,17 @@ impl Form for Span {
 }
 
 /// Runs of stripes or of fragments, each with its first stripe.
-#[derive(Encode, Decode)]
-#[cbor(transparent)]
-struct Runs<const UNIT: usize>(#[n(0)] Vec<(u64, Blob)>);
+enum Runs<const UNIT: usize> {}
 
 impl<const UNIT: usize> Form for Runs<UNIT> {
     type Live = runs::Runs<UNIT>;
 
-    fn of(runs: &Self::Live) -> Self {
-        Self(runs.iter().map(|(first, bytes)| (first, Blob::of(bytes))).collect())
+    fn write(runs: &Self::Live, sink: &mut impl Sink) {
+        Map::<u64, Blob>::write(runs.by_first_stripe(), sink);
     }
 
-    fn into_live(self) -> std::result::Result<Self::Live, Malformed> {
-        runs::Runs::checked(self.0.into_live()?)
-            .ok_or_else(|| Malformed("runs overlap, or are not whole".into()))
+    fn read(reader: &mut Reader) -> std::result::Result<Self::Live, Flaw> {
+        runs::Runs::checked(Map::<u64, Blob>::read(reader)?).ok_or(Flaw::Unsound)
     }
 }
 

@@ -18,6 +18,7 @@ mod extent_store;
 mod format;
 mod identity;
 mod job;
+mod lookup;
 mod memtable;
 mod options;
 mod read;

@@ -8,14 +8,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sixfold_protocol::entry::LogEntry;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use sixfold_protocol::entry::Change;
 use sixfold_protocol::item::Key;
-use sixfold_protocol::metadata::Life;
-use sixfold_protocol::{FRAGMENT, InodeId};
+use sixfold_protocol::metadata::{Life, Metadata};
+use sixfold_protocol::{FRAGMENT, InodeId, Version};
 
 use crate::Patch;
-use crate::record::{entry_spans, fragment_range_spans, lost_spans};
+use crate::record::{fragment_range_spans, lost_spans};
 use crate::span::{Dead, STRIDE, Span, Spans};
+
+/// Bounds the time that one read may have to spend on sorting.
+const UNSORTED_ITEMS_MAX: usize = 2048;
 
 /// The memtable that takes changes, and the one before it while a checkpoint is writing that.
 #[derive(Default)]
@@ -43,8 +47,25 @@ pub(crate) struct Memtable {
 #[derive(Default)]
 pub(crate) struct Delta {
     older: Older,
-    items: BTreeMap<Key, Option<Bytes>>,
+    /// A frozen memtable is shared with its checkpoint, and whichever thread first reads the items sorts them.
+    items: Mutex<Items>,
     spans: Spans,
+}
+
+/// Items are written far more often than a server reads them, since their leader has them in its cache. So a write only
+/// appends, and the sorting is usually left to the checkpoint.
+#[derive(Default)]
+struct Items {
+    sorted: BTreeMap<Key, Option<Bytes>>,
+    /// These are newer than the sorted ones, and the newest is last.
+    unsorted: Vec<(Key, Option<Bytes>)>,
+}
+
+impl Items {
+    fn sorted(&mut self) -> &mut BTreeMap<Key, Option<Bytes>> {
+        self.sorted.extend(self.unsorted.drain(..));
+        &mut self.sorted
+    }
 }
 
 /// What becomes of all that older memtables and the index have for an inode.
@@ -100,6 +121,11 @@ impl Memtables {
         &self.active
     }
 
+    /// The inodes whose state may differ from the index's. One may come twice.
+    pub(crate) fn inodes(&self) -> impl Iterator<Item = InodeId> {
+        self.both().flat_map(|memtable| memtable.deltas.keys().copied())
+    }
+
     /// An inode's deltas, oldest first.
     pub(crate) fn deltas_of(&self, inode: InodeId) -> impl Iterator<Item = &Delta> {
         self.both().filter_map(move |memtable| memtable.deltas.get(&inode))
@@ -146,8 +172,8 @@ impl Delta {
         self.older
     }
 
-    pub(crate) fn items(&self) -> &BTreeMap<Key, Option<Bytes>> {
-        &self.items
+    pub(crate) fn items(&self) -> MappedMutexGuard<'_, BTreeMap<Key, Option<Bytes>>> {
+        MutexGuard::map(self.items.lock(), Items::sorted)
     }
 
     pub(crate) fn spans(&self) -> &Spans {
@@ -172,29 +198,48 @@ impl Delta {
         *self = Self { older, ..Self::default() };
     }
 
-    /// Applies a log entry. `bulk` has those of its fragments that are in the extent store already.
-    pub(crate) fn apply(&mut self, entry: &LogEntry, bulk: Vec<Span>, dead: &mut Dead) {
-        let change = &entry.change;
-        self.write(&change.items, &change.holes, entry_spans(entry).chain(bulk), dead);
-        if change.metadata.life == Life::Gone {
+    /// Applies a log entry's change, and returns the new metadata. `bulk` has those of its fragments that are in the
+    /// extent store already.
+    pub(crate) fn apply(
+        &mut self,
+        version: Version,
+        change: Change<FRAGMENT>,
+        bulk: Vec<Span>,
+        dead: &mut Dead,
+    ) -> Metadata {
+        let Change { metadata, items, holes, runs } = change;
+        let spans =
+            runs.into_iter().map(|(first, run)| Span::in_memory(first, version.stripe_version(), run));
+        self.write(items, holes, spans.chain(bulk), dead);
+        if metadata.life == Life::Gone {
             self.clear(dead);
         }
+        metadata
     }
 
-    pub(crate) fn patch(&mut self, patch: &Patch, bulk: Vec<Span>, dead: &mut Dead) {
-        let spans = lost_spans(&patch.fragment_range).chain(fragment_range_spans(&patch.fragment_range));
-        self.write(&patch.items, &patch.holes, spans.chain(bulk), dead);
+    pub(crate) fn patch(
+        &mut self,
+        Patch { items, holes, fragment_range }: Patch,
+        bulk: Vec<Span>,
+        dead: &mut Dead,
+    ) {
+        let spans = lost_spans(&fragment_range).chain(fragment_range_spans(&fragment_range));
+        self.write(items, holes, spans.chain(bulk), dead);
     }
 
     fn write(
         &mut self,
-        items: &BTreeMap<Key, Option<Bytes>>,
-        holes: &[Range<u64>],
+        items: BTreeMap<Key, Option<Bytes>>,
+        holes: Vec<Range<u64>>,
         spans: impl Iterator<Item = Span>,
         dead: &mut Dead,
     ) {
-        self.items.extend(items.iter().map(|(key, value)| (key.clone(), value.clone())));
-        for span in holes.iter().cloned().map(Span::hole).chain(spans) {
+        let held = self.items.get_mut();
+        held.unsorted.extend(items);
+        if held.unsorted.len() >= UNSORTED_ITEMS_MAX {
+            held.sorted();
+        }
+        for span in holes.into_iter().map(Span::hole).chain(spans) {
             self.spans.cover(span, |hidden| dead.insert(hidden));
         }
     }

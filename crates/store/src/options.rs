@@ -40,7 +40,7 @@ impl Default for Options {
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
             bulk_fragments: 32,
-            cached_replicas: 32_768,
+            cached_replicas: 131_072,
             reserve_bytes: 1 << 30,
             scrub_bytes_per_second: 16 << 20,
             scrub_rest: Duration::from_secs(600),

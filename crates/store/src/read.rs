@@ -11,42 +11,62 @@ use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{FRAGMENT, InodeId};
 
 use crate::disk::{BLOCK, Cache};
+use crate::error::Result;
 use crate::extent_store;
+use crate::lookup::SpanLookup;
 use crate::reclaim::ReadGuard;
-use crate::span::{CHECKSUM, Place, STRIDE, Span};
+use crate::span::{CHECKSUM, Place, STRIDE, Span, Spans};
 use crate::storage::Storage;
 
 /// Some fragments of one version of an inode, whatever is logged or freed before they are loaded.
 pub struct Read {
     storage: Arc<Storage>,
     inode: InodeId,
-    /// In order, and without holes.
-    spans: Vec<Span>,
+    /// The spans and holes that lie over the index, in order.
+    newer: Vec<Span>,
+    lookup: Option<Arc<SpanLookup>>,
     _guard: ReadGuard,
 }
 
 impl Read {
-    pub(crate) fn new(storage: Arc<Storage>, inode: InodeId, spans: Vec<Span>, guard: ReadGuard) -> Self {
-        assert!(spans.is_sorted_by(|a, b| a.stripes.end <= b.stripes.start));
-        Self { storage, inode, spans, _guard: guard }
+    pub(crate) fn new(
+        storage: Arc<Storage>,
+        inode: InodeId,
+        newer: Vec<Span>,
+        lookup: Option<Arc<SpanLookup>>,
+        guard: ReadGuard,
+    ) -> Self {
+        assert!(newer.is_sorted_by(|a, b| a.stripes.end <= b.stripes.start));
+        Self { storage, inode, newer, lookup, _guard: guard }
     }
 
-    /// Whether [`load`](Self::load) will block.
+    /// Whether [`load`](Self::load) will block, on the index or on the extent store.
     pub fn needs_disk(&self) -> bool {
-        self.spans.iter().any(|span| span.addresses().is_some())
+        self.lookup.is_some() || self.newer.iter().any(|span| span.addresses().is_some())
     }
 
-    /// How many fragments it covers.
+    /// At most how many fragments it covers.
     pub fn count(&self) -> u64 {
-        self.spans.iter().map(Span::count).sum()
+        let looked_up = self.lookup.as_ref().map_or(0..0, |lookup| lookup.stripes());
+        let others = self.newer.iter().filter(|span| !looked_up.contains(&span.stripes.start));
+        others.map(Span::count).sum::<u64>() + (looked_up.end - looked_up.start)
     }
 
-    /// Gets the fragments. Damaged ones are left out.
-    pub fn load(self) -> FragmentRange {
-        FragmentRange {
-            extents: extents(&self.spans),
-            fragments: load(&self.storage, self.inode, &self.spans, Cache::Use),
+    /// Gets the fragments. Damaged ones are left out. An error is of the index, and is final for the store.
+    pub fn load(self) -> Result<FragmentRange> {
+        let mut spans = self.newer;
+        if let Some(lookup) = self.lookup {
+            let stored =
+                lookup.spans(&self.storage)?.into_iter().filter_map(|span| span.within(&lookup.stripes()));
+            let mut all = Spans::default();
+            stored.chain(spans).for_each(|span| all.cover(span, drop));
+            spans = all.iter().collect();
         }
+        spans.retain(|span| span.place != Place::Hole);
+        Ok(FragmentRange {
+            extents: extents(&spans),
+            fragments: load(&self.storage, self.inode, &spans, Cache::Use),
+        })
     }
 }
 

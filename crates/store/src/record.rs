@@ -101,16 +101,21 @@ impl Replica {
         if version == self.replica_state.committed {
             return Some(&[]);
         }
-        [&self.prepared, &self.superseded].into_iter().find_map(|entries| {
-            let through = &entries[..=entries.iter().position(|entry| entry.version == version)?];
-            Some(&through[last_recovery_entry(through)..])
-        })
+        [&self.prepared, &self.superseded]
+            .into_iter()
+            .find_map(|entries| Some(&entries[leading_to(entries, version)?]))
     }
 
     /// The superseded entries, then the prepared ones.
     pub(crate) fn entries_mut(&mut self) -> impl Iterator<Item = &mut Arc<LogEntry>> {
         self.superseded.iter_mut().chain(&mut self.prepared)
     }
+}
+
+/// The places of those `entries` that lead from the committed version to `version`, if one of them has that version.
+pub(crate) fn leading_to(entries: &[Arc<LogEntry>], version: Version) -> Option<Range<usize>> {
+    let end = entries.iter().position(|entry| entry.version == version)? + 1;
+    Some(last_recovery_entry(&entries[..end])..end)
 }
 
 /// Where the log entries that count begin: at the last recovery entry, if there is one.
@@ -146,11 +151,17 @@ impl WalRecord {
         if let Self::Accept(entry) | Self::Learn(entry) = self { Some(entry) } else { None }
     }
 
-    /// The fragments that the record writes.
-    pub(crate) fn spans(&self) -> Vec<Span> {
+    /// The runs of fragments that the record writes, if they have at least `count` fragments.
+    pub(crate) fn spans_of_at_least(&self, count: u64) -> Vec<Span> {
         match self {
-            Self::Accept(entry) | Self::Learn(entry) => entry_spans(entry).collect(),
-            Self::Patch(patch) => fragment_range_spans(&patch.fragment_range).collect(),
+            Self::Accept(entry) | Self::Learn(entry) => {
+                let runs = entry.change.runs.iter().filter(|(_, run)| (run.len() / FRAGMENT) as u64 >= count);
+                runs.map(|(first, run)| Span::in_memory(first, entry.version.stripe_version(), run.clone()))
+                    .collect()
+            }
+            Self::Patch(patch) => {
+                fragment_range_spans(&patch.fragment_range).filter(|span| span.count() >= count).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -185,14 +196,6 @@ impl WalRecord {
             other => other.clone(),
         }
     }
-}
-
-pub(crate) fn entry_spans(entry: &LogEntry) -> impl Iterator<Item = Span> {
-    entry
-        .change
-        .runs
-        .iter()
-        .map(|(first, fragments)| Span::in_memory(first, entry.version.stripe_version(), fragments.clone()))
 }
 
 pub(crate) fn fragment_range_spans(fragment_range: &FragmentRange) -> impl Iterator<Item = Span> {

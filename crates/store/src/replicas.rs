@@ -3,11 +3,13 @@
 //! An inode that is not in memory is exactly as the index has it, and has no log entries with bulk fragments. So a
 //! miss can be served from the index at any time, also while a checkpoint is committing.
 
-use std::collections::{BTreeMap, btree_map};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::sync::Arc;
 
+use indexmap::IndexMap;
 use sixfold_protocol::InodeId;
+use sixfold_protocol::hash::KeyedHasher;
 use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
@@ -30,10 +32,12 @@ const ROW_BYTES: usize = 4096;
 /// Keeps the digests, the counts and the queue of tombstones in step with every change to an inode.
 pub(crate) struct Replicas {
     storage: Arc<Storage>,
-    cache: BTreeMap<(u16, InodeId), Cached>,
+    cache: IndexMap<InodeId, Cached, KeyedHasher>,
     capacity: usize,
-    /// The hand of the clock: the last inode that was considered for eviction.
-    hand: (u16, InodeId),
+    /// Where in the cache the last inode was found. One request looks at its inode a dozen times.
+    latest: usize,
+    /// The hand of the clock: the next place in the cache to be considered for eviction.
+    hand: usize,
     /// Checkpoints that have begun, and that have finished.
     begun: u64,
     finished: u64,
@@ -101,6 +105,9 @@ struct Cached {
     due: u64,
     /// The rows that the index has, once the last checkpoint that began has finished.
     rows: Rows,
+    /// What the state adds to its bucket's digest, and to the counts.
+    digest: u64,
+    counts: Counts,
     /// Whether anybody has asked for the inode since the hand last passed.
     used: bool,
 }
@@ -120,12 +127,12 @@ impl Replicas {
             let (bucket, digest) = row?;
             digests[usize::from(bucket) % BUCKETS] = digest;
         }
-        let cache = BTreeMap::new();
         Ok(Self {
             storage,
-            cache,
+            cache: IndexMap::default(),
             capacity,
-            hand: Default::default(),
+            latest: 0,
+            hand: 0,
             begun: 0,
             finished: 0,
             digests,
@@ -146,10 +153,12 @@ impl Replicas {
         let cached = self.load(inode)?;
         cached.due = due;
         let state = Arc::make_mut(&mut cached.state);
-        let facts = |state: &State| (state.digest(inode), Counts::of(inode, state), state.is_unsettled());
-        let (old_digest, old_counts, was_unsettled) = facts(state);
+        let was_unsettled = state.is_unsettled();
         change(state);
-        let (digest, counts, is_unsettled) = facts(state);
+        let (digest, counts, is_unsettled) =
+            (state.digest(inode), Counts::of(inode, state), state.is_unsettled());
+        let (old_digest, old_counts) =
+            (replace(&mut cached.digest, digest), replace(&mut cached.counts, counts));
         self.digests[usize::from(bucket_of(inode))] ^= old_digest ^ digest;
         if let Some(audit) = self.audits.get_mut(&bucket_of(inode)).filter(|audit| inode < audit.next) {
             audit.digest ^= old_digest ^ digest;
@@ -188,7 +197,18 @@ impl Replicas {
         self.tombstones.requeue(batch);
     }
 
-    pub(crate) fn inventory(&mut self, scope: &Scope, with_quarantined: bool) -> Result<Page> {
+    /// `changed` are the inodes that have been updated since the last finished checkpoint began.
+    pub(crate) fn inventory(
+        &mut self,
+        scope: &Scope,
+        with_quarantined: bool,
+        changed: impl Iterator<Item = InodeId>,
+    ) -> Result<Page> {
+        let buckets = BTreeSet::from_iter(&scope.buckets);
+        let changed: BTreeSet<_> = changed
+            .map(|inode| (bucket_of(inode), inode))
+            .filter(|(bucket, _)| buckets.contains(bucket))
+            .collect();
         let summary = |inode, state: &State| {
             let holding = state.holding().filter(|_| with_quarantined || state.is_listed());
             holding.map(|replica_state| (replica_state, state.digest(inode)))
@@ -198,11 +218,11 @@ impl Replicas {
             let (from, mut keys) = (from.take(), row::bucket(bucket));
             keys.start = from.map_or(keys.start, row::inode);
             let from = from.unwrap_or_default();
-            let mut cached = self.cache.range((bucket, from)..=(bucket, InodeId(u64::MAX))).peekable();
+            let mut cached = changed.range((bucket, from)..=(bucket, InodeId(u64::MAX))).peekable();
             let mut rows = self.storage.values::<format::InodeRow>(keys);
             let (mut row, mut digests) = (rows.next().transpose()?, Vec::new());
             while let Some(inode) =
-                cached.peek().map(|(key, _)| key.1).into_iter().chain(row.as_ref().map(|row| row.inode)).min()
+                cached.peek().map(|key| key.1).into_iter().chain(row.as_ref().map(|row| row.inode)).min()
             {
                 if room == 0 {
                     page.next = Some(inode);
@@ -214,7 +234,7 @@ impl Replicas {
                     row = rows.next().transpose()?;
                 }
                 room = room.saturating_sub(1 + stored.as_ref().map_or(0, State::weight) / ROW_BYTES);
-                let newest = cached.next_if(|(key, _)| key.1 == inode).map(|(_, cached)| &*cached.state);
+                let newest = cached.next_if(|key| key.1 == inode).map(|_| &*self.cache[&inode].state);
                 if let Some((state, digest)) =
                     newest.or(stored.as_ref()).and_then(|state| summary(inode, state))
                 {
@@ -266,8 +286,8 @@ impl Replicas {
         self.begun += 1;
         let changed = inodes.map(|inode| {
             let bucket = bucket_of(inode);
-            let cached = self.cache.get_mut(&(bucket, inode)).expect("a changed inode stays in memory");
-            let old_rows = std::mem::replace(&mut cached.rows, cached.state.rows());
+            let cached = self.cache.get_mut(&inode).expect("a changed inode stays in memory");
+            let old_rows = replace(&mut cached.rows, cached.state.rows());
             Changed {
                 state: cached.state.clone(),
                 old_rows,
@@ -284,46 +304,51 @@ impl Replicas {
     }
 
     fn load(&mut self, inode: InodeId) -> Result<&mut Cached> {
-        let key = (bucket_of(inode), inode);
-        if !self.cache.contains_key(&key) {
-            self.evict();
+        if self.cache.get_index(self.latest).is_none_or(|(latest, _)| *latest != inode) {
+            self.latest = match self.cache.get_index_of(&inode) {
+                Some(place) => place,
+                None => self.admit(inode, Cached::read(&self.storage, inode, self.counts.tombstones > 0)?),
+            };
         }
-        let cached = match self.cache.entry(key) {
-            btree_map::Entry::Occupied(entry) => entry.into_mut(),
-            btree_map::Entry::Vacant(entry) => {
-                let row = read_state(&self.storage, inode, self.counts.tombstones > 0)?;
-                let state = row.unwrap_or_else(|| State::absent(inode));
-                entry.insert(Cached { rows: state.rows(), state: Arc::new(state), due: 0, used: false })
-            }
-        };
+        let cached = &mut self.cache[self.latest];
         cached.used = true;
         Ok(cached)
+    }
+
+    /// Returns the inode's place in the cache.
+    fn admit(&mut self, inode: InodeId, cached: Cached) -> usize {
+        self.evict();
+        self.cache.insert_full(inode, cached).0
     }
 
     /// Moves the clock's hand past a few inodes, since passing all at once would stop the server for milliseconds.
     /// An inode that is unused and that the index has is evicted, unless it exists and the cache has room.
     fn evict(&mut self) {
         let has_room = self.cache.len() < self.capacity;
-        let (mut idle, from) = (Vec::new(), std::mem::take(&mut self.hand));
-        for (&key, cached) in self.cache.range_mut((Excluded(from), Unbounded)).take(EVICTION_STEP) {
-            let needed = cached.due > self.finished || cached.state.has_bulk();
-            let worth_room = has_room && cached.state.exists();
-            if !(std::mem::take(&mut cached.used) || needed || worth_room) {
-                idle.push(key);
+        for _ in 0..EVICTION_STEP.min(self.cache.len()) {
+            let place = if self.hand < self.cache.len() { self.hand } else { 0 };
+            let Cached { due, rows, used, .. } = &mut self.cache[place];
+            let needed = *due > self.finished || rows.bulk;
+            let worth_room = has_room && (rows.inode || rows.tombstone);
+            if !(std::mem::take(used) || needed || worth_room) {
+                self.cache.swap_remove_index(place);
             }
-            self.hand = key;
+            self.hand = place + 1;
         }
-        idle.iter().for_each(|key| drop(self.cache.remove(key)));
     }
 }
 
-/// The state of an inode that is not in memory, whose rows no checkpoint can be changing.
-fn read_state(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Option<State>> {
-    let mut row = storage.get::<format::InodeRow>(&row::inode(inode))?;
-    if row.is_none() && has_tombstones {
-        row = storage.get::<format::InodeRow>(&row::tombstone(inode))?;
+impl Cached {
+    /// Reads an inode that is not in memory, whose rows no checkpoint can be changing.
+    fn read(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Self> {
+        let mut row = storage.get::<format::InodeRow>(&row::inode(inode))?;
+        if row.is_none() && has_tombstones {
+            row = storage.get::<format::InodeRow>(&row::tombstone(inode))?;
+        }
+        let state = row.map_or_else(|| Ok(State::absent(inode)), |row| state_in(row, inode))?;
+        let (rows, digest, counts) = (state.rows(), state.digest(inode), Counts::of(inode, &state));
+        Ok(Self { state: Arc::new(state), due: 0, rows, digest, counts, used: true })
     }
-    row.map(|row| state_in(row, inode)).transpose()
 }
 
 fn state_in(row: InodeRow, inode: InodeId) -> Result<State> {

@@ -60,6 +60,12 @@ impl Span {
         if matches!(self.place, Place::Memory(_)) { self.count() } else { 0 }
     }
 
+    /// The part of the span that lies within `stripes`, if any does.
+    pub(crate) fn within(&self, stripes: &Range<u64>) -> Option<Self> {
+        let part = self.stripes.start.max(stripes.start)..self.stripes.end.min(stripes.end);
+        (!part.is_empty()).then(|| self.part(part))
+    }
+
     /// The part of the span that has `stripes`, all of which must be in the span.
     fn part(&self, stripes: Range<u64>) -> Self {
         let (from, to) = (stripes.start - self.stripes.start, stripes.end - self.stripes.start);

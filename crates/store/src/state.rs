@@ -3,14 +3,14 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use sixfold_protocol::entry::{LogEntry, ReplicaState};
+use sixfold_protocol::entry::{Change, LogEntry, ReplicaState};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{FRAGMENT, InodeId, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::memtable::{Delta, Memtables};
-use crate::record::{entry_without, last_recovery_entry};
+use crate::record::{entry_without, last_recovery_entry, leading_to};
 use crate::span::{Dead, Span};
 use crate::{Replica, WalRecord};
 
@@ -94,7 +94,7 @@ impl State {
             }
             WalRecord::Committed(version) => self.commit_through(version, delta, dead),
             WalRecord::Learn(entry) => {
-                self.commit(&entry, bulk, delta, dead);
+                self.commit(entry, bulk, delta, dead);
                 self.drop_passed(dead);
             }
             WalRecord::Promise(epoch) => self.promise(epoch),
@@ -102,7 +102,7 @@ impl State {
                 self.retain(dead, LogEntry::is_recovery_entry);
                 self.replica.replica_state.partial = true;
             }
-            WalRecord::Patch(patch) => delta.patch(&patch, bulk, dead),
+            WalRecord::Patch(patch) => delta.patch(patch, bulk, dead),
             WalRecord::Whole(version, metadata) => {
                 if metadata.life == Life::Gone {
                     self.retain(dead, |_| false);
@@ -252,14 +252,17 @@ impl State {
     /// Drops the log entries that fail a test, which is given the superseded and then the prepared ones, in order.
     fn retain(&mut self, dead: &mut Dead, mut keep: impl FnMut(&LogEntry) -> bool) {
         let Replica { prepared, superseded, .. } = &mut self.replica;
-        for (entry, bulk) in take(superseded).into_iter().chain(take(prepared)).zip(take(&mut self.bulk)) {
-            if keep(&entry) {
-                prepared.push(entry);
-                self.bulk.push(bulk);
+        prepared.splice(..0, take(superseded));
+        let mut kept = 0;
+        prepared.retain(|entry| {
+            let is_kept = keep(entry);
+            if is_kept {
+                kept += 1;
             } else {
-                dead.extend(bulk.iter().filter_map(Span::addresses));
+                dead.extend(self.bulk.remove(kept).iter().filter_map(Span::addresses));
             }
-        }
+            is_kept
+        });
         self.derive_replica_state();
     }
 
@@ -276,20 +279,25 @@ impl State {
     }
 
     fn commit_through(&mut self, version: Version, delta: &mut Delta, dead: &mut Dead) {
-        for entry in self.replica.entries_through(version).unwrap_or_default().to_vec() {
-            // The spans move to the delta, so that dropping the entry does not count them as dead.
-            let mut held = self.replica.entries_mut().zip(&mut self.bulk);
-            let bulk = held.find_map(|(held, bulk)| (held.version == entry.version).then(|| take(bulk)));
-            drop(held);
-            self.commit(&entry, bulk.unwrap_or_default(), delta, dead);
+        let Replica { replica_state, prepared, superseded, metadata, .. } = &mut self.replica;
+        let lists = [(superseded.len(), prepared), (0, superseded)];
+        let found = lists
+            .into_iter()
+            .find_map(|(first, entries)| Some((first, leading_to(entries, version)?, entries)));
+        if let Some((first, places, entries)) = found.filter(|_| version != replica_state.committed) {
+            // The spans move to the delta with their entries, and so are not counted as dead.
+            let bulk = self.bulk.drain(first + places.start..first + places.end);
+            for (entry, bulk) in entries.drain(places).zip(bulk) {
+                *metadata = delta.apply(entry.version, change_of(entry), bulk, dead);
+            }
+            replica_state.committed = version;
         }
         self.drop_passed(dead);
     }
 
-    fn commit(&mut self, entry: &LogEntry, bulk: Vec<Span>, delta: &mut Delta, dead: &mut Dead) {
-        delta.apply(entry, bulk, dead);
-        self.replica.metadata.clone_from(&entry.change.metadata);
+    fn commit(&mut self, entry: Arc<LogEntry>, bulk: Vec<Span>, delta: &mut Delta, dead: &mut Dead) {
         self.replica.replica_state.committed = entry.version;
+        self.replica.metadata = delta.apply(entry.version, change_of(entry), bulk, dead);
     }
 
     fn stripes(&self) -> u64 {
@@ -309,6 +317,11 @@ impl State {
         let epoch = replica_state.last.epoch;
         self.promise(epoch);
     }
+}
+
+/// Usually nothing else refers to a committed entry, and its parts need no copies.
+fn change_of(entry: Arc<LogEntry>) -> Change<FRAGMENT> {
+    Arc::try_unwrap(entry).map_or_else(|shared| shared.change.clone(), |entry| entry.change)
 }
 
 fn stand_in(inode: InodeId, written_off: &Replica) -> Box<Replica> {

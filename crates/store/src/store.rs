@@ -18,6 +18,7 @@ use crate::error::Result;
 use crate::extent_store::ExtentStore;
 use crate::format::row;
 use crate::job::{Done, Job, Work};
+use crate::lookup::SpanLookups;
 use crate::memtable::Memtables;
 use crate::reclaim::Reclaimer;
 use crate::record::LoggedRecord;
@@ -53,6 +54,7 @@ pub struct Store {
     wal: Wal,
     extent_store: ExtentStore,
     reclaimer: Reclaimer,
+    lookups: SpanLookups,
     scrubber: Scrubber,
     repacker: Repacker,
     timer: CheckpointTimer,
@@ -115,6 +117,7 @@ impl Store {
             wal,
             extent_store,
             reclaimer: Reclaimer::default(),
+            lookups: SpanLookups::default(),
             scrubber: Scrubber::new(mark.scrub_cursor),
             repacker: Repacker::new(mark.stranded_bytes),
             timer: CheckpointTimer::default(),
@@ -141,7 +144,7 @@ impl Store {
     pub fn log(&mut self, inode: InodeId, record: WalRecord) -> Result<()> {
         // Once in the WAL, a key that the index cannot hold would fail every checkpoint, also after a restart.
         record.keys().try_for_each(|key| check_key(row::INODE_PREFIX + key.0.len()))?;
-        let bulk = record.spans().into_iter().filter(|span| span.count() >= self.options.bulk_fragments);
+        let bulk = record.spans_of_at_least(self.options.bulk_fragments).into_iter();
         let bulk: Vec<_> = bulk.map(|span| self.extent_store.place(inode, span)).collect();
         if record.entry().is_some_and(|entry| !entry.change.runs.is_empty()) {
             self.repacker.handle_client_write();
@@ -203,12 +206,13 @@ impl Store {
         Ok(Some((read::extents(&spans), end)))
     }
 
-    /// Prepares to read the fragments of `stripes`.
+    /// Prepares to read the fragments of `stripes`. This reads nothing but the inode's own row.
     pub fn fragments(&mut self, inode: InodeId, at: Version, stripes: Range<u64>) -> Result<Option<Read>> {
         let Some(view) = self.view(inode, at)? else { return Ok(None) };
-        let (spans, _) = view.spans(stripes, usize::MAX)?;
-        let spans = spans.into_iter().map(|span| self.extent_store.readable(span)).collect();
-        Ok(Some(Read::new(self.storage.clone(), inode, spans, self.reclaimer.guard())))
+        let (newer, in_index) = view.newer_spans(&mut stripes.clone(), usize::MAX);
+        let spans = newer.within(stripes).map(|span| self.extent_store.readable(span)).collect();
+        let lookup = in_index.map(|stripes| self.lookups.add(inode, stripes));
+        Ok(Some(Read::new(self.storage.clone(), inode, spans, lookup, self.reclaimer.guard())))
     }
 
     fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<View<'_>>> {
@@ -229,12 +233,12 @@ impl Store {
 
     /// A page of the inodes that have a log entry or are partial, and are not deleted.
     pub fn inventory(&mut self, scope: &Scope) -> Result<inventory::Page> {
-        self.replicas.inventory(scope, false)
+        self.replicas.inventory(scope, false, self.memtables.inodes())
     }
 
     /// What the [`inventory`](Self::inventory) would be if every quarantine ended.
     pub fn holdings(&mut self, scope: &Scope) -> Result<inventory::Page> {
-        self.replicas.inventory(scope, true)
+        self.replicas.inventory(scope, true, self.memtables.inodes())
     }
 
     /// Whether an inode is **unsettled**: it has prepared entries, an unused promise or work for garbage collection,
@@ -371,9 +375,9 @@ impl Store {
     fn finish(&mut self, work: Work) -> Result<()> {
         match work {
             Work::WalBatch(batch) => {
-                self.wal.handle_synced();
                 self.stats.syncs += 1;
                 self.stats.wal_bytes += batch.length;
+                self.wal.handle_synced(batch);
             }
             Work::Pack(pack) => {
                 self.extent_store.handle_written(&pack);
@@ -434,7 +438,15 @@ impl Store {
             scrub_cursor: self.scrubber.cursor().to_vec(),
         };
         self.timer.handle_checkpoint_begun();
-        Checkpoint::new(memtable, changed, tombstones, room, mark, self.options.wal_kept_bytes())
+        Checkpoint::new(
+            memtable,
+            changed,
+            tombstones,
+            std::mem::take(&mut self.lookups),
+            room,
+            mark,
+            self.options.wal_kept_bytes(),
+        )
     }
 
     fn finish_checkpoint(&mut self, checkpoint: Checkpoint) {

@@ -36,7 +36,9 @@ impl<'a> View<'a> {
         entries: &[Arc<LogEntry>],
     ) -> Self {
         let mut prepared = Delta::default();
-        entries.iter().for_each(|entry| prepared.apply(entry, Vec::new(), &mut Dead::new()));
+        entries.iter().for_each(|entry| {
+            prepared.apply(entry.version, entry.change.clone(), Vec::new(), &mut Dead::new());
+        });
         Self { storage, inode, memtables, prepared }
     }
 
@@ -55,16 +57,9 @@ impl<'a> View<'a> {
     /// The spans in `stripes` that are not holes, and the stripe up to which that is all of them. It
     /// stops early rather than take more than `limit` spans from one memtable or from the index.
     pub(crate) fn spans(&self, mut stripes: Range<u64>, limit: usize) -> Result<(Vec<Span>, u64)> {
-        let (deltas, shows_index) = self.deltas();
-        let mut spans = Spans::default();
-        for delta in deltas {
-            let mut newer = delta.spans().within(stripes.clone());
-            newer.by_ref().take(limit).for_each(|span| spans.cover(span, drop));
-            stripes.end = newer.next().map_or(stripes.end, |span| span.stripes.start);
-        }
-        let open = spans.gaps(&stripes);
-        if shows_index && let (Some(first), Some(last)) = (open.first(), open.last()) {
-            let mut rows = self.storage.spans(self.inode, first.start..last.end);
+        let (mut spans, in_index) = self.newer_spans(&mut stripes, limit);
+        if let Some(in_index) = in_index {
+            let mut rows = self.storage.spans(self.inode, in_index);
             let stored = rows.by_ref().take(limit).collect::<Result<Vec<_>>>()?;
             if stored.len() == limit {
                 stripes.end = rows.next().transpose()?.map_or(stripes.end, |span| span.stripes.start);
@@ -73,6 +68,21 @@ impl<'a> View<'a> {
             stored.into_iter().chain(newer.iter()).for_each(|span| spans.cover(span, drop));
         }
         Ok((spans.within(stripes.clone()).filter(|span| span.place != Place::Hole).collect(), stripes.end))
+    }
+
+    /// The spans and holes in `stripes` that lie over the index, and the stripes, if any, that take in all the gaps at
+    /// which the index shows. `stripes` is cut short rather than take more than `limit` spans from one memtable.
+    pub(crate) fn newer_spans(&self, stripes: &mut Range<u64>, limit: usize) -> (Spans, Option<Range<u64>>) {
+        let (deltas, shows_index) = self.deltas();
+        let mut spans = Spans::default();
+        for delta in deltas {
+            let mut newer = delta.spans().within(stripes.clone());
+            newer.by_ref().take(limit).for_each(|span| spans.cover(span, drop));
+            stripes.end = newer.next().map_or(stripes.end, |span| span.stripes.start);
+        }
+        let open = if shows_index { spans.gaps(stripes) } else { Vec::new() };
+        let in_index = open.first().zip(open.last()).map(|(first, last)| first.start..last.end);
+        (spans, in_index)
     }
 
     fn page(&self, mut keys: Range<Key>) -> Result<Page> {
@@ -88,8 +98,8 @@ impl<'a> View<'a> {
             take_page(rows, &mut items, &mut keys.end)?;
         }
         for delta in deltas {
-            let newer =
-                delta.items().range(keys.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
+            let changed = delta.items();
+            let newer = changed.range(keys.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
             take_page(newer, &mut items, &mut keys.end)?;
         }
         items.split_off(&keys.end);

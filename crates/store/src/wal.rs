@@ -17,6 +17,9 @@ use crate::record::LoggedRecord;
 use crate::wal_batch::{self, Start, WalBatch};
 use crate::{Options, WalRecord};
 
+/// The buffer of a larger batch is not kept for another.
+const SPARE_BYTES_MAX: usize = 1 << 20;
+
 /// Stands for all that had been logged for one inode at some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
@@ -34,6 +37,8 @@ pub(crate) struct Wal {
     /// Whether records that nobody waits for get a batch of their own.
     draining: bool,
     gathering: Group,
+    /// The emptied buffers of the last batch, in which the batch after the gathering one will gather.
+    spare: Group,
     /// Who waits for the batch that is being written, if one is.
     writing: Option<Vec<Waiter>>,
     held: BTreeMap<InodeId, VecDeque<Held>>,
@@ -69,6 +74,7 @@ impl Wal {
             serial: 0,
             draining: false,
             gathering: Group::default(),
+            spare: Group::default(),
             writing: None,
             held: BTreeMap::new(),
             unsynced: BTreeMap::new(),
@@ -157,7 +163,8 @@ impl Wal {
         if self.writing.is_some() || !is_due {
             return None;
         }
-        let Group { records, waiters } = std::mem::take(&mut self.gathering);
+        let Group { records, waiters } =
+            std::mem::replace(&mut self.gathering, std::mem::take(&mut self.spare));
         self.writing = Some(waiters);
         let (offset, number) = (self.offset, self.number);
         self.offset += wal_batch::size(&records);
@@ -171,8 +178,13 @@ impl Wal {
         Some(WalBatch { file: self.file, offset, number, records, length: end - offset })
     }
 
-    pub(crate) fn handle_synced(&mut self) {
-        self.writing.take().into_iter().flatten().for_each(|waiter| self.count_sync(waiter));
+    pub(crate) fn handle_synced(&mut self, WalBatch { mut records, .. }: WalBatch) {
+        let mut waiters = self.writing.take().unwrap_or_default();
+        waiters.drain(..).for_each(|waiter| self.count_sync(waiter));
+        if records.capacity() <= SPARE_BYTES_MAX {
+            records.clear();
+            self.spare = Group { records, waiters };
+        }
     }
 
     /// Goes on at the start of the other file, whose records must all be in the index by now. The file that is left

@@ -44,8 +44,6 @@ pub(crate) fn size(records: &[u8]) -> u64 {
 /// Appends a record to the records of a batch.
 pub(crate) fn push(record: &LoggedRecord, records: &mut Vec<u8>) {
     let start = records.len();
-    // Growing from nothing would take a small write's record through nine sizes.
-    records.reserve(BLOCK as usize);
     records.extend([0; 4]);
     format::LoggedRecord::append(record, records);
     let length = (records.len() - start - 4) as u32;

@@ -34,10 +34,10 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
         false => (entries, epochs) == (1, 0),
     };
     let parts = change.items.len() + change.holes.len() + change.runs.iter().count();
-    follows
-        && parts <= PARTS_MAX
-        && wire::size(&change.metadata) <= METADATA_BYTES_MAX
-        && wire::size(entry) <= ENTRY_BYTES_MAX
+    // Weighing is far quicker than measuring, and only an entry that weighs hundreds of kilobytes can be near either limit.
+    let fits = entry.weight() <= METADATA_BYTES_MAX / 2
+        || wire::size(&change.metadata) <= METADATA_BYTES_MAX && wire::size(entry) <= ENTRY_BYTES_MAX;
+    follows && parts <= PARTS_MAX && fits
 }
 
 /// Checks a log entry, and returns whether its metadata names no `seq` ahead of the entry. Such a `seq` would make

@@ -6,8 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use minicbor::{Decode, Encode};
-use sixfold_format::{Blob, Form, Malformed, Map, Set, Shared, Wide, forms};
+use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, Wide, forms};
 
 use crate::{
     FRAGMENT, STRIPE, activity, entry, error, generation, histogram, id, inventory, item, message, metadata,
@@ -124,7 +123,7 @@ forms! {
         0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,
         4 unrepairable: u64, 5 disputed: u64, 6 quarantined: u64, 7 repaired_inodes: u64, 8 repaired_bytes: u64,
         9 inodes: u64, 10 files: u64, 11 sessions: u64, 12 space: Space, 13 salvage: Option<Step>,
-        14 repairable: u64, #[cbor(default)] 15 short_of_grants: u64,
+        14 repairable: u64, #[default] 15 short_of_grants: u64,
     }
 
     struct VolumeId(u64) for id::VolumeId;
@@ -205,19 +204,16 @@ forms! {
 }
 
 /// Runs of stripes or of fragments, each with its first stripe.
-#[derive(Encode, Decode)]
-#[cbor(transparent)]
-struct Runs<const UNIT: usize>(#[n(0)] Vec<(u64, Blob)>);
+enum Runs<const UNIT: usize> {}
 
 impl<const UNIT: usize> Form for Runs<UNIT> {
     type Live = runs::Runs<UNIT>;
 
-    fn of(runs: &Self::Live) -> Self {
-        Self(runs.iter().map(|(first, bytes)| (first, Blob::of(bytes))).collect())
+    fn write(runs: &Self::Live, sink: &mut impl Sink) {
+        Map::<u64, Blob>::write(runs.by_first_stripe(), sink);
     }
 
-    fn into_live(self) -> Result<Self::Live, Malformed> {
-        runs::Runs::checked(self.0.into_live()?)
-            .ok_or_else(|| Malformed("runs overlap, or are not whole".into()))
+    fn read(reader: &mut Reader) -> Result<Self::Live, Flaw> {
+        runs::Runs::checked(Map::<u64, Blob>::read(reader)?).ok_or(Flaw::Unsound)
     }
 }

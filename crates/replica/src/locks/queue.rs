@@ -320,8 +320,12 @@ fn add_fragments(cx: &mut Context, inode: InodeId, grant: &mut Grant, needed: Ne
         Needed::Tail => stripes_of(length.saturating_sub(1)..length),
     };
     if grant.metadata.life == Life::Alive && !stripes.is_empty() {
-        let read = cx.store.fragments(inode, grant.replica_state.last, stripes.clone())?;
-        grant.fragments = read.filter(|read| !read.needs_disk()).map(|read| (stripes, read.load()));
+        // Stripes past the length are holes, and asking for them would take a search of the index.
+        let end = stripes.end.min(stripes_of(0..length).end).max(stripes.start);
+        let read = cx.store.fragments(inode, grant.replica_state.last, stripes.start..end)?;
+        if let Some(read) = read.filter(|read| !read.needs_disk()) {
+            grant.fragments = Some((stripes, read.load()?));
+        }
     }
     Ok(())
 }

@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 use super::{Batch, Index, Scan};
 use crate::error::{Result, StoreError};
 
-/// The kernel's page cache is behind this one, so a miss costs little.
-const CACHE_BYTES: u64 = 4 << 20;
+/// A point read consults a filter in every run, so the filters of a few million rows should all fit.
+const CACHE_BYTES: u64 = 64 << 20;
 /// Small files keep each compaction short.
 const FILE_BYTES: u64 = 16 << 20;
 /// Each commit adds a run that reads must search, until a compaction merges it. At this many runs, commits wait.

@@ -311,7 +311,7 @@ fn a_read_keeps_its_fragments_when_the_file_is_deleted() {
     assert!(read.needs_disk());
     sync(&mut store, FILE, delete(2));
     rest(&mut store, &mut now);
-    assert_eq!(joined(&read.load()), fragments(0..100, 1));
+    assert_eq!(joined(&read.load().unwrap()), fragments(0..100, 1));
     rest(&mut store, &mut now);
     assert_eq!(disk.used_bytes(is_extent_store), 0);
 }

@@ -134,7 +134,7 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
         metadata: replica.metadata.clone(),
         entries: [&replica.superseded[..], &replica.prepared].concat(),
         items: store.items(inode, at, Key::all())?.unwrap().items.into_iter().collect(),
-        stripes: stripes_of(&store.fragments(inode, at, 0..u64::MAX)?.unwrap().load()),
+        stripes: stripes_of(&store.fragments(inode, at, 0..u64::MAX)?.unwrap().load()?),
     };
     assert_eq!(seen.replica(), replica);
     assert_eq!(store.is_unsettled(inode)?, seen.is_unsettled());
@@ -236,7 +236,7 @@ impl Run {
 
     fn finish_a_read(&mut self) {
         if let Some((read, expected)) = take_any(&mut self.rng, &mut self.reads) {
-            assert!(stripes_of(&read.load()) == expected);
+            assert!(stripes_of(&read.load().unwrap()) == expected);
         }
     }
 

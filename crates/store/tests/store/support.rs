@@ -80,7 +80,7 @@ pub(crate) fn committed(store: &mut Store, inode: InodeId) -> Version {
 
 pub(crate) fn read(store: &mut Store, inode: InodeId, stripes: Range<u64>) -> FragmentRange {
     let at = committed(store, inode);
-    store.fragments(inode, at, stripes).unwrap().unwrap().load()
+    store.fragments(inode, at, stripes).unwrap().unwrap().load().unwrap()
 }
 
 /// A range's fragments, one after the other.

@@ -112,6 +112,11 @@ impl Operation for Vote {
     fn apply(&self, inode: &mut View) -> Step<Ballot> {
         let Intent { tx, slot, deciders, edits, .. } = &self.intent;
         let decider = deciders.iter().find(|decider| decider.inode == inode.id());
+        let decides_alone = decider.is_some() && deciders.len() == 1;
+        // Such a vote would lay an intent past the limit.
+        if self.turn == Turn::Take && !decides_alone {
+            return Err(Error::Invalid.into());
+        }
         let mark = inode.state().abort_watermark;
         if decider.is_some_and(|decider| decider.seen < mark) {
             return refuse(Conflict::BelowAbortWatermark { inode: inode.id(), mark });
@@ -135,7 +140,7 @@ impl Operation for Vote {
             let (attrs, mtime) = (inode.attrs()?, inode.wall());
             inode.store_attrs(Attrs { mtime, ..attrs });
         }
-        if decider.is_some() && deciders.len() == 1 {
+        if decides_alone {
             inode.state_mut().intents.retain(|place| place.tx != *tx);
             edits.iter().for_each(|edit| edit.rules().make(inode));
             remember(inode, *slot, TxRecord { tx: *tx, others: self.decides.clone().unwrap_or_default() });

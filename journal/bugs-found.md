@@ -445,6 +445,17 @@ Seed 37810. A read asked for its data, a later call ran meanwhile, and that call
 Found by a test of real processes. To keep a half-connected home from recovering an inode on four servers, we had it decline such reads. With two servers really down, all four homes declined, and a
 read-only mount cannot recover by itself. Without the refusal, calls took 2.4 s beside a cut link. So a request now says whether its client reaches five servers, and only then is it declined.
 
+### A vote could lay an intent past the limit
+
+Found by reading. A vote that takes its turn in a name's queue is let past the limit of 1,024 intents, because it removes its own place. A hostile client could send such a vote with another inode as its
+decider, and so lay up to twice as many. The directory now refuses it.
+
+### Not fixed: a rename away from a popular name can starve
+
+Seed 1962 of the runs about contended names: among 38 clients that lock for themselves, an exchange of two popular names took over 1 s with no fault. Only a call that will take any victim can queue. One that moves or exchanges
+what a popular name leads to must look the name up, and get its vote in before the name changes again, and its rank does not help with that. Among 39 replacers, a rename away from their name waited for about 90 and 110 replaces in two runs of nine,
+the second time until they had all finished. A mend must let such a call hold the name before it knows what the name leads to.
+
 ### Two blocked reads kept out the resolve that they waited for
 
 Seed 714067, with no fault at all. A new file still had its intent, and two reads of 1 MiB waited at its home for the creator's resolve. A third reader kept recalling the home. A recalled holder runs

@@ -77,6 +77,8 @@ pub enum Runs {
     Drawn,
     /// Only the two short ones about read leases, which one seed in four draws.
     Leases,
+    /// Only one about contended names, which one seed in four draws.
+    Names,
 }
 
 /// What came of many seeds.
@@ -92,7 +94,11 @@ pub struct Summary {
 
 /// Runs one seed. A panic in the code under test is a failure like any other.
 pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
-    let run = if runs == Runs::Leases { run::run_leases } else { run::run_seed };
+    let run = match runs {
+        Runs::Drawn => run::run_seed,
+        Runs::Leases => run::run_leases,
+        Runs::Names => run::run_names,
+    };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         let verdict = Err(format!("panicked: {}", message.unwrap_or_default()));

@@ -11,7 +11,7 @@ use sixfold_protocol::access::Role;
 use crate::check::Service;
 use crate::dice::Dice;
 use crate::fault::Fault;
-use crate::workload::Move;
+use crate::workload::{Contention, Move};
 use crate::world::{Bait, Damage};
 
 #[derive(Clone, Debug)]
@@ -132,6 +132,64 @@ impl Plan {
             clocks_drift: !rng.one_in(4),
             ..Self::draw_plain(rng)
         }
+    }
+
+    /// The plan of a run in which three to forty clients fight over two names.
+    pub(crate) fn for_popular_names(rng: &mut Rng) -> Self {
+        let drawn = Self::draw_plain(rng);
+        let of_clients =
+            [Fault::Crash, Fault::Pause, Fault::Isolate, Fault::BreakConnections, Fault::PatchyNetwork];
+        let scenario = match rng.u32(..6) {
+            0 | 1 => Scenario::Calm,
+            2 if drawn.scenario != Scenario::Sequential => drawn.scenario.clone(),
+            _ => Scenario::Storm((0..rng.usize(1..=2)).map(|_| rng.pick(&of_clients)).collect()),
+        };
+        let mut moves = vec![Contention::Publish; rng.usize(1..6)];
+        moves.push(Contention::Look);
+        moves.extend((0..rng.scale(1..16)).map(|_| rng.pick(Contention::ALL)));
+        match scenario {
+            Scenario::Calm if rng.one_in(3) => moves.extend([Contention::FileLock; 2]),
+            Scenario::Storm(_) if rng.one_in(3) => moves.push(Contention::Prune),
+            _ => {}
+        }
+        let mut moves = Vec::from_iter(moves.into_iter().map(Move::Contend));
+        moves.extend(vec![Move::Nest; rng.pick(&[0, 0, 1, moves.len()])]);
+        let modes: Vec<Locking> = (0..rng.usize(1..=3)).map(|_| rng.pick(LOCKINGS)).collect();
+        let clients = if rng.one_in(8) { rng.usize(9..=40) } else { rng.usize(3..9) };
+        Self {
+            scenario,
+            baits: vec![
+                Bait::Forward,
+                Bait::Forward,
+                Bait::Forwarded,
+                Bait::LogEntry,
+                Bait::LogEntry,
+                Bait::Lock,
+            ],
+            lockings: (0..clients).map(|_| rng.pick(&modes)).collect(),
+            sole_writer: false,
+            shared_files: rng.usize(2..=3),
+            moves,
+            bursts: 6,
+            burst_calls: 40,
+            network_micros: rng.scale(100..500),
+            disk_micros: rng.scale(100..1_000),
+            ..drawn
+        }
+    }
+
+    /// The plan of a run in which all the clients replace one name at once.
+    pub(crate) fn for_crowd_of_replacers(rng: &mut Rng) -> Self {
+        let modes: Vec<Locking> = (0..rng.usize(1..=3)).map(|_| rng.pick(LOCKINGS)).collect();
+        Self {
+            scenario: if rng.bool() { Scenario::Calm } else { Scenario::Storm(Fault::LOSSES.into()) },
+            lockings: (0..rng.scale(3..41)).map(|_| rng.pick(&modes)).collect(),
+            ..Self::for_popular_names(rng)
+        }
+    }
+
+    pub(crate) fn has_popular_names(&self) -> bool {
+        matches!(self.moves[..], [Move::Contend(_), ..])
     }
 
     /// The same faults, while ordinary users change names and root changes who may.

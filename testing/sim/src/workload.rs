@@ -1,5 +1,7 @@
 //! Chooses calls: on a few shared files, and on a few names in a small tree, so that they collide.
 
+mod contention;
+
 use std::ops::Range;
 
 use fastrand::Rng;
@@ -7,6 +9,7 @@ use sixfold_fs::Rename;
 use sixfold_fs::inode::Kind;
 use sixfold_protocol::{IO_BYTES_MAX, STRIPE};
 
+pub(crate) use self::contention::Contention;
 use crate::call::{Call, Ending, Handle, Observed, Output, Place, Tag, User};
 use crate::dice::Dice;
 use crate::file_lock::LockCall;
@@ -60,6 +63,7 @@ pub(crate) enum Move {
     Use,
     /// Fills a directory, lists it and empties it again, in one task's next calls.
     Clear,
+    Contend(Contention),
 }
 
 impl Move {
@@ -179,6 +183,10 @@ impl Workload {
                 lined_up.push(Call::List(dir));
                 lined_up.extend(places.map(|place| Call::Create(place, self.tag(), Kind::File)));
                 Call::Stat(dir)
+            }
+            Move::Contend(how) => {
+                lined_up.extend(self.contend(how).into_iter().rev());
+                lined_up.pop().expect("a move has a call")
             }
         }
     }

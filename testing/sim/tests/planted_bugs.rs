@@ -19,6 +19,8 @@ const SEEDS: &str = "0..20000";
 struct Bug {
     file: PathBuf,
     edits: Vec<(String, String)>,
+    /// The test in `round_trips` that stages the race, if the seeds seldom do.
+    caught_by: Option<String>,
 }
 
 impl Bug {
@@ -65,8 +67,16 @@ fn every_bug_is_caught() {
         let file = scratch.join("crates").join(&bug.file);
         let source = fs::read_to_string(&file).unwrap();
         fs::write(&file, bug.planted_in(&source)).unwrap();
-        let runs = if name.starts_with("lease-") { Runs::Leases } else { Runs::Drawn };
-        match first_failure(&scratch, runs) {
+        let runs = match name.split('-').next() {
+            Some("lease") => Runs::Leases,
+            Some("transaction") => Runs::Names,
+            _ => Runs::Drawn,
+        };
+        let failure = match &bug.caught_by {
+            Some(test) => staged_failure(&scratch, test),
+            None => first_failure(&scratch, runs),
+        };
+        match failure {
             Some(failure) => println!("{name}: {failure:.200}"),
             None => missed.push(name),
         }
@@ -75,8 +85,7 @@ fn every_bug_is_caught() {
     assert!(missed.is_empty(), "not caught in seeds {SEEDS}: {missed:?}");
 }
 
-/// Builds and runs the simulator in `scratch`. A seed counts only if it passes without the bug.
-fn first_failure(scratch: &Path, runs: Runs) -> Option<String> {
+fn cargo(scratch: &Path) -> Command {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(scratch).env("CARGO_TARGET_DIR", scratch.join("target"));
     // Optimizing across crates would take longer than finding the bug.
@@ -84,6 +93,23 @@ fn first_failure(scratch: &Path, runs: Runs) -> Option<String> {
     cargo.env("CARGO_INCREMENTAL", "1").env("CARGO_PROFILE_RELEASE_DEBUG", "0");
     // One bug shows only as an overflow.
     cargo.env("CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS", "true");
+    cargo
+}
+
+/// Builds and runs one test in `scratch`.
+fn staged_failure(scratch: &Path, test: &str) -> Option<String> {
+    let output = cargo(scratch)
+        .args(["test", "--release", "-p", "sixfold-sim", "--test", "round_trips", test])
+        .output()
+        .unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(report.contains("running 1 test"), "{report}{}", String::from_utf8_lossy(&output.stderr));
+    report.lines().find(|line| line.ends_with("FAILED")).map(String::from)
+}
+
+/// Builds and runs the simulator in `scratch`. A seed counts only if it passes without the bug.
+fn first_failure(scratch: &Path, runs: Runs) -> Option<String> {
+    let mut cargo = cargo(scratch);
     cargo.args(["run", "--release", "-p", "sixfold-sim", "--", "--failures", "1", "--seeds", SEEDS]);
     cargo.args(["--runs", &format!("{runs:?}").to_lowercase()]);
     let output = cargo.output().unwrap();

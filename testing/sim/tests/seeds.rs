@@ -67,6 +67,7 @@ const RARE_PATHS: &[&str] = &[
     "server.tickets_refused",
     "store.checkpoints",
     "world.brief_cuts",
+    "world.contended_names",
     "world.contests",
     "world.lease_costs",
     "world.long_outages",

@@ -85,8 +85,28 @@ impl Reference {
         possible.then(|| self.clone().changed_by(call))
     }
 
-    /// Whether `call` would wipe out, for good, bytes that `later` has yet to see.
+    /// Whether `call` would wipe out, for good, bytes or a file that `later` has yet to see.
     pub(super) fn spoils(&self, call: &Call, later: &Observed) -> bool {
+        self.takes_last_name(call, later) || self.wipes_bytes(call, later)
+    }
+
+    fn takes_last_name(&self, call: &Call, later: &Observed) -> bool {
+        let ((Call::Lookup(_), Ending::Ok(Output::Found(seen)))
+        | (Call::Link(seen, _), Ending::Ok(_))
+        | (Call::Stat(seen), Ending::Ok(Output::Stat { links: 1.., .. }))) =
+            (later.call.bare(), &later.ending)
+        else {
+            return false;
+        };
+        let victim = match call.bare() {
+            Call::Unlink(at) => self.find(at),
+            Call::Rename(from, to, Rename::Replace) if from != to => self.find(to),
+            _ => None,
+        };
+        victim == Some(seen.tag) && self.links(seen.tag) == 1
+    }
+
+    fn wipes_bytes(&self, call: &Call, later: &Observed) -> bool {
         let (Call::Read(file, read), Ending::Ok(Output::Bytes(seen))) = (&later.call, &later.ending) else {
             return false;
         };

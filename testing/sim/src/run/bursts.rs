@@ -20,6 +20,8 @@ use crate::world::{Bait, Damage, NodeId, Trap};
 
 /// How many moves an attacker makes in a run.
 const ATTACKS: u32 = 300;
+/// With more calls of every kind on one name at once, the search for their order gives up.
+pub(super) const CONTENDERS_MAX: usize = 10;
 
 /// A thread of a program on one client.
 pub(super) struct Task {
@@ -81,10 +83,12 @@ impl Run {
     pub(super) fn hand_out_calls(&mut self) {
         let takers = match self.plan.scenario {
             Scenario::Sequential => 1,
+            _ if self.plan.has_popular_names() => self.rng.usize(3..=CONTENDERS_MAX),
             _ => self.rng.usize(1..=2 * self.tasks.len()),
         };
         // Often one client writes while the rest read, or nobody writes.
         let writer = match self.plan.sole_writer {
+            _ if self.plan.has_popular_names() => None,
             true => Some(self.world.servers()),
             false => self.rng.bool().then(|| self.rng.usize(self.world.servers()..=self.world.nodes())),
         };
@@ -268,7 +272,7 @@ impl Run {
     }
 
     pub(super) fn handle_ending(&mut self, id: TaskId, ending: &Ending) {
-        let task = &mut self.tasks[id];
+        let Some(task) = self.tasks.get_mut(id) else { return };
         let named = matches!(ending, Ending::Ok(Output::Stat { links: 1.., .. }));
         task.file = task.file.take().filter(|file| file.confirmed || named);
         task.file.iter_mut().for_each(|file| file.confirmed = true);

@@ -3,10 +3,11 @@
 //! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
 //! the load and the faults in it, and [`recovery`] has what must hold afterwards. Some seeds add a short run
 //! with a script of its own: a [`contest`], a [`brief_cut`], [`wrong_folders`], a [`divergence`], an [`overtaken_rename`],
-//! or the two about read leases, [`lease_faults`] and [`lease_costs`].
+//! one of the two about [`contended_names`], or the two about read leases, [`lease_faults`] and [`lease_costs`].
 
 mod brief_cut;
 mod bursts;
+mod contended_names;
 mod contest;
 mod divergence;
 #[cfg(test)]
@@ -86,7 +87,22 @@ pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
         let rng = Rng::with_seed(seed.rotate_left(32)).fork();
         report = report.followed_by(|| Run::calm(rng, detail).follow_script(Run::play_divergence));
     }
+    if seed % 4 == 2 {
+        report = report.followed_by(|| run_names(seed, detail));
+    }
     if seed % 4 == 1 { report.followed_by(|| run_leases(seed, detail)) } else { report }
+}
+
+/// Runs one of the two runs about contended names.
+pub(crate) fn run_names(seed: u64, detail: Detail) -> Report {
+    let mut rng = Rng::with_seed(seed.rotate_left(24)).fork();
+    match rng.one_in(4) {
+        true => Run::new(Plan::for_crowd_of_replacers(&mut rng), rng, detail)
+            .follow_script(Run::play_crowd_of_replacers),
+        false => {
+            Run::new(Plan::for_popular_names(&mut rng), rng, detail).follow_script(Run::play_contended_names)
+        }
+    }
 }
 
 /// Runs the two short runs about read leases.

@@ -44,7 +44,7 @@ fn cost<F: Future + Send + 'static>(
 }
 
 /// One step of a path: the kernel checks the directory's permissions, and looks the name up.
-async fn look_up(client: &Client, dir: InodeId, name: impl Into<Bytes>) -> Result<InodeId, Error> {
+pub(crate) async fn look_up(client: &Client, dir: InodeId, name: impl Into<Bytes>) -> Result<InodeId, Error> {
     client.permissions(dir).await?;
     Ok(client.lookup_with(dir, name.into(), InodeId::is_directory, || false).await?.inode)
 }

@@ -14,7 +14,7 @@ use sixfold_fs::{Client, Config, Locking, NewInode};
 use sixfold_protocol::generation::{Greeting, Superblock};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
-use sixfold_protocol::message::{Hello, InodeRequest, Mode, Request};
+use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Mode, Reply, Request};
 use sixfold_protocol::query::Query;
 use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
@@ -45,8 +45,10 @@ pub(crate) struct Lockstep {
     /// The present connection to each server of each client, and then of each home. Divided by [`CALLERS`], a
     /// connection's number leaves its caller's.
     links: [[LinkId; SET_SIZE]; CALLERS],
-    /// How often the servers have had to wait for their disks to sync, which they do all at once.
+    /// How often the servers have had to wait for their disks to sync, which they do all at once, before they could answer.
     pub(crate) syncs_in_series: usize,
+    /// The syncs since a client last got an answer, and whether one has in this round.
+    syncs_unanswered: (usize, bool),
     /// Three stripes long. Client 0 has written it often enough to have its lock.
     pub(crate) file: InodeId,
     /// The servers are sent bytes that do not decode in place of every item of this family.
@@ -55,6 +57,10 @@ pub(crate) struct Lockstep {
     pub(crate) forged: Vec<(Key, Option<Bytes>)>,
     /// While there is a list, client 1's requests for exclusive locks wait in it.
     pub(crate) delayed: Option<Vec<(ServerId, Request)>>,
+    /// Client 1's requests about this inode never arrive.
+    pub(crate) lost_requests: Option<InodeId>,
+    /// Client 1 hears nothing about this inode.
+    pub(crate) lost_answers: Option<InodeId>,
 }
 
 impl Lockstep {
@@ -90,10 +96,13 @@ impl Lockstep {
             clients,
             links,
             syncs_in_series: 0,
+            syncs_unanswered: (0, false),
             file: InodeId::ROOT,
             spoiled: None,
             forged: Vec::new(),
             delayed: None,
+            lost_requests: None,
+            lost_answers: None,
         };
         world.pass(2 * LEASE_MAX);
         world.introduce_servers();
@@ -136,6 +145,7 @@ impl Lockstep {
     ) -> (T, Vec<Round>) {
         let (call, (answer, answered)) = (call(self.clients[client].clone(), self.file), mpsc::channel());
         self.clients[client].spawn(async move { answer.send(call.await).unwrap() });
+        self.syncs_unanswered.0 = 0;
         let mut rounds = Vec::new();
         while rounds.len() < 1000 {
             let round = self.round();
@@ -186,6 +196,10 @@ impl Lockstep {
         loop {
             while self.run_servers() {}
             if !self.run_disks() {
+                // Nobody has waited for a sync that comes after the round's last answer.
+                if self.syncs_unanswered.1 {
+                    self.syncs_unanswered = (0, false);
+                }
                 return round;
             }
         }
@@ -222,7 +236,7 @@ impl Lockstep {
                 has_synced |= server.stats().replica.store.syncs > syncs;
             }
         }
-        self.syncs_in_series += usize::from(has_synced);
+        self.syncs_unanswered.0 += usize::from(has_synced);
         has_worked
     }
 
@@ -236,12 +250,29 @@ impl Lockstep {
     fn perform(&mut self, from: usize, action: Action) {
         match action {
             Action::Connect(server) => self.links[from][server.slot()].0 += CALLERS as u64,
+            Action::Send(_, Request::Inode(inode, _)) if from == 1 && self.lost_requests == Some(inode) => {}
+            Action::Reply(link, Reply::Inode(inode, _))
+                if link.0 % CALLERS as u64 == 1 && self.lost_answers == Some(inode) => {}
             Action::Send(server, request) if server.slot() < self.reachable => {
                 self.deliver(server, Event::Request(self.links[from][server.slot()], request))
             }
             // A test that has a client stand in for a home does not want its answers.
             Action::Reply(link, reply) if from >= CLIENTS => {
                 let (caller, slot) = ((link.0 % CALLERS as u64) as usize, from - CLIENTS);
+                if caller < CLIENTS
+                    && matches!(
+                        reply,
+                        Reply::Inode(
+                            _,
+                            InodeReply::Forwarded(..)
+                                | InodeReply::Accepted(_)
+                                | InodeReply::Granted(..)
+                                | InodeReply::Fetched(..)
+                        )
+                    )
+                {
+                    self.syncs_in_series += std::mem::replace(&mut self.syncs_unanswered, (0, true)).0;
+                }
                 let event = Event::Reply(SetId(0).server(slot), reply);
                 match caller.checked_sub(CLIENTS) {
                     _ if self.links[caller][slot] != link => {}

@@ -3,6 +3,8 @@
 mod budgets;
 mod hostile_lessee;
 mod lockstep;
+mod name_budgets;
+mod transactions;
 
 use std::sync::mpsc;
 

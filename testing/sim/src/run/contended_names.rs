@@ -1,0 +1,217 @@
+//! Two runs in which many clients want one name.
+//!
+//! The other runs spread their calls over a dozen names, so a name's queue is seldom two long. In the first run here, bursts of
+//! every kind of call meet on two names. In the second, up to 40 clients replace one name as fast as they can.
+
+use std::time::Duration;
+
+use sixfold_fs::Rename;
+use sixfold_fs::inode::Kind;
+
+use super::Run;
+use super::bursts::{CONTENDERS_MAX, Cue};
+use crate::Verdict;
+use crate::call::{Call, Handle, Place};
+use crate::check::Service;
+use crate::dice::Dice;
+use crate::fault::Fault;
+use crate::history::Caller;
+use crate::plan::Scenario;
+
+/// How often each client of a crowd replaces the name.
+const REPLACES_EACH: u8 = 4;
+const READERS: usize = 2;
+
+/// What a crowd has been through.
+#[derive(Debug, Default)]
+struct Rush {
+    /// The clients, in the order in which their replaces ended.
+    winners: Vec<usize>,
+    longest_lookup: Duration,
+}
+
+impl Run {
+    pub(super) fn play_contended_names(&mut self) -> Verdict {
+        self.set_up()?;
+        for dir in self.workload.known.clone() {
+            self.probe(self.tasks[0].node, Call::SetMode(dir, 0o777), Service::PROMPT)?;
+        }
+        self.run_bursts()?;
+        self.check_aftermath()
+    }
+
+    /// In half the runs, a few clients are lost in the middle, and perhaps a server.
+    pub(super) fn play_crowd_of_replacers(&mut self) -> Verdict {
+        let elsewhere = self.rng.pick(&[0, 1, 2]);
+        let (name, mut drafts) = self.prepare_drafts(elsewhere)?;
+        let mut lost = Vec::new();
+        if self.plan.scenario != Scenario::Calm {
+            lost.extend(
+                (0..self.rng.usize(1..=3)).map(|_| self.rng.usize(self.world.servers()..self.world.nodes())),
+            );
+            lost.extend(self.rng.one_in(3).then(|| self.rng.usize(..self.world.servers())));
+        }
+        for &node in &lost {
+            let (wait, fault) =
+                (self.rng.micros(200..40 * self.plan.disk_micros), self.rng.pick(Fault::LOSSES));
+            self.cues.book(self.world.now() + wait, Cue::Strike(fault, node));
+        }
+        if self.rng.one_in(3) && drafts.len() <= CONTENDERS_MAX {
+            drafts[0].fill(Call::Unlink(name));
+        }
+        self.rush(name, drafts, &lost)?;
+        self.check_aftermath()
+    }
+
+    /// Makes the popular name, and the files that each client will rename over it. Of every two clients, so many have theirs
+    /// `elsewhere`, in another directory.
+    fn prepare_drafts(&mut self, elsewhere: usize) -> Result<(Place, Vec<Vec<Call>>), String> {
+        self.plan.tasks_per_client = 1;
+        self.set_up()?;
+        let name = Place { dir: self.workload.known[1], letter: b'!' };
+        self.create(name, Kind::File)?;
+        let own = self.create(Place { dir: Handle::ROOT, letter: b'!' }, Kind::Directory)?;
+        let mut letters = (b'0'..=u8::MAX).filter(|letter| !letter.is_ascii_lowercase());
+        let mut drafts = vec![Vec::new(); self.tasks.len()];
+        for (task, drafts) in drafts.iter_mut().enumerate() {
+            for letter in letters.by_ref().take(REPLACES_EACH.into()) {
+                let draft = Place { dir: if task % 2 < elsewhere { own } else { name.dir }, letter };
+                let create = Call::Create(draft, self.workload.tag(), Kind::File);
+                self.probe(self.tasks[task].node, create, Service::PROMPT)?;
+                drafts.push(Call::Rename(draft, name, Rename::Replace));
+            }
+        }
+        Ok((name, drafts))
+    }
+
+    /// Has each client make its `calls` one after another, while the first few also keep looking the `name` up. Returns once the
+    /// `lost` nodes are back.
+    fn rush(&mut self, name: Place, mut calls: Vec<Vec<Call>>, lost: &[usize]) -> Result<Rush, String> {
+        let (clients, mut rush) = (calls.len(), Rush::default());
+        let (mut began, mut last_win) = (vec![None; clients + READERS], self.world.now());
+        while calls.iter().any(|calls| !calls.is_empty()) || began.iter().any(Option::is_some) {
+            let is_on = calls.iter().any(|calls| !calls.is_empty());
+            for (id, began) in began.iter_mut().enumerate() {
+                let (task, node, now) =
+                    (self.tasks.len() + id, self.tasks[id % clients].node, self.world.now());
+                if self.history.is_running(task) {
+                    continue;
+                }
+                match began.take() {
+                    Some(_) if id < clients => {
+                        rush.winners.push(id);
+                        last_win = now;
+                    }
+                    Some(began) => rush.longest_lookup = rush.longest_lookup.max(now - began),
+                    None => {}
+                }
+                let has_more = calls.get(id).map_or(is_on, |calls| !calls.is_empty());
+                if has_more && self.world.client(node).is_some() {
+                    let call = calls.get_mut(id).and_then(Vec::pop).unwrap_or(Call::Lookup(name));
+                    let service = match lost {
+                        [] => Service::PROMPT,
+                        _ if lost.contains(&node) => Service::BOUNDED,
+                        _ => Service::DELAYED,
+                    };
+                    self.history.begin(
+                        &mut self.world,
+                        Caller { task, node, service, referenced: false },
+                        call,
+                    );
+                    *began = Some(now);
+                }
+            }
+            // The readers slow down while a lost client holds everybody up, or they would fill the history.
+            let pause = Duration::from_micros(self.plan.network_micros / 2);
+            self.pass(pause.max((self.world.now() - last_win) / 8))?;
+        }
+        self.run_until(|run| (run.cues.next_time() == Duration::MAX).then_some(()))?;
+        Ok(rush)
+    }
+
+    /// Without faults, only a deadlock could make anybody wait so long for an intent that it aborts the transaction.
+    fn check_aftermath(&mut self) -> Verdict {
+        if self.plan.scenario == Scenario::Calm {
+            let of_servers = (0..self.world.servers()).map(|node| self.world.server(node).stats().client);
+            let mut all = Vec::from_iter(of_servers);
+            all.extend((0..self.world.nodes()).filter_map(|node| Some(self.world.client(node)?.stats())));
+            if all.iter().any(|stats| stats.transactions_aborted > 0) {
+                return Err("a transaction was aborted, although no fault has struck".into());
+            }
+        }
+        self.world.tally.add("world.contended_names", 1);
+        self.check_progress()?;
+        self.check_healing()?;
+        self.check_durability()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+    use sixfold_fs::Locking;
+
+    use super::*;
+    use crate::Detail;
+    use crate::plan::Plan;
+
+    const CLIENTS: usize = 40;
+
+    /// Has forty clients replace one name, and gives how that went and how many log entries the name's directory took.
+    fn rush(seed: u64, lockings: impl Fn(usize) -> Locking, elsewhere: usize) -> (Rush, u64) {
+        let mut rng = Rng::with_seed(seed).fork();
+        let (scenario, lockings) = (Scenario::Calm, (0..CLIENTS).map(lockings).collect());
+        let (network_micros, disk_micros, cache_bytes) = (400, 1000, 64 << 20);
+        let drawn = Plan::for_crowd_of_replacers(&mut rng);
+        // With two sets, the first calls would also measure how the clients connect to the second.
+        let plan = Plan { scenario, sets: 1, lockings, network_micros, disk_micros, cache_bytes, ..drawn };
+        let mut outcome = Default::default();
+        let report = Run::new(plan, rng, Detail::Silent).follow_script(|run| {
+            let (name, drafts) = run.prepare_drafts(elsewhere)?;
+            let last_entry = |run: &mut Run| {
+                let node = run.tasks[0].node;
+                run.probe(node, Call::SetMode(name.dir, 0o755), Service::PROMPT).unwrap();
+                run.world.client(node).unwrap().seen(name.dir.inode).unwrap()
+            };
+            let before = last_entry(run);
+            outcome = (run.rush(name, drafts, &[])?, last_entry(run) - before);
+            run.check_aftermath()
+        });
+        assert_eq!(report.verdict, Ok(()), "seed {seed}");
+        outcome
+    }
+
+    /// The most replaces that ended while one client waited for its own.
+    fn longest_wait(rush: &Rush) -> usize {
+        let waits = |client| rush.winners.split(move |it| *it == client).take(REPLACES_EACH.into());
+        (0..CLIENTS).flat_map(waits).map(<[usize]>::len).max().unwrap()
+    }
+
+    #[test]
+    fn forty_replacers_share_log_entries_and_take_turns_and_hold_no_reader_up() {
+        for (seed, elsewhere) in (0..).zip([0, 1, 2].repeat(3)) {
+            let (rush, entries) = rush(seed, |_| Locking::Home, elsewhere);
+            let (replaces, wait, lookup) = (rush.winners.len(), longest_wait(&rush), rush.longest_lookup);
+            println!(
+                "{elsewhere} in 2 from elsewhere: {replaces} in {entries} entries, {wait} passed one, a lookup took {lookup:?}"
+            );
+            // Each replace writes to the directory twice, for its place and for its vote.
+            assert!(entries < replaces as u64 && wait <= 2 * CLIENTS && lookup < Duration::from_millis(20));
+        }
+    }
+
+    #[test]
+    fn eager_holders_among_the_replacers_starve_nobody() {
+        for (seed, (one_in, elsewhere)) in
+            (0..).zip([1, 2, 10].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]))
+        {
+            let locking = |client| if client % one_in == 0 { Locking::Eager } else { Locking::Home };
+            let (rush, entries) = rush(seed, locking, elsewhere);
+            let (replaces, wait, lookup) = (rush.winners.len(), longest_wait(&rush), rush.longest_lookup);
+            println!(
+                "1 in {one_in} eager, {elsewhere} in 2 from elsewhere: {replaces} in {entries} entries, {wait} passed one, a lookup took {lookup:?}"
+            );
+            assert!(wait <= 2 * CLIENTS);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The rules of transactions whose races the seeds seldom line up, by their numbers in docs/PROTOCOL.md. Client 1 makes each
+//! transaction, and client 0 gets in its way.
+
+use std::sync::mpsc::{Receiver, channel};
+
+use bytes::Bytes;
+use sixfold_fs::inode::{Attrs, Decider, Intent, Kind, Role};
+use sixfold_fs::item::DirEntry;
+use sixfold_fs::ops::{
+    Ballot, Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, Hold, Prune, SetName, Turn,
+    Vote,
+};
+use sixfold_fs::{Client, Conflict, Error, InodeState, Locking, Rename, Result};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::timing::LEASE_MAX;
+use sixfold_protocol::{InodeId, ServerId, SetId, WallTime};
+
+use crate::lockstep::{Lockstep, NAME, ROUND};
+
+const ROOT: InodeId = InodeId::ROOT;
+
+/// A world with its locks at the homes, in which client 1 has just looked the file up.
+fn world() -> Lockstep {
+    let mut world = Lockstep::new(Locking::Home);
+    world.call(1, async |client, _| client.lookup(ROOT, NAME).await).0.unwrap();
+    world.round_takes = 10 * ROUND;
+    world
+}
+
+/// Starts a call of client 1, and lets it send its first requests.
+fn begin<F>(world: &mut Lockstep, call: impl FnOnce(Client, InodeId) -> F) -> Receiver<Result<()>>
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let (call, (answer, answered)) = (call(world.clients[1].clone(), world.file), channel());
+    world.clients[1].spawn(async move { answer.send(call.await).unwrap() });
+    world.round();
+    answered
+}
+
+fn finish(world: &mut Lockstep, call: Receiver<Result<()>>) -> Result<()> {
+    let poll = |_| {
+        world.round();
+        call.try_recv().ok()
+    };
+    (0..10_000).find_map(poll).expect("the call ends")
+}
+
+fn links(world: &mut Lockstep) -> u32 {
+    world.call(0, async |client, file| client.stat(file).await).0.unwrap().links
+}
+
+/// Finishes any transaction on the file's name, and tells whether the name is still there.
+fn has_name(world: &mut Lockstep) -> bool {
+    world.call(0, async |client, _| client.entry(ROOT, &NAME).await).0.unwrap().is_some()
+}
+
+/// Does what garbage collection would.
+fn delete_file(world: &mut Lockstep) {
+    assert_eq!(links(world), 0);
+    world.call(0, async |client, file| client.apply(file, CollectOrphan { was_born: true }).await).0.unwrap();
+}
+
+fn intent(client: &Client, deciders: &[(InodeId, Role)], edit: impl Into<Edit>) -> Intent {
+    let deciders = deciders.iter().map(|&(inode, role)| Decider { inode, role, seen: 0 }).collect();
+    Intent { tx: client.new_id(), slot: 0, rank: 0, deciders, edits: vec![edit.into()], time: WallTime(0) }
+}
+
+/// Rule 3. It takes a thread that stalls between the two votes, so the test sends the vote itself.
+#[test]
+fn a_new_inode_that_has_said_no_is_never_born() {
+    let (mut world, new) = (world(), InodeId::new(1 << 40, SetId(0), false));
+    let birth = Birth { attrs: Attrs::new(Kind::File, 0, WallTime(0)), target: Bytes::new() };
+    let intent = intent(&world.clients[1], &[(ROOT, Role::Directory), (new, Role::NewInode)], birth);
+    world.call(1, async move |client, _| client.apply(new, Hold { recover: false }).await).0.unwrap();
+    let conditions = Conditions { term: world.clients[1].term(new), ..Conditions::default() };
+
+    let question = HasVoted { tx: intent.tx, slot: 0, decider: intent.deciders[1], asker: ROOT };
+    assert_eq!(world.call(0, async move |client, _| client.apply(new, Decide(question)).await).0, Ok(false));
+    let vote = Vote { decides: Some(Vec::new()), conditions, ..Vote::new(intent) };
+    let ballot = world.call(1, async move |client, _| client.apply(new, vote).await).0;
+    assert_eq!(ballot, Err(Error::Conflict(Conflict::Aborted)));
+}
+
+/// Rule 7.
+#[test]
+fn an_unlink_that_has_queued_takes_no_link_from_the_file_that_it_first_thought_of() {
+    let mut world = world();
+    world
+        .call(0, async |client, _| client.rename(ROOT, NAME, ROOT, "kept".into(), Rename::Replace).await)
+        .0
+        .unwrap();
+    world.create(NAME);
+    assert!(has_name(&mut world));
+    let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
+    world.lost_requests = Some(world.file);
+    assert_eq!(finish(&mut world, unlink), Ok(()));
+    assert_eq!(world.clients[1].stats().transactions_queued, 1);
+    assert_eq!(links(&mut world), 1);
+    assert_eq!(world.clients[0].stats().transactions_aborted, 1);
+}
+
+/// Has client 0 vote on a name, for a transaction of this rank that goes no further. Gives how many rounds that took.
+fn hold(world: &mut Lockstep, dir: InodeId, name: Bytes, file: Option<InodeId>, rank: u64) -> usize {
+    let entry = file.map(|inode| DirEntry { inode, kind: Kind::File });
+    let intent = Intent { rank, ..intent(&world.clients[0], &[], SetName { name, from: entry, to: entry }) };
+    let vote = Vote { waits_below: rank, ..Vote::new(intent) };
+    world.call(0, async move |client, _| client.apply(dir, vote).await.unwrap()).1.len()
+}
+
+/// Rule 8. Any victim's vote may wait for a link, so a link that waited could close a circle.
+#[test]
+fn a_link_drops_its_intent_before_it_waits_for_the_lowest_rank() {
+    let mut world = world();
+    hold(&mut world, ROOT, "link".into(), None, 1);
+    let link = begin(&mut world, async |client, file| client.link(file, ROOT, "link".into()).await.map(drop));
+    (0..5).for_each(|_| drop(world.round()));
+    let (attrs, rounds) = world.call(0, async |client, file| client.stat(file).await.unwrap());
+    assert!(attrs.links == 1 && rounds.len() < 10, "{rounds:?}");
+    assert_eq!(finish(&mut world, link), Ok(()));
+}
+
+/// Rule 9. Client 0 acts as an exchange of the replace's two names would.
+#[test]
+fn a_queued_replace_gives_way_to_an_intent_on_its_target() {
+    let mut world = world();
+    let dir = world.create_kind(ROOT, "dir".into(), Kind::Directory);
+    let moved = world.create_kind(dir, NAME, Kind::File);
+    world.call(1, async move |client, _| client.lookup(dir, NAME).await).0.unwrap();
+    world.call(0, async |client, _| client.unlink(ROOT, NAME).await).0.unwrap();
+    let victim = world.create(NAME);
+    assert!(has_name(&mut world));
+
+    let replace =
+        begin(&mut world, async move |client, _| client.rename(dir, NAME, ROOT, NAME, Rename::Replace).await);
+    assert!((0..50).any(|_| {
+        world.round();
+        world.clients[1].stats().transactions_queued == 1
+    }));
+    hold(&mut world, ROOT, NAME, Some(victim), u64::MAX / 2);
+    let rounds = hold(&mut world, dir, NAME, Some(moved), u64::MAX / 2);
+    assert!(rounds < 20, "each has waited for the other, for {rounds} rounds");
+    assert_eq!(finish(&mut world, replace), Ok(()));
+}
+
+/// Has an unlink commit, and its file deleted, before its client hears the file's vote.
+fn lose_the_victims_answer(world: &mut Lockstep) -> Receiver<Result<()>> {
+    world.lost_answers = Some(world.file);
+    let unlink = begin(world, async |client, _| client.unlink(ROOT, NAME).await);
+    assert!(!has_name(world));
+    delete_file(world);
+    unlink
+}
+
+#[test]
+fn an_unlink_whose_victim_is_deleted_before_it_is_heard_to_vote_succeeds() {
+    let mut world = world();
+    let unlink = lose_the_victims_answer(&mut world);
+    world.lost_answers = None;
+    assert_eq!(finish(&mut world, unlink), Ok(()));
+}
+
+#[test]
+fn an_unlink_whose_record_has_gone_too_does_not_say_that_the_name_was_missing() {
+    let mut world = world();
+    let unlink = lose_the_victims_answer(&mut world);
+    let forget = async |client: Client, _| {
+        client.apply(ROOT, Prune { before: u64::MAX, keep: 0 }).await?;
+        client.sleep(LEASE_MAX).await;
+        let Ok(Answer::Inspected(inspected)) = client.ask(ServerId(0), Query::Inspect(vec![ROOT])).await
+        else {
+            panic!()
+        };
+        let records = InodeState::decode(ROOT, &inspected[0].metadata).unwrap().tx_records;
+        client.apply(ROOT, Forget(records.iter().map(|record| record.tx).collect())).await
+    };
+    world.call(0, forget).0.unwrap();
+    world.lost_answers = None;
+    assert!(finish(&mut world, unlink).unwrap_err().is_unknown());
+}
+
+/// A deleted victim counts as having voted (rule 6), but here it is another unlink that has emptied it.
+#[test]
+fn an_unlink_that_was_aborted_takes_no_credit_for_the_next() {
+    let mut world = world();
+    world.lost_requests = Some(world.file);
+    let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
+    assert_eq!(world.call(0, async |client, _| client.unlink(ROOT, NAME).await).0, Ok(()));
+    delete_file(&mut world);
+    world.lost_requests = None;
+    assert_eq!(finish(&mut world, unlink), Err(Error::NotFound));
+}
+
+/// A vote that takes its turn is let past the limit on intents, because it removes one.
+#[test]
+fn a_vote_that_takes_its_turn_cannot_lay_an_intent() {
+    let mut world = world();
+    let to = Some(DirEntry { inode: InodeId(77), kind: Kind::File });
+    let mut intent =
+        intent(&world.clients[1], &[(InodeId(78), Role::Directory)], SetName { name: NAME, from: None, to });
+    let mut vote = |intent: &Intent, turn| {
+        let vote = Vote { turn, ..Vote::new(intent.clone()) };
+        world.call(1, async move |client, _| client.apply(ROOT, vote).await).0
+    };
+    let Ok(Ballot::Queued(from)) = vote(&intent, Turn::Join) else { panic!("the name is taken") };
+    intent.edits = vec![SetName { name: NAME, from, to }.into()];
+    assert_eq!(vote(&intent, Turn::Take), Err(Error::Invalid));
+}

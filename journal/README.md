@@ -25,6 +25,7 @@ combiner; [words](words.md) translates them.
 | [nodes](nodes.md) | Renames that the kernel answered by itself, and directories that it had in two places |
 | [names-in-use](names-in-use.md) | Workarounds that made the kernel drop live names and detach mounts, and what still rests on the order of its requests |
 | [file-locks](file-locks.md) | Fencing a machine that has lost a file lock, and freeing a lock whose unlock cannot be saved |
+| [lock-queue](lock-queue.md) | Waiting for a file lock in order and without polling, and why a turn still takes two syncs |
 | [dead-relays](dead-relays.md) | A dead client's write that lands late, and how a failed call still stays as first seen |
 | [sizes](sizes.md) | A newer kernel that hid a file's true size, and how it is made to show it |
 | [stale-copies](stale-copies.md) | Sizes and link counts that the kernel discards, how it is made to take them, and what it leaves no way to fix |

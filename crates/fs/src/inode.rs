@@ -2,7 +2,6 @@
 //!
 //! Every log entry and every grant carries the state whole, as the opaque part of the object's [`Metadata`].
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,7 +12,7 @@ use sixfold_protocol::{ClientId, InodeId, OpId, STRIPE, WallTime};
 
 use crate::ops::{Edit, Queued};
 
-/// The most ranges that may be locked on one file. Every log entry carries the whole list.
+/// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
 pub const FILE_LOCKS_MAX: usize = 4096;
 
 /// One inode's state. This is the log's [state machine](sixfold_log::StateMachine).
@@ -27,8 +26,8 @@ pub struct InodeState {
     pub intents: Vec<Intent>,
     /// Records that have been cleared out of vote slots, and whose transactions may still have intents elsewhere.
     pub tx_records: Vec<TxRecord>,
-    /// The locks that programs hold through `flock` and `fcntl`.
-    pub file_locks: Vec<FileLock>,
+    /// How many of the inode's items are [`LockRecord`]s.
+    pub file_locks: u32,
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
@@ -65,10 +64,10 @@ impl InodeState {
             Life::Gone => (metadata::Life::Gone, 0, 0, 0),
         };
         let is_settled =
-            links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && self.file_locks.is_empty();
+            links > 0 && self.intents.is_empty() && self.tx_records.is_empty() && self.file_locks == 0;
         let is_dying = links == 1 && self.edits().any(|edit| matches!(edit, Edit::Unlink(_)));
-        let locks = BTreeSet::from_iter(self.file_locks.iter().map(FileLock::id)).into_iter().collect();
-        Metadata { life, length, stripes, low_water_mark: 0, is_settled, is_dying, locks, state }
+        let is_locked = self.file_locks > 0;
+        Metadata { life, length, stripes, low_water_mark: 0, is_settled, is_dying, is_locked, state }
     }
 
     /// The attributes, if the inode is alive.
@@ -241,12 +240,40 @@ impl FileLock {
     }
 }
 
+/// An item with the locks that one owner holds on a file, or with one lock that it waits for. Its key is their
+/// [`id`](FileLock::id).
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct LockRecord {
+    /// The fencing token: the serial that the record first had. It lasts until the owner has unlocked its last byte.
+    pub token: u64,
+    /// While the owner waits, its place in the file's queue. Lower places are served first.
+    pub place: Option<u64>,
+    /// There is at least one, and all have the same owner and serial.
+    pub locks: Vec<FileLock>,
+}
+
+/// What has come of a request that waits for a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Standing {
+    /// The lock is the owner's.
+    Granted,
+    /// No lock is in the way, but the owner must still take this one by a write, which waits for any transaction on the
+    /// file's names.
+    Reserved,
+    /// A lock that is held is in the way.
+    Blocked,
+    /// Only other waiters are in the way, of which this is the first.
+    Behind(AdvisoryLockId),
+    /// The request has been withdrawn or revoked.
+    Absent,
+}
+
 /// Locks with the same owner replace each other. Others may conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 pub struct FileLockOwner {
     /// The machine.
     pub client: ClientId,
-    /// The process or open file there. The client replaces a program's token by one that it never uses again.
+    /// The process or open file there.
     pub token: u64,
     /// `flock` and `fcntl` locks do not see each other.
     pub flock: bool,

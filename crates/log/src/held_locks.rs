@@ -25,7 +25,7 @@ impl HeldLocks {
         self.list.serials.len() < HeldAdvisoryLocks::MAX / 2
     }
 
-    /// A serial for a lock or an unlock. The serial is listed before it reaches any metadata, or a server could
+    /// A serial for a lock or an unlock. The serial is listed before it reaches any log entry, or a server could
     /// revoke the new lock as given up.
     pub fn issue(&mut self) -> u64 {
         self.list.issued += 1;
@@ -43,6 +43,11 @@ impl HeldLocks {
         if self.list.serials.remove(&serial) {
             (self.is_needed, self.has_news) = (true, true);
         }
+    }
+
+    /// Whether a serial has been retired or given up.
+    pub fn has_dropped(&self, serial: u64) -> bool {
+        self.list.has_given_up(serial)
     }
 
     pub(crate) fn tell_changes(&mut self, sessions: &mut Sessions) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::Batch;
-use sixfold_protocol::item::Key;
+use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::message::{Mode, Want};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
@@ -37,6 +37,8 @@ pub struct Object<'a, S> {
     changed: bool,
     /// What must be fetched before the waiting operations can run.
     wants: Vec<Want>,
+    /// Whether the operation that is running has time left to be parked.
+    pub(crate) may_park: bool,
 }
 
 impl<'a, S: StateMachine> Object<'a, S> {
@@ -53,6 +55,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
             wall,
             sessions,
             term: None,
+            may_park: false,
             committed,
             cache,
             batch: None,
@@ -168,6 +171,17 @@ impl<'a, S: StateMachine> Object<'a, S> {
             Some(start) if items.len() < limit => self.miss(Want::Items(start..keys.end)),
             _ => Ok(items),
         }
+    }
+
+    /// Notes that the state shows `keys` to have no items, so that they need not be fetched once some have been stored.
+    pub fn note_empty(&mut self, keys: Range<Key>) {
+        self.cache.fill_items(keys.start, Page { items: Vec::new(), end: keys.end });
+    }
+
+    /// Stops a read until an item changes, or until the read is [`PARKED_MAX`](sixfold_protocol::timing::PARKED_MAX) old.
+    /// After that time the read goes on. Its properties must say that it [`may_park`](crate::Properties::may_park).
+    pub fn park_until_changed(&self, key: Key) -> Step<(), S> {
+        if self.may_park { Err(Stop::Parked(key)) } else { Ok(()) }
     }
 
     /// Sets an item, or removes it.

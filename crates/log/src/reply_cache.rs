@@ -38,6 +38,8 @@ pub(crate) enum Tried<S: StateMachine> {
     Repeated(Answer<S>),
     /// The call must be tried again later.
     Waiting,
+    /// The call must be tried again when this item has changed.
+    Parked(Key),
     /// The call has no cached answer, but is old enough to have had one pruned.
     BelowLowWaterMark,
 }
@@ -75,12 +77,14 @@ pub(crate) fn run_once<S: StateMachine>(
         Ok(replies) => replies,
         Err(tried) => return tried,
     };
+    object.may_park = call.may_stay_parked(object.now());
     let step = S::apply(&mut call.op, object);
     call.blocked_by = if let Err(Stop::Blocked(id)) = step { Some(id) } else { None };
     let answer = match step {
         Ok(output) => Ok(output),
         Err(Stop::Failed(error)) => Err(error),
         Err(Stop::Missing | Stop::Blocked(_)) => return Tried::Waiting,
+        Err(Stop::Parked(key)) => return Tried::Parked(key),
     };
     // A failure changed nothing. It is worth a log entry only if a stray copy of the write might yet succeed.
     if let Some(replies) = replies.filter(|_| answer.is_ok() || call.in_doubt) {

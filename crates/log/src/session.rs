@@ -85,6 +85,11 @@ impl Session {
         self.is_reachable() && self.participation == Participation::Voting
     }
 
+    /// When the oldest ping went out that no message has followed.
+    pub(crate) fn unanswered_since(&self) -> Option<Instant> {
+        self.liveness.unanswered_since()
+    }
+
     /// The number of the open session, and whether the server votes.
     pub(crate) fn standing(&self) -> Option<(u64, bool)> {
         Some((self.serial()?, self.participation == Participation::Voting))

@@ -5,14 +5,16 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Deserialize;
 
-/// An item's key. Its first byte names a **family** of items: 0 is the reply cache, and the rest are the state
-/// machine's.
+/// An item's key. Its first byte names a **family** of items. The first is the reply cache, the last has the
+/// advisory locks, and the rest are the state machine's alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Key(pub Bytes);
 
 impl Key {
     /// The family of the reply cache.
     pub const REPLY_CACHE: u8 = 0;
+    /// The family of [advisory locks](crate::metadata::AdvisoryLockId::key).
+    pub const ADVISORY_LOCKS: u8 = u8::MAX - 1;
 
     /// The key of the item called `name` in a family.
     pub fn new(family: u8, name: &[u8]) -> Self {

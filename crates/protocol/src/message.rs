@@ -191,6 +191,8 @@ pub struct Forward {
     pub lease_from: Option<Instant>,
     /// Whether the client reaches enough servers to write. If not, no other home is likely to reach more than this one.
     pub reaches_five: bool,
+    /// For how much longer a read may be parked until an item changes. The time does not start again at another home.
+    pub park_for: Duration,
 }
 
 /// What became of a [`Forward`].

@@ -3,9 +3,12 @@
 //! Most of it is the state machine's, and is opaque to the log and to its replicas. The other fields say the little
 //! that a replica must know. They are derived from the opaque state, and a server checks that they match it.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::item::Key;
 use crate::{ClientId, InodeId};
 
 /// Everything about an object but its items and stripes.
@@ -23,8 +26,8 @@ pub struct Metadata {
     pub is_settled: bool,
     /// The object is about to be deleted, so a writer that finds the disk full should wait for its space.
     pub is_dying: bool,
-    /// The advisory locks that clients hold on the object. A replica reports those whose client has gone.
-    pub locks: Vec<AdvisoryLockId>,
+    /// There are [advisory locks](AdvisoryLockId::key) among its items. A replica reports those whose client has gone.
+    pub is_locked: bool,
     /// The state machine's own encoding of its state. It is empty until a log entry first changes that state.
     pub state: Bytes,
 }
@@ -42,7 +45,7 @@ impl Metadata {
 
     /// Roughly the memory that it takes.
     pub fn weight(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.locks[..]) + self.state.len()
+        size_of::<Self>() + self.state.len()
     }
 }
 
@@ -58,7 +61,8 @@ pub enum Life {
     Gone,
 }
 
-/// Names the advisory locks that one owner holds on one object, until that owner next locks or unlocks.
+/// Names the advisory locks that one owner holds on one object, until that owner next locks or unlocks. It may also name
+/// a lock that the owner waits for.
 ///
 /// Each change takes a new serial, so an order to revoke that arrives late cannot free a lock taken since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,4 +71,24 @@ pub struct AdvisoryLockId {
     pub client: ClientId,
     /// The number that the client gave to the owner's latest lock or unlock.
     pub serial: u64,
+}
+
+impl AdvisoryLockId {
+    /// The key of the item that records these locks. Its value is the state machine's.
+    pub fn key(self) -> Key {
+        Key::new(Key::ADVISORY_LOCKS, [self.client.0, self.serial].map(u64::to_be_bytes).as_flattened())
+    }
+
+    /// The keys of all of one client's locks.
+    pub fn keys_of(client: ClientId) -> Range<Key> {
+        Self { client, serial: 0 }.key()..Self { client, serial: u64::MAX }.key().next()
+    }
+
+    /// The locks that a key names, if it names any.
+    pub fn from_key(key: &Key) -> Option<Self> {
+        let ([client, serial], []) = key.0.strip_prefix(&[Key::ADVISORY_LOCKS])?.as_chunks() else {
+            return None;
+        };
+        Some(Self { client: ClientId(u64::from_be_bytes(*client)), serial: u64::from_be_bytes(*serial) })
+    }
 }

@@ -112,6 +112,8 @@ pub struct Inspected {
     pub recovery_entry_metadata: Option<Metadata>,
     /// Some client has the inode open, or the server has not been up long enough to know.
     pub referenced: bool,
+    /// The advisory locks that are held or waited for at `replica_state.committed`.
+    pub locks: Vec<AdvisoryLockId>,
     /// The clients that have advisory locks on the inode, and from which the server has long heard nothing.
     pub absent: Vec<ClientId>,
     /// The advisory locks whose clients have told the server that they no longer hold them.

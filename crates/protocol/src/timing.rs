@@ -206,6 +206,9 @@ const REST_MAX: Duration = secs(4);
 /// How long four promises wait for the others, whose disks may be slow. It need not grow with the latency, because a
 /// recovery that cannot do without those promises goes on waiting anyway.
 pub const PROMISES_GRACE: Duration = millis(300);
+/// A read that is parked until an item changes is answered after this long anyway, so that a leader keeps nothing for a
+/// caller that has gone. It is also how long a request for a file lock stays behind a waiter that does not move.
+pub const PARKED_MAX: Duration = secs(2);
 /// How often busy inodes look at the time. No healthy operation waits for a tick.
 pub const LEADER_TICK: Duration = millis(50);
 /// A client that has had no call for this long keeps only a part of its cache.
@@ -281,7 +284,7 @@ pub const ROOM_POLL: Range<Duration> = millis(5)..millis(200);
 /// How long such a call waits in all.
 pub const ROOM_WAIT_MAX: Duration = secs(30);
 /// An unlock that has not been committed after this long is left to the servers. The call itself may go on trying for
-/// much longer than other machines may be kept out.
+/// much longer than other machines may be kept out. So is a place in a file lock's queue, if news of it is this late.
 pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
@@ -295,10 +298,6 @@ pub const HINT_USED_FOR: Duration = secs(1);
 
 /// How long the kernel may trust a name or an attribute. Another machine may change either at any moment.
 pub const KERNEL_CACHE_FOR: Duration = Duration::ZERO;
-/// The first pause of a program that waits for a file lock. Each further pause is twice as long.
-pub const FILE_LOCK_POLL_MIN: Duration = millis(1);
-/// The longest such pause.
-pub const FILE_LOCK_POLL_MAX: Duration = millis(32);
 /// A refresh of permissions may need a kernel lock that the waiting caller holds. Such a caller keeps writers out
 /// itself, so the reply is safe to send after this long.
 pub const PERMISSION_REFRESH_MAX: Duration = secs(1);
@@ -356,6 +355,7 @@ const _: () = {
     assert!(ms(outlasting(START_WITHIN)) < ms(FORWARD_OVER_AFTER));
     // A home hands a late call back before its client gives the home up.
     assert!(ms(FORWARD_OVER_AFTER) < ms(ANSWER_WITHIN.least));
+    assert!(ms(PARKED_MAX) + ms(START_WITHIN) < ms(ANSWER_WITHIN.least));
     // A recalled holder releases its lock before the servers end its session.
     assert!(
         ms(IN_THE_WAY_MAX) < ms(DEAF_MAX)

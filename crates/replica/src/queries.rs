@@ -1,14 +1,19 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
-use sixfold_protocol::InodeId;
 use sixfold_protocol::inventory::Scope;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
+use sixfold_protocol::{InodeId, Version};
 use sixfold_store::Store;
 
 use crate::context::Context;
 use crate::sync_point::SyncPoint;
 use crate::{Result, invariants};
+
+/// An inode's advisory locks take less than this, unless a faulty writer has made them up.
+const LOCK_BYTES_MAX: usize = 512 << 10;
 
 /// What must be synced before a query's answer may leave.
 pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
@@ -53,19 +58,40 @@ pub(crate) fn inspect_all(cx: &mut Context, inodes: Vec<InodeId>) -> Result<Answ
 pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
     let copy = cx.store.replica(inode)?;
     invariants::check_copy(inode, copy);
-    let advisory_locks = || copy.metadata.locks.iter().copied();
+    let (replica_state, metadata) = (copy.replica_state, copy.metadata.clone());
+    let recovery_entry_metadata = copy.recovery_entry().map(|entry| entry.change.metadata.clone());
+    let locks = if metadata.is_locked {
+        advisory_locks(cx.store, inode, replica_state.committed)?
+    } else {
+        Vec::new()
+    };
     Ok(Inspected {
-        replica_state: copy.replica_state,
+        replica_state,
         voter: cx.peering.votes_on(inode).then_some(cx.peering.boot()),
-        metadata: copy.metadata.clone(),
-        recovery_entry_metadata: copy.recovery_entry().map(|entry| entry.change.metadata.clone()),
+        metadata,
+        recovery_entry_metadata,
         referenced: cx.sessions.may_be_referenced(inode, cx.now),
-        absent: advisory_locks()
+        absent: locks
+            .iter()
             .map(|lock| lock.client)
             .filter(|&it| cx.sessions.is_absent(it, cx.now))
             .collect(),
-        given_up: advisory_locks().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
+        given_up: locks.iter().copied().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
+        locks,
     })
+}
+
+fn advisory_locks(store: &mut Store, inode: InodeId, at: Version) -> Result<Vec<AdvisoryLockId>> {
+    let (mut keys, mut locks, mut bytes) = (Key::family(Key::ADVISORY_LOCKS), Vec::new(), 0);
+    while !keys.is_empty()
+        && bytes < LOCK_BYTES_MAX
+        && let Some(page) = store.items(inode, at, keys.clone())?
+    {
+        bytes += page.items.iter().map(|(key, value)| key.0.len() + value.len()).sum::<usize>();
+        locks.extend(page.items.iter().filter_map(|(key, _)| AdvisoryLockId::from_key(key)));
+        keys.start = page.end;
+    }
+    Ok(locks)
 }
 
 /// The start of a list, as far as it fits in half a message. A larger message would end the asker's connection.

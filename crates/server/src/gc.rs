@@ -90,7 +90,7 @@ impl GarbageCollector {
             now.absent.contains(owner)
                 && peers().filter(|view| view.absent.contains(owner)).count() >= READ_QUORUM
         };
-        let absent = now.metadata.locks.iter().filter(|lock| is_absent(&lock.client)).copied();
+        let absent = now.locks.iter().filter(|lock| is_absent(&lock.client)).copied();
         let revoked: BTreeSet<_> = absent.chain(now.given_up.iter().copied()).collect();
         if !revoked.is_empty() {
             steps.extend(self.begin(

@@ -91,7 +91,9 @@ impl Home {
             ops::Request::decode(&forward.op).expect("a forwarded request is validated when it arrives");
         let (credential, weight) = (forward.id.client.credential(), weight(&forward, &request));
         let used = self.forward_bytes.entry(credential).or_default();
-        if *used + weight > self.forward_bytes_max {
+        // Reads that are parked must leave room for the very write that they wait for.
+        let limit = self.forward_bytes_max / if request.op.properties().may_park { 2 } else { 1 };
+        if *used + weight > limit {
             let late = InodeReply::Forwarded(forward.serial, Forwarded::Late { in_doubt: false });
             return self.refusals.push(Action::Reply(link, Reply::Inode(inode, late)));
         }

@@ -6,13 +6,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use sixfold_fs::InodeState;
-use sixfold_fs::inode::FileLock;
+use sixfold_fs::inode::{FileLock, LockRecord};
 use sixfold_protocol::activity::Claim;
-use sixfold_protocol::message::Mode;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::message::{Data, Mode, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{ClientId, FILE_BYTES_MAX, InodeId, ServerId};
+use sixfold_protocol::{ClientId, FILE_BYTES_MAX, InodeId, ServerId, Version, wire};
 
 use crate::callers::Callers;
 use crate::survey::Survey;
@@ -95,7 +95,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         Answer::Inspected(mut copies) => copies.pop(),
         _ => None,
     });
-    let newest = copies.into_iter().flatten().max_by_key(|copy| copy.replica_state.committed);
+    let copies = servers
+        .iter()
+        .zip(copies)
+        .filter_map(|(server, copy)| Some((copy.ok()?.replica_state.committed, *server)));
+    let held = copies.max().map(|(version, server)| held_file_locks(&survey, server, inode, version));
     let callers = Callers::new(&survey.activity());
 
     let silent = servers.into_iter().zip(&claims).filter(|(_, claims)| claims.is_err());
@@ -104,12 +108,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         inode,
         silent_servers: silent.map(|(server, _)| server).collect(),
         claims: merge(&callers, claims.into_iter().flatten().flatten().collect()),
-        file_locks: newest
-            .iter()
-            .flat_map(|copy| InodeState::decode(inode, &copy.metadata))
-            .flat_map(|state| state.file_locks)
-            .map(|lock| locked(&callers, &lock))
-            .collect(),
+        file_locks: held.iter().flatten().map(|lock| locked(&callers, lock)).collect(),
         file_lock_waits: Vec::new(),
         users: Vec::new(),
     };
@@ -126,6 +125,22 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         }
     }
     process::report(&report, args.inquiry.json)
+}
+
+/// The file locks in one server's copy of an inode, as far as that server answers.
+fn held_file_locks(survey: &Survey, server: ServerId, inode: InodeId, version: Version) -> Vec<FileLock> {
+    let (mut keys, mut held) = (Key::family(Key::ADVISORY_LOCKS), Vec::new());
+    let page = |answer| if let Answer::Copied(_, Data::Items(page)) = answer { Some(page) } else { None };
+    while !keys.is_empty()
+        && let Some(Ok(page)) =
+            survey.ask(&[server], &Query::Copy(inode, version, Want::Items(keys.clone())), page).pop()
+        && page.end > keys.start
+    {
+        let records = page.items.iter().flat_map(|(_, value)| wire::decode::<LockRecord>(value));
+        held.extend(records.filter(|record| record.place.is_none()).flat_map(|record| record.locks));
+        keys.start = page.end;
+    }
+    held
 }
 
 /// The six servers' lock tables need not agree at any one moment, so each line says how many servers report the claim.

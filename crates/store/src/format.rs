@@ -28,7 +28,6 @@ pub const FORMAT: u32 = OLDEST_FORMAT + MIGRATIONS.len() as u32;
 
 forms! {
     pub(crate) struct InodeId(u64) for id::InodeId;
-    struct ClientId(u64) for id::ClientId;
     struct TermId(u64) for id::TermId;
     struct BootId(u32) for id::BootId;
     struct Key(Blob) for item::Key;
@@ -37,10 +36,9 @@ forms! {
 
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        6 locks: Vec<AdvisoryLockId>, 7 state: Blob,
+        7 state: Blob, #[cbor(default)] 8 is_locked: bool,
     }
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
-    struct AdvisoryLockId for metadata::AdvisoryLockId { 0 client: ClientId, 1 serial: u64 }
 
     struct LogEntry for entry::LogEntry {
         0 version: Version, 1 prev: Version, 2 members: [Option<GrantId>; 6], 3 change: Change, 4 redundancy: Redundancy,

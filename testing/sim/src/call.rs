@@ -138,6 +138,8 @@ pub(crate) enum Output {
     Conflict(Conflict),
     /// An unlock has found that its program had lost its locks.
     LockWasLost,
+    /// A wait for a file lock has ended without that lock.
+    Interrupted,
 }
 
 impl fmt::Debug for Output {
@@ -146,6 +148,7 @@ impl fmt::Debug for Output {
             Self::Done => write!(f, "done"),
             Self::Conflict(conflict) => write!(f, "{conflict:?}"),
             Self::LockWasLost => write!(f, "the lock was lost"),
+            Self::Interrupted => write!(f, "interrupted"),
             Self::Offset(offset) => write!(f, "at {offset}"),
             Self::Permissions { group, mode } => write!(f, "group {group}, mode {mode:o}"),
             Self::Bytes(bytes) => write!(f, "{} bytes", bytes.len()),
@@ -198,6 +201,11 @@ impl Call {
         )
     }
 
+    /// For how long the call may rightly wait for other programs.
+    pub(crate) fn patience(&self) -> Option<Duration> {
+        if let Self::FileLock(_, call) = self { call.patience } else { None }
+    }
+
     /// Whether a machine that has lost a file lock on the subject must be refused this call.
     pub(crate) fn is_fenced(&self) -> bool {
         use Call::{Append, Punch, SetGroup, SetXattr, Truncate, Write};
@@ -215,7 +223,7 @@ impl Call {
             (Self::Truncate(_, size), Op::SetAttrs(set)) => set.size == Some(*size),
             (Self::SetGroup(_, group), Op::SetAttrs(set)) => set.gid == Some(*group),
             (Self::SetMode(_, mode), Op::SetAttrs(set)) => set.mode == Some(*mode),
-            (Self::FileLock(_, call), Op::TakeFileLock(TakeFileLock(lock))) => {
+            (Self::FileLock(_, call), Op::TakeFileLock(TakeFileLock { lock, .. })) => {
                 call.verb == Verb::Take && call.bytes == lock.bytes
             }
             (Self::FileLock(_, call), Op::FreeFileLock(FreeFileLock { bytes, .. })) => {

@@ -1,6 +1,7 @@
 //! The calls with which simulated programs take, test and free file locks.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
@@ -44,6 +45,8 @@ pub(crate) struct LockCall {
     pub(crate) program: u32,
     pub(crate) bytes: Range<u64>,
     pub(crate) exclusive: bool,
+    /// A [`Verb::Take`] with this waits for its lock, and is interrupted after this long.
+    pub(crate) patience: Option<Duration>,
 }
 
 /// The lock that a call found in its way.
@@ -61,19 +64,28 @@ impl LockCall {
         let start = rng.u64(..LOCKED_BYTES);
         let is_whole = program == FLOCK_PROGRAM || verb == Free && rng.one_in(3);
         let bytes = if is_whole { 0..LOCKED_BYTES } else { start..rng.u64(start + 1..=LOCKED_BYTES) };
-        Self { verb, program, bytes, exclusive: !rng.one_in(3) }
+        Self { verb, program, bytes, exclusive: !rng.one_in(3), patience: None }
+    }
+
+    pub(crate) fn draw_wait(rng: &mut Rng) -> Self {
+        let patience = if rng.one_in(8) { rng.millis(1_000..8_000) } else { rng.micros(100..100_000) };
+        Self { verb: Verb::Take, patience: Some(patience), ..Self::draw(rng) }
     }
 
     pub(crate) fn on_all_bytes(verb: Verb, program: u32) -> Self {
-        Self { verb, program, bytes: 0..LOCKED_BYTES, exclusive: true }
+        Self { verb, program, bytes: 0..LOCKED_BYTES, exclusive: true, patience: None }
     }
 
     pub(crate) async fn make(self, client: &Client, inode: InodeId) -> Result<Output> {
-        let Self { verb, program, bytes, exclusive } = self;
+        let Self { verb, program, bytes, exclusive, patience } = self;
         let owner =
             FileLockOwner { client: client.id(), token: program.into(), flock: program == FLOCK_PROGRAM };
         let lock = FileLock { owner, bytes, exclusive, pid: program, serial: 0 };
         let found = match verb {
+            Verb::Take if let Some(patience) = patience => {
+                let is_taken = client.wait_for_file_lock(inode, lock, client.sleep(patience)).await?;
+                return Ok(if is_taken { Output::Done } else { Output::Interrupted });
+            }
             Verb::Take => client.try_file_lock(inode, lock).await?,
             Verb::Test => client.test_file_lock(inode, lock).await?,
             // Unlike a refusal, an unlock that reports a loss still changes what its program holds.

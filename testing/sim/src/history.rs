@@ -124,6 +124,7 @@ impl History {
         world.tally.add(observed.ending.name(), 1);
         match observed.ending {
             Ending::Refused(Error::FileLockLost(_)) => world.tally.add("calls.fenced", 1),
+            Ending::Ok(Output::Interrupted) => world.tally.add("calls.waits_interrupted", 1),
             Ending::Ok(Output::LockWasLost) => world.tally.add("calls.unlocked_after_loss", 1),
             Ending::Unknown(_) if matches!(observed.call, Call::FileLock(..)) => {
                 world.tally.add("calls.locks_unknown", 1)

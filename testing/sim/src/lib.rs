@@ -79,6 +79,8 @@ pub enum Runs {
     Leases,
     /// Only one about contended names, which one seed in four draws.
     Names,
+    /// Only the two in which programs wait for file locks, which one seed in eight draws.
+    Waits,
 }
 
 /// What came of many seeds.
@@ -98,6 +100,7 @@ pub fn simulate(seed: u64, runs: Runs, detail: Detail) -> Report {
         Runs::Drawn => run::run_seed,
         Runs::Leases => run::run_leases,
         Runs::Names => run::run_names,
+        Runs::Waits => run::run_lock_waits,
     };
     catch_unwind(|| run(seed, detail)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

@@ -202,7 +202,17 @@ impl Plan {
     /// The plan of one more run, in which programs also take file locks on the shared files. It is a run of its own,
     /// so that it takes no seed away from the others.
     pub(crate) fn with_file_locks(&self, rng: &mut Rng) -> Option<Self> {
-        rng.one_in(6).then_some(())?;
+        rng.one_in(6).then(|| self.on_a_locked_file(rng))
+    }
+
+    /// The same, with programs that also wait for their locks.
+    pub(crate) fn with_lock_waits(&self, rng: &mut Rng) -> Self {
+        let mut plan = self.on_a_locked_file(rng);
+        plan.moves.extend(vec![Move::WaitForFileLock; rng.usize(2..6)]);
+        plan
+    }
+
+    fn on_a_locked_file(&self, rng: &mut Rng) -> Self {
         let mut moves = vec![Move::Overwrite, Move::ReadAll, Move::SetXattr];
         moves.extend((0..3).map(|_| rng.pick(Move::ON_FILES)));
         moves.extend(vec![Move::FileLock; rng.usize(3..12)]);
@@ -212,7 +222,7 @@ impl Plan {
             2 => Scenario::Storm(vec![Fault::TwoDown, Fault::BreakConnections]),
             _ => self.scenario.clone(),
         };
-        Some(Self {
+        Self {
             scenario,
             sequel: None,
             moves,
@@ -220,7 +230,7 @@ impl Plan {
             shared_files: 1,
             tasks_per_client: 3,
             ..self.clone()
-        })
+        }
     }
 
     pub(crate) fn has_file_locks(&self) -> bool {

@@ -48,6 +48,7 @@ pub(crate) enum Move {
     /// A retry may then find no cached reply and fail, so only storms have it.
     Prune,
     FileLock,
+    WaitForFileLock,
     SetXattr,
     Create,
     Lookup,
@@ -160,6 +161,7 @@ impl Workload {
             Move::AsUser => self.as_user(),
             Move::Prune => Call::Prune(file),
             Move::FileLock => Call::FileLock(file, LockCall::draw(&mut self.rng)),
+            Move::WaitForFileLock => Call::FileLock(file, LockCall::draw_wait(&mut self.rng)),
             Move::SetXattr => Call::SetXattr(file, self.ink(8..100)),
             Move::Create => Call::Create(self.place(), self.tag(), Kind::File),
             Move::Mkdir => Call::Create(self.place(), self.tag(), Kind::Directory),

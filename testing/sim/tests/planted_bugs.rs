@@ -70,6 +70,7 @@ fn every_bug_is_caught() {
         let runs = match name.split('-').next() {
             Some("lease") => Runs::Leases,
             Some("transaction") => Runs::Names,
+            Some("queue") => Runs::Waits,
             _ => Runs::Drawn,
         };
         let failure = match &bug.caught_by {

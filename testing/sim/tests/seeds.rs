@@ -30,6 +30,7 @@ const RARE_PATHS: &[&str] = &[
     "calls.locks_unknown",
     "calls.unknown",
     "calls.unlocked_after_loss",
+    "calls.waits_interrupted",
     "client.recovery_entries_adopted",
     "client.leased_reads",
     "client.forwards_late",
@@ -70,6 +71,7 @@ const RARE_PATHS: &[&str] = &[
     "world.contended_names",
     "world.contests",
     "world.lease_costs",
+    "world.lock_queues",
     "world.long_outages",
 ];
 

@@ -5,7 +5,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::encode_answer;
 use crate::identity::Permissions;
-use crate::inode::{Attrs, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, Role, TxRecord};
+use crate::inode::{
+    Attrs, Decider, FileLock, FileLockOwner, InodeState, Intent, Kind, Life, LockRecord, Role, Standing,
+    TxRecord,
+};
 use crate::item::DirEntry;
 use crate::ops::{Ballot, Birth, Link, Listed, Move, Output, PauseNames, Queued, SetName, Unlink};
 use crate::{Conflict, Error};
@@ -72,7 +75,7 @@ fn states() -> Vec<u8> {
         abort_watermark: 1,
         intents: intents(),
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
-        file_locks: vec![LOCK],
+        file_locks: 2,
         permissions_changed_after: Some(3),
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
@@ -122,14 +125,24 @@ fn answers() -> Vec<u8> {
         Conflict::Sticky(INODE),
         Conflict::GroupChanged,
     ];
-    let answers = outputs.map(Ok).into_iter().chain(errors.chain(conflicts.map(Error::Conflict)).map(Err));
+    let standings = [
+        Standing::Granted,
+        Standing::Reserved,
+        Standing::Blocked,
+        Standing::Behind(LOCK.id()),
+        Standing::Absent,
+    ];
+    let outputs = outputs.into_iter().chain(standings.map(Output::Standing));
+    let answers = outputs.map(Ok).chain(errors.chain(conflicts.map(Error::Conflict)).map(Err));
     answers.flat_map(|answer| encode_answer(&answer)).collect()
 }
 
 #[test]
 fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
-    let digests =
-        [&states()[..], &wire::encode(&ENTRY), &answers()].map(|bytes| format!("{:016x}", xxh3_64(bytes)));
-    let format_6 = ["34dbd89443258c26", "5689ef221919da36", "49e97729fd9f4f39"];
+    let record = LockRecord { token: 7, place: Some(8), locks: vec![LOCK] };
+    let locks = [LOCK.id().key().0.to_vec(), wire::encode(&record)].concat();
+    let digests = [&states()[..], &wire::encode(&ENTRY), &answers(), &locks]
+        .map(|bytes| format!("{:016x}", xxh3_64(bytes)));
+    let format_6 = ["cc1110d5320934ea", "5689ef221919da36", "18922c76f2e9501c", "1160a2173f4a5017"];
     assert_eq!(digests, format_6, "add a migration, as docs/STORAGE.md says, before changing these digests");
 }

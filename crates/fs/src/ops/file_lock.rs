@@ -1,20 +1,25 @@
-//! The advisory locks of `flock` and `fcntl`. They are part of the inode's state, so they are as durable as data.
+//! The advisory locks of `flock` and `fcntl`. They and their waiters are items of the inode, and as durable as data.
+
+mod table;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::Deserialize;
-use sixfold_log::Properties;
+use sixfold_log::{Properties, Reads};
 use sixfold_protocol::access::Role;
+use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 
-use super::view::refuse;
+pub(super) use self::table::check_tokens;
+use self::table::{Table, record};
+use super::view::{refuse, wait_for};
 use super::{Edit, Operation, Step, View};
-use crate::inode::{FILE_LOCKS_MAX, FileLock, FileLockOwner};
-use crate::{Conflict, Error, validate};
+use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, Standing};
+use crate::{Conflict, validate};
 
-/// Gives the lowest of the locks that are in the way of this one, if any.
+/// Gives the lowest of the held locks that are in the way of this one, if any.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct TestFileLock(pub FileLock);
 
@@ -28,56 +33,127 @@ impl Operation for TestFileLock {
 
     fn apply(&self, inode: &mut View) -> Step<Option<FileLock>> {
         inode.attrs()?;
-        let Self(wanted) = self;
-        let conflicts = |held: &&FileLock| {
-            held.owner != wanted.owner
-                && held.owner.flock == wanted.owner.flock
-                && (held.exclusive || wanted.exclusive)
-                && held.bytes.start < wanted.bytes.end
-                && wanted.bytes.start < held.bytes.end
-        };
-        Ok(inode.state().file_locks.iter().filter(conflicts).min_by_key(|held| held.bytes.start).cloned())
+        Ok(Table::load(inode)?.lowest_conflict(&self.0).cloned())
+    }
+
+    fn reads(&self, state: &InodeState) -> Reads {
+        Reads { items: (state.file_locks > 0).then(|| Key::family(Key::ADVISORY_LOCKS)), ..Reads::default() }
     }
 }
 
-/// Takes a file lock, or fails with [`Conflict::FileLock`].
+/// Takes a file lock. If it cannot, it joins the queue or fails with [`Conflict::FileLock`].
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct TakeFileLock(pub FileLock);
+pub struct TakeFileLock {
+    pub lock: FileLock,
+    /// The [token](crate::inode::LockRecord::token) of the owner's locks, or the serial of `lock` if that is its first.
+    pub token: u64,
+    pub queueing: Queueing,
+}
+
+/// What a request for a lock has to do with the file's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum Queueing {
+    /// Nothing. POSIX lets only a lock that is held refuse a request that does not wait.
+    Ignore,
+    /// It waits under this serial, if a holder or a waiter is in its way.
+    Join(u64),
+    /// It has waited under this serial. If no holder is in its way, it takes the lock and gives up that record.
+    Leave(u64),
+}
 
 impl Operation for TakeFileLock {
-    type Output = ();
+    type Output = Standing;
     const PROPERTIES: Properties = Properties::WRITE;
 
     fn validate(&self, sender: Sender) -> Checked {
-        validate::own_lock(sender, &self.0.owner).and_then(|()| validate::file_lock(&self.0))
+        let Self { lock, token: _, queueing: _ } = self;
+        validate::own_lock(sender, &lock.id()).and_then(|()| validate::file_lock(lock))
     }
 
-    fn apply(&self, inode: &mut View) -> Step<()> {
-        let mut lock = self.0.clone();
-        if let Some(other) = TestFileLock(lock.clone()).apply(inode)? {
-            return refuse(Conflict::FileLock(Box::new(other)));
+    fn apply(&self, inode: &mut View) -> Step<Standing> {
+        let Self { lock, token, queueing } = self;
+        inode.attrs()?;
+        let mut table = Table::load(inode)?;
+        if let Queueing::Join(serial) = *queueing
+            && let Some(standing) = table.obstacle(lock, u64::MAX)
+        {
+            table.enqueue(FileLock { serial, ..lock.clone() });
+            return table.store(inode).map(|()| standing);
         }
-        // A client that has since lost its lock may have begun to change one of the file's names. That change must
-        // commit or abort now, or it could land under the new holder's lock.
-        inode.wait_for_intents(|edit| matches!(edit, Edit::Link(_) | Edit::Unlink(_) | Edit::Move(_)))?;
-        let mut locks = locks_without(inode, lock.owner, &lock.bytes, lock.serial);
-        locks.retain(|held| {
-            let touches = held.bytes.end == lock.bytes.start || lock.bytes.end == held.bytes.start;
-            let merges = touches && held.owner == lock.owner && held.exclusive == lock.exclusive;
-            if merges {
-                lock.bytes = lock.bytes.start.min(held.bytes.start)..lock.bytes.end.max(held.bytes.end);
-            }
-            !merges
-        });
-        locks.push(lock);
-        store_locks(inode, locks)
+        if let Some(other) = table.lowest_conflict(lock) {
+            return refuse(Conflict::FileLock(Box::new(other.clone())));
+        }
+        wait_for_changes_of_names(inode)?;
+        if let Queueing::Leave(serial) = *queueing {
+            table.remove(AdvisoryLockId { serial, ..lock.id() });
+        }
+        table.lock(*token, lock.clone());
+        table.store(inode).map(|()| Standing::Granted)
+    }
+}
+
+/// A client that has since lost its lock may have begun to change one of the file's names. That change must commit or
+/// abort before the next holder is told of its lock, or it could land under that lock.
+fn wait_for_changes_of_names(inode: &View) -> Step<()> {
+    // Unlike other reads, a parked one must also heed the intents that were laid after its first try.
+    let changes_names = |edit: &Edit| matches!(edit, Edit::Link(_) | Edit::Unlink(_) | Edit::Move(_));
+    wait_for(inode.state().intents.iter().find(|intent| intent.edits.iter().any(changes_names)))
+}
+
+/// Tells a waiter where it stands. The answer is held back while the waiter's record stays as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct AwaitFileLock(pub AdvisoryLockId);
+
+impl Operation for AwaitFileLock {
+    type Output = Standing;
+    const PROPERTIES: Properties =
+        Properties { may_park: true, skips_backpressure: true, ..Properties::READ };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        validate::own_lock(sender, &self.0)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Standing> {
+        let Some(record) = record(inode, self.0)? else { return Ok(Standing::Absent) };
+        let Some(place) = record.place else { return Ok(granted(inode)) };
+        inode.park_until_changed(self.0.key())?;
+        Ok(Table::load(inode)?.obstacle(&record.locks[0], place).unwrap_or(Standing::Reserved))
+    }
+}
+
+/// An unlock or a revocation hands a lock on without waiting for intents, which may never be resolved. So the waiter
+/// checks for them when it hears of its lock.
+fn granted(inode: &View) -> Standing {
+    if wait_for_changes_of_names(inode).is_ok() { Standing::Granted } else { Standing::Reserved }
+}
+
+/// Takes a waiter out of the queue, unless it has been granted its lock.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct WithdrawFileLock(pub AdvisoryLockId);
+
+impl Operation for WithdrawFileLock {
+    type Output = Standing;
+    const PROPERTIES: Properties = Properties { skips_backpressure: true, ..Properties::IDEMPOTENT_WRITE };
+
+    fn validate(&self, sender: Sender) -> Checked {
+        validate::own_lock(sender, &self.0)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<Standing> {
+        if record(inode, self.0)?.is_some_and(|record| record.place.is_none()) {
+            return Ok(granted(inode));
+        }
+        let mut table = Table::load(inode)?;
+        table.remove(self.0);
+        table.store(inode).map(|()| Standing::Absent)
     }
 }
 
 /// Frees an owner's locks on some bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct FreeFileLock {
-    pub owner: FileLockOwner,
+    /// The client, and the [token](crate::inode::LockRecord::token) of the owner's locks.
+    pub token: AdvisoryLockId,
     pub bytes: Range<u64>,
     /// The new [`FileLock::serial`] of the locks that the owner keeps.
     pub serial: u64,
@@ -85,19 +161,21 @@ pub struct FreeFileLock {
 
 impl Operation for FreeFileLock {
     type Output = ();
-    const PROPERTIES: Properties = Properties::WRITE;
+    const PROPERTIES: Properties = Properties { skips_backpressure: true, ..Properties::WRITE };
 
     fn validate(&self, sender: Sender) -> Checked {
-        let Self { owner, bytes, serial: _ } = self;
-        validate::own_lock(sender, owner).and_then(|()| range("an unlock", bytes, u64::MAX))
+        let Self { token, bytes, serial: _ } = self;
+        validate::own_lock(sender, token).and_then(|()| range("an unlock", bytes, u64::MAX))
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
-        store_locks(inode, locks_without(inode, self.owner, &self.bytes, self.serial))
+        let mut table = Table::load(inode)?;
+        table.unlock(self.token, &self.bytes, self.serial);
+        table.store(inode)
     }
 }
 
-/// Frees file locks whose client has fallen silent or has given them up.
+/// Frees file locks, and places in the queue, whose client has fallen silent or has given them up.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct RevokeFileLocks(pub BTreeSet<AdvisoryLockId>);
 
@@ -107,37 +185,12 @@ impl Operation for RevokeFileLocks {
 
     fn validate(&self, sender: Sender) -> Checked {
         count("the number of file locks to revoke", self.0.len(), FILE_LOCKS_MAX)?;
-        self.0.iter().try_for_each(|AdvisoryLockId { client, serial: _ }| {
-            sender.needs(Role::Admin).or_else(|_| sender.is("a file lock", *client))
-        })
+        self.0.iter().try_for_each(|id| sender.needs(Role::Admin).or_else(|_| validate::own_lock(sender, id)))
     }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
-        let kept = inode.state().file_locks.iter().filter(|held| !self.0.contains(&held.id()));
-        store_locks(inode, kept.cloned().collect())
+        let mut table = Table::load(inode)?;
+        self.0.iter().for_each(|id| table.remove(*id));
+        table.store(inode)
     }
-}
-
-/// The file's locks, with `bytes` cut out of those of `owner`, and `serial` on the pieces that the owner keeps.
-fn locks_without(inode: &View, owner: FileLockOwner, bytes: &Range<u64>, serial: u64) -> Vec<FileLock> {
-    let (own, mut locks): (Vec<_>, Vec<_>) =
-        inode.state().file_locks.iter().cloned().partition(|held| held.owner == owner);
-    for held in own {
-        let Range { start, end } = held.bytes;
-        let pieces = [start..end.min(bytes.start), start.max(bytes.end)..end];
-        let pieces = pieces.into_iter().filter(|piece| !piece.is_empty());
-        locks.extend(pieces.map(|bytes| FileLock { bytes, serial, ..held.clone() }));
-    }
-    locks
-}
-
-/// Every change to the list passes through here, because an unlock or a conversion can lengthen it too.
-fn store_locks(inode: &mut View, locks: Vec<FileLock>) -> Step<()> {
-    if locks.len() > FILE_LOCKS_MAX {
-        return Err(Error::TooManyFileLocks.into());
-    }
-    if locks != inode.state().file_locks {
-        inode.state_mut().file_locks = locks;
-    }
-    Ok(())
 }

@@ -7,16 +7,17 @@ use serde::Deserialize;
 use sixfold_log::{Object, Properties, Reads, Snapshot, StateMachine, Stop};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
-use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
 use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
 use super::earlier::Earlier;
+use super::file_lock::check_tokens;
 use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatToRead, Step, View};
 use crate::identity::Identity;
-use crate::inode::{FileLockOwner, InodeState, Intent, Kind};
+use crate::inode::{InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
 use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error, Result, forms};
@@ -29,9 +30,9 @@ pub struct Request {
     pub op: Op,
     /// The user on whose behalf the operation runs.
     pub identity: Identity,
-    /// The operation fails unless each of these owners still has a file lock on the inode. That stops a client whose
-    /// locks were revoked from changing the file as though it still had them.
-    pub lock_owners: Vec<FileLockOwner>,
+    /// The operation fails unless each of these [tokens](crate::inode::LockRecord::token) still has a file lock on the inode.
+    /// That stops a client whose locks were revoked from changing the file as though it still had them.
+    pub lock_tokens: Vec<AdvisoryLockId>,
     /// If there are any, a read runs as if these transactions' intents had been carried out (`true`) or dropped.
     pub verdicts: Vec<(OpId, bool)>,
     /// For a read, the intents that it must wait for.
@@ -44,7 +45,7 @@ pub struct Request {
 
 sixfold_format::forms! {
     struct RequestForm for Request {
-        0 op: OpForm, 1 identity: forms::Identity, 2 lock_owners: Vec<forms::FileLockOwner>,
+        0 op: OpForm, 1 identity: forms::Identity, 2 lock_tokens: Vec<wire::forms::AdvisoryLockId>,
         3 verdicts: Vec<(wire::forms::OpId, bool)>; without earlier, blocker
     }
 }
@@ -53,8 +54,8 @@ sixfold_protocol::encoded!(Request => RequestForm);
 impl Request {
     /// A request with no conditions.
     pub fn new(op: impl Into<Op>, identity: Identity) -> Self {
-        let (lock_owners, verdicts) = Default::default();
-        Self { op: op.into(), identity, lock_owners, verdicts, earlier: None, blocker: None }
+        let (lock_tokens, verdicts) = Default::default();
+        Self { op: op.into(), identity, lock_tokens, verdicts, earlier: None, blocker: None }
     }
 
     /// Encodes the request to be forwarded.
@@ -68,23 +69,21 @@ impl Request {
     }
 
     pub(crate) fn validate(&self, sender: Sender) -> Checked {
-        let Self { op, identity, lock_owners, verdicts, earlier: _, blocker: _ } = self;
+        let Self { op, identity, lock_tokens, verdicts, earlier: _, blocker: _ } = self;
         if op.properties().is_write {
             sender.needs(Role::Client)?;
             ensure(verdicts.is_empty(), "a write supposes the verdicts of transactions")?;
         }
         count("the number of supposed transactions", verdicts.len(), NAMED_MAX)?;
-        count("the number of owners of file locks", lock_owners.len(), NAMED_MAX)?;
-        lock_owners.iter().try_for_each(|owner| validate::own_lock(sender, owner))?;
+        count("the number of owners of file locks", lock_tokens.len(), NAMED_MAX)?;
+        lock_tokens.iter().try_for_each(|token| validate::own_lock(sender, token))?;
         validate::identity(identity)?;
         op.validate(sender)
     }
 
     fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
+        check_tokens(object, &self.lock_tokens)?;
         let state = object.state();
-        if !self.lock_owners.iter().all(|owner| state.file_locks.iter().any(|held| held.owner == *owner)) {
-            return Err(Error::FileLockLost(object.id()).into());
-        }
         let must_wait_again = |earlier: &Earlier| self.op == Op::Stat(Stat) && earlier.may_miscount(state);
         if self.earlier.as_ref().is_none_or(must_wait_again) && !self.op.properties().is_write {
             self.earlier = Some(Earlier::of(state));

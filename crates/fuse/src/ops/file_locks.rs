@@ -1,4 +1,4 @@
-//! `flock` and `fcntl` locks. The volume keeps them; the mount waits for them and frees them on close.
+//! `flock` and `fcntl` locks. The volume keeps them and their queue; the mount interrupts waits and frees locks on close.
 //!
 //! The kernel reports a close in two ways. A *flush* comes with every `close`, which waits for the flush, and
 //! frees the process's `fcntl` locks. A *release* follows the last `close` of an open file, and frees
@@ -9,13 +9,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
+use futures::channel::oneshot;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sixfold_fs::inode::{FileLock, FileLockOwner};
 use sixfold_fs::{Client, Error, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
-use sixfold_protocol::timing::{FILE_LOCK_POLL_MAX, FILE_LOCK_POLL_MIN};
 
 use crate::failure::Result;
 use crate::handles::Handles;
@@ -35,8 +35,8 @@ pub(crate) struct FileLocks {
 struct Local {
     /// Each owner, and the open files through which it has asked for a lock.
     owners: HashMap<InodeId, HashMap<FileLockOwner, HashSet<FileHandle>>>,
-    /// Each request that may wait, and whether a signal has interrupted it.
-    waits: HashMap<RequestId, bool>,
+    /// Each request that may wait, until a signal interrupts it. Dropping the sender ends the wait.
+    waits: HashMap<RequestId, oneshot::Sender<()>>,
 }
 
 impl Local {
@@ -77,7 +77,7 @@ impl FileLocks {
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
-        self.local.lock().waits.entry(request).and_modify(|interrupted| *interrupted = true);
+        self.local.lock().waits.remove(&request);
     }
 
     pub(crate) fn owner(&self, owner: LockOwner, flock: bool) -> FileLockOwner {
@@ -94,11 +94,15 @@ impl FileLocks {
     /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
     pub(crate) fn set(self: Arc<Self>, request: SetLock) -> impl Future<Output = Result<()>> {
         let wait = request.wait;
-        self.local.lock().waits.extend(wait.map(|wait| (wait, false)));
+        let interrupt = wait.map(|wait| {
+            let (sender, interrupt) = oneshot::channel();
+            self.local.lock().waits.insert(wait, sender);
+            interrupt
+        });
         async move {
             let result = match request.kind {
                 LockType::Unlock => self.free(request.inode, request.owner, request.bytes).await,
-                LockType::Read | LockType::Write => self.take(request).await,
+                LockType::Read | LockType::Write => self.take(request, interrupt).await,
             };
             if let Some(wait) = wait {
                 self.local.lock().waits.remove(&wait);
@@ -121,48 +125,40 @@ impl FileLocks {
         self.free_all(inode, owners).await
     }
 
-    async fn take(&self, request: SetLock) -> Result<()> {
+    /// Takes a lock, and waits for it if there is an `interrupt` to end the wait.
+    async fn take(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
         let SetLock { inode, handle, owner, bytes, kind, pid, wait } = request;
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
-        let mut may_be_converting = owner.flock;
-        loop {
-            // From here on, a late release of the owner's earlier file leaves its locks alone.
-            self.local.lock().note(inode, owner, handle);
-            // An attempt always runs to its end. An attempt that was dropped halfway might take a lock that nobody frees.
-            let attempt = self.client.try_file_lock(inode, lock.clone()).await;
-            if !matches!(attempt, Ok(Some(_))) {
-                // The owner is noted again, because another thread's close may have removed the owner meanwhile.
-                self.local.lock().note(inode, owner, handle);
-                return Ok(attempt.map(drop)?);
-            }
-            if owner.flock {
-                // As on a local disk, a conversion that meets a conflict gives up the old lock, even if it does not
-                // wait. Otherwise two readers who both want to write would keep each other out for ever.
-                self.free(inode, owner, WHOLE_FILE).await?;
-            }
-            // Two readers who convert at once meet each other's old locks. One of them must win, so both try again.
-            if std::mem::take(&mut may_be_converting) {
-                continue;
-            }
-            let wait = wait.ok_or(Errno::EAGAIN)?;
-            self.wait_until_free(inode, &lock, wait).await?;
-        }
+        // From here on, a late release of the owner's earlier file leaves its locks alone.
+        self.local.lock().note(inode, owner, handle);
+        // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
+        let result = self.acquire(inode, lock, interrupt).await;
+        // The owner is noted again, because another thread's close may have removed the owner meanwhile.
+        self.local.lock().note(inode, owner, handle);
+        result
     }
 
-    /// Only tests the lock, which costs no round trip while the file is quiet.
-    async fn wait_until_free(&self, inode: InodeId, lock: &FileLock, wait: RequestId) -> Result<()> {
-        let mut pause = FILE_LOCK_POLL_MIN;
-        loop {
-            self.client.sleep(pause).await;
-            if self.local.lock().waits.get(&wait) == Some(&true) {
-                return Err(Errno::EINTR.into());
-            }
-            if self.client.test_file_lock(inode, lock.clone()).await?.is_none() {
+    async fn acquire(
+        &self,
+        inode: InodeId,
+        lock: FileLock,
+        interrupt: Option<oneshot::Receiver<()>>,
+    ) -> Result<()> {
+        // As on a local disk, a conversion that meets a conflict gives up the old lock, even if it does not wait.
+        // Otherwise two readers who both want to write would keep each other out for ever. Two who convert at once meet
+        // each other's old locks, and one of them must win, so both then try again.
+        if lock.owner.flock && self.client.holds_file_lock(inode, lock.owner) {
+            if self.client.try_file_lock(inode, lock.clone()).await?.is_none() {
                 return Ok(());
             }
-            pause = FILE_LOCK_POLL_MAX.min(2 * pause);
+            self.free(inode, lock.owner, WHOLE_FILE).await?;
         }
+        let (is_taken, otherwise) = match interrupt {
+            Some(interrupt) => (self.client.wait_for_file_lock(inode, lock, interrupt).await?, Errno::EINTR),
+            None => (self.client.try_file_lock(inode, lock).await?.is_none(), Errno::EAGAIN),
+        };
+        if is_taken { Ok(()) } else { Err(otherwise.into()) }
     }
 
     /// The unlocks all begin at once, so that none is skipped or kept waiting because another fails.

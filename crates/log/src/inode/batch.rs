@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use sixfold_protocol::entry::Batch;
+use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Forwarded, Want};
 use sixfold_protocol::{InodeId, LogError, TermId, Version};
 
@@ -35,6 +36,8 @@ pub(super) struct Ran<S: StateMachine> {
     pub(super) changes: Option<Batch>,
     /// Whether there is any change that cannot wait.
     pub(super) is_urgent: bool,
+    /// The reads that wait for an item to change.
+    pub(super) parked: Vec<(Key, Call<S>)>,
     /// What the calls that are still in the queue need to have fetched.
     pub(super) wants: Vec<Want>,
 }
@@ -52,7 +55,7 @@ pub(super) fn run<S: StateMachine>(
     let mut object =
         Object::new(inode, (cx.now, cx.wall), cx.sessions, committed.seq, cache).in_term(limits.term);
     let (mut results, mut deferrable, mut too_old) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut bytes, mut is_urgent) = (0, false);
+    let (mut parked, mut bytes, mut is_urgent) = (Vec::new(), 0, false);
     let (has_blocked, may_unblock) = (Cell::new(false), Cell::new(false));
     let mut try_call = |mut call: Call<S>| {
         // Nothing can change a deleted inode, so a write to one needs no log entry.
@@ -70,6 +73,10 @@ pub(super) fn run<S: StateMachine>(
             Tried::Waiting => {
                 has_blocked.set(has_blocked.get() || call.blocked_by.is_some());
                 return Some(call);
+            }
+            Tried::Parked(key) => {
+                parked.push((key, call));
+                return None;
             }
             Tried::Done(answer) => answer,
             Tried::Repeated(answer) => {
@@ -96,5 +103,5 @@ pub(super) fn run<S: StateMachine>(
     }
     let (changes, wants) = object.finish();
     too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq), &[]));
-    Ran { results, deferrable, changes, is_urgent, wants }
+    Ran { results, deferrable, changes, is_urgent, parked, wants }
 }

@@ -132,6 +132,7 @@ fn inspected<P: Payloads>(
         metadata: committed,
         recovery_entry_metadata,
         referenced: _,
+        locks: _,
         absent: _,
         given_up: _,
     }: &Inspected,

@@ -136,6 +136,7 @@ fn forward<P: Payloads>(sender: Sender, forward: &Forward) -> Checked {
         lease_from: _,
         reaches_five: _,
         is_clean: _,
+        park_for: _,
     } = forward;
     sender.is("a forwarded operation", id.client)?;
     P::check_op(forwarded, sender)

@@ -47,7 +47,7 @@ forms! {
     enum Needed for message::Needed { 0 Stripes(0 stripes: Range<u64>), 1 Tail }
     struct Forward for message::Forward {
         0 serial: u64, 1 id: OpId, 2 op: Blob, 3 in_doubt: bool, 4 confirmed: u64, 5 seen: Option<u64>,
-        6 start_by: Instant, 7 lease_from: Option<Instant>, 8 reaches_five: bool, 9 is_clean: bool,
+        6 start_by: Instant, 7 lease_from: Option<Instant>, 8 reaches_five: bool, 9 is_clean: bool, 10 park_for: Duration,
     }
     enum Forwarded for message::Forwarded {
         0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64> }, 1 BelowLowWaterMark(0 mark: u64),
@@ -117,7 +117,7 @@ forms! {
     struct Inspected for query::Inspected {
         0 replica_state: ReplicaState, 1 voter: Option<BootId>, 2 metadata: Metadata,
         3 recovery_entry_metadata: Option<Metadata>, 4 referenced: bool, 5 absent: Vec<ClientId>,
-        6 given_up: Vec<AdvisoryLockId>,
+        6 given_up: Vec<AdvisoryLockId>, 7 locks: Vec<AdvisoryLockId>,
     }
     struct Health for query::Health {
         0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,
@@ -138,7 +138,7 @@ forms! {
     struct Page for item::Page { 0 items: Vec<(Key, Blob)>, 1 end: Key }
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        6 locks: Vec<AdvisoryLockId>, 7 state: Blob,
+        6 is_locked: bool, 7 state: Blob,
     }
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
     struct Change for entry::Change<FRAGMENT> {

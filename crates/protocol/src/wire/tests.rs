@@ -31,7 +31,7 @@ fn messages_keep_their_bytes_within_a_version() {
     assert_eq!(hex(&Reply::Inode(InodeId(8), InodeReply::Accepted(AT))), "8206820882098183010203");
     assert_eq!(
         hex(&append(FRAGMENT)).replace(&"07".repeat(FRAGMENT), "_"),
-        "8204820882048285830102038301020386f6f6f6f6f6f68488820080000000f4f480408080818205590400_82008083010203"
+        "8204820882048285830102038301020386f6f6f6f6f6f68488820080000000f4f4f4408080818205590400_82008083010203"
     );
 }
 

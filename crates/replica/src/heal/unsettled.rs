@@ -118,7 +118,7 @@ impl Queue {
         let is_abandoned = now.replica_state.partial || self.collector.is_abandoned(inode, &then, &now);
         let is_at_rest = !is_abandoned && then.replica_state == now.replica_state;
         let abandoned = is_abandoned.then(|| Abandoned { inode, then, now: now.clone() });
-        if !(is_at_rest && local.await_close(inode, &now.metadata)) {
+        if !(is_at_rest && local.await_close(inode, &now.locks)) {
             self.insert(local, inode, local.now(), now);
         }
         Ok(abandoned)

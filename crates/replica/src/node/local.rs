@@ -10,7 +10,7 @@ use sixfold_protocol::entry::Extent;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{self, Scope};
 use sixfold_protocol::item::{Key, Page};
-use sixfold_protocol::metadata::Metadata;
+use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{InodeId, Instant, ServerId, Version};
@@ -171,9 +171,9 @@ impl<'a> Local<'a> {
     }
 
     /// See [`Sessions::await_close`](crate::sessions::Sessions::await_close).
-    pub(crate) fn await_close(&mut self, inode: InodeId, metadata: &Metadata) -> bool {
+    pub(crate) fn await_close(&mut self, inode: InodeId, locks: &[AdvisoryLockId]) -> bool {
         let now = self.now();
-        self.0.sessions.await_close(inode, &metadata.locks, now)
+        self.0.sessions.await_close(inode, locks, now)
     }
 
     pub(crate) fn poll_closed(&mut self) -> Option<InodeId> {

@@ -135,6 +135,7 @@ impl Rig {
             recovery_entry_metadata: replica_state.recovery_entry.then(|| metadata.clone()),
             metadata,
             referenced: false,
+            locks: Vec::new(),
             absent: Vec::new(),
             given_up: Vec::new(),
         };

@@ -8,9 +8,9 @@ use sixfold_format::Form;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy, ReplicaState};
 use sixfold_protocol::generation::{Generation, History, Loss, Superblock};
 use sixfold_protocol::item::Key;
-use sixfold_protocol::metadata::{AdvisoryLockId, Life, Metadata};
+use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Runs;
-use sixfold_protocol::{BootId, ClientId, GrantId, InodeId, ServerId, TermId, Version, VolumeId};
+use sixfold_protocol::{BootId, GrantId, InodeId, ServerId, TermId, Version, VolumeId};
 
 use super::row::{self, Kind};
 use crate::checkpoint::Mark;
@@ -54,7 +54,6 @@ fn runs<const UNIT: usize>() -> Runs<UNIT> {
 
 /// The samples name every field, so that a new field cannot be left out of them, and no two neighbours are equal.
 fn metadata(life: Life) -> Metadata {
-    let (locks, state) = (vec![AdvisoryLockId { client: ClientId(8), serial: 9 }], "state".into());
     Metadata {
         life,
         length: 5,
@@ -62,8 +61,8 @@ fn metadata(life: Life) -> Metadata {
         low_water_mark: 7,
         is_settled: true,
         is_dying: false,
-        locks,
-        state,
+        is_locked: true,
+        state: "state".into(),
     }
 }
 

@@ -22,7 +22,8 @@ const SLOW_UNLOCK: Duration = Duration::from_millis(1900);
 pub(crate) struct LockContext {
     pub(crate) client: ClientId,
     excused: Vec<Holder>,
-    /// Locks that have been asked for by then, in calls that never returned. Others may see them.
+    /// Locks that have been asked for by then, in calls that never returned, or in waits that had not returned when this
+    /// call began. Others may see them.
     unreturned: Vec<Conflict>,
 }
 
@@ -33,7 +34,8 @@ impl LockContext {
 }
 
 /// Works out who is excused during each call on one file. A program is from the time at which a fault has `struck`
-/// its client, and from the start of its first slow unlock or its first lock or unlock with an unknown outcome.
+/// its client, and from the start of its first slow unlock, its first lock or unlock with an unknown outcome, or its
+/// first wait that failed or was slow to end. Such a wait may leave its lock behind for the servers to revoke.
 pub(crate) fn note_excuses(calls: &mut [Observed], struck: impl Fn(ClientId) -> Duration) {
     let (mut excused_from, mut unreturned) = (BTreeMap::new(), Vec::new());
     for observed in &*calls {
@@ -41,12 +43,20 @@ pub(crate) fn note_excuses(calls: &mut [Observed], struck: impl Fn(ClientId) -> 
         let holder = Holder { client: observed.locks.client, program: call.program };
         let from = excused_from.entry(holder).or_insert(struck(holder.client));
         let is_slow = call.verb == Verb::Free && observed.end - observed.start >= SLOW_UNLOCK;
-        if is_slow || call.verb != Verb::Test && matches!(observed.ending, Ending::Unknown(_)) {
+        let is_stranded = call.patience.is_some_and(|patience| {
+            observed.end - observed.start >= patience + SLOW_UNLOCK
+                || matches!(observed.ending, Ending::Failed(_))
+        });
+        if is_slow || is_stranded || call.verb != Verb::Test && matches!(observed.ending, Ending::Unknown(_))
+        {
             *from = observed.start.min(*from);
         }
-        if call.verb == Verb::Take && matches!(observed.ending, Ending::Crashed | Ending::Pending) {
+        let never_returns = matches!(observed.ending, Ending::Crashed | Ending::Pending);
+        if call.verb == Verb::Take
+            && (never_returns || call.patience.is_some() && observed.ending == Ending::Ok(Output::Done))
+        {
             unreturned.push((
-                observed.start,
+                observed.start..if never_returns { Duration::MAX } else { observed.end },
                 Conflict { holder, bytes: call.bytes.clone(), exclusive: call.exclusive },
             ));
         }
@@ -54,7 +64,8 @@ pub(crate) fn note_excuses(calls: &mut [Observed], struck: impl Fn(ClientId) -> 
     for observed in calls {
         let excused = excused_from.iter().filter(|(_, from)| **from <= observed.end);
         observed.locks.excused = excused.map(|(holder, _)| *holder).collect();
-        let asked = unreturned.iter().filter(|(start, _)| *start <= observed.end);
+        let asked =
+            unreturned.iter().filter(|(asked, _)| asked.start <= observed.end && observed.start <= asked.end);
         observed.locks.unreturned = asked.map(|(_, lock)| lock.clone()).collect();
     }
 }
@@ -125,6 +136,7 @@ impl FileLocks {
                 let first = Held { bytes: Default::default(), since: observed.end, fenced_from: None };
                 next.held.entry(caller).or_insert(first).modes(&call.bytes).fill(Some(call.exclusive));
             }
+            (Verb::Take, Ending::Ok(Output::Interrupted)) => {}
             (Verb::Take, Ending::Refused(Error::FileLockLost(_))) if may_have_lost => {}
             // The program gains nothing by a lock that may have failed, but it may have been left with less.
             (Verb::Take, Ending::Unknown(_) | Ending::Pending | Ending::Crashed) => {
@@ -211,7 +223,11 @@ mod tests {
     const PAUSED: u64 = 1;
 
     fn lock(client: u64, verb: Verb, bytes: Range<u64>, ending: Ending) -> (u64, Call, Ending) {
-        (client, Call::FileLock(FILE, LockCall { verb, program: 0, bytes, exclusive: true }), ending)
+        (
+            client,
+            Call::FileLock(FILE, LockCall { verb, program: 0, bytes, exclusive: true, patience: None }),
+            ending,
+        )
     }
 
     fn write(client: u64, ending: Ending) -> (u64, Call, Ending) {

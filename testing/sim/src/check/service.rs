@@ -49,7 +49,9 @@ impl Service {
         if must_succeed && matches!(observed.ending, Ending::Failed(_) | Ending::Unknown(_)) {
             return Err(format!("a call failed that had to succeed: {observed}"));
         }
-        if observed.end - observed.start > self.wait_max + paused {
+        if observed.end - observed.start
+            > self.wait_max + paused + observed.call.patience().unwrap_or_default()
+        {
             return Err(format!("a call took over {:?}: {observed}", self.wait_max));
         }
         Ok(())

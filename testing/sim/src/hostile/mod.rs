@@ -182,6 +182,7 @@ impl Attacker {
             lease_from: None,
             reaches_five: true,
             is_clean: false,
+            park_for: Default::default(),
             seen: None,
             start_by: Instant(u64::MAX),
         };

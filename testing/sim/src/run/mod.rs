@@ -3,7 +3,7 @@
 //! This module has the order of the phases and the loop that they share. [`bursts`] has the phase with
 //! the load and the faults in it, and [`recovery`] has what must hold afterwards. Some seeds add a short run
 //! with a script of its own: a [`contest`], a [`brief_cut`], [`wrong_folders`], a [`divergence`], an [`overtaken_rename`],
-//! one of the two about [`contended_names`], or the two about read leases, [`lease_faults`] and [`lease_costs`].
+//! a [`lock_queue`], one of the two about [`contended_names`], or the two about read leases, [`lease_faults`] and [`lease_costs`].
 
 mod brief_cut;
 mod bursts;
@@ -16,6 +16,7 @@ mod first_readers;
 mod flood;
 mod lease_costs;
 mod lease_faults;
+mod lock_queue;
 mod overtaken_rename;
 mod recovery;
 mod wrong_folders;
@@ -90,6 +91,9 @@ pub(crate) fn run_seed(seed: u64, detail: Detail) -> Report {
     if seed % 4 == 2 {
         report = report.followed_by(|| run_names(seed, detail));
     }
+    if seed % 8 == 6 {
+        report = report.followed_by(|| run_lock_waits(seed, detail));
+    }
     if seed % 4 == 1 { report.followed_by(|| run_leases(seed, detail)) } else { report }
 }
 
@@ -103,6 +107,14 @@ pub(crate) fn run_names(seed: u64, detail: Detail) -> Report {
             Run::new(Plan::for_popular_names(&mut rng), rng, detail).follow_script(Run::play_contended_names)
         }
     }
+}
+
+/// Runs the two runs in which programs wait for file locks: an orderly queue, and random calls.
+pub(crate) fn run_lock_waits(seed: u64, detail: Detail) -> Report {
+    let mut dice = Rng::with_seed(seed.rotate_left(48)).fork();
+    Run::calm(dice.fork(), detail)
+        .follow_script(Run::play_lock_queue)
+        .followed_by(|| Run::new(Plan::draw(&mut dice).with_lock_waits(&mut dice), dice, detail).finish())
 }
 
 /// Runs the two short runs about read leases.

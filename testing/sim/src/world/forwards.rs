@@ -81,6 +81,7 @@ mod tests {
                 lease_from: None,
                 reaches_five: true,
                 is_clean: false,
+                park_for: Default::default(),
             };
             let [sent, deadline] = [serial, serial + 2].map(Duration::from_secs);
             forwards.note_sent(InodeId::ROOT, &forward, sent, deadline);

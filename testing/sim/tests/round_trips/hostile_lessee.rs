@@ -50,6 +50,7 @@ impl Siege {
             lease_from: Some(now),
             reaches_five: true,
             is_clean: false,
+            park_for: Default::default(),
         };
         self.world.send_as_stranger(self.home, Request::Inode(inode, InodeRequest::Forward(forward.into())));
     }

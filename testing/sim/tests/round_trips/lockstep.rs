@@ -18,7 +18,7 @@ use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Mode, Reply, Re
 use sixfold_protocol::query::Query;
 use sixfold_protocol::time::ManualClock;
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{BootId, ClientId, InodeId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId};
+use sixfold_protocol::{BootId, ClientId, InodeId, SET_SIZE, STRIPE, ServerId, SetId, VolumeId, wire};
 use sixfold_server::{Home, Limits, Server};
 use sixfold_store::{Identity, Options, Store};
 
@@ -61,6 +61,10 @@ pub(crate) struct Lockstep {
     pub(crate) lost_requests: Option<InodeId>,
     /// Client 1 hears nothing about this inode.
     pub(crate) lost_answers: Option<InodeId>,
+    /// If there is one, only the requests for this inode's lock are delayed.
+    pub(crate) delayed_inode: Option<InodeId>,
+    /// The size of the last log entry that a client sent.
+    pub(crate) last_entry_bytes: usize,
 }
 
 impl Lockstep {
@@ -103,6 +107,8 @@ impl Lockstep {
             delayed: None,
             lost_requests: None,
             lost_answers: None,
+            delayed_inode: None,
+            last_entry_bytes: 0,
         };
         world.pass(2 * LEASE_MAX);
         world.introduce_servers();
@@ -182,9 +188,11 @@ impl Lockstep {
                     self.spoiled.into_iter().for_each(|family| spoil(request, family));
                     if let Request::Inode(_, InodeRequest::Append { entry, .. }) = request {
                         Arc::make_mut(entry).change.items.extend(self.forged.clone());
+                        self.last_entry_bytes = wire::size(&**entry);
                     }
                     round.extend(kind(request));
-                    let is_exclusive = matches!(request, Request::Inode(_, InodeRequest::Lock(lock)) if lock.mode == Mode::Exclusive);
+                    let is_exclusive = matches!(request, Request::Inode(inode, InodeRequest::Lock(lock))
+                        if lock.mode == Mode::Exclusive && self.delayed_inode.is_none_or(|only| only == *inode));
                     if let Some(delayed) = self.delayed.as_mut().filter(|_| is_exclusive && client == 1) {
                         delayed.push((*server, request.clone()));
                         continue;

@@ -1,6 +1,7 @@
 //! What each operation costs in messages, and what comes of events in one exact order. Both use [`lockstep`].
 
 mod budgets;
+mod file_locks;
 mod hostile_lessee;
 mod lockstep;
 mod name_budgets;
@@ -62,6 +63,7 @@ fn a_home_keeps_only_the_end_of_a_log() {
             lease_from: None,
             reaches_five: true,
             is_clean: false,
+            park_for: Default::default(),
         };
         world.clients[0].execute(LinkId(0), world.file, forward, request);
         world.pass(10 * ROUND);
@@ -512,6 +514,7 @@ fn forward_an_append(world: &mut Lockstep, home: usize, in_doubt: bool) -> u64 {
         lease_from: None,
         reaches_five: true,
         is_clean: false,
+        park_for: Default::default(),
     };
     world.clients[home].execute(LinkId(0), world.file, forward, request);
     world.pass(20 * ROUND);

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use nix::libc::{self, F_RDLCK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FallocateFlags, FlockOperation, XattrFlags, fallocate, fcntl_lock, flock, fsetxattr};
 use rustix::io::Errno;
 use rustix::process::Signal;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::OPEN_REF_LEASE;
 
 use super::{errno, open, shell, together};
@@ -113,6 +114,57 @@ fn a_signal_ends_a_wait_and_leaves_no_lock_behind() {
     flock(&held, FlockOperation::Unlock).unwrap();
     thread::sleep(Duration::from_millis(200));
     flock(&held, TRY).unwrap();
+}
+
+/// Waits until `sixfold locks` shows that `count` programs wait for the file.
+fn await_waiters(cluster: &Cluster, count: usize) {
+    eventually("the program has joined the queue", || {
+        let report: serde_json::Value =
+            serde_json::from_str(&cluster.tool("locks --json /file").succeeded()).unwrap();
+        report["file_lock_waits"].as_array().unwrap().len() == count
+    });
+}
+
+#[test]
+fn waiters_are_served_in_order_although_their_home_dies_and_one_of_them_is_killed() {
+    let cluster = Cluster::up("--sets 1 --mounts 4");
+    let held = open(&cluster, 0);
+    flock(&held, FlockOperation::LockExclusive).unwrap();
+    let mut waiters = Vec::from_iter((0..6).map(|number| {
+        let (file, mode) = (cluster.path(number % 4, "file"), if number % 2 == 0 { "-x" } else { "-s" });
+        let script = format!("printf {number} >> {}", file.display());
+        let waiter = Command::new("flock").arg(mode).arg(file).args(["-c", &script]).spawn().unwrap();
+        await_waiters(&cluster, number + 1);
+        waiter
+    }));
+    waiters[5].kill().and_then(|()| waiters[5].wait()).unwrap();
+    let home = InodeId(held.metadata().unwrap().ino()).group().homes()[0];
+    cluster.kill([Node::Server(home)]);
+    flock(&held, FlockOperation::Unlock).unwrap();
+    assert!(waiters[..5].iter_mut().all(|waiter| waiter.wait().unwrap().success()));
+    assert_eq!(fs::read_to_string(cluster.path(0, "file")).unwrap(), "01234");
+    eventually("no lock is left", || flock(&held, TRY).is_ok());
+}
+
+#[test]
+fn a_waiting_writer_blocks_no_holder_and_no_reader_for_ever() {
+    let cluster = Cluster::up("--sets 1 --mounts 3");
+    let [holder, writer, reader] = [0, 1, 2].map(|mount| open(&cluster, mount));
+    let wait = |file: &File, kind, start| fcntl(file, FcntlArg::F_SETLKW(&range(kind, start, 10))).unwrap();
+    wait(&holder, F_RDLCK, 0);
+    thread::scope(|scope| {
+        let writing = scope.spawn(|| wait(&writer, F_WRLCK, 0));
+        await_waiters(&cluster, 1);
+        // A call that does not wait may be refused only by a lock that is held.
+        assert!(try_range(&reader, F_RDLCK, 0, 10) && try_range(&reader, F_UNLCK, 0, 10));
+        // The holder waits for the reader here, as a script may for its child.
+        wait(&reader, F_RDLCK, 0);
+        wait(&reader, F_UNLCK, 0);
+        wait(&holder, F_WRLCK, 5);
+        wait(&holder, F_WRLCK, 0);
+        assert!(!writing.is_finished() && try_range(&holder, F_UNLCK, 0, 0));
+    });
+    assert!(!try_range(&holder, F_RDLCK, 0, 1));
 }
 
 #[test]

@@ -1,0 +1,196 @@
+//! One file's locks and their queue, as an operation reads them from the inode's items and writes them back.
+//!
+//! A waiter is granted its lock once no holder and no earlier waiter is in its way. The second condition keeps readers from
+//! starving a writer. It does not apply to an owner that holds a lock on the file already, because the earlier waiter may be
+//! waiting for that very owner.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_log::Object;
+use sixfold_protocol::item::Key;
+use sixfold_protocol::metadata::AdvisoryLockId;
+use sixfold_protocol::wire;
+
+use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, LockRecord, Standing};
+use crate::ops::Step;
+use crate::{Error, validate};
+
+#[derive(Default)]
+pub(super) struct Table {
+    holders: Vec<LockRecord>,
+    /// The locks that are waited for, by their places.
+    queue: BTreeMap<u64, FileLock>,
+    /// The records that must be written or removed. Only these go into the log entry.
+    changed: BTreeSet<AdvisoryLockId>,
+}
+
+impl Table {
+    pub(super) fn load(inode: &mut Object<InodeState>) -> Step<Self> {
+        let mut table = Self::default();
+        for record in records(inode, Key::family(Key::ADVISORY_LOCKS))? {
+            match record.place {
+                Some(place) => table.queue.extend(record.locks.into_iter().map(|lock| (place, lock))),
+                None => table.holders.push(record),
+            }
+        }
+        Ok(table)
+    }
+
+    /// Grants what can now be granted, and writes the changes. So a lock is handed on by the log entry that frees it.
+    pub(super) fn store(mut self, inode: &mut Object<InodeState>) -> Step<()> {
+        // An unlock or a conversion can add a range too.
+        if self.held().count() + self.queue.len() > FILE_LOCKS_MAX {
+            return Err(Error::TooManyFileLocks.into());
+        }
+        self.serve_queue();
+        let mut changed: BTreeMap<_, _> = self.changed.into_iter().map(|id| (id, None)).collect();
+        if !changed.is_empty() {
+            inode.state_mut().file_locks = (self.holders.len() + self.queue.len()) as u32;
+        }
+        let waiters = self.queue.into_iter().map(|(place, lock)| LockRecord::first(lock, Some(place)));
+        for record in self.holders.into_iter().chain(waiters) {
+            changed.entry(record.id()).and_modify(|value| *value = Some(wire::encode(&record).into()));
+        }
+        changed.into_iter().for_each(|(id, value)| inode.store_item(id.key(), value));
+        Ok(())
+    }
+
+    fn serve_queue(&mut self) {
+        for place in Vec::from_iter(self.queue.keys().copied()) {
+            if self.obstacle(&self.queue[&place], place).is_none()
+                && let Some(lock) = self.queue.remove(&place)
+            {
+                self.add_holder(LockRecord::first(lock, None));
+            }
+        }
+    }
+
+    /// What keeps a request at this place in the queue from being granted, if anything does.
+    pub(super) fn obstacle(&self, wanted: &FileLock, place: u64) -> Option<Standing> {
+        if self.held().any(|held| conflict(held, wanted)) {
+            return Some(Standing::Blocked);
+        }
+        let is_holder = self.held().any(|held| held.owner == wanted.owner);
+        let mut earlier = self.queue.range(..place).map(|(_, lock)| lock).filter(|_| !is_holder);
+        earlier.find(|waiter| conflict(waiter, wanted)).map(|waiter| Standing::Behind(waiter.id()))
+    }
+
+    pub(super) fn lowest_conflict(&self, wanted: &FileLock) -> Option<&FileLock> {
+        self.held().filter(|held| conflict(held, wanted)).min_by_key(|held| held.bytes.start)
+    }
+
+    pub(super) fn enqueue(&mut self, lock: FileLock) {
+        let place = self.queue.last_key_value().map_or(0, |(last, _)| last.saturating_add(1));
+        self.changed.insert(lock.id());
+        self.queue.insert(place, lock);
+    }
+
+    /// Adds a lock to those with this token, in place of whatever they have on its bytes.
+    pub(super) fn lock(&mut self, token: u64, mut lock: FileLock) {
+        let mut locks =
+            self.take_out(AdvisoryLockId { serial: token, ..lock.id() }, &lock.bytes, lock.serial);
+        locks.retain(|held| {
+            let touches = held.bytes.end == lock.bytes.start || lock.bytes.end == held.bytes.start;
+            let merges = touches && held.exclusive == lock.exclusive;
+            if merges {
+                lock.bytes = lock.bytes.start.min(held.bytes.start)..lock.bytes.end.max(held.bytes.end);
+            }
+            !merges
+        });
+        locks.push(lock);
+        self.add_holder(LockRecord { token, place: None, locks });
+    }
+
+    pub(super) fn unlock(&mut self, token: AdvisoryLockId, bytes: &Range<u64>, serial: u64) {
+        let locks = self.take_out(token, bytes, serial);
+        if !locks.is_empty() {
+            self.add_holder(LockRecord { token: token.serial, place: None, locks });
+        }
+    }
+
+    /// Removes a holder or a waiter, if it is there.
+    pub(super) fn remove(&mut self, id: AdvisoryLockId) {
+        self.changed.extend(self.holders.extract_if(.., |record| record.id() == id).map(|_| id));
+        self.changed.extend(self.queue.extract_if(.., |_, lock| lock.id() == id).map(|_| id));
+    }
+
+    /// Removes the holder with this token. Returns what is left of its locks without `bytes`, under a new `serial`.
+    fn take_out(&mut self, token: AdvisoryLockId, bytes: &Range<u64>, serial: u64) -> Vec<FileLock> {
+        let mut kept = Vec::new();
+        for held in
+            self.holders.extract_if(.., |record| record.has_token(token)).flat_map(|record| record.locks)
+        {
+            self.changed.insert(held.id());
+            let Range { start, end } = held.bytes;
+            let pieces = [start..end.min(bytes.start), start.max(bytes.end)..end];
+            let pieces = pieces.into_iter().filter(|piece| !piece.is_empty());
+            kept.extend(pieces.map(|bytes| FileLock { bytes, serial, ..held.clone() }));
+        }
+        kept
+    }
+
+    fn add_holder(&mut self, record: LockRecord) {
+        self.changed.insert(record.id());
+        self.holders.push(record);
+    }
+
+    fn held(&self) -> impl Iterator<Item = &FileLock> {
+        self.holders.iter().flat_map(|record| &record.locks)
+    }
+}
+
+impl LockRecord {
+    fn first(lock: FileLock, place: Option<u64>) -> Self {
+        Self { token: lock.serial, place, locks: vec![lock] }
+    }
+
+    fn id(&self) -> AdvisoryLockId {
+        self.locks[0].id()
+    }
+
+    fn has_token(&self, token: AdvisoryLockId) -> bool {
+        token == AdvisoryLockId { serial: self.token, ..self.id() }
+    }
+}
+
+fn conflict(a: &FileLock, b: &FileLock) -> bool {
+    a.owner != b.owner
+        && a.owner.flock == b.owner.flock
+        && (a.exclusive || b.exclusive)
+        && a.bytes.start < b.bytes.end
+        && b.bytes.start < a.bytes.end
+}
+
+/// Fails unless each of one client's fencing tokens still has a lock.
+pub(in crate::ops) fn check_tokens(inode: &mut Object<InodeState>, tokens: &[AdvisoryLockId]) -> Step<()> {
+    let Some(first) = tokens.first() else { return Ok(()) };
+    let own = records(inode, AdvisoryLockId::keys_of(first.client))?;
+    let stand = tokens.iter().all(|token| own.iter().any(|record| record.has_token(*token)));
+    if stand { Ok(()) } else { Err(Error::FileLockLost(inode.id()).into()) }
+}
+
+pub(super) fn record(inode: &mut Object<InodeState>, id: AdvisoryLockId) -> Step<Option<LockRecord>> {
+    Ok(records(inode, id.key()..id.key().next())?.pop())
+}
+
+/// The records among `keys`. A miss fetches all the file's records, because the next lock or unlock needs them.
+fn records(inode: &mut Object<InodeState>, keys: Range<Key>) -> Step<Vec<LockRecord>> {
+    if inode.state().file_locks == 0 {
+        inode.note_empty(Key::family(Key::ADVISORY_LOCKS));
+        return Ok(Vec::new());
+    }
+    inode.item_among(&keys.start, || Key::family(Key::ADVISORY_LOCKS))?;
+    let items = inode.items(keys, FILE_LOCKS_MAX)?;
+    let decode = |(key, value): (Key, Bytes)| {
+        let record: LockRecord = inode.decode(&key, &value)?;
+        let id = AdvisoryLockId::from_key(&key);
+        let is_sound = |lock: &FileLock| Some(lock.id()) == id && validate::file_lock(lock).is_ok();
+        if record.locks.is_empty() || !record.locks.iter().all(is_sound) {
+            return Err(inode.damaged(&key).into());
+        }
+        Ok(record)
+    };
+    items.into_iter().map(decode).collect()
+}

@@ -39,8 +39,6 @@ pub struct Object<'a, S> {
     wants: Vec<Want>,
     /// Whether the operation that is running has time left to be parked.
     pub(crate) may_park: bool,
-    /// The operation that has just run lets its changes wait for the next log entry.
-    pub may_defer: bool,
 }
 
 impl<'a, S: StateMachine> Object<'a, S> {
@@ -57,7 +55,7 @@ impl<'a, S: StateMachine> Object<'a, S> {
             wall,
             sessions,
             term: None,
-            may_park: false, may_defer: false,
+            may_park: false,
             committed,
             cache,
             batch: None,

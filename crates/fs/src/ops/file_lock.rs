@@ -77,7 +77,6 @@ impl Operation for TakeFileLock {
         if let Queueing::Join(serial) = *queueing
             && let Some(standing) = table.obstacle(lock, u64::MAX)
         {
-            inode.may_defer = is_trying("join");
             table.enqueue(FileLock { serial, ..lock.clone() });
             return table.store(inode).map(|()| standing);
         }
@@ -171,7 +170,6 @@ impl Operation for FreeFileLock {
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let mut table = Table::load(inode)?;
-        inode.may_defer = is_trying("unlock") && table.has_waiters();
         table.unlock(self.token, &self.bytes, self.serial);
         table.store(inode)
     }
@@ -195,9 +193,4 @@ impl Operation for RevokeFileLocks {
         self.0.iter().for_each(|id| table.remove(*id));
         table.store(inode)
     }
-}
-
-/// An experiment. A deferred unlock tells the next holder of a grant that a recovery could drop.
-fn is_trying(deferred: &str) -> bool {
-    std::env::var("SIXFOLD_DEFER").is_ok_and(|chosen| chosen.contains(deferred))
 }

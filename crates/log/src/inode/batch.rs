@@ -93,9 +93,8 @@ pub(super) fn run<S: StateMachine>(
         assert!(call.is_write() || !changed, "a read has changed its inode");
         may_unblock.set(may_unblock.get() || changed && has_blocked.get());
         bytes += call.bytes();
-        let may_defer = std::mem::take(&mut object.may_defer) || call.properties.may_defer;
-        is_urgent |= changed && !may_defer;
-        if may_defer { &mut deferrable } else { &mut results }.push((call, answer));
+        is_urgent |= changed && !call.properties.may_defer;
+        if call.properties.may_defer { &mut deferrable } else { &mut results }.push((call, answer));
         None
     };
     queue.offer_each(&mut try_call);

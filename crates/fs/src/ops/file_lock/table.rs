@@ -81,10 +81,6 @@ impl Table {
         self.held().filter(|held| conflict(held, wanted)).min_by_key(|held| held.bytes.start)
     }
 
-    pub(super) fn has_waiters(&self) -> bool {
-        !self.queue.is_empty()
-    }
-
     pub(super) fn enqueue(&mut self, lock: FileLock) {
         let place = self.queue.last_key_value().map_or(0, |(last, _)| last.saturating_add(1));
         self.changed.insert(lock.id());

@@ -36,7 +36,7 @@ forms! {
 
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        7 state: Blob, #[cbor(default)] 8 is_locked: bool,
+        7 state: Blob, #[default] 8 is_locked: bool,
     }
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
 

@@ -44,7 +44,7 @@ could starve, but a script with thirty such children would never end.
 
 A turn takes two durable writes, and the queue runs at half the bound. Three times the old rate is above that bound, so it needs a quicker write and not a better lock.
 
-The two experiments are in `EXPERIMENT`. We had guessed that the entry for joining delays the holder's append, and it does not. Telling the waiter early gains a fifth, and not the half that we expected.
+The two experiments are in `7410d26`. We had guessed that the entry for joining delays the holder's append, and it does not. Telling the waiter early gains a fifth, and not the half that we expected.
 It also shows a grant that a recovery could drop, so the new holder's calls would need rules for waiting until the unlock is done again. We removed both.
 
 Forty machines that each take one `flock` to rewrite a counter are done in 101 to 130 ms, against 241 to 245. With 600 programs on 20 mounts, one run took 1.8 s, against 4.3 s with polling.

@@ -7,7 +7,6 @@ use std::time::Instant;
 
 use sixfold_model::entries::LogEntries;
 use sixfold_model::forward::Forward;
-use sixfold_model::names::Names;
 use sixfold_model::read_leases::ReadLeases;
 use sixfold_model::search::{Counterexample, Model, search};
 
@@ -25,10 +24,6 @@ fn search_all() -> Result<(), Counterexample> {
     run(Forward { homes: 4, flaw: None })?;
     run(ReadLeases { mounts: 1, in_flight: 4, faults: None, flaw: None })?;
     run(ReadLeases { mounts: 2, in_flight: 2, faults: Some(1), flaw: None })?;
-    for impatient in [false, true] {
-        run(Names { clients: 3, voting: 0, moves_only: false, impatient, flaw: None })?;
-    }
-    run(Names { clients: 3, voting: 3, moves_only: true, impatient: false, flaw: None })?;
     let rollback = LogEntries { rollback: true, ..LogEntries::default() };
     run(LogEntries { writes: 3, recoveries: 1, ..LogEntries::default() })?;
     run(LogEntries { writes: 1, recoveries: 3, ..LogEntries::default() })?;

@@ -1,4 +1,4 @@
-//! A breadth-first search of every state that a model can reach.
+//! Searches of every state that a model can reach.
 //!
 //! States are remembered by a 64-bit fingerprint. Among 10^8 states, the chance that any two share
 //! one, so that a state is skipped, is about 1 in 4,000.
@@ -10,13 +10,15 @@ use std::iter::successors;
 use dashmap::{DashMap, Entry};
 use rayon::iter::Either::{Left, Right};
 use rayon::prelude::*;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 /// A promise, in words.
 pub type Promise = &'static str;
 
 /// Broken by a state that is not finished and has no next step.
 pub const NO_DEADLOCK: Promise = "nobody waits for ever";
+/// Broken by a history that comes back to a state, and so can go on for ever.
+pub const NO_LIVELOCK: Promise = "nobody tries again for ever";
 
 /// A set of rules, with bounds that keep its states finite.
 pub trait Model: Sync {
@@ -61,7 +63,7 @@ impl<State: Clone> Next<'_, State> {
     }
 }
 
-/// A shortest history that breaks a promise.
+/// A history that breaks a promise. Unless it ends in a cycle, none is shorter.
 pub struct Counterexample {
     /// The promise.
     pub promise: Promise,
@@ -76,21 +78,51 @@ impl fmt::Debug for Counterexample {
     }
 }
 
-/// Checks every reachable state, and counts them.
+/// Checks every reachable state, breadth first, and counts them.
 pub fn search<M: Model>(model: &M) -> Result<usize, Counterexample> {
     let search = Search { model, parents: DashMap::with_hasher_and_shard_amount(FxBuildHasher, 1024) };
-    search.parents.insert(search.fingerprint(&model.start()), START);
+    search.parents.insert(fingerprint(model, &model.start()), START);
     // In batches, so that the memory of one depth is freed while the next is filled.
     let mut frontier = vec![vec![model.start()]];
     while !frontier.is_empty() {
         let (found, broken): (Vec<_>, Vec<_>) =
             frontier.into_par_iter().partition_map(|batch| search.expand(&batch).map_or_else(Right, Left));
         if let Some((promise, end)) = broken.into_iter().min() {
-            return Err(Counterexample { promise, steps: search.retrace(end) });
+            return Err(Counterexample { promise, steps: search.history(end) });
         }
         frontier = found.into_iter().flatten().collect();
     }
     Ok(search.parents.len())
+}
+
+/// Like [`search`], and also requires that every history ends, however unfairly its steps are ordered. This search goes
+/// depth first, on one thread.
+pub fn search_to_the_end<M: Model>(model: &M) -> Result<usize, Counterexample> {
+    let mut seen = FxHashSet::default();
+    // The way to the present state, and before each state on it, those that are still to be tried in its place.
+    let (mut path, mut untried) = (Vec::new(), vec![vec![model.start()]]);
+    while let Some(states) = untried.last_mut() {
+        let Some(state) = states.pop() else {
+            untried.pop();
+            path.pop();
+            continue;
+        };
+        let print = fingerprint(model, &state);
+        if seen.insert(print) {
+            let mut children = Vec::new();
+            visit(model, &state, |_, child| children.push(child));
+            if model.check(&state).is_err() || children.is_empty() && !model.is_finished(&state) {
+                return search(model);
+            }
+            path.push(print);
+            untried.push(children);
+        } else if let Some(before_cycle) = path.iter().position(|&earlier| earlier == print) {
+            let mut steps = retrace(model, path.iter().skip(1).chain([&print]));
+            steps.insert(before_cycle, "and from here on, for ever:".into());
+            return Err(Counterexample { promise: NO_LIVELOCK, steps });
+        }
+    }
+    Ok(seen.len())
 }
 
 /// Stands in for the parent of the first state.
@@ -110,10 +142,10 @@ impl<M: Model> Search<'_, M> {
     fn expand(&self, batch: &[M::State]) -> Result<Vec<Vec<M::State>>, (Promise, u64)> {
         let mut unseen = Vec::new();
         let broken = batch.iter().filter_map(|state| {
-            let (parent, mut stuck) = (self.fingerprint(state), true);
-            self.visit(state, |_, child| {
+            let (parent, mut stuck) = (fingerprint(self.model, state), true);
+            visit(self.model, state, |_, child| {
                 stuck = false;
-                if let Entry::Vacant(entry) = self.parents.entry(self.fingerprint(&child)) {
+                if let Entry::Vacant(entry) = self.parents.entry(fingerprint(self.model, &child)) {
                     entry.insert(parent);
                     unseen.push(child);
                 }
@@ -124,36 +156,41 @@ impl<M: Model> Search<'_, M> {
         broken.min().map_or_else(|| Ok(unseen.chunks(BATCH).map(<[_]>::to_vec).collect()), Err)
     }
 
-    /// Replays the way to `end`, to learn the names of its steps.
-    fn retrace(&self, end: u64) -> Vec<String> {
+    /// The names of the steps by which `end` was first reached.
+    fn history(&self, end: u64) -> Vec<String> {
         let path: Vec<u64> = successors(Some(end), |child| self.parents.get(child).map(|it| *it)).collect();
-        let mut state = self.model.start();
-        let mut names = Vec::new();
-        for &wanted in path.iter().rev().skip(2) {
-            let mut taken = None;
-            self.visit(&state, |name, child| {
-                if taken.is_none() && self.fingerprint(&child) == wanted {
-                    taken = Some((name.to_string(), child));
-                }
-            });
-            let (name, child) = taken.expect("states that sort alike have steps that sort alike");
-            names.push(name);
-            state = child;
-        }
-        names
+        retrace(self.model, path.iter().rev().skip(2))
     }
+}
 
-    fn visit(&self, from: &M::State, mut visit: impl FnMut(fmt::Arguments, M::State)) {
-        self.model.steps(from, &mut Next { from, visit: &mut visit });
+/// Replays a way from the start through the states that have these fingerprints, to learn the names of its steps.
+fn retrace<'a, M: Model>(model: &M, path: impl Iterator<Item = &'a u64>) -> Vec<String> {
+    let mut state = model.start();
+    let mut names = Vec::new();
+    for &wanted in path {
+        let mut taken = None;
+        visit(model, &state, |name, child| {
+            if taken.is_none() && fingerprint(model, &child) == wanted {
+                taken = Some((name.to_string(), child));
+            }
+        });
+        let (name, child) = taken.expect("states that sort alike have steps that sort alike");
+        names.push(name);
+        state = child;
     }
+    names
+}
 
-    fn fingerprint(&self, state: &M::State) -> u64 {
-        let mut sorted = state.clone();
-        self.model.sort(&mut sorted);
-        let mut hasher = Fingerprinter(Vec::with_capacity(512));
-        sorted.hash(&mut hasher);
-        hasher.finish()
-    }
+fn visit<M: Model>(model: &M, from: &M::State, mut visit: impl FnMut(fmt::Arguments, M::State)) {
+    model.steps(from, &mut Next { from, visit: &mut visit });
+}
+
+fn fingerprint<M: Model>(model: &M, state: &M::State) -> u64 {
+    let mut sorted = state.clone();
+    model.sort(&mut sorted);
+    let mut hasher = Fingerprinter(Vec::with_capacity(1000));
+    sorted.hash(&mut hasher);
+    hasher.finish()
 }
 
 /// Gathers a state's many small fields, to hash them in one go.
@@ -163,6 +200,12 @@ impl Hasher for Fingerprinter {
     #[inline]
     fn write(&mut self, bytes: &[u8]) {
         self.0.extend_from_slice(bytes);
+    }
+
+    /// This is how an enum gives its variant, and none has more than a byte can tell apart.
+    #[inline]
+    fn write_isize(&mut self, variant: isize) {
+        self.0.push(variant as u8);
     }
 
     fn finish(&self) -> u64 {

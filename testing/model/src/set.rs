@@ -14,6 +14,16 @@ impl Set {
         (0..1 << SET_SIZE).map(Self).filter(move |set| set.count() >= size)
     }
 
+    /// The set of one number.
+    pub fn of(number: u8) -> Self {
+        Self(1 << number)
+    }
+
+    /// All the numbers below `end`, which must itself be below 8.
+    pub fn below(end: u8) -> Self {
+        Self((1 << end) - 1)
+    }
+
     /// Whether `number` is in the set.
     pub fn has(self, number: u8) -> bool {
         self.0 >> number & 1 == 1
@@ -22,6 +32,16 @@ impl Set {
     /// The set with `number` added.
     pub fn with(self, number: u8) -> Self {
         Self(self.0 | 1 << number)
+    }
+
+    /// The numbers that are in either set.
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// The numbers that are not in `other`.
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 
     /// The numbers that pass a test.

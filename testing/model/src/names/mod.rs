@@ -1,254 +1,205 @@
-//! Transactions on names: each is atomic, the tree stays a tree, and nobody deadlocks.
+//! Transactions on names: each call takes effect at one moment, link counts included, and every call ends.
 //!
-//! Each client makes any one link, removal, rename or exchange. An operation on a single inode is one step,
-//! which the other models justify. A retry has a new id, and so is just another client.
+//! Up to three clients each make one call. An operation on a single inode is one step, which the other models justify, and
+//! any request may be delayed for any time. The rules that are cited by number are those under "Transactions" in
+//! `docs/PROTOCOL.md`.
+//!
+//! Linearizability is checked against a reference tree, on which a call runs at the moment when its last decider votes.
+//! What the inodes store must then always equal the reference, once the committed intents are counted. An error, or the
+//! answer to a read, must be one that the reference had at some moment of the call.
 
-mod route;
+mod client;
+mod finish;
+mod flaws;
+mod reader;
+pub mod scenarios;
+mod state;
 mod tree;
+mod vote;
 
-use self::route::Step;
-use self::tree::{Call, Edits, INODES, Id, Plan, Tree, first_tree, is_sound};
-use crate::search::{Model, Next, Promise, require};
+use std::fmt;
+
+pub use self::flaws::Flaw;
+pub use self::reader::{Question, Read};
+use self::reader::Reader;
+use self::state::{CLIENTS, DIRECTORY, PARTS, Stage, State};
+pub use self::tree::{Call, Id, Name};
+use self::tree::{IDS, Tree};
+use crate::search::{Counterexample, Model, Next, Promise, require, search, search_to_the_end};
 use crate::set::Set;
 
-/// What each inode holds, with its committed intents, is what the commits alone would have left.
-pub const ATOMIC: Promise = "a transaction happens everywhere or nowhere";
-/// After every commit.
-pub const SOUND_TREE: Promise = "there is no loop, orphan or wrong link count";
-/// A mover that gives way tries the same plan again, so it would do so for ever.
-pub const NO_LIVELOCK: Promise = "no transaction gives way to itself";
+/// In the stored tree, with the committed intents.
+pub const NAME_HAS_LINK: Promise = "no name leads to an inode that is freed, or that does not count it";
+/// Likewise.
+pub const LINK_HAS_NAME: Promise = "no inode is left with a link that has no name";
+/// Likewise.
+pub const NO_LOOP: Promise = "no directory is inside itself";
+/// By the reference.
+pub const LINEARIZABLE: Promise = "each call and each read takes effect whole, at one moment between its start and its end";
+/// Whenever a call takes effect.
+pub const LEASE_IS_CURRENT: Promise = "nothing changes under a read lease";
 
-/// The bounds of a search.
-#[derive(Clone, Copy, Debug)]
+/// A scenario, all of whose histories are searched.
+#[derive(Clone, Debug)]
 pub struct Names {
-    /// How many clients there are, up to three.
-    pub clients: u8,
-    /// How many of them may put a transaction to the vote of its two directories.
-    pub voting: u8,
-    /// Whether they only move directories to new parents.
-    pub moves_only: bool,
-    /// Whether clients may crash, and anybody may ask a primary at any time. Without this, nothing
-    /// would break a deadlock.
-    pub impatient: bool,
+    /// One for each client, up to three. Of two clients that have made as many attempts, the later ranks higher.
+    pub programs: Vec<Program>,
+    /// A read that runs beside them.
+    pub read: Option<Read>,
+    /// What may go wrong.
+    pub faults: Faults,
     /// A rule to break.
     pub flaw: Option<Flaw>,
 }
 
-/// Ways to weaken the rules. Each breaks a promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
-    /// A mover follows the ancestors first, and lays its intent afterwards.
-    WalkBeforeIntent,
-    /// The walk reads a parent that an intent is about to change.
-    OverlookMovingAncestor,
-    /// The walk waits for such an intent, instead of withdrawing its own.
-    WaitForMovingAncestor,
-    /// An exchange takes the move of its other directory for somebody else's.
-    GiveWayToOwnMove,
-    /// Removing a directory does not conflict with intents on its names.
-    RemovalIgnoresIntents,
-    /// A primary says "not committed" without raising its abort watermark.
-    NoAbortWatermark,
-    /// A commit is forgotten while intents remain.
-    ForgetEarly,
-    /// One client visits inodes in the opposite order.
-    NoOrder,
-    /// Whoever meets an intent takes one vote for a commit.
-    OneVoteDecides,
-    /// A vote waits for an intent that is in its way.
-    VoteWaits,
+/// What a client does.
+#[derive(Clone, Copy)]
+pub struct Program {
+    /// Its call.
+    pub call: Call,
+    /// What its first attempt takes the target's name and the source's to lead to. Without these, it looks them up.
+    pub hints: Option<[Option<Id>; 2]>,
+    /// It never has two deciders, like a client that releases each lock after one operation.
+    pub decides_alone: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-enum Stage {
-    #[default]
-    Unplanned,
-    /// It has taken this many steps of its route. A walk that has begun has reached this ancestor.
-    UnderWay(u8, Option<Id>),
-    /// Its client has finished, or crashed.
-    Over,
-}
-
-/// A transaction. Its number is also its time, so clocks need not agree with the order of events.
-#[derive(Clone, Copy, Default, Hash)]
-struct Transaction {
-    plan: Plan,
-    stage: Stage,
-    /// The two directories that vote on it, if any do.
-    voters: Set,
-    /// Those of them on which a vote has ever been laid.
-    votes: Set,
-    /// The primaries that have said yes to somebody who asked.
-    ayes: Set,
-    /// The truth, which no rule may look at.
-    committed: bool,
-    /// Whether its primaries still have the commit: in metadata, or as votes and then in vote slots.
-    remembered: bool,
-    /// The inodes that have its intents.
-    intents: Set,
-    /// Whether somebody has been told that it did not commit, and that it did. They may act much later.
-    heard: [bool; 2],
-}
-
-/// The whole system.
-#[derive(Clone, Default, Hash)]
-pub struct State {
-    stored: Tree,
-    /// The tree as it would be if each commit took effect everywhere at once.
-    truth: Tree,
-    /// By inode, transactions numbered below this cannot commit there. The number stands for the place in that
-    /// inode's log at which a transaction began.
-    abort_watermarks: [u8; INODES],
-    transactions: [Transaction; 3],
-    gave_way_to_itself: bool,
-}
-
-impl State {
-    fn intents(&self, inode: Id) -> impl Iterator<Item = (&Transaction, &Edits)> {
-        self.transactions
-            .iter()
-            .filter(move |it| it.intents.has(inode))
-            .map(move |it| (it, &it.plan[usize::from(inode)]))
+impl From<Call> for Program {
+    fn from(call: Call) -> Self {
+        Self { call, hints: None, decides_alone: false }
     }
+}
 
-    fn abort(&mut self, number: usize) {
-        self.transactions[number].stage = Stage::Over;
-        self.transactions[number].heard[usize::from(false)] = true;
+impl fmt::Debug for Program {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}{}", self.call, if self.decides_alone { " with one decider" } else { "" })?;
+        self.hints.map_or(Ok(()), |hints| write!(f, " by the hints {hints:?}"))
     }
+}
 
-    fn commit(&mut self, number: usize) {
-        let tx = &mut self.transactions[number];
-        (tx.stage, tx.committed, tx.remembered, tx.heard[usize::from(true)]) =
-            (Stage::Over, true, true, true);
-        tx.plan.iter().zip(&mut self.truth).for_each(|(edits, inode)| edits.apply(inode));
-    }
+/// From `Timeouts` on, each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Faults {
+    /// Nobody ever times out, so nothing would break a deadlock.
+    None,
+    /// One client may die at any step, and only its attempt is finished by others.
+    Death,
+    /// Anybody may finish any attempt at any time, and inodes without links are deleted. A client that has died is no
+    /// different from one that is slow. Calls need not end, since every attempt may be aborted.
+    Timeouts,
+    /// The answer to a vote may be lost.
+    LostAnswers,
+    /// A resolve may be seen, and then lost before it commits.
+    LostResolves,
 }
 
 impl Model for Names {
     type State = State;
 
     fn start(&self) -> State {
-        State { stored: first_tree(), truth: first_tree(), ..State::default() }
+        let mut state = State { stored: Tree::first(), truth: Tree::first(), ..State::default() };
+        self.settle(&mut state);
+        state
     }
 
     fn steps(&self, state: &State, next: &mut Next<State>) {
-        for number in 0..usize::from(self.clients) {
-            let stage = state.transactions[number].stage;
-            match stage {
-                Stage::Unplanned => self.plan_steps(state, number, next),
-                Stage::UnderWay(done, ancestor) => self.advance(state, number, (done, ancestor), next),
-                Stage::Over => {}
+        for client in 0..self.programs.len() {
+            self.client_steps(state, client, next);
+            for part in 0..PARTS {
+                self.vote_steps(state, (client, part), next);
+                self.resolve_steps(state, (client, part), next);
             }
-            if self.impatient
-                && matches!(stage, Stage::UnderWay(..))
-                && state.transactions[number].intents.count() > 0
-            {
-                next.step(format_args!("client {number} crashes"), |state| {
-                    state.transactions[number].stage = Stage::Over;
-                });
-            }
-            self.asking_steps(state, number, next);
-            self.resolver_steps(state, number, next);
+            self.fault_steps(state, client, next);
         }
+        self.upkeep_steps(state, next);
+        self.reader_steps(state, next);
     }
 
     fn check(&self, state: &State) -> Result<(), Promise> {
-        let mut resolved = state.stored;
-        for (id, inode) in (0..).zip(&mut resolved) {
-            state.intents(id).filter(|(tx, _)| tx.committed).for_each(|(_, edits)| edits.apply(inode));
-        }
-        require(resolved == state.truth, ATOMIC)?;
-        require(!state.gave_way_to_itself, NO_LIVELOCK)?;
-        require(is_sound(&state.truth), SOUND_TREE)
-    }
-
-    fn sort(&self, state: &mut State) {
-        // A transaction that has left no trace can do nothing more, whatever it was.
-        for tx in state.transactions.iter_mut().filter(|tx| tx.stage == Stage::Over && !tx.remembered) {
-            if tx.intents.count() == 0 {
-                *tx = Transaction { stage: Stage::Over, ..Transaction::default() };
+        let mut tree = state.stored;
+        for ((client, _), part) in state.intents() {
+            let is_committed = state.clients[client].attempt.is_committed && !part.is_wrong_guess;
+            if part.intent.is_some_and(|it| it.place.is_none() && it.resolved.unwrap_or(is_committed)) {
+                part.edits().for_each(|edit| edit.make(&mut tree[part.inode]));
             }
         }
+        check_shape(&tree)?;
+        state.broken.map_or(Ok(()), Err)?;
+        let is_deleted = |id| !tree[id].is_alive && state.truth[id].links == 0;
+        require(IDS.into_iter().all(|id| tree[id] == state.truth[id] || is_deleted(id)), LINEARIZABLE)
     }
 
     fn is_finished(&self, state: &State) -> bool {
-        state.transactions.iter().all(|tx| tx.intents.count() == 0 && !tx.remembered)
+        let mut clients = state.clients[..self.programs.len()].iter();
+        clients.all(|it| matches!(it.stage, Stage::Returned | Stage::Dead) && !it.attempt.has_remains())
+            && !matches!(state.reader, Reader::UnderWay(_))
     }
 }
 
+fn check_shape(tree: &Tree) -> Result<(), Promise> {
+    let mut names = [0; IDS.len()];
+    names[Id::Root as usize] = 1;
+    for directory in IDS {
+        for entry in tree[directory].names.into_iter().flatten() {
+            names[entry as usize] += 1;
+            names[directory as usize] += u8::from(entry.is_directory());
+        }
+    }
+    require(IDS.into_iter().all(|id| tree[id].links >= names[id as usize]), NAME_HAS_LINK)?;
+    require(IDS.into_iter().all(|id| tree[id].links <= names[id as usize]), LINK_HAS_NAME)?;
+    require(IDS.into_iter().all(|id| tree[id].links == 0 || tree.is_inside(id, Id::Root)), NO_LOOP)
+}
+
 impl Names {
+    /// Checks every state, and counts them. Where calls must end, it also checks that they do.
+    pub fn search(&self) -> Result<usize, Counterexample> {
+        let must_end = self.faults < Faults::Timeouts && !matches!(self.read, Some(Read::Passing(_)));
+        if must_end { search_to_the_end(self) } else { search(self) }
+    }
+
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
 
-    fn plan_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
-        for call in Call::all() {
-            let Some(plan) = call.plan(&state.truth) else { continue };
-            if plan.iter().any(|edits| edits.needs_walk) || !self.moves_only {
-                let named = (0..INODES as Id).filter(|&it| plan[usize::from(it)].are_only_names());
-                let may_vote = |named: &Set| named.count() == 2 && number < usize::from(self.voting);
-                for voters in Some(named.collect()).filter(may_vote).into_iter().chain([Set::default()]) {
-                    next.step(
-                        format_args!("client {number} plans {call:?}, with voters {voters:?}"),
-                        |state| {
-                            let stage = Stage::UnderWay(0, None);
-                            state.transactions[number] =
-                                Transaction { plan, voters, stage, ..Transaction::default() };
-                        },
-                    );
+    fn call(&self, client: usize) -> Call {
+        self.programs[client].call
+    }
+
+    fn step(&self, next: &mut Next<State>, name: fmt::Arguments, change: impl FnOnce(&mut State)) {
+        next.step(name, |state| {
+            change(state);
+            self.settle(state);
+        });
+    }
+
+    /// Does what follows from any step, and erases what can no longer matter, so that fewer states differ.
+    fn settle(&self, state: &mut State) {
+        self.follow_read(state);
+        self.give_leases(state);
+        close_up_queues(state);
+        for client in 0..self.programs.len() {
+            self.forget_and_learn(state, client);
+            let awaits = state.clients[client].awaits;
+            let awaits = awaits.filter(|&(other, part)| state.part((other.into(), part.into())).open_intent().is_some());
+            let this = &mut state.clients[client];
+            this.awaits = awaits;
+            match this.stage {
+                Stage::NotCalled => {}
+                Stage::Returned | Stage::Dead => {
+                    (this.allowed, this.looked_up, this.awaits) = (Set::default(), None, None);
+                    this.attempts *= u8::from(this.attempt.has_remains());
                 }
+                _ => this.allowed = this.allowed.union(state.truth.outcomes(self.call(client))),
             }
         }
     }
+}
 
-    /// Somebody who has met an intent asks the primaries, one at a time.
-    fn asking_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
-        let tx = &state.transactions[number];
-        // Asking once the intents have gone could only raise an abort watermark, which refuses and nothing more.
-        if !self.impatient || tx.intents.count() == 0 || tx.heard[usize::from(tx.remembered)] {
-            return;
-        }
-        let primaries = match self.route(state, number).pop() {
-            Some(Step::Commit(primary)) => Set::default().with(primary),
-            _ => tx.voters,
-        };
-        for primary in primaries.iter() {
-            next.step(format_args!("somebody asks {primary} about transaction {number}"), |state| {
-                let tx = &mut state.transactions[number];
-                if tx.remembered || tx.voters.has(primary) && tx.intents.has(primary) {
-                    tx.ayes = tx.ayes.with(primary);
-                    tx.heard[usize::from(true)] |= tx.ayes == primaries || self.has(Flaw::OneVoteDecides);
-                    return;
-                }
-                tx.heard[usize::from(false)] = true;
-                if !self.has(Flaw::NoAbortWatermark) {
-                    let abort_watermark = &mut state.abort_watermarks[usize::from(primary)];
-                    *abort_watermark = (*abort_watermark).max(number as u8 + 1);
-                }
-            });
-        }
-    }
-
-    /// What the owner, a waiter or a server that is tidying up may do.
-    fn resolver_steps(&self, state: &State, number: usize, next: &mut Next<State>) {
-        let tx = &state.transactions[number];
-        for committed in [false, true].into_iter().filter(|&it| tx.heard[usize::from(it)]) {
-            for inode in tx.intents.iter() {
-                next.step(
-                    format_args!("transaction {number} is resolved as {committed} on {inode}"),
-                    |state| {
-                        state.transactions[number].intents = tx.intents.filter(|other| other != inode);
-                        if committed {
-                            tx.plan[usize::from(inode)].apply(&mut state.stored[usize::from(inode)]);
-                        }
-                    },
-                );
-            }
-        }
-        if tx.remembered && (tx.intents.count() == 0 || self.has(Flaw::ForgetEarly)) {
-            next.step(format_args!("commit {number} is forgotten"), |state| {
-                state.transactions[number].remembered = false;
-            });
+/// Renumbers the places from 0. Those of different names are numbered together, which keeps the order of each.
+fn close_up_queues(state: &mut State) {
+    let places: [_; CLIENTS] = std::array::from_fn(|client| state.part((client, DIRECTORY)).intent?.place);
+    for (client, place) in places.into_iter().enumerate() {
+        if let Some(intent) = state.part_mut((client, DIRECTORY)).intent.as_mut() {
+            intent.place = place.map(|own| places.iter().flatten().filter(|&&other| other < own).count() as u8);
         }
     }
 }

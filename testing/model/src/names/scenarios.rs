@@ -1,0 +1,162 @@
+//! The calls that are set against each other.
+//!
+//! ```text
+//! Root/a is P, with P/a = F, P/b = G and P/c = I
+//! Root/b is Q, with Q/a = F and Q/b = H
+//! Root/c is R, with R/a = S, which is an empty directory
+//! ```
+
+use rayon::prelude::*;
+
+use super::Call::*;
+use super::Id::*;
+use super::{Call, Faults, Id, Name, Names, Program, Read};
+use crate::search::Counterexample;
+
+/// The name `a` in a directory.
+pub const fn a(directory: Id) -> Name {
+    Name(directory, 0)
+}
+
+/// The name `b` in a directory.
+pub const fn b(directory: Id) -> Name {
+    Name(directory, 1)
+}
+
+/// The name `c` in a directory.
+pub const fn c(directory: Id) -> Name {
+    Name(directory, 2)
+}
+
+/// The name `d` in a directory. It is free in each.
+pub const fn d(directory: Id) -> Name {
+    Name(directory, 3)
+}
+
+/// A call whose first attempt takes its target's name to lead to `found`, and its source's to `moved`.
+pub fn hinted(call: Call, found: Option<Id>, moved: Option<Id>) -> Program {
+    Program { hints: Some([found, moved]), ..call.into() }
+}
+
+/// Calls on files, most of which meet at `P/b` or `Q/c`.
+pub fn on_files() -> Vec<Program> {
+    let calls = [
+        Create(c(Q)),
+        Create(b(P)),
+        Link(G, c(Q)),
+        Link(G, b(P)),
+        Link(F, b(P)),
+        Unlink(a(P)),
+        Unlink(a(Q)),
+        Unlink(b(P)),
+        Unlink(c(Q)),
+        Rename(b(P), d(P)),
+        Rename(a(P), b(P)),
+        Rename(b(P), c(Q)),
+        Rename(b(P), b(Q)),
+        Rename(b(Q), b(P)),
+        Rename(a(P), a(Q)),
+        Exchange(b(P), b(Q)),
+        Exchange(a(P), b(P)),
+        Chmod(P),
+    ];
+    calls.map(Program::from).into()
+}
+
+/// Calls that make, remove, replace and move directories, and some that get in their way.
+pub fn on_directories() -> Vec<Program> {
+    let calls = [
+        Mkdir(b(R)),
+        Create(a(S)),
+        Rmdir(a(R)),
+        Rmdir(b(R)),
+        Rmdir(c(Root)),
+        Rename(b(P), a(S)),
+        Rename(a(R), b(R)),
+        Rename(a(R), d(Root)),
+        Rename(a(Root), a(S)),
+        Rename(a(Root), a(R)),
+        Rename(a(Root), c(Q)),
+        Rename(b(Root), b(R)),
+        Rename(c(Root), d(P)),
+        Exchange(a(Root), a(R)),
+        Exchange(b(P), a(R)),
+        Chmod(S),
+    ];
+    calls.map(Program::from).into()
+}
+
+/// Replaces and unlinks of `P/b`, with right and wrong guesses, and calls that pass their queue or hold up their victims.
+pub fn on_a_popular_name() -> Vec<Program> {
+    vec![
+        Rename(c(P), b(P)).into(),
+        Rename(a(Q), b(P)).into(),
+        hinted(Rename(a(P), b(P)), Some(H), Some(F)),
+        hinted(Rename(c(P), b(P)), None, Some(I)),
+        hinted(Rename(b(Q), b(P)), Some(I), Some(H)),
+        hinted(Unlink(b(P)), Some(F), None),
+        Exchange(b(P), b(Q)).into(),
+        Link(F, b(Q)).into(),
+        Link(G, b(Q)).into(),
+    ]
+}
+
+/// Calls with hints that are wrong in every way, and calls that have one decider where they might have two.
+pub fn unusual() -> Vec<Program> {
+    let alone = |call: Call| Program { decides_alone: true, ..call.into() };
+    vec![
+        hinted(Unlink(c(Q)), Some(G), None),
+        hinted(Unlink(a(R)), Some(G), None),
+        hinted(Rmdir(a(R)), Some(P), None),
+        hinted(Rmdir(c(Root)), Some(S), None),
+        hinted(Rename(b(P), b(Q)), None, Some(G)),
+        hinted(Rename(b(P), b(Q)), Some(H), Some(F)),
+        hinted(Rename(b(P), c(Q)), Some(F), Some(G)),
+        hinted(Rename(a(P), a(Q)), Some(G), Some(F)),
+        hinted(Rename(a(P), b(P)), Some(F), Some(F)),
+        hinted(Rename(a(Root), a(S)), None, Some(R)),
+        hinted(Exchange(a(Root), a(S)), Some(R), Some(P)),
+        alone(Create(c(Q))),
+        alone(Unlink(b(P))),
+        alone(Rmdir(a(R))),
+        alone(Rename(b(P), c(Q))),
+        alone(Exchange(b(P), b(Q))),
+    ]
+}
+
+/// A scenario without a read or a flaw.
+pub fn scenario(programs: impl IntoIterator<Item = impl Into<Program>>, faults: Faults) -> Names {
+    Names { programs: programs.into_iter().map(Into::into).collect(), read: None, faults, flaw: None }
+}
+
+/// Every way to give each of `clients` one of these programs. Order matters only to ranks, and ranks only to whether calls
+/// end. So with timeouts, each combination comes once.
+pub fn combinations(menu: &[Program], clients: usize, faults: Faults) -> Vec<Names> {
+    let mut choices = vec![Vec::new()];
+    for _ in 0..clients {
+        let extend = |chosen: Vec<usize>| {
+            let first = chosen.last().filter(|_| faults >= Faults::Timeouts).map_or(0, |&last| last);
+            (first..menu.len()).map(move |next| [&chosen[..], &[next]].concat())
+        };
+        choices = choices.into_iter().flat_map(extend).collect();
+    }
+    choices.into_iter().map(|chosen| scenario(chosen.into_iter().map(|at| menu[at]), faults)).collect()
+}
+
+/// Each scenario with each of these reads.
+pub fn with_reads(scenarios: &[Names], reads: &[Read]) -> Vec<Names> {
+    let with = |it: &Names, &read| Names { read: Some(read), ..it.clone() };
+    scenarios.iter().flat_map(|it| reads.iter().map(move |read| with(it, read))).collect()
+}
+
+/// Searches each scenario, and adds up their states.
+pub fn search_each(scenarios: &[Names]) -> Result<usize, Counterexample> {
+    let search = |scenario: &Names| {
+        let mut found = scenario.search();
+        if let Err(counterexample) = &mut found {
+            counterexample.steps.insert(0, format!("{scenario:?}"));
+        }
+        found
+    };
+    scenarios.par_iter().map(search).sum()
+}

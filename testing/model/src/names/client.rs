@@ -184,7 +184,9 @@ impl Names {
             Some(Flaw::AlwaysWaits) => Waits::Always,
             Some(Flaw::NeverWaits) => Waits::Never,
             Some(Flaw::QueuedWaitsByRank) if attempt.turn == Turn::Take => Waits::ForLowerRanks,
-            _ if attempt.turn == Turn::Take => Waits::Never,
+            Some(Flaw::QueuedVictimNeverWaits) if attempt.turn == Turn::Take => Waits::Never,
+            // The victim's vote can meet only a link, which ranks lowest and so never waits itself.
+            _ if attempt.turn == Turn::Take && voter == DIRECTORY => Waits::Never,
             _ if others.any(|(_, part)| can_be_waited_for(part)) => Waits::ForLowerRanks,
             _ => Waits::Always,
         }
@@ -287,8 +289,11 @@ impl Names {
             return Err(Stop::Refused(if is_error { Refusal::Error(Outcome::NotFound) } else { Refusal::Outdated }));
         }
         let waits = if self.has(Flaw::WalkAlwaysWaits) { Waits::Always } else { Waits::ForLowerRanks };
-        let is_move = |edit| matches!(edit, Edit::Move(to) if to != inode.parent) && !self.has(Flaw::WalkPassesMoves);
-        self.wait_by_rank(state, client, at, waits, is_move).map(|()| inode.parent)
+        let in_the_way = |edit| match edit {
+            Edit::Move(to) => to != inode.parent && !self.has(Flaw::WalkPassesMoves),
+            _ => edit == Edit::Unlink && !self.has(Flaw::WalkPassesRemovals),
+        };
+        self.wait_by_rank(state, client, at, waits, in_the_way).map(|()| inode.parent)
     }
 
     /// Finishes the attempt as another client would. The second decider may have been deleted since somebody else did

@@ -47,6 +47,10 @@ pub enum Flaw {
     PauseHasARank,
     /// Rule 9: a queued transaction waits for the intents that it outranks.
     QueuedWaitsByRank,
+    /// Rule 9: a queued transaction does not even wait for a link on its victim.
+    QueuedVictimNeverWaits,
+    /// Rule 9: a queued transaction is refused for an intent that it meets before its turn has come.
+    RefusedBeforeItsTurn,
     /// Rule 9: a link ranks like any transaction, and not below all. So a wrong guess's vote can be waiting for a link
     /// that waits itself.
     LinkHasARank,
@@ -58,6 +62,8 @@ pub enum Flaw {
     WalksBeforeVoting,
     /// Rule 11: the walk reads a parent that an intent is about to change.
     WalkPassesMoves,
+    /// Rule 11: the walk reads the parent of a directory that has voted for its own removal.
+    WalkPassesRemovals,
     /// Rule 11: the walk waits for such an intent whatever the ranks.
     WalkAlwaysWaits,
     /// Rule 11: a mover fails the first time that it finds itself among its ancestors.

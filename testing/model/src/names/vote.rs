@@ -43,7 +43,17 @@ impl Names {
             return Err(Stop::Refused(Refusal::Conflict));
         }
         let in_the_way = |laid| part.edits().any(|edit| self.conflicts(edit, laid, part.inode));
-        self.wait_by_rank(state, client, part.inode, part.waits, in_the_way)?;
+        let is_clear = self.wait_by_rank(state, client, part.inode, part.waits, in_the_way);
+        if turn == Turn::Take && index == DIRECTORY {
+            if self.has(Flaw::RefusedBeforeItsTurn) {
+                is_clear?;
+            }
+            part.open_intent().ok_or(Stop::Refused(Refusal::Conflict))?;
+            if queue(state, part).min().is_some_and(|(_, first)| first != at) {
+                return Err(Stop::Waits);
+            }
+        }
+        is_clear?;
         if state.is_held(part.inode, |laid| matches!(laid, Edit::Birth(_))) {
             return Err(Stop::Waits);
         }
@@ -54,15 +64,7 @@ impl Names {
                     return Ok(Ballot::Queued(victim));
                 }
             }
-            Turn::Take if index == DIRECTORY => {
-                part.open_intent().ok_or(Stop::Refused(Refusal::Conflict))?;
-                if queue(state, part).min().is_some_and(|(_, first)| first != at) {
-                    return Err(Stop::Waits);
-                }
-                if self.has(Flaw::TrustsForecast) {
-                    return Ok(Ballot::Voted);
-                }
-            }
+            Turn::Take if index == DIRECTORY && self.has(Flaw::TrustsForecast) => return Ok(Ballot::Voted),
             _ => {}
         }
         check(part.edits(), &inode).map(|()| Ballot::Voted)

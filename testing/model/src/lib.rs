@@ -7,7 +7,7 @@
 //! - [`read_leases`]: so is a mount's copy under a lease from the inode's home, which holds the lock.
 //! - [`entries`]: committed entries survive any recovery, and a lost disk.
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
-//! - [`names`]: transactions are atomic, and keep the tree a tree.
+//! - [`names`]: calls on names are atomic, keep the tree a tree, and end.
 //!
 //! Each has a `Flaw` type that weakens one rule at a time. The tests require the search to catch
 //! every flaw, which shows both that the rule is needed and that the model can fail.

@@ -5,7 +5,6 @@ use std::fmt::Debug;
 use sixfold_model::entries::{self, LogEntries};
 use sixfold_model::forward::{self, Forward};
 use sixfold_model::leases::{self, Leases};
-use sixfold_model::names::{self, Names};
 use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
@@ -161,38 +160,4 @@ fn every_rule_about_forwarding_is_needed() {
     ] {
         breaks(Forward { homes: 2, flaw: Some(flaw) }, promise);
     }
-}
-
-#[test]
-fn transactions_are_atomic_whoever_crashes_or_interferes() {
-    holds(Names { clients: 2, voting: 2, moves_only: false, impatient: true, flaw: None });
-}
-
-#[test]
-fn transactions_never_deadlock() {
-    holds(Names { clients: 2, voting: 2, moves_only: false, impatient: false, flaw: None });
-    holds(Names { clients: 3, voting: 0, moves_only: true, impatient: false, flaw: None });
-}
-
-#[test]
-fn every_rule_about_transactions_is_needed() {
-    use names::Flaw::*;
-    use names::{ATOMIC, NO_LIVELOCK, SOUND_TREE};
-    for (flaw, impatient, promise) in [
-        (WalkBeforeIntent, false, SOUND_TREE),
-        (OverlookMovingAncestor, false, SOUND_TREE),
-        (WaitForMovingAncestor, false, NO_DEADLOCK),
-        (RemovalIgnoresIntents, false, SOUND_TREE),
-        (NoAbortWatermark, true, ATOMIC),
-        (ForgetEarly, true, ATOMIC),
-        (NoOrder, false, NO_DEADLOCK),
-        (OneVoteDecides, true, ATOMIC),
-        (VoteWaits, false, NO_DEADLOCK),
-    ] {
-        breaks(Names { clients: 2, voting: 2, moves_only: false, impatient, flaw: Some(flaw) }, promise);
-    }
-    breaks(
-        Names { clients: 3, voting: 0, moves_only: true, impatient: false, flaw: Some(GiveWayToOwnMove) },
-        NO_LIVELOCK,
-    );
 }

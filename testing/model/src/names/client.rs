@@ -1,6 +1,8 @@
 //! The client: it plans an attempt, asks for the votes, and adds up their answers.
 
-use super::state::{Attempt, Ballot, Client, DIRECTORY, Edit, PARTS, Part, Refusal, Stage, State, Turn, Waits, Walk};
+use super::state::{
+    Attempt, Ballot, Client, DIRECTORY, Edit, PARTS, Part, Refusal, Stage, State, Turn, Waits, Walk,
+};
 use super::tree::{Call, Id, Name, Outcome};
 use super::vote::{Stop, retargeted};
 use super::{Flaw, LINEARIZABLE, Names};
@@ -16,6 +18,7 @@ impl Names {
     pub(super) fn client_steps(&self, state: &State, client: usize, next: &mut Next<State>) {
         let Client { stage, awaits, .. } = state.clients[client];
         match (stage, self.programs[client].hints) {
+            (Stage::NotCalled, _) if !self.may_call(state, client) => {}
             (Stage::NotCalled, Some(hints)) => {
                 self.step(next, format_args!("client {client} begins with the hints {hints:?}"), |state| {
                     self.begin(state, client, hints, true)
@@ -32,6 +35,13 @@ impl Names {
         }
     }
 
+    /// Nobody knows of a new inode before its creation has committed.
+    pub(super) fn may_call(&self, state: &State, client: usize) -> bool {
+        let call = self.call(client);
+        let linked = if let Call::Link(file, _) = call { Some(file) } else { None };
+        call.names().into_iter().flatten().map(|name| name.0).chain(linked).all(|id| state.truth[id].is_alive)
+    }
+
     /// Looks up the names of a removal or a rename, and goes on with what they lead to.
     fn look_up(
         &self,
@@ -42,18 +52,23 @@ impl Names {
     ) {
         let call = self.call(client);
         let names = call.names().map(|name| name.filter(|_| call.arrival(client).is_none()));
-        if names.iter().flatten().any(|&Name(directory, name)| state.is_held(directory, |it| it.name() == Some(name))) {
+        let is_hidden =
+            |&Name(id, name): &Name| state.is_held(id, |it| it.name() == Some(name) || it.is_birth());
+        if names.iter().flatten().any(is_hidden) {
             return;
         }
-        let entries = names.map(|name| name.and_then(|Name(id, name)| state.view(id).names[usize::from(name)]));
+        let entries =
+            names.map(|name| name.and_then(|Name(id, name)| state.view(id).names[usize::from(name)]));
         if let Some((error, _)) = refusal.filter(|(_, before)| *before == entries) {
             self.step(next, format_args!("client {client} finds its names as before: {error:?}"), |state| {
                 self.fail(state, client, error)
             });
         } else if !state.clients[client].attempt.has_remains() {
-            self.step(next, format_args!("client {client} begins an attempt, having found {entries:?}"), |state| {
-                self.begin(state, client, entries, false)
-            });
+            self.step(
+                next,
+                format_args!("client {client} begins an attempt, having found {entries:?}"),
+                |state| self.begin(state, client, entries, false),
+            );
         }
     }
 
@@ -107,7 +122,9 @@ impl Names {
             }
             (Call::Exchange(..), Some(_), Some(_)) => (moved, found),
             // Nothing is to change, but the answer rests on both names at one moment.
-            (Call::Rename(..), Some(a), Some(b)) if a == b || a.is_directory() != b.is_directory() => (found, moved),
+            (Call::Rename(..), Some(a), Some(b)) if a == b || a.is_directory() != b.is_directory() => {
+                (found, moved)
+            }
             (Call::Rename(..), _, Some(_)) => (moved, None),
             _ => return Err(Outcome::NotFound),
         };
@@ -135,10 +152,13 @@ impl Names {
         }
 
         let [directory, second, third, _] = attempt.parts;
-        let may_decide = matches!(second.edits, [Some(Edit::SetName { .. } | Edit::Birth(_) | Edit::Unlink), None]);
-        let is_pair = may_decide && third.edits[0].is_none() && directory.edits().all(|it| it.name().is_some());
+        let may_decide =
+            matches!(second.edits, [Some(Edit::SetName { .. } | Edit::Birth(_) | Edit::Unlink), None]);
+        let is_pair =
+            may_decide && third.edits[0].is_none() && directory.edits().all(|it| it.name().is_some());
         attempt.deciders = Set::below(1 + u8::from(is_pair && !self.programs[client].decides_alone));
-        let is_replace = matches!(call, Call::Rename(..)) && at_source.is_none() && !moved.is_some_and(Id::is_directory);
+        let is_replace =
+            matches!(call, Call::Rename(..)) && at_source.is_none() && !moved.is_some_and(Id::is_directory);
         let decides_with_source = attempt.deciders.count() == 2 && second.edits[0] != Some(Edit::Unlink);
         if (is_replace || matches!(call, Call::Unlink(_))) && !decides_with_source {
             attempt.turn = Turn::Join;
@@ -163,7 +183,8 @@ impl Names {
     /// Asks the inodes that do not decide, or if all those have voted, the deciders.
     fn ask_next(&self, state: &mut State, client: usize) {
         let attempt = &mut state.clients[client].attempt;
-        let unasked: Set = attempt.used().filter(|(_, it)| is_unasked(it)).map(|(index, _)| index as u8).collect();
+        let unasked: Set =
+            attempt.used().filter(|(_, it)| is_unasked(it)).map(|(index, _)| index as u8).collect();
         let first = unasked.without(attempt.deciders);
         for index in if first.count() > 0 { first } else { attempt.deciders }.iter().map(usize::from) {
             let (waits, deciders) = (self.waits(attempt, index), attempt.deciders);
@@ -176,7 +197,7 @@ impl Names {
     fn waits(&self, attempt: &Attempt, voter: usize) -> Waits {
         let can_be_waited_for = |part: &Part| {
             let is_removal = part.inode.is_directory() && !self.has(Flaw::RemovalHoldsNothing);
-            part.edits().any(|edit| !matches!(edit, Edit::Birth(_)) && (edit != Edit::Unlink || is_removal))
+            part.edits().any(|edit| !edit.is_birth() && (edit != Edit::Unlink || is_removal))
         };
         let is_asked_later = |index: usize| attempt.deciders == Set::of(index as u8);
         let mut others = attempt.used().filter(|(index, _)| *index != voter && !is_asked_later(*index));
@@ -247,7 +268,8 @@ impl Names {
         let parts = &state.clients[client].attempt.parts;
         match (first..PARTS).find_map(|index| Some((index as u8, new_parent(&parts[index])?))) {
             Some((part, at)) => {
-                state.clients[client].stage = Stage::Walking(Walk { part, at, path: Set::default(), last_path: None })
+                state.clients[client].stage =
+                    Stage::Walking(Walk { part, at, path: Set::default(), last_path: None })
             }
             None => self.ask_next(state, client),
         }
@@ -261,24 +283,29 @@ impl Names {
         if matches!(parent, Err(Stop::Waits)) {
             return;
         }
-        self.step(next, format_args!("client {client} walks from {at:?}: {parent:?}"), |state| match parent {
-            Err(stop) => {
-                let refusal = state.heed(client, stop);
-                self.abort(state, client, refusal);
-            }
-            Ok(_) if at == Id::Root => self.start_walk(state, client, usize::from(walk.part) + 1),
-            Ok(_) if is_inside && (walk.last_path == Some(path) || self.has(Flaw::OnePathIsEnough)) => {
-                self.abort(state, client, Refusal::Error(Outcome::Invalid))
-            }
-            Ok(_) if is_inside => {
-                let at = new_parent(&moved).expect("the walk is for a move");
-                state.clients[client].stage =
-                    Stage::Walking(Walk { at, path: Set::default(), last_path: Some(path), ..walk });
-            }
-            Ok(parent) => {
-                state.clients[client].stage = Stage::Walking(Walk { at: parent, path: path.with(at as u8), ..walk })
-            }
-        });
+        self.step(
+            next,
+            format_args!("client {client} walks from {at:?}: {parent:?}"),
+            |state| match parent {
+                Err(stop) => {
+                    let refusal = state.heed(client, stop);
+                    self.abort(state, client, refusal);
+                }
+                Ok(_) if at == Id::Root => self.start_walk(state, client, usize::from(walk.part) + 1),
+                Ok(_) if is_inside && (walk.last_path == Some(path) || self.has(Flaw::OnePathIsEnough)) => {
+                    self.abort(state, client, Refusal::Error(Outcome::Invalid))
+                }
+                Ok(_) if is_inside => {
+                    let at = new_parent(&moved).expect("the walk is for a move");
+                    state.clients[client].stage =
+                        Stage::Walking(Walk { at, path: Set::default(), last_path: Some(path), ..walk });
+                }
+                Ok(parent) => {
+                    state.clients[client].stage =
+                        Stage::Walking(Walk { at: parent, path: path.with(at as u8), ..walk })
+                }
+            },
+        );
     }
 
     fn read_parent(&self, state: &State, client: usize, Walk { at, path, .. }: Walk) -> Result<Id, Stop> {
@@ -286,7 +313,11 @@ impl Names {
         if inode.links == 0 {
             // An ancestor can have been removed only after the walk's way had been moved out of it.
             let is_error = path.count() == 0 || self.has(Flaw::RemovedAncestorIsAnError);
-            return Err(Stop::Refused(if is_error { Refusal::Error(Outcome::NotFound) } else { Refusal::Outdated }));
+            return Err(Stop::Refused(if is_error {
+                Refusal::Error(Outcome::NotFound)
+            } else {
+                Refusal::Outdated
+            }));
         }
         let waits = if self.has(Flaw::WalkAlwaysWaits) { Waits::Always } else { Waits::ForLowerRanks };
         let in_the_way = |edit| match edit {
@@ -303,11 +334,15 @@ impl Names {
         let directory = &attempt.parts[DIRECTORY];
         let Some(verdict) = verdict else {
             let verdict = self.has_voted(state, second, DIRECTORY);
-            return self.step(next, format_args!("client {client} asks its second decider: {verdict}"), |state| {
-                self.decide(state, second);
-                state.part_mut((client, DIRECTORY)).verdicts[usize::from(verdict)] = true;
-                state.clients[client].stage = Stage::InDoubt(Some(verdict));
-            });
+            return self.step(
+                next,
+                format_args!("client {client} asks its second decider: {verdict}"),
+                |state| {
+                    self.decide(state, second);
+                    state.part_mut((client, DIRECTORY)).verdicts[usize::from(verdict)] = true;
+                    state.clients[client].stage = Stage::InDoubt(Some(verdict));
+                },
+            );
         };
         if directory.intent.is_some() {
             return;
@@ -318,16 +353,19 @@ impl Names {
             None if attempt.is_pruned || state.view(directory.inode).links == 0 => None,
             None => Some(false),
         };
-        self.step(next, format_args!("client {client} reads its vote slot: {outcome:?}"), |state| match outcome {
-            Some(true) => succeed(state, client),
-            Some(false) => self.abort(state, client, Refusal::Conflict),
-            None => state.clients[client].stage = Stage::Returned,
+        self.step(next, format_args!("client {client} reads its vote slot: {outcome:?}"), |state| {
+            match outcome {
+                Some(true) => succeed(state, client),
+                Some(false) => self.abort(state, client, Refusal::Conflict),
+                None => state.clients[client].stage = Stage::Returned,
+            }
         });
     }
 
     fn chmod(&self, state: &State, client: usize, next: &mut Next<State>) {
         let pause = state.part((client, DIRECTORY));
-        if state.is_held(pause.inode, |edit| edit != Edit::PauseNames) && !self.has(Flaw::ChmodPassesIntents) {
+        if state.is_held(pause.inode, |edit| edit != Edit::PauseNames) && !self.has(Flaw::ChmodPassesIntents)
+        {
             return;
         }
         self.step(next, format_args!("client {client} changes the mode of {:?}", pause.inode), |state| {
@@ -335,7 +373,8 @@ impl Names {
             if state.stored[pause.inode].links == 0 {
                 self.fail(state, client, Outcome::NotFound);
             } else {
-                (state.stored[pause.inode].is_read_only, state.leases[pause.inode as usize]) = (true, Set::default());
+                (state.stored[pause.inode].is_read_only, state.leases[pause.inode as usize]) =
+                    (true, Set::default());
                 self.run_on_reference(state, client);
             }
             end_attempt(state, client, false, Stage::Returned);
@@ -349,7 +388,9 @@ impl Names {
         match (refusal, state.clients[client].looked_up) {
             (Refusal::Outdated, _) if !looks_up => self.fail(state, client, Outcome::Exists),
             (Refusal::Error(error), _) if !looks_up => self.fail(state, client, error),
-            (Refusal::Error(error), Some(before)) => state.clients[client].stage = Stage::Retrying(Some((error, before))),
+            (Refusal::Error(error), Some(before)) => {
+                state.clients[client].stage = Stage::Retrying(Some((error, before)))
+            }
             _ => {}
         }
     }

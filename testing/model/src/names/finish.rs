@@ -25,7 +25,7 @@ impl Names {
         match edits[0] {
             Some(Edit::Birth(_)) => state.view(id).is_alive && !self.has(Flaw::NewInodeShowsNoVote),
             Some(Edit::Unlink) if !self.has(Flaw::VictimShowsNoVote) => {
-                let is_being_born = state.is_held(id, |edit| matches!(edit, Edit::Birth(_)));
+                let is_being_born = state.is_held(id, Edit::is_birth);
                 state.view(id).links == 0 && (!is_being_born || self.has(Flaw::UnbornVictimShowsVote))
             }
             _ => false,
@@ -48,8 +48,11 @@ impl Names {
                 set_resolved(new, at, committed);
                 if let Some(position) = intent.place {
                     // Rule 10.
-                    let is_dropped = |&(other, _): &(u8, At)| other > position && !self.has(Flaw::DropsOnePlace);
-                    queue(state, part).filter(is_dropped).for_each(|(_, behind)| set_resolved(new, behind, false));
+                    let is_dropped =
+                        |&(other, _): &(u8, At)| other > position && !self.has(Flaw::DropsOnePlace);
+                    queue(state, part)
+                        .filter(is_dropped)
+                        .for_each(|(_, behind)| set_resolved(new, behind, false));
                 } else if committed && part.deciders.has(at.1 as u8) && self.needs_record(new, at) {
                     new.part_mut(at).record = Some(part.deciders.without(Set::of(at.1 as u8)));
                 }
@@ -73,7 +76,10 @@ impl Names {
     pub(super) fn fault_steps(&self, state: &State, client: usize, next: &mut Next<State>) {
         let (stage, attempt) = (state.clients[client].stage, &state.clients[client].attempt);
         let nobody_is_dead = state.clients.iter().all(|it| it.stage != Stage::Dead);
-        if self.faults == Faults::Death && nobody_is_dead && attempt.parts.iter().any(|it| it.intent.is_some()) {
+        if self.faults == Faults::Death
+            && nobody_is_dead
+            && attempt.parts.iter().any(|it| it.intent.is_some())
+        {
             self.step(next, format_args!("client {client} dies"), |state| {
                 // A request that arrives after the death might as well have arrived before it.
                 for part in &mut state.clients[client].attempt.parts {
@@ -104,7 +110,8 @@ impl Names {
         if attempt.parts[DIRECTORY].record.is_some() && self.may_forget(attempt, DIRECTORY) {
             self.step(next, format_args!("client {client}'s vote slot is pruned"), |state| {
                 let attempt = &mut state.clients[client].attempt;
-                (attempt.parts[DIRECTORY].record, attempt.is_pruned) = (None, !self.has(Flaw::PruningLeavesNoMark));
+                (attempt.parts[DIRECTORY].record, attempt.is_pruned) =
+                    (None, !self.has(Flaw::PruningLeavesNoMark));
             });
         }
     }
@@ -113,7 +120,9 @@ impl Names {
     pub(super) fn upkeep_steps(&self, state: &State, next: &mut Next<State>) {
         for id in IDS.into_iter().filter(|_| self.faults >= Faults::Timeouts) {
             if state.intents_on(id).any(|(_, part)| part.open_intent().is_none()) {
-                self.step(next, format_args!("{id:?} commits its resolves"), |state| state.commit_deferred(id));
+                self.step(next, format_args!("{id:?} commits its resolves"), |state| {
+                    state.commit_deferred(id)
+                });
                 self.step(next, format_args!("{id:?} loses its resolves"), |state| {
                     lose_deferred(state, id);
                     self.restart_read(state, id);
@@ -130,7 +139,8 @@ impl Names {
     /// A file's records are those of a victim, and go with the file.
     fn may_delete(&self, state: &State, id: Id) -> bool {
         let needs_records = id.is_directory() && !self.has(Flaw::DeletesDirectoryWithRecords);
-        let mut parts = state.clients.iter().flat_map(|client| &client.attempt.parts).filter(|it| it.inode == id);
+        let mut parts =
+            state.clients.iter().flat_map(|client| &client.attempt.parts).filter(|it| it.inode == id);
         parts.all(|part| part.intent.is_none() && !(needs_records && part.record.is_some()))
     }
 
@@ -142,7 +152,8 @@ impl Names {
             _ => part.intent.is_none(),
         };
         let Part { record, intent, .. } = attempt.parts[decider];
-        intent.is_none() && record.unwrap_or_default().iter().all(|other| is_resolved(&attempt.parts[usize::from(other)]))
+        intent.is_none()
+            && record.unwrap_or_default().iter().all(|other| is_resolved(&attempt.parts[usize::from(other)]))
     }
 
     /// Forgets every record that may be forgotten, and lets the finishers learn all that they can without changing
@@ -169,7 +180,8 @@ impl Names {
         }
         let has_finishers = self.faults >= Faults::Timeouts || this.stage == Stage::Dead;
         for index in (0..PARTS).filter(|_| has_finishers && !self.has(Flaw::NoFinishers)) {
-            let Part { intent: Some(_), deciders, mut ayes, mut verdicts, .. } = *state.part((client, index)) else {
+            let Part { intent: Some(_), deciders, mut ayes, mut verdicts, .. } = *state.part((client, index))
+            else {
                 continue;
             };
             for decider in deciders.iter() {
@@ -180,7 +192,8 @@ impl Names {
                     verdicts[usize::from(false)] |= state.part(at).is_barred;
                 }
             }
-            verdicts[usize::from(true)] |= ayes == deciders || self.has(Flaw::OneDeciderIsEnough) && ayes.count() > 0;
+            verdicts[usize::from(true)] |=
+                ayes == deciders || self.has(Flaw::OneDeciderIsEnough) && ayes.count() > 0;
             let part = state.part_mut((client, index));
             (part.ayes, part.verdicts) = (ayes, verdicts);
         }

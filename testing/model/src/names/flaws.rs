@@ -82,8 +82,8 @@ pub enum Flaw {
     ChmodPassesIntents,
     /// A read does not even wait for the intents that came before it.
     ReadPassesAllIntents,
-    /// A directory's `stat` waits only for the intents that came before it, as other reads do.
-    DirectoryStatPassesIntents,
+    /// A `stat` passes later intents, whatever they may have done to the link count.
+    StatTrustsStoredCount,
     /// A read with four servers returns its first round's answer.
     ReadsPastOnce,
     /// A vote runs without recalling the leases on its names.

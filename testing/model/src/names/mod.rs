@@ -20,8 +20,8 @@ mod vote;
 use std::fmt;
 
 pub use self::flaws::Flaw;
-pub use self::reader::{Question, Read};
 use self::reader::Reader;
+pub use self::reader::{Question, Read};
 use self::state::{CLIENTS, DIRECTORY, PARTS, Stage, State};
 pub use self::tree::{Call, Id, Name};
 use self::tree::{IDS, Tree};
@@ -35,7 +35,8 @@ pub const LINK_HAS_NAME: Promise = "no inode is left with a link that has no nam
 /// Likewise.
 pub const NO_LOOP: Promise = "no directory is inside itself";
 /// By the reference.
-pub const LINEARIZABLE: Promise = "each call and each read takes effect whole, at one moment between its start and its end";
+pub const LINEARIZABLE: Promise =
+    "each call and each read takes effect whole, at one moment between its start and its end";
 /// Whenever a call takes effect.
 pub const LEASE_IS_CURRENT: Promise = "nothing changes under a read lease";
 
@@ -129,9 +130,12 @@ impl Model for Names {
     }
 
     fn is_finished(&self, state: &State) -> bool {
-        let mut clients = state.clients[..self.programs.len()].iter();
-        clients.all(|it| matches!(it.stage, Stage::Returned | Stage::Dead) && !it.attempt.has_remains())
-            && !matches!(state.reader, Reader::UnderWay(_))
+        let is_over = |client: usize| match state.clients[client].stage {
+            Stage::NotCalled => !self.may_call(state, client),
+            Stage::Returned | Stage::Dead => !state.clients[client].attempt.has_remains(),
+            _ => false,
+        };
+        (0..self.programs.len()).all(is_over) && !matches!(state.reader, Reader::UnderWay(_))
     }
 }
 
@@ -179,7 +183,8 @@ impl Names {
         for client in 0..self.programs.len() {
             self.forget_and_learn(state, client);
             let awaits = state.clients[client].awaits;
-            let awaits = awaits.filter(|&(other, part)| state.part((other.into(), part.into())).open_intent().is_some());
+            let awaits = awaits
+                .filter(|&(other, part)| state.part((other.into(), part.into())).open_intent().is_some());
             let this = &mut state.clients[client];
             this.awaits = awaits;
             match this.stage {
@@ -199,7 +204,8 @@ fn close_up_queues(state: &mut State) {
     let places: [_; CLIENTS] = std::array::from_fn(|client| state.part((client, DIRECTORY)).intent?.place);
     for (client, place) in places.into_iter().enumerate() {
         if let Some(intent) = state.part_mut((client, DIRECTORY)).intent.as_mut() {
-            intent.place = place.map(|own| places.iter().flatten().filter(|&&other| other < own).count() as u8);
+            intent.place =
+                place.map(|own| places.iter().flatten().filter(|&&other| other < own).count() as u8);
         }
     }
 }

@@ -60,6 +60,8 @@ pub(super) enum Reader {
 pub(super) struct Progress {
     /// The clients whose intents it has met.
     met: Set,
+    /// The least and the most that the link count may have been when it met those.
+    links: (u8, u8),
     /// By client, the deciders that it has asked in this round.
     asked: [Set; CLIENTS],
     /// The clients for which a decider has said no in this round.
@@ -80,43 +82,85 @@ impl Names {
     pub(super) fn reader_steps(&self, state: &State, next: &mut Next<State>) {
         let Some(read @ (Read::Waiting(question) | Read::Passing(question))) = self.read else { return };
         let inode = question.inode();
-        let blockers = state.intents_on(inode).filter(|(_, part)| part.holds(|edit| question.depends_on(edit)));
+        let blockers =
+            state.intents_on(inode).filter(|(_, part)| part.holds(|edit| question.depends_on(edit)));
         let blockers: Set = blockers.map(|((client, _), _)| client as u8).collect();
         match (state.reader, read) {
             (Reader::NotCalled, _) if blockers.count() > 0 => {
                 self.step(next, format_args!("the reader meets the intents of {blockers:?}"), |state| {
                     let (asked, refused, last_round) = Default::default();
-                    state.reader =
-                        Reader::UnderWay(Progress { met: blockers, asked, refused, last_round, allowed: 0 });
+                    let links = possible_links(state, inode);
+                    state.reader = Reader::UnderWay(Progress {
+                        met: blockers,
+                        links,
+                        asked,
+                        refused,
+                        last_round,
+                        allowed: 0,
+                    });
                 });
             }
-            (Reader::UnderWay(progress), Read::Waiting(_)) => {
-                // A directory's count can go up and down at once, so it may show a later change without an earlier one.
-                let is_directory_stat = question == Question::Stat(inode) && inode.is_directory();
-                let may_pass = !is_directory_stat || self.has(Flaw::DirectoryStatPassesIntents);
-                let awaited = if self.has(Flaw::ReadPassesAllIntents) { Set::default() } else { progress.met };
-                if blockers.iter().all(|client| may_pass && !awaited.has(client)) {
-                    self.return_answer(next, progress, question.answer(&state.view(inode)));
-                }
+            (Reader::UnderWay(progress), Read::Waiting(_))
+                if blockers.without(progress.met) == blockers || self.has(Flaw::ReadPassesAllIntents) =>
+            {
+                self.pass_later_intents(state, progress, question, blockers, next)
             }
-            (Reader::UnderWay(progress), Read::Passing(_)) => self.read_past(state, progress, question, blockers, next),
+            (Reader::UnderWay(progress), Read::Passing(_)) => {
+                self.read_past(state, progress, question, blockers, next)
+            }
             _ => {}
         }
     }
 
-    fn read_past(&self, state: &State, progress: Progress, question: Question, blockers: Set, next: &mut Next<State>) {
+    /// The stored link count may show a later change without an earlier one. But a count moves in steps of one, so it was
+    /// true at some moment if it lies between the true count at the read's arrival and the true count now.
+    fn pass_later_intents(
+        &self,
+        state: &State,
+        progress: Progress,
+        question: Question,
+        blockers: Set,
+        next: &mut Next<State>,
+    ) {
+        let stored = question.answer(&state.view(question.inode()));
+        let [then, now] = [progress.links, possible_links(state, question.inode())];
+        let may_miscount = then.1 > stored && now.1 > stored || then.0 < stored && now.0 < stored;
+        if may_miscount && matches!(question, Question::Stat(_)) && !self.has(Flaw::StatTrustsStoredCount) {
+            let reader = Reader::UnderWay(Progress { met: blockers, links: now, ..progress });
+            self.step(next, format_args!("the reader waits again, for {blockers:?}"), |state| {
+                state.reader = reader
+            });
+        } else {
+            self.return_answer(next, progress, stored);
+        }
+    }
+
+    fn read_past(
+        &self,
+        state: &State,
+        progress: Progress,
+        question: Question,
+        blockers: Set,
+        next: &mut Next<State>,
+    ) {
         let (Progress { met, refused, last_round, .. }, inode) = (progress, question.inode());
         let mut has_asked_all = true;
-        for ((client, asker), &Part { deciders, .. }) in state.intents_on(inode).filter(|(at, _)| met.has(at.0 as u8)) {
+        for ((client, asker), &Part { deciders, .. }) in
+            state.intents_on(inode).filter(|(at, _)| met.has(at.0 as u8))
+        {
             for decider in deciders.without(progress.asked[client]).iter() {
                 has_asked_all = false;
                 let says_yes = self.has_voted(state, (client, decider.into()), asker);
-                self.step(next, format_args!("the reader asks client {client}'s part {decider}: {says_yes}"), |state| {
-                    let mut progress = progress;
-                    progress.asked[client] = progress.asked[client].with(decider);
-                    progress.refused = if says_yes { refused } else { refused.with(client as u8) };
-                    state.reader = Reader::UnderWay(progress);
-                });
+                self.step(
+                    next,
+                    format_args!("the reader asks client {client}'s part {decider}: {says_yes}"),
+                    |state| {
+                        let mut progress = progress;
+                        progress.asked[client] = progress.asked[client].with(decider);
+                        progress.refused = if says_yes { refused } else { refused.with(client as u8) };
+                        state.reader = Reader::UnderWay(progress);
+                    },
+                );
             }
         }
         if !has_asked_all {
@@ -148,7 +192,8 @@ impl Names {
 
     /// An intent that a waiting read never met, because it was resolved, may be back. So the read arrives anew.
     pub(super) fn restart_read(&self, state: &mut State, id: Id) {
-        if matches!((self.read, state.reader), (Some(Read::Waiting(it)), Reader::UnderWay(_)) if it.inode() == id) {
+        if matches!((self.read, state.reader), (Some(Read::Waiting(it)), Reader::UnderWay(_)) if it.inode() == id)
+        {
             state.reader = Reader::NotCalled;
         }
     }
@@ -158,7 +203,9 @@ impl Names {
         let (Some(read), Reader::UnderWay(mut progress)) = (self.read, state.reader) else { return };
         let (Read::Waiting(question) | Read::Passing(question)) = read;
         progress.allowed |= 1 << question.answer(&state.truth[question.inode()]);
-        let left = progress.met.filter(|it| state.intents_on(question.inode()).any(|((client, _), _)| client == it.into()));
+        let left = progress
+            .met
+            .filter(|it| state.intents_on(question.inode()).any(|((client, _), _)| client == it.into()));
         state.reader = match read {
             _ if left == progress.met => Reader::UnderWay(progress),
             Read::Waiting(_) => Reader::UnderWay(Progress { met: left, ..progress }),
@@ -166,4 +213,13 @@ impl Names {
             Read::Passing(_) => Reader::NotCalled,
         };
     }
+}
+
+/// The least and the most that an inode's link count can be, whichever of its intents have committed.
+fn possible_links(state: &State, id: Id) -> (u8, u8) {
+    let edits =
+        || state.intents_on(id).filter(|(_, part)| part.holds(|_| true)).flat_map(|(_, part)| part.edits());
+    let count = |change: i8| edits().filter(|edit| edit.added_links() == change).count() as u8;
+    let stored = state.view(id).links;
+    (stored.saturating_sub(count(-1)), stored + count(1))
 }

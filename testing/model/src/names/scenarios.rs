@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::Call::*;
 use super::Id::*;
-use super::{Call, Faults, Id, Name, Names, Program, Read};
+use super::{Call, Faults, Id, Name, Names, Program, Question, Read};
 use crate::search::Counterexample;
 
 /// The name `a` in a directory.
@@ -67,6 +67,7 @@ pub fn on_files() -> Vec<Program> {
 pub fn on_directories() -> Vec<Program> {
     let calls = [
         Mkdir(b(R)),
+        Create(c(R)),
         Create(a(S)),
         Rmdir(a(R)),
         Rmdir(b(R)),
@@ -124,6 +125,25 @@ pub fn unusual() -> Vec<Program> {
     ]
 }
 
+/// All of the above.
+pub fn every_program() -> Vec<Program> {
+    [on_files(), on_directories(), on_a_popular_name(), unusual()].concat()
+}
+
+/// A create or a `mkdir`, and `others` more calls that use the new inode, perhaps before its birth is resolved.
+pub fn on_a_new_inode(others: usize, faults: Faults) -> Vec<Names> {
+    let on_file = [Link(File0, d(P)), Unlink(c(Q)), Unlink(d(P)), Rename(c(Q), b(P)), Rename(b(P), c(Q))];
+    let inside = a(Directory0);
+    let on_directory =
+        [Create(inside), Unlink(inside), Rename(b(P), inside), Rmdir(b(R)), Rename(b(R), d(P))];
+    let after = |(first, menu): (Call, [Call; 5])| {
+        let mut scenarios = combinations(&menu.map(Program::from), others, faults);
+        scenarios.iter_mut().for_each(|it| it.programs.insert(0, first.into()));
+        scenarios
+    };
+    [(Create(c(Q)), on_file), (Mkdir(b(R)), on_directory)].map(after).concat()
+}
+
 /// A scenario without a read or a flaw.
 pub fn scenario(programs: impl IntoIterator<Item = impl Into<Program>>, faults: Faults) -> Names {
     Names { programs: programs.into_iter().map(Into::into).collect(), read: None, faults, flaw: None }
@@ -143,10 +163,19 @@ pub fn combinations(menu: &[Program], clients: usize, faults: Faults) -> Vec<Nam
     choices.into_iter().map(|chosen| scenario(chosen.into_iter().map(|at| menu[at]), faults)).collect()
 }
 
-/// Each scenario with each of these reads.
-pub fn with_reads(scenarios: &[Names], reads: &[Read]) -> Vec<Names> {
-    let with = |it: &Names, &read| Names { read: Some(read), ..it.clone() };
-    scenarios.iter().flat_map(|it| reads.iter().map(move |read| with(it, read))).collect()
+/// The combinations of calls that contend, each beside each of three reads of what they contend for.
+pub fn with_reads(clients: usize, faults: Faults, read: fn(Question) -> Read) -> Vec<Names> {
+    let of_files = [Question::Lookup(b(P)), Question::Stat(F), Question::Stat(G)];
+    let of_directories = [Question::Lookup(a(R)), Question::Stat(R), Question::Stat(S)];
+    let mut scenarios = Vec::new();
+    for (menu, questions) in
+        [(on_files(), of_files), (on_a_popular_name(), of_files), (on_directories(), of_directories)]
+    {
+        for calls in combinations(&menu, clients, faults) {
+            scenarios.extend(questions.map(|it| Names { read: Some(read(it)), ..calls.clone() }));
+        }
+    }
+    scenarios
 }
 
 /// Searches each scenario, and adds up their states.

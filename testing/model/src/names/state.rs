@@ -49,11 +49,21 @@ impl Edit {
         if let Self::SetName { name, .. } = self { Some(name) } else { None }
     }
 
-    pub(super) fn changes_stat(self) -> bool {
+    pub(super) fn is_birth(self) -> bool {
+        matches!(self, Self::Birth(_))
+    }
+
+    pub(super) fn added_links(self) -> i8 {
         match self {
-            Self::SetName { from, to, .. } => subdirectories(from) != subdirectories(to),
-            _ => self != Self::PauseNames,
+            Self::SetName { from, to, .. } => subdirectories(to) as i8 - subdirectories(from) as i8,
+            Self::Birth(_) | Self::Link => 1,
+            Self::Unlink => -1,
+            Self::Move(_) | Self::PauseNames => 0,
         }
+    }
+
+    pub(super) fn changes_stat(self) -> bool {
+        self.added_links() != 0 || matches!(self, Self::Move(_))
     }
 }
 

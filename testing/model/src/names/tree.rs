@@ -10,7 +10,7 @@ use crate::set::Set;
 
 /// An inode. Those from `F` to `File2` are files, and the rest are directories.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[expect(missing_docs, reason = "`Tree::first` says where each is")]
+#[expect(missing_docs, reason = "`scenarios` says where each is")]
 pub enum Id {
     #[default]
     Root,
@@ -121,7 +121,7 @@ pub(super) struct Inode {
 }
 
 impl Hash for Inode {
-    /// In one piece, which makes a search twice as fast.
+    /// In one piece, because a search spends much of its time here.
     fn hash<T: Hasher>(&self, hasher: &mut T) {
         let [a, b, c, d] = self.names.map(|entry| entry.unwrap_or(Root) as u8);
         let Self { is_alive, links, parent, is_read_only, names: _ } = *self;

@@ -1,6 +1,8 @@
 //! What an inode does when it is asked for its vote.
 
-use super::state::{ATTRIBUTES, At, Ballot, CLIENTS, DIRECTORY, Edit, Intent, Part, Refusal, State, Turn, Waits};
+use super::state::{
+    ATTRIBUTES, At, Ballot, CLIENTS, DIRECTORY, Edit, Intent, Part, Refusal, State, Turn, Waits,
+};
 use super::tree::{IDS, Id, Inode, NAMES, Outcome};
 use super::{Call, Flaw, LEASE_IS_CURRENT, LINEARIZABLE, Names};
 use crate::search::Next;
@@ -27,7 +29,8 @@ impl Names {
             return;
         }
         self.step(next, format_args!("{inode:?} answers client {client}: {answer:?}"), |state| {
-            state.part_mut(at).ballot = answer.unwrap_or_else(|stop| Ballot::Refused(state.heed(client, stop)));
+            state.part_mut(at).ballot =
+                answer.unwrap_or_else(|stop| Ballot::Refused(state.heed(client, stop)));
             if answer.is_ok() {
                 self.write(state, at);
             }
@@ -37,7 +40,7 @@ impl Names {
 
     fn answer(&self, state: &State, at @ (client, index): At) -> Result<Ballot, Stop> {
         let (part, turn) = (state.part(at), state.clients[client].attempt.turn);
-        let is_birth = matches!(part.edits[0], Some(Edit::Birth(_)));
+        let is_birth = part.edits().any(Edit::is_birth);
         let heeds_bar = !self.has(if is_birth { Flaw::BirthInAnyTerm } else { Flaw::NoAbortWatermark });
         if part.is_barred && part.deciders.has(index as u8) && heeds_bar {
             return Err(Stop::Refused(Refusal::Conflict));
@@ -54,7 +57,7 @@ impl Names {
             }
         }
         is_clear?;
-        if state.is_held(part.inode, |laid| matches!(laid, Edit::Birth(_))) {
+        if state.is_held(part.inode, Edit::is_birth) {
             return Err(Stop::Waits);
         }
         let inode = state.view(part.inode);
@@ -80,7 +83,9 @@ impl Names {
             (Edit::Link, Edit::Unlink) => !self.has(Flaw::LinkPassesLostLink),
             (Edit::Unlink, Edit::Link) => !self.has(Flaw::LostLinkPassesLink),
             (Edit::Link, Edit::Link) => true,
-            (Edit::Unlink, Edit::Move(_)) | (Edit::Move(_), Edit::Move(_) | Edit::Unlink) => inode.is_directory(),
+            (Edit::Unlink, Edit::Move(_)) | (Edit::Move(_), Edit::Move(_) | Edit::Unlink) => {
+                inode.is_directory()
+            }
             _ => false,
         }
     }

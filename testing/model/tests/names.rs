@@ -1,0 +1,177 @@
+//! The model of transactions keeps its promises in every scenario, and breaks one as soon as any rule is weakened.
+
+use sixfold_model::names::Call::*;
+use sixfold_model::names::Faults::{Death, LostAnswers, LostResolves, Timeouts};
+use sixfold_model::names::Flaw::*;
+use sixfold_model::names::Id::*;
+use sixfold_model::names::Question::{Lookup, Stat};
+use sixfold_model::names::scenarios::*;
+use sixfold_model::names::{
+    Call, Faults, Flaw, LEASE_IS_CURRENT, LINEARIZABLE, LINK_HAS_NAME, NAME_HAS_LINK, NO_LOOP, Names,
+    Program, Read,
+};
+use sixfold_model::search::{NO_DEADLOCK, NO_LIVELOCK, Promise};
+
+fn hold(title: &str, scenarios: &[Names]) {
+    println!("{title}: {} states in {} scenarios", search_each(scenarios).unwrap(), scenarios.len());
+}
+
+/// The scenario must hold by the right rules, so that the flaw alone is to blame.
+#[track_caller]
+fn breaks(flaw: Flaw, scenario: Names, promise: Promise) {
+    scenario.search().unwrap();
+    let flawed = Names { flaw: Some(flaw), ..scenario };
+    let counterexample = flawed.search().expect_err(&format!("{flawed:?} should break: {promise}"));
+    println!("{flawed:?}\n{counterexample:?}");
+    assert_eq!(counterexample.promise, promise, "{flaw:?}");
+}
+
+fn without_faults(programs: impl IntoIterator<Item = impl Into<Program>>) -> Names {
+    scenario(programs, Faults::None)
+}
+
+#[test]
+fn any_two_calls_are_atomic_and_end() {
+    for faults in [Faults::None, Death] {
+        hold(&format!("two calls, {faults:?}"), &combinations(&every_program(), 2, faults));
+    }
+}
+
+#[test]
+fn three_calls_that_contend_are_atomic_and_end() {
+    hold("on files", &combinations(&on_files(), 3, Faults::None));
+    hold("on directories", &combinations(&on_directories(), 3, Faults::None));
+    for faults in [Faults::None, Death] {
+        hold(&format!("on a popular name, {faults:?}"), &combinations(&on_a_popular_name(), 3, faults));
+        hold(&format!("on a new inode, {faults:?}"), &on_a_new_inode(2, faults));
+    }
+}
+
+#[test]
+fn calls_are_atomic_whoever_finishes_them() {
+    hold("two calls, timeouts", &combinations(&every_program(), 2, Timeouts));
+    hold("three on a new inode, timeouts", &on_a_new_inode(2, Timeouts));
+}
+
+#[test]
+fn calls_are_atomic_though_answers_and_resolves_are_lost() {
+    hold("one call", &combinations(&every_program(), 1, LostResolves));
+    hold("two on files", &combinations(&on_files(), 2, LostResolves));
+    hold("two on a new inode", &on_a_new_inode(1, LostResolves));
+    hold("two on directories", &combinations(&on_directories(), 2, LostAnswers));
+    hold("two on a popular name", &combinations(&on_a_popular_name(), 2, LostAnswers));
+}
+
+#[test]
+fn a_read_gives_an_answer_that_was_true_during_the_read() {
+    hold("a read that waits", &with_reads(2, Death, Read::Waiting));
+    hold("a read that passes intents", &with_reads(2, Death, Read::Passing));
+}
+
+#[test]
+fn every_rule_about_finishing_is_needed() {
+    let create = |faults| scenario([Create(c(Q))], faults);
+    breaks(NoFinishers, create(Death), NO_DEADLOCK);
+    breaks(OneDeciderIsEnough, create(Death), LINK_HAS_NAME);
+    breaks(NoAbortWatermark, create(Timeouts), NAME_HAS_LINK);
+    breaks(BirthInAnyTerm, create(Timeouts), LINK_HAS_NAME);
+    breaks(DropsInDoubt, create(LostAnswers), LINK_HAS_NAME);
+    breaks(TrustsSecondDecider, scenario([Create(c(Q)), Unlink(c(Q))], LostAnswers), LINEARIZABLE);
+    breaks(PruningLeavesNoMark, create(LostAnswers), LINEARIZABLE);
+}
+
+#[test]
+fn every_rule_about_records_is_needed() {
+    breaks(ForgetsAtOnce, scenario([Create(c(Q))], Timeouts), NAME_HAS_LINK);
+    breaks(ForgetsBeforeResolvesCommit, scenario([Create(c(Q))], LostResolves), NAME_HAS_LINK);
+    breaks(DeletesDirectoryWithRecords, scenario([Rmdir(a(R)), Rmdir(c(Root))], Timeouts), LINK_HAS_NAME);
+    breaks(NewInodeShowsNoVote, scenario([Create(c(Q))], Death), LINK_HAS_NAME);
+    breaks(VictimShowsNoVote, scenario([Unlink(b(P))], Death), NAME_HAS_LINK);
+    breaks(UnbornVictimShowsVote, scenario([Create(c(Q)), Unlink(c(Q))], Death), LINK_HAS_NAME);
+    breaks(VictimKeepsNoRecord, scenario([Unlink(a(P))], Death), NAME_HAS_LINK);
+    breaks(RecordCommitsAnyIntent, scenario([hinted(Unlink(b(P)), Some(F), None)], Death), NAME_HAS_LINK);
+}
+
+#[test]
+fn every_conflict_between_edits_is_needed() {
+    for (flaw, calls) in [
+        (LinkPassesLostLink, [Link(G, c(Q)), Unlink(b(P))]),
+        (LostLinkPassesLink, [Link(G, c(Q)), Unlink(b(P))]),
+        (NamePassesRemoval, [Create(a(S)), Rmdir(a(R))]),
+        (RemovalPassesName, [Create(a(S)), Rmdir(a(R))]),
+        (ChmodPassesIntents, [Unlink(a(P)), Chmod(P)]),
+    ] {
+        breaks(flaw, without_faults(calls), LINEARIZABLE);
+    }
+}
+
+#[test]
+fn every_rule_about_ranks_is_needed() {
+    let ring = |first| without_faults([first, Rename(b(P), a(S)), Exchange(b(P), a(R))]);
+    breaks(AlwaysWaits, without_faults([Rename(b(P), b(Q)), Rename(b(Q), b(P))]), NO_DEADLOCK);
+    breaks(NeverWaits, without_faults([Rename(b(P), b(Q)), Rename(b(Q), b(P))]), NO_LIVELOCK);
+    breaks(RetriesAtOnce, without_faults([Create(c(Q)), Link(G, c(Q))]), NO_LIVELOCK);
+    breaks(RanksRiseForEver, ring(Rmdir(a(R))), NO_LIVELOCK);
+    breaks(RemovalHoldsNothing, without_faults([Rmdir(a(R)), Rename(a(R), d(Root))]), NO_DEADLOCK);
+    breaks(PauseHasARank, ring(Chmod(S)), NO_DEADLOCK);
+}
+
+#[test]
+fn every_rule_about_the_queue_is_needed() {
+    // Both guess wrong, and so both queue.
+    let within = hinted(Rename(a(P), b(P)), Some(H), Some(F));
+    let between = hinted(Rename(b(Q), b(P)), Some(I), Some(H));
+    let exchange = Exchange(b(P), b(Q)).into();
+    for (flaw, programs, promise) in [
+        (QueuedWaitsByRank, [between, exchange, within], NO_DEADLOCK),
+        (RefusedBeforeItsTurn, [within, exchange, between], NO_LIVELOCK),
+        (QueuedVictimNeverWaits, [within, between, Link(F, b(Q)).into()], NO_LIVELOCK),
+        (LinkHasARank, [within, between, Link(G, b(Q)).into()], NO_DEADLOCK),
+        (DropsOnePlace, [Rename(c(P), b(P)).into(), within, exchange], NO_LIVELOCK),
+        (TrustsForecast, [within, exchange, between], NAME_HAS_LINK),
+    ] {
+        breaks(flaw, without_faults(programs), promise);
+    }
+}
+
+#[test]
+fn every_rule_about_directory_moves_is_needed() {
+    const P_INTO_S: Call = Rename(a(Root), a(S));
+    const R_INTO_P: Call = Rename(c(Root), d(P));
+    const S_OUT_OF_R: Call = Rename(a(R), d(Root));
+    for (flaw, calls, promise) in [
+        (WalksBeforeVoting, &[P_INTO_S, R_INTO_P][..], NO_LOOP),
+        (WalkPassesMoves, &[P_INTO_S, R_INTO_P], NO_LOOP),
+        (WalkAlwaysWaits, &[P_INTO_S, R_INTO_P], NO_DEADLOCK),
+        (OnePathIsEnough, &[S_OUT_OF_R, P_INTO_S, R_INTO_P], LINEARIZABLE),
+        (RemovedAncestorIsAnError, &[Rmdir(c(Root)), S_OUT_OF_R, P_INTO_S], LINEARIZABLE),
+        (WalkPassesRemovals, &[Rmdir(a(R)), Rmdir(c(Root)), P_INTO_S], NO_LIVELOCK),
+    ] {
+        breaks(flaw, without_faults(calls.iter().copied()), promise);
+    }
+}
+
+#[test]
+fn every_rule_about_reads_is_needed() {
+    let up_and_down = [Mkdir(b(R)), Rmdir(a(R))];
+    for (flaw, calls, read) in [
+        (ReadPassesAllIntents, [Link(G, c(Q)), Unlink(c(Q))], Read::Waiting(Lookup(c(Q)))),
+        (StatTrustsStoredCount, up_and_down, Read::Waiting(Stat(R))),
+        (ReadsPastOnce, up_and_down, Read::Passing(Stat(R))),
+    ] {
+        breaks(flaw, Names { read: Some(read), ..without_faults(calls) }, LINEARIZABLE);
+    }
+}
+
+#[test]
+fn every_rule_about_leases_is_needed() {
+    for (flaw, program) in [
+        (VoteKeepsNameLease, Create(c(Q)).into()),
+        (QueuedVoteKeepsNameLease, hinted(Unlink(b(P)), Some(F), None)),
+        (VoteKeepsAttributeLease, Link(G, c(Q)).into()),
+        (LeasesNameUnderIntent, Create(c(Q)).into()),
+        (LeasesAttributesUnderIntent, Link(G, c(Q)).into()),
+    ] {
+        breaks(flaw, without_faults([program]), LEASE_IS_CURRENT);
+    }
+}

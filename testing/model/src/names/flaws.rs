@@ -45,7 +45,7 @@ pub enum Flaw {
     RemovalHoldsNothing,
     /// A `chmod`'s pause ranks like a transaction, and not above all.
     PauseHasARank,
-    /// Rule 9: a queued transaction waits for the intents that it outranks.
+    /// Rule 9: a queued transaction waits for any intent that it outranks.
     QueuedWaitsByRank,
     /// Rule 9: a queued transaction does not even wait for a link on its victim.
     QueuedVictimNeverWaits,

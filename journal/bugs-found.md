@@ -356,6 +356,19 @@ a new version. When three copies were put back, their fragments belonged to no v
 
 A copy that is taken after a crash can still lose its prepared entries, if the file changes again or a recovery runs with fewer than five servers. The forecast counts such files.
 
+### A read beyond the end of a file became its size
+
+The histories test failed once, in seed 2 of its rounds for leases, at a load of 75. While another mount cut a file from 2 bytes to none, `sendfile` sent 1. The file had been 1 byte long
+35 ms earlier, which suggested a stale size, and that was a coincidence. Another process on the same mount had just tried to read at offset 1, and had got nothing.
+
+The mount took the place where any short read stopped for the kernel's new size. That was wrong twice over: the kernel lowers its size only after a read for the page cache, and an empty read
+shows only that the file ends *at or before* its offset. The mistake was harmless until the reply to a lookup of a changing file began to repeat "the size that the kernel has", to save a request. A third
+process's `open` made such a lookup, and so gave the kernel the size 1. That order of events is inferred from the history, which does not show the kernel's requests.
+
+With a read at offset 1,000 of a file of 10 or 11 bytes, and then a lookup, the kernel's size was wrong in 200 rounds of 200. Beside four threads that did both, `sendfile` sent a wrong length in 114 to 124 rounds of 200,
+and no truncation had to be under way. Both tests are in `posix::stale_copies`, and now give 0. The mount now ignores a short direct read. A short read for the page cache lowers only the mount's lower bounds on the
+kernel's size, and never sets the size that a lookup repeats. No directed test had combined a read beyond the end with a lookup, and `stat` and `read` do not use the kernel's size.
+
 ## By reading
 
 A reviewer who had written none of the code read all of it, and tried what looked doubtful. Nothing lost data.

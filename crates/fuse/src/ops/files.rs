@@ -93,11 +93,8 @@ impl Files {
     ) -> Result<Bytes> {
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
-        if data.len() < length as usize {
-            self.attrs.note_short_read(from.node, from.offset + data.len() as u64);
-            if is_for_pages {
-                self.attrs.wait_for_truncation(from.node).await;
-            }
+        if is_for_pages && data.len() < length as usize {
+            self.attrs.short_page_read(from.node, from.offset + data.len() as u64).await;
         }
         Ok(data)
     }

@@ -273,14 +273,13 @@ impl KernelAttrs {
         Ok(())
     }
 
-    /// Notes a read that has met the end of the file. The kernel lowers its size to match.
-    pub(crate) fn note_short_read(&self, node: INodeNo, end: u64) {
+    /// Must come before the reply to a read for the page cache that has stopped short, at `end`. The kernel lowers its
+    /// size to match (`fuse_short_read`), which it does for no other read.
+    ///
+    /// The kernel fills a short page with zeroes, and `sendfile` sends those as far as the kernel's size goes. So the
+    /// read must not show a truncation by this machine before the kernel has lowered its size.
+    pub(crate) async fn short_page_read(&self, node: INodeNo, end: u64) {
         self.sizes.note_end(node, end);
-    }
-
-    /// The kernel fills a short page with zeroes, and `sendfile` sends those as far as the kernel's size goes. So a
-    /// read for the page cache must not show a truncation by this machine before the kernel has lowered its size.
-    pub(crate) async fn wait_for_truncation(&self, node: INodeNo) {
         self.sizes.wait_for_truncation(node).await;
     }
 

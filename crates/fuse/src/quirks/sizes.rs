@@ -41,7 +41,7 @@ struct Told {
     least_written: u64,
     /// An upper bound on the kernel's size.
     most: u64,
-    /// The size that the kernel has, unless it has discarded a reply.
+    /// The size that the kernel has, unless it has discarded a reply or has met the end of the file in a read.
     latest: u64,
     /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
     reader: Option<u32>,
@@ -102,9 +102,12 @@ impl Sizes {
         self.with(node, |told| (told.most, told.exact_at) = (size, Some(Instant::now())));
     }
 
-    /// Notes a read that has met the end of the file at `size`.
-    pub(super) fn note_end(&self, node: INodeNo, size: u64) {
-        self.with(node, |told| told.note(size));
+    /// Notes that the kernel may cut its size down to `end`, where a read for the page cache has stopped short.
+    ///
+    /// `end` must not become `latest`, which a lookup repeats to the kernel. A read that begins beyond the end of the
+    /// file stops at its own offset, and a slow read may have been overtaken by a reply with a newer size.
+    pub(super) fn note_end(&self, node: INodeNo, end: u64) {
+        self.with(node, |told| told.lower_bounds(end));
     }
 
     /// Notes a size that the kernel takes if its own is smaller.
@@ -240,7 +243,12 @@ impl Told {
     }
 
     fn note(&mut self, size: u64) {
-        (self.latest, self.reader) = (size, None);
+        self.latest = size;
+        self.lower_bounds(size);
+    }
+
+    fn lower_bounds(&mut self, size: u64) {
+        self.reader = None;
         self.least_written = self.least_written.min(size);
         if size < self.least.max(self.goal) {
             (self.least, self.goal, self.lowered_at) = (self.least.min(size), 0, Some(Instant::now()));

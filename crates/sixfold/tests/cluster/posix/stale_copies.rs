@@ -3,11 +3,14 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use rustix::fs::{MemfdFlags, copy_file_range, memfd_create, sendfile};
+use rustix::fs::{
+    AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, copy_file_range, memfd_create, sendfile, statx,
+};
 
 use super::open;
 use crate::support::Cluster;
@@ -47,9 +50,12 @@ fn stat(file: &File) {
 
 /// What `sendfile` finds in the file, through a new descriptor on mount 0.
 fn sent(cluster: &Cluster) -> Vec<u8> {
-    let file = File::open(cluster.path(0, "file")).unwrap();
+    sent_from(&File::open(cluster.path(0, "file")).unwrap())
+}
+
+fn sent_from(file: &File) -> Vec<u8> {
     let (mut sink, mut bytes) = (File::from(memfd_create("sink", MemfdFlags::CLOEXEC).unwrap()), Vec::new());
-    while sendfile(&sink, &file, None, 1 << 20).unwrap() > 0 {}
+    while sendfile(&sink, file, None, 1 << 20).unwrap() > 0 {}
     sink.rewind().and_then(|()| sink.read_to_end(&mut bytes)).unwrap();
     bytes
 }
@@ -84,6 +90,43 @@ fn sendfile_sends_no_zeroes_while_this_machine_truncates_the_file() {
     let refill = |file: &File| file.set_len(0).and_then(|()| file.write_all_at(b"xxxx", 0)).unwrap();
     let is_right = |_| (0..5).all(|_| !sent(&cluster).contains(&0));
     assert_eq!(wrong_rounds(&cluster, refill, is_right), 0);
+}
+
+/// The reply to a lookup of a file that keeps changing repeats the last size that the mount has given the kernel.
+#[test]
+fn a_read_beyond_the_end_does_not_lengthen_what_sendfile_sends() {
+    let cluster = Cluster::up("--sets 1");
+    let (here, there) = (open(&cluster, 0), open(&cluster, 1));
+    let look_up = || rustix::fs::open(cluster.path(0, "file"), OFlags::PATH, Mode::empty()).unwrap();
+    let is_right = |round| {
+        let size = 10 + round % 2;
+        there.set_len(size).unwrap();
+        let file = File::open(cluster.path(0, "file")).unwrap();
+        assert_eq!(here.read_at(&mut [0], 1000).unwrap(), 0);
+        // This shows the kernel's copy of the size, and sends no request.
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let copy = statx(look_up(), "", flags, StatxFlags::SIZE).unwrap().stx_size;
+        (copy, sent_from(&file).len() as u64) == (size, size)
+    };
+    assert_eq!((1..=ROUNDS).filter(|round| !is_right(*round)).count(), 0);
+}
+
+#[test]
+fn sendfile_sends_a_length_that_the_file_has_had_while_others_read_beyond_its_end() {
+    let cluster = Cluster::up("--sets 1");
+    let there = open(&cluster, 1);
+    let read_and_look_up = |file: &File| {
+        assert_eq!(file.read_at(&mut [0], 1000).unwrap(), 0);
+        let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+        rustix::fs::open(path, OFlags::PATH, Mode::empty()).unwrap();
+    };
+    let is_right = |_| {
+        [10, 100].into_iter().all(|size| {
+            there.set_len(size).unwrap();
+            sent(&cluster).len() as u64 == size
+        })
+    };
+    assert_eq!(wrong_rounds(&cluster, read_and_look_up, is_right), 0);
 }
 
 #[test]

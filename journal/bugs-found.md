@@ -458,6 +458,16 @@ Seed 37810. A read asked for its data, a later call ran meanwhile, and that call
 Found by a test of real processes. To keep a half-connected home from recovering an inode on four servers, we had it decline such reads. With two servers really down, all four homes declined, and a
 read-only mount cannot recover by itself. Without the refusal, calls took 2.4 s beside a cut link. So a request now says whether its client reaches five servers, and only then is it declined.
 
+### A deaf reader sent its read to the second home
+
+Found by `recalls.rs`. A client that heard nothing suspected the home before it counted itself as cut off, which takes a second. Its read still reached the next server, which took the lock and so ended everybody's leases.
+A client now turns to another home only if it has heard some server since the usual one's answer became overdue.
+
+### Not fixed: a deleted file that three rolled-back stores bring back is born again
+
+Beyond the fault budget, in `play_unnoticed_rollback`. The old folders had a file whose birth was still an intent, and the others had deleted and forgotten it. Recovery brought that intent back. A create's record stays in its vote slot until the slot
+is used again, so garbage collection took the intent for committed, and left a file with a link and no name. Nothing is lost, and `fsck` reports the file.
+
 ### A vote could lay an intent past the limit
 
 Found by reading. A vote that takes its turn in a name's queue is let past the limit of 1,024 intents, because it removes its own place. A hostile client could send such a vote with another inode as its

@@ -16,8 +16,8 @@ use sixfold_protocol::message::{
 };
 use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE,
-    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, SUSPECT_MORE_AFTER, Timeout,
-    WITNESS_AFTER, surely_within,
+    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, SUSPECT_AFTER,
+    SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -391,7 +391,16 @@ impl Sessions {
         if self.is_cut_off(now) { now } else { self.in_touch.start }
     }
 
-    pub(crate) fn is_cut_off(&self, now: Instant) -> bool {
+    /// Whether the silence of `server` may be this client's own deafness, because it has not heard any other either.
+    pub(crate) fn may_be_deaf(&self, server: ServerId, now: Instant) -> bool {
+        self.is_cut_off(now)
+            || self[server]
+                .liveness
+                .unanswered_since()
+                .is_some_and(|since| self.in_touch.end < since + SUSPECT_AFTER.least())
+    }
+
+    fn is_cut_off(&self, now: Instant) -> bool {
         now - self.in_touch.end >= CUT_OFF_AFTER
     }
 

@@ -458,6 +458,11 @@ Seed 37810. A read asked for its data, a later call ran meanwhile, and that call
 Found by a test of real processes. To keep a half-connected home from recovering an inode on four servers, we had it decline such reads. With two servers really down, all four homes declined, and a
 read-only mount cannot recover by itself. Without the refusal, calls took 2.4 s beside a cut link. So a request now says whether its client reaches five servers, and only then is it declined.
 
+### A replace that had been aborted returned success
+
+Seeds 4229, 5373, 5672, 6983 and 7054 of the runs about contended names. The directory voted, and the client was paused before its victim's vote ran. Another client aborted the attempt and replaced the name, and
+the victim was deleted. The first client then found its victim gone, took that for a vote (rule 6), and returned success for a rename that never happened. It now asks the directory how the attempt ended.
+
 ### A deaf reader sent its read to the second home
 
 Found by `recalls.rs`. A client that heard nothing suspected the home before it counted itself as cut off, which takes a second. Its read still reached the next server, which took the lock and so ended everybody's leases.

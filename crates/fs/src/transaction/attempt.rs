@@ -15,7 +15,7 @@ use crate::ops::{
     Ballot, Conditions, Decide, Edit, HasVoted, Hold, Move, Outcome, RecallLeases, Resolve, SetName, Touch,
     Turn, Unlink, Vote,
 };
-use crate::{Client, Conflict, Error, Locking, Result};
+use crate::{Client, Conflict, Error, Locking, LogError, Result};
 
 /// A link never waits once its file has voted. So any victim's vote may wait for a link, even if its transaction has
 /// meanwhile been queued.
@@ -253,7 +253,9 @@ impl<'a> Attempt<'a> {
         };
         match self.client.apply_under_file_locks(inode, vote).await {
             // Rule 6. The directory will refuse, unless its entry is left over from a fault.
-            Err(Error::Gone(_)) if is_victim => Ok(Ballot::Voted),
+            Err(Error::Gone(_)) if is_victim && self.deciders.len() == 1 => Ok(Ballot::Voted),
+            // The directory may have voted long ago, and have dropped that vote before another call emptied the victim.
+            Err(Error::Gone(_)) if is_victim => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
             // This client was so slow that garbage collection took the new inode for abandoned.
             Err(Error::Gone(_)) if is_new => Err(Error::Conflict(Conflict::Aborted)),
             answer => answer,

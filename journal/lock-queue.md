@@ -59,3 +59,5 @@ The simulator's first bound for a half-connected client was wrong. A client that
 
 No seed catches a client that waits for news without a limit of its own, because its read fails after 5 s anyway, and garbage collection is seldom slow enough to make that matter. A test with an exact order of events covers
 that rule, and another covers the rule about intents.
+
+The random histories on real mounts found one more fault. A reader behind a waiting writer got `EINTR` from its timer although no lock was in its way, which no local disk gives. Such a reader now takes its lock.

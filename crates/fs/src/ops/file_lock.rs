@@ -127,7 +127,7 @@ fn granted(inode: &View) -> Standing {
     if wait_for_changes_of_names(inode).is_ok() { Standing::Granted } else { Standing::Reserved }
 }
 
-/// Takes a waiter out of the queue, unless it has been granted its lock.
+/// Takes a waiter out of the queue, unless it has been granted its lock or no holder is in its way.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct WithdrawFileLock(pub AdvisoryLockId);
 
@@ -140,10 +140,15 @@ impl Operation for WithdrawFileLock {
     }
 
     fn apply(&self, inode: &mut View) -> Step<Standing> {
-        if record(inode, self.0)?.is_some_and(|record| record.place.is_none()) {
+        let Some(record) = record(inode, self.0)? else { return Ok(Standing::Absent) };
+        if record.place.is_none() {
             return Ok(granted(inode));
         }
         let mut table = Table::load(inode)?;
+        // Linux would have granted this lock, so a timeout must not make the call fail.
+        if table.lowest_conflict(&record.locks[0]).is_none() {
+            return Ok(Standing::Reserved);
+        }
         table.remove(self.0);
         table.store(inode).map(|()| Standing::Absent)
     }

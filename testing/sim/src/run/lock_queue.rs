@@ -150,7 +150,11 @@ impl Run {
         self.ask_for_lock(round, None, BYTES, true)?;
         match mishap {
             Mishap::NestedReader => self.ask_past_the_queue(round, None, false, PARKED_MAX + 2 * CALL_MAX)?,
-            Mishap::Upgrade => self.ask_past_the_queue(round, Some(0), true, CALL_MAX)?,
+            Mishap::Upgrade => {
+                self.ask_past_the_queue(round, Some(0), true, CALL_MAX)?;
+                // The thread that upgraded the first byte has unlocked it since.
+                round.programs[0].lock.bytes.start = 1;
+            }
             _ => {}
         }
         // A reader that only waiters keep out goes ahead in the end, so a queue stays for long only behind a writer.
@@ -337,7 +341,8 @@ impl Round {
                 let Some((theirs, ours)) = earlier.granted_at().zip(program.granted_at()) else { continue };
                 let [first, second] = if theirs <= ours { [earlier, program] } else { [program, earlier] };
                 // A program that was struck may lose its place, or hear of its lock only when it has lost that.
-                if theirs > ours && !earlier.is_struck && ours < stalled_at {
+                // One that is interrupted goes ahead if it can.
+                if theirs > ours && !earlier.is_struck && program.interrupt.is_some() && ours < stalled_at {
                     return Err(format!("program {index} has gone ahead of an earlier one"));
                 }
                 if !first.is_struck

@@ -466,12 +466,17 @@ the victim was deleted. The first client then found its victim gone, took that f
 ### A deaf reader sent its read to the second home
 
 Found by `recalls.rs`. A client that heard nothing suspected the home before it counted itself as cut off, which takes a second. Its read still reached the next server, which took the lock and so ended everybody's leases.
-A client now turns to another home only if it has heard some server since the usual one's answer became overdue.
+A client now turns to another home only if it has heard some server well after the usual one fell silent.
 
 ### Not fixed: a deleted file that three rolled-back stores bring back is born again
 
 Beyond the fault budget, in `play_unnoticed_rollback`. The old folders had a file whose birth was still an intent, and the others had deleted and forgotten it. Recovery brought that intent back. A create's record stays in its vote slot until the slot
 is used again, so garbage collection took the intent for committed, and left a file with a link and no name. Nothing is lost, and `fsck` reports the file.
+
+### Not fixed: two seeds of the runs about contended names
+
+- **7692.** With two sets and no fault, a client aborted a transaction that was 2 ms old. Probably a read met the intent before its client had connected to the decider's set, and so did not wait. The call tried again and succeeded.
+- **5053.** Among six clients that lock for themselves, with exchanges and `chmod`, a replace took over 1 s while a server lost its disk. The cause has not been traced.
 
 ### A vote could lay an intent past the limit
 

@@ -16,8 +16,8 @@ use sixfold_protocol::message::{
 };
 use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE,
-    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, SUSPECT_AFTER,
-    SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
+    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, SUSPECT_MORE_AFTER, Timeout,
+    WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -397,7 +397,7 @@ impl Sessions {
             || self[server]
                 .liveness
                 .unanswered_since()
-                .is_some_and(|since| self.in_touch.end < since + SUSPECT_AFTER.least())
+                .is_some_and(|since| self.in_touch.end < since + WITNESS_AFTER)
     }
 
     fn is_cut_off(&self, now: Instant) -> bool {

@@ -23,6 +23,7 @@ use sixfold_replica::{Abandoned, Collector, View};
 
 pub(crate) struct GarbageCollector {
     client: Client,
+    home: Client,
     under_way: Mutex<BTreeSet<(InodeId, Step)>>,
 }
 
@@ -36,8 +37,18 @@ enum Step {
 }
 
 impl GarbageCollector {
-    pub(crate) fn new(client: Client) -> Self {
-        Self { client, under_way: Mutex::default() }
+    pub(crate) fn new(client: Client, home: Client) -> Self {
+        Self { client, home, under_way: Mutex::default() }
+    }
+
+    /// Has this server's home delete an orphan. The inode's own home is the first to try, and usually holds the lock
+    /// already. Taking the lock from it would cost twice as many messages as the deletion.
+    async fn collect_orphan(&self, inode: InodeId, was_born: bool) -> sixfold_fs::Result<()> {
+        let home = self.home.clone();
+        let (task, result) =
+            async move { home.apply(inode, CollectOrphan { was_born }).await }.remote_handle();
+        self.home.spawn(task);
+        result.await
     }
 
     /// Takes a step unless it is under way already. The result is 1 if it has succeeded, and otherwise 0.
@@ -78,11 +89,7 @@ impl GarbageCollector {
         // A client's open reference may have reached only some of the servers, so any one of them can keep the file.
         if stays_nameless(&before, &after) && !now.referenced && peers().all(|view| !view.referenced) {
             let was_born = after.life != Life::Unborn;
-            steps.extend(self.begin(
-                inode,
-                Step::CollectOrphan,
-                client.apply(inode, CollectOrphan { was_born }),
-            ));
+            steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(inode, was_born)));
         }
         // A client that one server cannot hear may be alive, so silence needs five witnesses. A client's own word that it
         // has given a lock up needs none.

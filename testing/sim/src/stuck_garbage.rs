@@ -163,8 +163,8 @@ fn inodes_with_huge_metadata_do_not_hide_those_that_are_inspected_after_them() {
     let huge = linked(intents(300, InodeId::new(1, SetId(7), false), &birth));
     let nameless = Attrs { links: 0, ..Attrs::new(Kind::File, 0, WallTime(0)) };
     let orphan = InodeState { life: Life::Alive(nameless), ..InodeState::default() };
-    // After a restart, inodes whose fragments lie alike are due in the same round, in the order of their ids.
-    let inodes = (0..).map(attackers).filter(|inode| inode.fragment_index(0) == 0);
+    // After a restart, inodes of one group are due in the same round, in the order of their ids.
+    let inodes = (0..).map(attackers).filter(|inode| inode.group() == attackers(0).group());
     let inodes: Vec<InodeId> = inodes.take(16).collect();
     let (&last, others) = inodes.split_last().unwrap();
     for &inode in others {

@@ -125,7 +125,9 @@ impl Queue {
     }
 
     fn insert(&mut self, local: &Local, inode: InodeId, since: Instant, inspection: Inspected) {
-        let since = since + GC_STAGGER * inode.fragment_index(local.peering().id().slot()) as u32;
+        let before_us =
+            inode.group().homes().into_iter().take_while(|slot| *slot != local.peering().id().slot());
+        let since = since + GC_STAGGER * before_us.count() as u32;
         self.order.insert((since, inode));
         self.inspections.insert(inode, (since, inspection));
     }

@@ -50,6 +50,8 @@ four servers kept their grants.
 Transactions had no fault in their rules. Reading the code beside the model found one: a lookup remembered which
 intents it need not wait for, even after the record that had resolved them was dropped.
 
+The model of names that this entry describes has been replaced, along with its protocol. [transactions](transactions.md#what-the-model-found) says what the new one found.
+
 ## Directory moves without a guard
 
 Moves of directories first went in single file, behind a guard on the volume. When that was replaced by a walk (intent

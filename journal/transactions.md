@@ -1,0 +1,88 @@
+# One transaction protocol
+
+[docs/PROTOCOL.md](../docs/PROTOCOL.md#transactions) has the rules. This entry says why they are those, and what they bought.
+
+## The problem
+
+Names jammed `peak`. On 42 machines at 45,000 operations a second, [only the programs that rename fell behind](homes.md#on-separate-machines), and every slow request that we sampled was a replace of a popular name.
+A replace had to lay an intent on its victim before it could commit, and it learnt its victim only when the replace before it had finished. So replaces of one name ran in single file, at several round trips each:
+240 to 270 a second on one machine, and about 90 on a slow one.
+
+The code was hard to follow too. There were two ways to commit, one for renames between directories and one for everything else. Reservations made replaces take turns. Speculative intents hid one of the two syncs of a create or an
+unlink by guessing the program's next call. A rename ran in five nested loops, and the rules for the 13 kinds of edit lay in nine functions.
+
+## The options
+
+| | Verdict |
+|---|---|
+| **Followers.** Only those who can refuse vote. The directory finds the victim and commits alone, and the victim is told afterwards | Our plan when we began. Not built, for the reasons below |
+| **Everybody votes, and a popular name forecasts its victims** | Chosen |
+| The same, with the queue only in the leader's memory | Saves one log entry for each contended replace. But the queue would be lost at every move of the lock, and a dead client's place would need a timer of its own. As an intent, a place is cleared away like any other |
+| A vote on top of undecided votes, which commits if those do | As many steps as the queue. But a dead client's call could then take effect long after its death, when a slow client ahead of it committed |
+| The home runs the whole transaction | [Not built](#what-a-home-that-ran-the-transaction-could-gain) |
+
+### Why the victim still votes
+
+A follower makes a commit visible on one inode before another knows of it. That has four consequences, and we met them while working out what the simulator's checker would have to allow.
+
+1. If a client dies after the directory's log entry, the victim's link count changes seconds later, whenever somebody finishes the transaction. The checker would have had to accept that, and so would users.
+2. If the victim's set cannot be written, a committed unlink can neither be completed nor undone. Either its name waits for that set, which breaks the promise that four servers can read, or the name goes while the link count stays.
+3. Whoever finishes a transaction must send the victim's intent again, so applying it twice must be harmless. That needs an id for every link, in every directory entry.
+4. A lookup of a popular name waits for every replace that is under way to be completed.
+
+What followers buy is that nobody needs to know the victim beforehand. A forecast buys the same: the directory knows what each queued replace is bringing, so it knows the next one's victim. All the queued clients
+then get their victims' votes at the same time, and their last votes share log entries. A forecast that turns out wrong costs a retry and nothing else, so the queue has no bearing on safety, and lookups do not wait for it.
+
+The queue is what is left of reservations. It differs in that a place is part of the transaction's own first vote, and that those who wait are working meanwhile.
+
+Two things had kept the victim from voting beside the directory. It would have had to remember its vote, and garbage collection would then have taken the directory's lock for every deleted file. But a victim with no link left can only have
+voted, as long as the directory's intent holds its name (rule 6). And a new inode cannot store a refusal, which its creator's lock term now stands in for (rule 3).
+
+### Ranks
+
+A vote that holds something and meets another's intent must either wait or give way. The usual answer is to order transactions by age, but our clocks have no say in anything else, and a machine whose clock was ahead would always lose.
+So a rank is the number of failed attempts. The same comparison replaced the random pauses of two directory moves that meet.
+
+### The mount's lookups as hints
+
+A rename used to look both its names up again, although the kernel had just done so. The client now keeps what the last lookups found, and the votes check it. That removed one of four round trips in series.
+
+## What each call costs
+
+These are [tests](../testing/sim/tests/round_trips/name_budgets.rs), with the locks at the homes. The entries include those written after the call has returned, on a volume that is otherwise idle.
+
+| | Syncs in series | Round trips | Log entries | Of which somebody waits for |
+|---|---|---|---|---|
+| create, mkdir | 1 | 2, of which the first takes the new inode's lock | 4 | 2 |
+| unlink, rmdir | 1 | 1 | 4 | 2 |
+| rename within a directory | 1 | 1 | 2 | 2 |
+| replace within a directory | 1 | 1 | 5 | 3 |
+| rename between directories | 1 | 1 | 5 | 3 |
+| replace between directories | 2 | 2 | 6 | 4 |
+| link | 2 | 3 | 3 | 2 |
+| move of a directory | 2 | 2 | 5 | 3 |
+
+The entry that forgot a transaction's record is gone, and so is the one that corrected a guessed create's times. What nobody waits for now is the two resolves. Each rides on its inode's next entry if one comes within 30 ms, so under `rename` a call costs 2.8 entries in all, and
+under `tar -x` a create costs two. A resolve cannot be left out: an intent that stayed would have every later leader ask the other decider again.
+
+RESULTS
+
+## What the model found
+
+The [model](../testing/model/src/names) was written from the rules by somebody who had not written them, while the code was being written. The simulator had passed its first 600 seeds with all of these in the code.
+
+| Flaw in the first rules | Mending |
+|---|---|
+| Three renames in a ring each overtook the next for ever, because every refusal raised a rank | Ranks stop at eight, and the tie is broken once for each call |
+| A vote on a wrongly guessed victim waited for a link, which waited for a queued replace, which waited for the first | A link has the lowest rank, and so never waits while it has an intent |
+| A queued vote and an exchange, or a link, refused each other for ever | A queued vote first waits for its turn, and may wait for a link |
+| A client that finished its own attempt said no for a new inode without ending its own lock term, so the birth could still run | A client leaves its own live attempts alone |
+| A mover's walk met an ancestor that had since been emptied and removed, and reported `ENOENT`. The old protocol did so too | The walk starts again. That alone spun for ever, so the walk also waits for a removal |
+| A `stat` of a directory passed a later `mkdir` and showed a later `rmdir`, which gave a count that the directory never had. The old protocol did so too | A `stat` waits again unless its count lies between the true ones at its start and its end |
+
+One doubt is left. An error such as `ENOTEMPTY` stands if the names led to the same inodes before and after it. A name that leaves and comes back in between, by four other calls, could make it false.
+
+## Wrong guesses
+
+- **That followers were needed for replaces to batch.** They only need to know their victims early.
+- **That a replace which had lost its forecast could simply go to the back of the queue.** Its new forecast would come from another that was about to lose its own, for ever. Hence rule 10.

@@ -29,7 +29,10 @@ enum Step {
     #[default]
     Mark,
     Write,
-    Update,
+    /// A fetch that the write has overtaken may finish during this step, and its call must still run before the unlock.
+    Update {
+        has_overtaken: bool,
+    },
     /// An earlier call waits for data. An unlock would cancel its fetch, and later calls could overtake it for ever.
     Fetch,
     Unlock,
@@ -74,7 +77,7 @@ impl<S: StateMachine> PerOp<S> {
                 self.next = next;
             }
         }
-        inode.hand_off(cx, matches!(self.next, Step::Update | Step::Fetch | Step::Unlock));
+        inode.hand_off(cx, matches!(self.next, Step::Update { .. } | Step::Fetch | Step::Unlock));
         self.answer_if_unlocked(cx.now, inode);
     }
 
@@ -87,10 +90,10 @@ impl<S: StateMachine> PerOp<S> {
                 Step::Write
             }
             Step::Mark if inode.run_batch(cx, 1) == 1 => Step::Unlock,
-            Step::Write if inode.run_batch(cx, 1) == 1 => Step::Update,
-            Step::Update => {
+            Step::Write if inode.run_batch(cx, 1) == 1 => Step::Update { has_overtaken: inode.is_fetching() },
+            Step::Update { has_overtaken } => {
                 inode.append_empty(cx);
-                Step::Unlock
+                if has_overtaken { Step::Fetch } else { Step::Unlock }
             }
             Step::Unlock if inode.is_fetching() => Step::Fetch,
             Step::Fetch if !inode.is_fetching() => {
@@ -110,7 +113,7 @@ impl<S: StateMachine> PerOp<S> {
     fn answer_if_unlocked(&mut self, now: Instant, inode: &Inode<S>) {
         match self.next {
             Step::Confirm { awaited, since } if awaited > 0 && now - since < PER_OP_UNLOCK_MAX => return,
-            Step::Update | Step::Fetch | Step::Unlock if inode.term() == self.term => return,
+            Step::Update { .. } | Step::Fetch | Step::Unlock if inode.term() == self.term => return,
             // An answer at this step is the failure of a call that never ran.
             Step::Write if inode.term() == self.term => {}
             _ => self.next = Step::Mark,

@@ -36,7 +36,7 @@ pub(crate) struct Header {
 pub(crate) struct WholeEntry {
     header: Header,
     batch: Batch,
-    /// By index. Those of a small entry go to two servers, and are encoded once.
+    /// By index. The data fragments of a small entry go to two servers, and are encoded once.
     fragments: [OnceLock<Fragments>; SET_SIZE],
 }
 
@@ -75,7 +75,7 @@ impl WholeEntry {
         } else if runs.spans().any(|span| span.end - span.start > REDUNDANT_RUN_MAX) {
             Redundancy::None
         } else {
-            Redundancy::Neighbour(fragments((index + 1) % SET_SIZE))
+            Redundancy::in_ring(index, fragments)
         };
         let change = self.batch.with_runs(fragments(index));
         let entry = Arc::new(LogEntry { version, prev, members, change, redundancy });

@@ -17,7 +17,7 @@ use serde::Deserialize;
 use crate::item::Key;
 use crate::metadata::Metadata;
 use crate::runs::{Fragments, Runs, Stripes};
-use crate::{FRAGMENT, GrantId, SET_SIZE, STRIPE, Version};
+use crate::{DATA_FRAGMENTS, FRAGMENT, GrantId, SET_SIZE, STRIPE, Version};
 
 /// What a log entry does to an object. The leader has the data in whole stripes, and each server in fragments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -73,15 +73,31 @@ pub struct LogEntry {
 }
 
 /// What lets a recovery decode a prepared entry from fewer than four servers.
+///
+/// For a small entry, the four servers with data fragments form a ring, and each has the next one's fragments too. Any
+/// three servers of the six include one to three of the ring, so one of those has fragments that are not the three's own.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum Redundancy {
-    /// Nothing: the log entry is too large to send twice.
+    /// Nothing: this server has parity fragments, or the log entry is too large to send twice.
     None,
-    /// The fragments with the next index, so that any three servers have four fragments between them.
+    /// The fragments with the next index.
     Neighbour(Fragments),
+    /// The fragments with index 0, which close the ring.
+    First(Fragments),
     /// All the data. This makes the log entry a **recovery entry**: the verdict of a recovery, which stands in
     /// for everything prepared after `prev`.
     Whole(Stripes),
+}
+
+impl Redundancy {
+    /// What a small entry adds for the server that has the fragments with `index`. `fragments` gives those of any index.
+    pub fn in_ring(index: usize, fragments: impl FnOnce(usize) -> Fragments) -> Self {
+        match index + 1 {
+            next @ ..DATA_FRAGMENTS => Self::Neighbour(fragments(next)),
+            DATA_FRAGMENTS => Self::First(fragments(0)),
+            _ => Self::None,
+        }
+    }
 }
 
 impl LogEntry {
@@ -95,7 +111,7 @@ impl LogEntry {
         let Change { metadata, items, holes, runs } = &self.change;
         let redundancy = match &self.redundancy {
             Redundancy::None => 0,
-            Redundancy::Neighbour(fragments) => fragments.count() * FRAGMENT,
+            Redundancy::Neighbour(fragments) | Redundancy::First(fragments) => fragments.count() * FRAGMENT,
             Redundancy::Whole(stripes) => stripes.count() * STRIPE,
         };
         let item =

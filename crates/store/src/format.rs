@@ -46,7 +46,9 @@ forms! {
     struct Change for entry::Change<FRAGMENT> {
         0 metadata: Metadata, 1 items: Map<Key, Option<Blob>>, 2 holes: Vec<Range<u64>>, 3 runs: Runs<FRAGMENT>,
     }
-    enum Redundancy for entry::Redundancy { 0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>) }
+    enum Redundancy for entry::Redundancy {
+        0 None, 1 Neighbour(0 runs: Runs<FRAGMENT>), 2 Whole(0 runs: Runs<STRIPE>), 3 First(0 runs: Runs<FRAGMENT>),
+    }
 
     /// A record in the WAL.
     pub(crate) struct LoggedRecord for record::LoggedRecord {

@@ -112,7 +112,7 @@ fn share(state: &State, id: Id, slot: usize) -> LogEntry {
     let stripes = data(log, log[id].prev, id);
     let change = Batch::default().with_runs(code::encode(&stripes, index));
     let redundancy = match log[id].kind {
-        Kind::Small => Redundancy::Neighbour(code::encode(&stripes, (index + 1) % SET_SIZE)),
+        Kind::Small => Redundancy::in_ring(index, |index| code::encode(&stripes, index)),
         Kind::Bulk => Redundancy::None,
         Kind::RecoveryEntry => Redundancy::Whole(stripes),
     };

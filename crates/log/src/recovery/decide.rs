@@ -111,8 +111,10 @@ impl<'a> Copies<'a> {
             let Some(share) = shares.find(|share| share.version == entry.version) else { continue };
             let index = inode.fragment_index(slot);
             fragments[index] = Some(&share.change.runs);
-            if let Redundancy::Neighbour(redundancy) = &share.redundancy {
-                fragments[(index + 1) % SET_SIZE] = Some(redundancy);
+            match &share.redundancy {
+                Redundancy::Neighbour(next) => fragments[(index + 1) % SET_SIZE] = Some(next),
+                Redundancy::First(first) => fragments[0] = Some(first),
+                Redundancy::None | Redundancy::Whole(_) => {}
             }
         }
         let mut stripes = Stripes::default();
@@ -150,6 +152,36 @@ mod tests {
     use sixfold_protocol::{BootId, GrantId, STRIPE};
 
     use super::*;
+
+    #[test]
+    fn a_small_entry_is_decoded_from_any_three_servers() {
+        let (inode, boot, version) = (InodeId(1), BootId(1), Version { seq: 1, ..Version::ZERO });
+        let stripe: Vec<u8> = (0..STRIPE).map(|at| (at % 251) as u8).collect();
+        let batch = Batch { runs: [(0, stripe.into())].into_iter().collect(), ..Batch::default() };
+        let (members, prev) = ([Some(GrantId { boot, serial: 0 }); SET_SIZE], Version::ZERO);
+        for holders in (0_u32..1 << SET_SIZE).filter(|slots| slots.count_ones() == 3) {
+            let promises: Promises = std::array::from_fn(|slot| {
+                let (index, fragments) =
+                    (inode.fragment_index(slot), |index| code::encode(&batch.runs, index));
+                let (change, redundancy) =
+                    (batch.with_runs(fragments(index)), Redundancy::in_ring(index, fragments));
+                let share = Arc::new(LogEntry { version, prev, members, change, redundancy });
+                let prepared = Vec::from_iter((holders >> slot & 1 == 1).then_some(share));
+                Some(Promise {
+                    boot,
+                    committed: prev,
+                    metadata: Metadata::default(),
+                    prepared,
+                    buffered: vec![],
+                })
+            });
+            assert_eq!(
+                decide(inode, &promises).map(|verdict| verdict.batch),
+                Some(batch.clone()),
+                "{holders:06b}"
+            );
+        }
+    }
 
     #[test]
     fn a_bulk_entry_on_three_of_four_servers_is_kept_if_the_fourth_has_it_buffered() {

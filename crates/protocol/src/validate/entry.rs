@@ -56,7 +56,7 @@ pub(super) fn entry<P: Payloads>(
     runs(fragments)?;
     match redundancy {
         Redundancy::None => Ok(()),
-        Redundancy::Neighbour(fragments) => runs(fragments),
+        Redundancy::Neighbour(fragments) | Redundancy::First(fragments) => runs(fragments),
         Redundancy::Whole(stripes) => runs(stripes),
     }?;
     Ok(named <= version.seq)

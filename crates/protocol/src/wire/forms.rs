@@ -2,6 +2,7 @@
 
 #![allow(missing_docs, reason = "a form is documented by the type that it stands for")]
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -150,6 +151,7 @@ forms! {
     }
     enum Redundancy for entry::Redundancy {
         0 None, 1 Neighbour(0 fragments: Runs<FRAGMENT>), 2 Whole(0 stripes: Runs<STRIPE>),
+        3 First(0 fragments: Runs<FRAGMENT>),
     }
     struct ReplicaState for entry::ReplicaState {
         0 committed: Version, 1 last: Version, 2 recovery_entry: bool, 3 promised: u64, 4 partial: bool,
@@ -204,16 +206,46 @@ forms! {
 }
 
 /// Runs of stripes or of fragments, each with its first stripe.
+///
+/// A file's last stripe is mostly zeros, so a run leaves out the trailing zeros of its last unit, all but that unit's first
+/// byte. The reader puts them back. Only a short list may do so, or a small message could take a great deal of memory.
 enum Runs<const UNIT: usize> {}
+
+impl<const UNIT: usize> Runs<UNIT> {
+    const TRIMMED_RUNS_MAX: usize = STRIPE / UNIT;
+
+    fn trimmed(run: &[u8]) -> &[u8] {
+        let words = run[run.len() - UNIT..].as_chunks::<16>().0;
+        let zeros = 16 * words.iter().rev().take_while(|word| **word == [0; 16]).count();
+        &run[..run.len() - zeros.min(UNIT - 1)]
+    }
+}
 
 impl<const UNIT: usize> Form for Runs<UNIT> {
     type Live = runs::Runs<UNIT>;
 
     fn write(runs: &Self::Live, sink: &mut impl Sink) {
-        Map::<u64, Blob>::write(runs.by_first_stripe(), sink);
+        let count = runs.by_first_stripe().len();
+        sink.array(count);
+        for (first, run) in runs.iter() {
+            sink.array(2);
+            sink.number(first);
+            sink.bytes(if count <= Self::TRIMMED_RUNS_MAX { Self::trimmed(run) } else { run });
+        }
     }
 
     fn read(reader: &mut Reader) -> Result<Self::Live, Flaw> {
-        runs::Runs::checked(Map::<u64, Blob>::read(reader)?).ok_or(Flaw::Unsound)
+        let (count, mut runs) = (reader.array()?, BTreeMap::new());
+        let unit = if count <= Self::TRIMMED_RUNS_MAX as u64 { UNIT } else { 1 };
+        for _ in 0..count {
+            reader.array_of(2)?;
+            let (first, sent) = (reader.number()?, reader.bytes()?);
+            let length = sent.len().next_multiple_of(unit);
+            let mut run = Vec::with_capacity(length);
+            run.extend_from_slice(sent);
+            run.resize(length, 0);
+            runs.insert(first, run.into());
+        }
+        runs::Runs::checked(runs).ok_or(Flaw::Unsound)
     }
 }

@@ -36,6 +36,21 @@ fn messages_keep_their_bytes_within_a_version() {
 }
 
 #[test]
+fn the_zeros_at_the_end_of_a_few_runs_are_not_sent() {
+    for (runs, used, is_trimmed) in [(1, 0, true), (4, 100, true), (1, FRAGMENT + 1, true), (5, 100, false)] {
+        let Request::Inode(inode, InodeRequest::Append { mut entry, committed }) = append(0) else {
+            panic!()
+        };
+        let mut run = vec![7; used];
+        run.resize(used.max(1).next_multiple_of(FRAGMENT), 0);
+        Arc::make_mut(&mut entry).change.runs = (0..runs).map(|at| (10 * at, run.clone().into())).collect();
+        let request = Request::Inode(inode, InodeRequest::Append { entry, committed });
+        assert_eq!(decode_bounded::<Request>(&encode(&request)).unwrap(), request);
+        assert_eq!(size(&request) < size(&append(0)) + runs as usize * (used + 24), is_trimmed);
+    }
+}
+
+#[test]
 fn a_field_from_a_later_release_is_skipped() {
     let mut bytes = encode(&hello());
     bytes[3] += 1; // This is the number of the hello's fields.

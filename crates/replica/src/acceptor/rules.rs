@@ -109,7 +109,7 @@ pub(super) fn as_many_as_fit_in_promise<'a>(
 /// At least what a log entry adds to a promise, and to the recovery entry that would stand in for it.
 fn recovery_weight(entry: &LogEntry) -> usize {
     let redundancy = match &entry.redundancy {
-        Redundancy::Neighbour(fragments) => fragments.count() * FRAGMENT,
+        Redundancy::Neighbour(fragments) | Redundancy::First(fragments) => fragments.count() * FRAGMENT,
         Redundancy::None | Redundancy::Whole(_) => 0,
     };
     // Metadata takes far less encoded than in memory. Without the cap, the largest could never be replaced.

@@ -14,7 +14,7 @@ pub type Id = u8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 #[repr(u8)]
 pub enum Kind {
-    /// Its own fragments and its neighbour's, so that three servers can decode it.
+    /// Its own fragments, and perhaps a neighbour's, so that any three servers can decode it.
     #[default]
     Small,
     /// Its own fragments, so that it takes four.

@@ -127,6 +127,27 @@ fn assert_free_again<F: Future + Send + 'static>(world: &mut Lockstep, work: imp
     }
 }
 
+/// The bytes of all the messages for a write of 1 KB through the home, averaged over writes at these offsets of a file
+/// that begins `length` bytes long.
+fn bytes_for_each_write(length: usize, offsets: impl ExactSizeIterator<Item = usize>) -> usize {
+    let mut world = Lockstep::new(Locking::Home);
+    world.file = world.create("other".into());
+    world.write(0, 0, length);
+    world.write(1, 0, 1);
+    let (before, count) = (world.wire_bytes, offsets.len());
+    offsets.enumerate().for_each(|(turn, offset)| drop(world.write(turn % 2, offset, 1000)));
+    (world.wire_bytes - before) / count
+}
+
+#[test]
+fn a_small_write_keeps_to_its_bytes_on_the_wire() {
+    let small_file = bytes_for_each_write(1000, [0; 40].into_iter());
+    let append = bytes_for_each_write(1000, (1..41).map(|line| 1000 * line));
+    let overwrite = bytes_for_each_write(41_000, (1..41).map(|line| 1000 * line));
+    let bytes = [small_file, append, overwrite];
+    assert!(small_file <= 1 && append <= 1 && overwrite <= 1, "{bytes:?}");
+}
+
 #[test]
 fn a_cold_lookup_with_attributes_is_one_request() {
     for files in [FILES, 10 * FILES] {

@@ -49,6 +49,8 @@ pub(crate) struct Lockstep {
     pub(crate) syncs_in_series: usize,
     /// The syncs since a client last got an answer, and whether one has in this round.
     syncs_unanswered: (usize, bool),
+    /// The encoded bytes of the messages about inodes, but for those between a home and its own server.
+    pub(crate) wire_bytes: usize,
     /// Three stripes long. Client 0 has written it often enough to have its lock.
     pub(crate) file: InodeId,
     /// The servers are sent bytes that do not decode in place of every item of this family.
@@ -101,6 +103,7 @@ impl Lockstep {
             links,
             syncs_in_series: 0,
             syncs_unanswered: (0, false),
+            wire_bytes: 0,
             file: InodeId::ROOT,
             spoiled: None,
             forged: Vec::new(),
@@ -256,6 +259,15 @@ impl Lockstep {
     }
 
     fn perform(&mut self, from: usize, action: Action) {
+        self.wire_bytes += match &action {
+            Action::Send(server, request @ Request::Inode(..)) if from != CLIENTS + server.slot() => {
+                wire::size(request)
+            }
+            Action::Reply(link, reply @ Reply::Inode(..)) if from != link.0 as usize % CALLERS => {
+                wire::size(reply)
+            }
+            _ => 0,
+        };
         match action {
             Action::Connect(server) => self.links[from][server.slot()].0 += CALLERS as u64,
             Action::Send(_, Request::Inode(inode, _)) if from == 1 && self.lost_requests == Some(inode) => {}

@@ -146,18 +146,14 @@ impl LockTable {
         self.touched.pop_first()
     }
 
-    /// Revokes, grants and recalls as an inode's queue now requires. Nothing is granted unless the inode `is_synced`.
+    /// Revokes, grants and recalls as an inode's queue now requires. Nothing is granted unless the copy `is_ready`:
+    /// in memory, and synced.
     /// Returns the holders that have ignored a recall for too long, whose sessions the caller must close.
-    pub(crate) fn review(
-        &mut self,
-        cx: &mut Context,
-        inode: InodeId,
-        is_synced: bool,
-    ) -> Result<Vec<LinkId>> {
+    pub(crate) fn review(&mut self, cx: &mut Context, inode: InodeId, is_ready: bool) -> Result<Vec<LinkId>> {
         let Some(queue) = self.queues.get_mut(&inode) else { return Ok(Vec::new()) };
-        let revoked = queue.grant(cx, inode, is_synced)?;
+        let revoked = queue.grant(cx, inode, is_ready)?;
         let deaf = queue.recall(cx, inode);
-        if !is_synced {
+        if !is_ready {
             self.unready.insert(inode);
         }
         if queue.has_waiters() {

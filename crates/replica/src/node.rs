@@ -125,6 +125,7 @@ impl Node {
         match request {
             InodeRequest::Lock(lock) => {
                 if self.charge(link, self.sessions.credential(link), Resource::Locks, 1) {
+                    self.store.prefetch(inode);
                     self.locks.request(&mut context!(self), link, inode, lock);
                 }
             }
@@ -201,8 +202,12 @@ impl Node {
         self.acceptor.acknowledge_synced(&mut context!(self), &mut self.locks);
         self.reads.send_synced_answers(&mut context!(self));
         self.backlog.forget_synced(&self.store);
+        while let Some(inode) = self.store.poll_prefetched() {
+            self.locks.note_ready(inode);
+        }
         while let Some(inode) = self.locks.poll_touched() {
-            for deaf in self.locks.review(&mut context!(self), inode, self.acceptor.is_synced(inode))? {
+            let is_ready = self.acceptor.is_synced(inode) && !self.store.is_prefetching(inode);
+            for deaf in self.locks.review(&mut context!(self), inode, is_ready)? {
                 // A rejection would fail the client's calls at once, and it may only have been unable to hear.
                 let client = self.sessions.name(deaf);
                 tracing::warn!(%inode, "ending the session of {client}, which has ignored a recall");

@@ -6,6 +6,7 @@ use crate::checkpoint::Checkpoint;
 use crate::error::Result;
 use crate::extent_store::Pack;
 use crate::memtable::Memtable;
+use crate::prefetch::Prefetch;
 use crate::reclaim::Punch;
 use crate::scrub::Step;
 use crate::storage::Storage;
@@ -14,7 +15,7 @@ use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several jobs may run at once and finish in any order.
 ///
-/// At most one WAL batch, two writes of bulk fragments and seven background jobs are out at a time. The caller must
+/// At most one WAL batch, two writes of bulk fragments, two prefetches and seven background jobs are out at a time. The caller must
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,
@@ -33,6 +34,7 @@ pub(crate) enum Work {
     Checkpoint(Box<Checkpoint>),
     /// Compacts the index. It also drops the last checkpoint's memtable, which takes milliseconds.
     Compact(Option<Arc<Memtable>>),
+    Prefetch(Prefetch),
     Punch(Punch),
     Scrub(Step),
     Repack(Step),
@@ -74,6 +76,7 @@ impl Work {
                 *memtable = None;
                 storage.compact()
             }
+            Self::Prefetch(prefetch) => prefetch.run(storage),
             Self::Punch(punch) => Ok(punch.run(storage.disk())?),
             Self::Scrub(step) | Self::Repack(step) => step.run(storage),
             Self::Superblock(superblock) => superblock.write(storage),

@@ -21,6 +21,7 @@ mod job;
 mod lookup;
 mod memtable;
 mod options;
+mod prefetch;
 mod read;
 mod reclaim;
 mod record;

@@ -17,6 +17,7 @@ use sixfold_protocol::query::{BUCKETS, bucket_of};
 use crate::checkpoint::Mark;
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
+use crate::prefetch::{Prefetch, Prefetcher};
 use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
 use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
@@ -98,7 +99,7 @@ struct Audit {
     digest: u64,
 }
 
-struct Cached {
+pub(crate) struct Cached {
     /// Shared with a checkpoint that is writing it.
     state: Arc<State>,
     /// The index has the state once this many checkpoints have finished.
@@ -145,6 +146,26 @@ impl Replicas {
 
     pub(crate) fn get(&mut self, inode: InodeId) -> Result<&State> {
         Ok(&self.load(inode)?.state)
+    }
+
+    pub(crate) fn is_in_memory(&self, inode: InodeId) -> bool {
+        self.cache.contains_key(&inode)
+    }
+
+    pub(crate) fn poll_prefetch(&self, prefetcher: &mut Prefetcher) -> Option<Prefetch> {
+        prefetcher.poll_job(self.finished, self.counts.tombstones > 0)
+    }
+
+    /// Keeps what a job has read, unless a checkpoint has finished meanwhile. After the job read an inode's row, the
+    /// inode may have been used, changed, checkpointed and evicted, and the old row would then take it back in time.
+    pub(crate) fn finish_prefetch(&mut self, prefetch: Prefetch) {
+        if prefetch.checkpoints == self.finished {
+            for (inode, cached) in prefetch.found {
+                if !self.is_in_memory(inode) {
+                    self.admit(inode, cached);
+                }
+            }
+        }
     }
 
     /// Lets `change` alter an inode, which the next checkpoint must then write.
@@ -339,8 +360,8 @@ impl Replicas {
 }
 
 impl Cached {
-    /// Reads an inode that is not in memory, whose rows no checkpoint can be changing.
-    fn read(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Self> {
+    /// An inode as the index has it.
+    pub(crate) fn read(storage: &Storage, inode: InodeId, has_tombstones: bool) -> Result<Self> {
         let mut row = storage.get::<format::InodeRow>(&row::inode(inode))?;
         if row.is_none() && has_tombstones {
             row = storage.get::<format::InodeRow>(&row::tombstone(inode))?;

@@ -20,6 +20,7 @@ use crate::format::row;
 use crate::job::{Done, Job, Work};
 use crate::lookup::SpanLookups;
 use crate::memtable::Memtables;
+use crate::prefetch::Prefetcher;
 use crate::reclaim::Reclaimer;
 use crate::record::LoggedRecord;
 use crate::recover::{Recovered, recover};
@@ -55,6 +56,7 @@ pub struct Store {
     extent_store: ExtentStore,
     reclaimer: Reclaimer,
     lookups: SpanLookups,
+    prefetcher: Prefetcher,
     scrubber: Scrubber,
     repacker: Repacker,
     timer: CheckpointTimer,
@@ -118,6 +120,7 @@ impl Store {
             extent_store,
             reclaimer: Reclaimer::default(),
             lookups: SpanLookups::default(),
+            prefetcher: Prefetcher::default(),
             scrubber: Scrubber::new(mark.scrub_cursor),
             repacker: Repacker::new(mark.stranded_bytes),
             timer: CheckpointTimer::default(),
@@ -192,6 +195,24 @@ impl Store {
     /// This server's copy of an inode, with all that has been logged, synced or not.
     pub fn replica(&mut self, inode: InodeId) -> Result<&Replica> {
         Ok(self.replicas.get(inode)?.replica())
+    }
+
+    /// Has a job bring an inode's replica into memory, unless it is there. Any other call about an inode that is not in
+    /// memory reads the index itself.
+    pub fn prefetch(&mut self, inode: InodeId) {
+        if !self.replicas.is_in_memory(inode) {
+            self.prefetcher.add(inode);
+        }
+    }
+
+    /// Whether an inode waits for that job. [`poll_prefetched`](Self::poll_prefetched) will then return it.
+    pub fn is_prefetching(&self, inode: InodeId) -> bool {
+        self.prefetcher.is_waiting(inode)
+    }
+
+    /// An inode whose prefetch has ended.
+    pub fn poll_prefetched(&mut self) -> Option<InodeId> {
+        self.prefetcher.poll_finished()
     }
 
     /// The first items in `keys`, at a version that the replica [holds](Replica::holds); else `None`.
@@ -351,6 +372,7 @@ impl Store {
             self.jobs.push(Work::Pack(pack));
         }
         let work = (self.wal.poll_batch(&self.options).map(Work::WalBatch))
+            .or_else(|| self.replicas.poll_prefetch(&mut self.prefetcher).map(Work::Prefetch))
             .or_else(|| self.jobs.pop(&self.extent_store))
             .or_else(|| self.reclaimer.poll_punch().map(Work::Punch))
             .or_else(|| self.poll_repack())?;
@@ -386,6 +408,10 @@ impl Store {
             }
             Work::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint),
             Work::Compact(_) => self.jobs.handle_compacted(),
+            Work::Prefetch(prefetch) => {
+                self.prefetcher.handle_done(&prefetch);
+                self.replicas.finish_prefetch(prefetch);
+            }
             Work::Punch(_) => {
                 self.reclaimer.handle_punched();
                 self.capacity.measure(self.storage.disk());

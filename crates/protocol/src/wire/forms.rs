@@ -215,8 +215,8 @@ impl<const UNIT: usize> Runs<UNIT> {
     const TRIMMED_RUNS_MAX: usize = STRIPE / UNIT;
 
     fn trimmed(run: &[u8]) -> &[u8] {
-        let words = run[run.len() - UNIT..].as_chunks::<16>().0;
-        let zeros = 16 * words.iter().rev().take_while(|word| **word == [0; 16]).count();
+        let words = run.as_rchunks::<16>().1.iter().rev().take(UNIT / 16);
+        let zeros = 16 * words.take_while(|word| **word == [0; 16]).count();
         &run[..run.len() - zeros.min(UNIT - 1)]
     }
 }

@@ -114,8 +114,8 @@ impl Queue {
     }
 
     /// Grants the lock to the first waiters, as far as the holders allow. Returns the holders that it has revoked.
-    pub(super) fn grant(&mut self, cx: &mut Context, inode: InodeId, is_synced: bool) -> Result<Vec<LinkId>> {
-        if is_synced && std::mem::take(&mut self.is_caught_up) {
+    pub(super) fn grant(&mut self, cx: &mut Context, inode: InodeId, is_ready: bool) -> Result<Vec<LinkId>> {
+        if is_ready && std::mem::take(&mut self.is_caught_up) {
             for (&link, holder) in &self.holders {
                 let grant = holder.describe(cx, inode)?;
                 cx.outbox.reply_about(link, inode, InodeReply::CaughtUp(grant));
@@ -128,7 +128,7 @@ impl Queue {
                 self.send_grants(cx, inode, &mut granted)?;
                 self.revoke_expired(cx, inode, &mut revoked);
             }
-            if !(is_synced && cx.peering.votes() && self.admits(mode)) {
+            if !(is_ready && cx.peering.votes() && self.admits(mode)) {
                 break;
             }
             let Some(((_, link), mut asked)) = self.waiters.pop_first() else { break };
@@ -250,6 +250,7 @@ impl Queue {
         causes.extend((unnamed > 0).then(|| format!("{unnamed} more hold it")));
         causes.extend((ahead > 0).then(|| format!("{ahead} wait ahead of it")));
         causes.extend((!is_synced).then(|| "the inode's last change is not synced yet".into()));
+        causes.extend(cx.store.is_prefetching(inode).then(|| "the inode is being read from the disk".into()));
         causes.extend((!cx.peering.votes()).then(|| "this server does not vote yet".into()));
         causes.extend(causes.is_empty().then(|| "the lock has only just become free".into()));
         let (client, waited, mode) = (cx.sessions.name(link), cx.now - asked.since, adjective(asked));

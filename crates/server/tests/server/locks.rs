@@ -67,3 +67,15 @@ fn a_holder_that_answers_every_recall_with_a_yield_loses_the_lock() {
     }
     panic!("the waiter never got the lock");
 }
+
+#[test]
+fn a_cold_inode_is_read_in_a_job_while_other_locks_are_granted() {
+    let mut rig = Rig::new();
+    rig.sync();
+    rig.hello(1, 1);
+    let Request::Inode(_, asked) = lock(1) else { unreachable!() };
+    let cold = Request::Inode(sixfold_protocol::InodeId(INODE.0 + (1 << 30)), asked);
+    assert_eq!(granted(&rig.send_cold(1, cold)), None);
+    let after_the_job = rig.sync_while(|rig| assert!(granted(&rig.send(1, lock(1))).is_some()));
+    assert!(granted(&after_the_job).is_some());
+}

@@ -156,7 +156,16 @@ impl Rig {
         self.sync_while(|_| ())
     }
 
+    /// A request for a lock finds its inode in memory, so that its grant waits for no job.
     pub(crate) fn send(&mut self, link: u64, request: Request) -> Replies {
+        if let Request::Inode(inode, InodeRequest::Lock(_)) = request {
+            let old_news = Request::Inode(inode, InodeRequest::Committed(Version::ZERO));
+            self.server.handle(Event::Request(LinkId(link), old_news));
+        }
+        self.send_cold(link, request)
+    }
+
+    pub(crate) fn send_cold(&mut self, link: u64, request: Request) -> Replies {
         self.server.handle(Event::Request(LinkId(link), request));
         self.pass(Duration::ZERO)
     }

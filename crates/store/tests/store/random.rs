@@ -177,6 +177,7 @@ impl Run {
                 15 => self.begin_read(inode),
                 16 => self.finish_a_read(),
                 17 => assert!(observe(&mut self.store, inode).unwrap() == *self.histories[&inode].last()),
+                18 => self.store.prefetch(inode),
                 _ => {}
             }
         }

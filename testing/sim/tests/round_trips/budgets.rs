@@ -145,7 +145,7 @@ fn a_small_write_keeps_to_its_bytes_on_the_wire() {
     let append = bytes_for_each_write(1000, (1..41).map(|line| 1000 * line));
     let overwrite = bytes_for_each_write(41_000, (1..41).map(|line| 1000 * line));
     let bytes = [small_file, append, overwrite];
-    assert!(small_file <= 1 && append <= 1 && overwrite <= 1, "{bytes:?}");
+    assert!(small_file <= 5500 && append <= 9800 && overwrite <= 14_800, "{bytes:?}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Result};
 use sixfold_protocol::query::Health;
-use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, create, home_of, slowest};
 use crate::world::Stop;
@@ -99,7 +99,12 @@ fn restarting_every_server_in_turn_causes_no_stampede() {
             farm.world.stop(server, stop);
             farm.pass(2 * SECOND);
             farm.world.start(server);
-            while !farm.world.server(server).health().is_in_sync() {
+            // A mount that has not been welcomed back yet would rightly take the next server's inodes to a third home.
+            let misses_one =
+                |farm: &mut Farm, node| !farm.world.client(node).unwrap().down(SetId(0)).is_empty();
+            while !farm.world.server(server).health().is_in_sync()
+                || mounts.iter().any(|&it| misses_one(&mut farm, it))
+            {
                 farm.pass(10 * MILLISECOND);
             }
             let (after, took) = (farm.of_mounts(&mounts), slowest(&programs));

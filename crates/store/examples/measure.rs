@@ -1,6 +1,6 @@
 //! Times stores by themselves, with no network. `journal/` and `docs/STORAGE.md` quote the results.
 //!
-//! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|open [NUMBER]`
+//! `cargo run --release -p sixfold-store --example measure -- FOLDER lone|hot|bulk|fill|steady|open [NUMBER]`
 //!
 //! To fill a folder that a real server will then open, set `VOLUME` (in hex) and `SERVER`.
 
@@ -30,6 +30,7 @@ fn main() {
         "hot" => hot(&folder, number),
         "bulk" => bulk(&folder, number),
         "fill" => fill(&folder, number),
+        "steady" => steady(&folder),
         "open" => open(&folder),
         other => eprintln!("no such measurement: {other}"),
     }
@@ -101,6 +102,24 @@ fn read_bulk(driver: &mut Driver) {
         }
     };
     thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(load_all))));
+}
+
+/// For 30 s, 10,000 log entries a second on a filled store: three in four to 500 hot files, and the rest to any file. Run
+/// it under `time` to see what the checkpoints and compactions cost.
+fn steady(folder: &Path) {
+    let (mut driver, mut times) = (Driver::open(folder), Vec::new());
+    let (files, mut rng) = (driver.store.stats().held.inodes, fastrand::Rng::with_seed(0));
+    let began = Instant::now();
+    for round in 1..=3000 {
+        (0..100).for_each(|entry| driver.write(inode(rng.u64(..if entry < 75 { 500 } else { files })), 0, 1));
+        let start = Instant::now();
+        driver.start_jobs();
+        times.push(start.elapsed());
+        while driver.store.poll_synced().is_some() {}
+        thread::sleep((round * Duration::from_millis(10)).saturating_sub(began.elapsed()));
+    }
+    println!("{:?} in {:?}", driver.store.stats(), began.elapsed());
+    report("handing out jobs", times);
 }
 
 /// Makes files of 100 bytes until there are `files`, and stops as if it had crashed.

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use crate::disk::BLOCK;
 
+const SMALL_WAL_BYTES: u64 = 16 << 20;
+
 /// How a store spends memory, disk and time.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// A checkpoint begins when one of the two WAL files has this much in it.
+    /// A checkpoint begins when one of the two WAL files has this much in it. A small disk lowers this limit.
     pub wal_bytes: u64,
     /// A WAL file grows by this many zeros at a time, so that most syncs have no metadata to flush.
     pub wal_growth_bytes: u64,
@@ -34,9 +36,9 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            wal_bytes: 16 << 20,
+            wal_bytes: 64 << 20,
             wal_growth_bytes: 1 << 20,
-            changed_inodes: 4096,
+            changed_inodes: 16_384,
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
             bulk_fragments: 32,
@@ -50,6 +52,21 @@ impl Default for Options {
 }
 
 impl Options {
+    /// These options for a disk of this size, whose room the two WAL files must not take much of.
+    pub(crate) fn for_disk(self, total_bytes: u64) -> Self {
+        Self { wal_bytes: self.wal_bytes.min(SMALL_WAL_BYTES.max(total_bytes / 512)), ..self }
+    }
+
+    /// The WAL may grow this far while a checkpoint is slow. A restart may have to replay all of it.
+    pub(crate) fn wal_bytes_max(&self) -> u64 {
+        16 * self.wal_bytes.min(SMALL_WAL_BYTES)
+    }
+
+    /// Deleting this many bytes of fragments brings the next checkpoint forward.
+    pub(crate) fn much_deleted_bytes(&self) -> u64 {
+        self.wal_bytes.min(SMALL_WAL_BYTES)
+    }
+
     /// The length to which a checkpoint cuts the WAL file that it has emptied, if a burst has made that longer.
     pub(crate) fn wal_kept_bytes(&self) -> u64 {
         (self.wal_bytes + 2 * self.wal_growth_bytes).next_multiple_of(BLOCK)

@@ -37,8 +37,6 @@ use crate::{
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
 const PAGE_SPANS: usize = 2048;
-/// The WAL may outgrow its size this many times over while a checkpoint is slow.
-const WAL_OVERRUN_MAX: u64 = 16;
 
 /// One server's replicas, durable and checksummed.
 ///
@@ -109,10 +107,11 @@ impl Store {
     /// Checkpoints what was replayed, so that the WAL can start afresh.
     fn resume(recovered: Recovered, options: Options) -> Result<Self> {
         let Recovered { storage, superblock, replicas, memtables, wal, extent_store, mark } = recovered;
+        let space = storage.disk().space()?;
         let mut store = Self {
-            capacity: Capacity::new(storage.disk().space()?, options.reserve_bytes),
+            capacity: Capacity::new(space, options.reserve_bytes),
             storage,
-            options,
+            options: options.for_disk(space.total_bytes),
             superblock,
             replicas,
             memtables,
@@ -327,7 +326,7 @@ impl Store {
 
     /// Whether anything at all may be logged: not if the reserve is nearly gone, or checkpoints lag far behind.
     pub fn has_room(&self) -> bool {
-        self.unclaimed().is_above_floor() && self.wal.bytes() < WAL_OVERRUN_MAX * self.options.wal_bytes
+        self.unclaimed().is_above_floor() && self.wal.bytes() < self.options.wal_bytes_max()
     }
 
     /// The settings with which the store was opened.
@@ -351,7 +350,7 @@ impl Store {
             self.memtables.active().deltas().len() > 0 || self.replicas.tombstones().has_fresh();
         // Whoever deletes a large file expects its space soon, also on a server that is never idle.
         let frees_much =
-            self.memtables.active().deleted_stripes() >= self.options.wal_bytes / FRAGMENT as u64;
+            self.memtables.active().deleted_stripes() >= self.options.much_deleted_bytes() / FRAGMENT as u64;
         let age_max = has_changes.then_some(if frees_much { self.options.idle } else { self.options.age });
         if self.timer.is_due(now, self.wal.serial(), age_max, &self.options) {
             self.begin_checkpoint();

@@ -34,6 +34,7 @@ combiner; [words](words.md) translates them.
 | [homes](homes.md) | One server as the usual holder of each lock, and when a mount takes the lock instead |
 | [read-leases](read-leases.md) | What a mount keeps under a lease, which parts are leased, and how a write finds its conflicts |
 | [cold-reads](cold-reads.md) | Why a cold job and a cold tree were slow, contents that come with a lookup, and what stays over the budgets |
+| [crowded-machine](crowded-machine.md) | Why hot writes waited among 600 mounts, the servers' priority, and huge pages and other things that gained nothing |
 | [lease-timing](lease-timing.md) | The claims about homes and leases as tests, the ones that were false, and the figures |
 | [state-machine](state-machine.md) | Parting the file system from the log: opaque state, typed operations, and what they cost |
 

@@ -83,7 +83,7 @@ operation against 1.3. The mounts cost more, 1.3 to 1.4 against 1.0, because an 
 [`default_permissions` has to stay](path-walk.md#default_permissions-stays). A mount's profile is flat. Its code runs several times slower among 600 mounts than alone, which points to the processor's caches.
 On a smaller and noisy machine, huge pages for the program's text took a fifth or more off the mounts' time, in two pairs of runs. That needed the program on a tmpfs with huge pages, and was not pursued.
 
-`rm -r` ran just after another mount had listed the tree, so its unlinks went through the homes, at five requests each. We have not looked into the job's start or `rename`.
+`rm -r` ran just after another mount had listed the tree, so its unlinks went through the homes, at five requests each. We have not looked into `rename`. Later entries take up [the job's start and the cold tree](cold-reads.md), and [`peak`](crowded-machine.md).
 
 The five crates of the core, `log`, `fs`, `replica`, `server` and `fuse`, grew from 15,898 lines to 17,715, with the fixes for faults that came in the same period.
 

@@ -91,7 +91,7 @@ client's own state.
 | Beside a reader | 0.9-5.9, 12-15 | 2.0-4.1, 11-16 | 1.1-1.6, 4-5 |
 
 The reading stream was about a tenth slower in these runs, while the `stat` beside it made two to four times as many calls. `frames`, `manifest` and `rename` did not change.
-**A stream still delays small calls.** In one trace, the reader spent 0.4 ms taking in a write of 1 MiB, and the client then held its own mutex for 1.3 ms to make the log entry. To cure that, encoding must leave the log's mutex.
+**A stream still delays small calls.** In one trace, the reader spent 0.4 ms taking in a write of 1 MiB, and the client then held its own mutex for 1.3 ms to make the log entry. To cure that, encoding [had to leave the log's mutex](streams.md).
 We also tried leaving large writes to the network thread and large replies to the repliers. That made no difference beyond the noise, and is gone.
 
 ## `default_permissions` stays

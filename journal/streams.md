@@ -38,6 +38,8 @@ nor the mounts' processor time under `peak` (166 ms for each mount either way). 
 
 ## What is left
 
+All those figures are from a machine with cores to spare. With four runnable threads for each core, the p99 beside a writer was 2.5 to 6.4 ms, and beside a reader 5 to 12 ms, which is about as before. A thread that holds a mutex then loses its core.
+
 The one reader still takes in a write of 1 MiB from the kernel and copies it. A write or a read that is not aligned is copied once more under the mutex. A small call that needs a server still
 queues behind the stream's messages on the same connections.
 

@@ -79,8 +79,11 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         set_id: args.allow_suid,
         devices: args.allow_dev,
     };
+    // `fuser` frees a buffer of 16 MiB after its handshake, and then asks for another, zeroed. If the allocator still had
+    // the first, it would write those zeroes itself, and all 16 MiB would stay resident.
     let mounted =
-        sixfold_fuse::mount(connection.clone(), &args.at, options).inspect_err(|_| connection.close())?;
+        allocator::without_keeping_free_pages(|| sixfold_fuse::mount(connection.clone(), &args.at, options));
+    let mounted = mounted.inspect_err(|_| connection.close())?;
     let (meter, client) = (mounted.meter(), connection.client().clone());
     metrics.serve(move || Some(Page::of_mount(&meter.totals(), &client.stats())));
     let unmounter = mounted.unmounter();

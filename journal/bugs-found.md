@@ -369,6 +369,19 @@ With a read at offset 1,000 of a file of 10 or 11 bytes, and then a lookup, the 
 and no truncation had to be under way. Both tests are in `posix::stale_copies`, and now give 0. The mount now ignores a short direct read. A short read for the page cache lowers only the mount's lower bounds on the
 kernel's size, and never sets the size that a lookup repeats. No directed test had combined a read beyond the end with a lookup, and `stat` and `read` do not use the kernel's size.
 
+### An append after a truncation gave the kernel a size that the file never had
+
+Seed 313 of the same rounds, after that fix. A file of 1 byte was cut to none by another mount, and then got 1 byte appended by this mount. A `sendfile` here, whose `open` had overlapped both calls, sent 2 bytes.
+The kernel sends an append with its own size as the offset, and afterwards extends its size to that offset plus the length, wherever the bytes have landed. No reply can prevent that. We found three faults of our own around it, and
+the history does not show which of them was at work.
+
+- The mount left the false size in the kernel until the next `open` or `stat`. It now starts a correction whenever an append lands below the kernel's offset. The directed test never saw the true size before.
+- The mount recorded the false size as the one for lookups to repeat. It now records where the bytes really end.
+- An `open` compared the file's size with a bound on the kernel's size that it had read *before* its `stat`, and so missed an append that finished meanwhile. It now reads the bound afterwards.
+
+The last two are fixed by reasoning alone. **A window remains,** from the append's reply until the correction, which needs the inode's lock that the appender holds. Holding a short page read back until then would not close
+it, because a cached page causes no request, and the next write would wait for that page while it held the lock. `docs/SEMANTICS.md` now states the window. The test's model does not allow for it, so the test can still fail this way.
+
 ## By reading
 
 A reviewer who had written none of the code read all of it, and tried what looked doubtful. Nothing lost data.

@@ -61,28 +61,31 @@ impl Files {
         mut write: Write,
         caller: Caller,
     ) -> Result<u32> {
+        let length = write.data.len() as u32;
         match mode {
             WriteMode::Direct { has_o_append } => {
                 if self.attrs.is_append(to.node, to.offset, has_o_append, caller.thread).await {
                     write.offset = None;
                 }
-                let length = self.commit(to.inode, write, caller).await?;
-                self.attrs.note_written(to.node, to.offset.saturating_add(length.into()));
+                let start = self.commit(to.inode, write, caller).await?;
+                let [end, kernel_end] = [start, to.offset].map(|at| at.saturating_add(length.into()));
+                self.attrs.note_written(to.inode, to.node, end, kernel_end);
                 Ok(length)
             }
             WriteMode::WriteBack(handle) if self.handles.may_write_back(handle) => {
-                self.commit(to.inode, write, caller).await
+                self.commit(to.inode, write, caller).await.map(|_| length)
             }
             // The pages may have been changed under a file lock that has since been lost.
             WriteMode::WriteBack(_) => Err(Error::FileLockLost(to.inode).into()),
         }
     }
 
-    async fn commit(&self, inode: InodeId, write: Write, caller: Caller) -> Result<u32> {
-        let length = write.data.len() as u32;
-        self.callers.act(caller, async |client| client.write_with(inode, write.clone()).await).await?;
-        self.meter.note(|usage| usage.written_bytes += u64::from(length));
-        Ok(length)
+    /// Returns the offset at which the bytes start.
+    async fn commit(&self, inode: InodeId, write: Write, caller: Caller) -> Result<u64> {
+        let start =
+            self.callers.act(caller, async |client| client.write_with(inode, write.clone()).await).await?;
+        self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
+        Ok(start)
     }
 
     pub(crate) async fn read(
@@ -108,8 +111,8 @@ impl Files {
         caller: Caller,
     ) -> Result<u32> {
         let data = self.clone().read(from, length.try_into().unwrap_or(u32::MAX), false).await?;
-        let length =
-            self.commit(to.inode, Write { offset: Some(to.offset), data, drop_set_id: true }, caller).await?;
+        let length = data.len() as u32;
+        self.commit(to.inode, Write { offset: Some(to.offset), data, drop_set_id: true }, caller).await?;
         self.attrs.note_growth(to.node, to.offset.saturating_add(length.into()));
         Ok(length)
     }

@@ -214,8 +214,7 @@ impl KernelAttrs {
         if must_lower {
             self.refresh(inode, node, Goal::SizeWhileLocked).await;
             // This second refresh runs once the `lseek` is over, and spares the next `lseek` the same work.
-            let this = self.clone();
-            self.client.spawn(async move { _ = this.refresh(inode, node, Goal::Size).await });
+            self.refresh_size_later(inode, node);
         }
         self.ensure_permissions(node, inode, &attr, ReplyKind::Getattr, thread).await;
         Ok(attr)
@@ -257,11 +256,12 @@ impl KernelAttrs {
         thread: u32,
     ) -> sixfold_fs::Result<()> {
         let guard = self.sizes.lock_shared(node).await;
-        let size_max = self.sizes.max(node);
         let size = match self.sizes.take_if_read_by(node, thread) {
             Some(size) => size,
             None => self.client.stat(inode).await?.size,
         };
+        // This comes after the `stat`, which may have waited for an append that has left the kernel's size too large.
+        let size_max = self.sizes.max(node);
         if self.sizes.may_be_below(node, size) {
             self.sizes.note_growth(node, size);
             self.sizes.raise(node, size).await;
@@ -293,9 +293,16 @@ impl KernelAttrs {
         self.sizes.note_growth(node, end);
     }
 
-    /// Like `note_growth`, for a write that did not come from the page cache.
-    pub(crate) fn note_written(&self, node: INodeNo, end: u64) {
-        self.sizes.note_written(node, end);
+    /// Like `note_growth`, for a write that did not come from the page cache, and whose bytes stop at `end`.
+    ///
+    /// The kernel extends its size to `kernel_end`, which it reckons from the offset that it sent. For an append after
+    /// another machine's truncation that is beyond the end of the file, and `sendfile` would send zeroes up to there.
+    /// The appender holds the inode's lock until it has the reply, so the correction can only follow the reply.
+    pub(crate) fn note_written(self: &Arc<Self>, inode: InodeId, node: INodeNo, end: u64, kernel_end: u64) {
+        self.sizes.note_written(node, end, kernel_end);
+        if end < kernel_end {
+            self.refresh_size_later(inode, node);
+        }
     }
 
     /// Whether a write must land at the end of the file as its leader knows it, and not at the kernel's `offset`.
@@ -360,6 +367,11 @@ impl KernelAttrs {
     /// A request from one of the refresher's threads must never wait for another refresh.
     fn is_refresher(&self, thread: u32) -> bool {
         self.refresher.get().is_some_and(|refresher| refresher.has_thread(thread))
+    }
+
+    fn refresh_size_later(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
+        let this = self.clone();
+        self.client.spawn(async move { _ = this.refresh(inode, node, Goal::Size).await });
     }
 
     /// Gives the permissions that the kernel has afterwards, unless the refresh fails or takes too long.

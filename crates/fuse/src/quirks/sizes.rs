@@ -41,7 +41,7 @@ struct Told {
     least_written: u64,
     /// An upper bound on the kernel's size.
     most: u64,
-    /// The size that the kernel has, unless it has discarded a reply or has met the end of the file in a read.
+    /// The size that was last given to the kernel, or a write's end if larger. It is never more than the file has had.
     latest: u64,
     /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
     reader: Option<u32>,
@@ -115,11 +115,12 @@ impl Sizes {
         self.with(node, |told| told.grow(end));
     }
 
-    /// Notes the end of a finished write, by the offset that the kernel sent.
-    pub(super) fn note_written(&self, node: INodeNo, end: u64) {
+    /// Notes a finished write that stops at `end`, or at `kernel_end` by the offset that the kernel sent.
+    pub(super) fn note_written(&self, node: INodeNo, end: u64, kernel_end: u64) {
         self.with(node, |told| {
-            told.grow(end);
-            told.least_written = told.least_written.max(end);
+            told.grow(end.min(kernel_end));
+            told.most = told.most.max(kernel_end);
+            told.least_written = told.least_written.max(kernel_end);
         });
     }
 

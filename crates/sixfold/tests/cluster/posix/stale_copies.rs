@@ -2,8 +2,8 @@
 //! write, or another answer, has overtaken it.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
-use std::os::fd::AsRawFd;
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -13,7 +13,7 @@ use rustix::fs::{
 };
 
 use super::open;
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually};
 
 const ROUNDS: u64 = 200;
 
@@ -46,6 +46,11 @@ fn write(file: &File) {
 
 fn stat(file: &File) {
     file.metadata().unwrap();
+}
+
+/// The kernel's copy of the size. This sends no request.
+fn kernel_size(file: impl AsFd) -> u64 {
+    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
 }
 
 /// What `sendfile` finds in the file, through a new descriptor on mount 0.
@@ -103,10 +108,7 @@ fn a_read_beyond_the_end_does_not_lengthen_what_sendfile_sends() {
         there.set_len(size).unwrap();
         let file = File::open(cluster.path(0, "file")).unwrap();
         assert_eq!(here.read_at(&mut [0], 1000).unwrap(), 0);
-        // This shows the kernel's copy of the size, and sends no request.
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let copy = statx(look_up(), "", flags, StatxFlags::SIZE).unwrap().stx_size;
-        (copy, sent_from(&file).len() as u64) == (size, size)
+        (kernel_size(look_up()), sent_from(&file).len() as u64) == (size, size)
     };
     assert_eq!((1..=ROUNDS).filter(|round| !is_right(*round)).count(), 0);
 }
@@ -127,6 +129,18 @@ fn sendfile_sends_a_length_that_the_file_has_had_while_others_read_beyond_its_en
         })
     };
     assert_eq!(wrong_rounds(&cluster, read_and_look_up, is_right), 0);
+}
+
+/// The kernel adds an append's length to its own size, which here is from before the truncation.
+#[test]
+fn the_kernel_gets_the_true_size_after_an_append_to_a_file_that_was_truncated_elsewhere() {
+    let cluster = Cluster::up("--sets 1");
+    let there = open(&cluster, 1);
+    there.set_len(10).unwrap();
+    let mut here = File::options().read(true).append(true).open(cluster.path(0, "file")).unwrap();
+    there.set_len(9).unwrap();
+    here.write_all(b"+").unwrap();
+    eventually("the kernel has the true size", || kernel_size(&here) == 10);
 }
 
 #[test]

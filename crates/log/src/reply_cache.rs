@@ -194,7 +194,7 @@ mod tests {
     fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
         let replies = Replies { written: 1, confirmed: 2, answers: vec![(3, "a".into())] };
         let stored = [&key_of(ClientId(4)).0[..], &sixfold_protocol::wire::encode(&replies)].concat();
-        let format_6 = b"\x00\0\0\0\0\0\0\0\x04\x83\x01\x02\x81\x82\x03\x41a";
-        assert_eq!(stored, format_6, "add a migration, as docs/STORAGE.md says, before changing these bytes");
+        let format_7 = b"\x00\0\0\0\0\0\0\0\x04\x83\x01\x02\x81\x82\x03\x41a";
+        assert_eq!(stored, format_7, "add a migration, as docs/STORAGE.md says, before changing these bytes");
     }
 }

@@ -20,7 +20,7 @@ use crate::{Identity, checkpoint, record, replicas, span, state, wal_batch};
 pub(crate) type Migration = fn(&dyn Disk, Identity) -> Result<()>;
 
 /// The first version that can be read.
-pub(crate) const OLDEST_FORMAT: u32 = 6;
+pub(crate) const OLDEST_FORMAT: u32 = 7;
 /// One migration for each version after [`OLDEST_FORMAT`], in order.
 pub(crate) const MIGRATIONS: &[Migration] = &[];
 /// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.
@@ -36,7 +36,7 @@ forms! {
 
     struct Metadata for metadata::Metadata {
         0 life: Life, 1 length: u64, 2 stripes: u64, 3 low_water_mark: u64, 4 is_settled: bool, 5 is_dying: bool,
-        7 state: Blob, #[default] 8 is_locked: bool,
+        7 state: Blob, 8 is_locked: bool,
     }
     enum Life for metadata::Life { 0 Unborn, 1 Alive, 2 Gone }
 
@@ -67,7 +67,7 @@ forms! {
 
     /// The row of an inode or of a tombstone.
     pub(crate) struct InodeRow for state::InodeRow {
-        0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>>, #[default] 3 is_written_off: bool,
+        0 inode: InodeId, 1 replica: Replica, 2 bulk: Vec<Vec<Span>>, 3 is_written_off: bool,
     }
     struct Replica for record::Replica {
         0 replica_state: ReplicaState, 1 metadata: Metadata, 2 prepared: Vec<Shared<LogEntry>>,

@@ -143,6 +143,6 @@ fn no_stored_encoding_changes_without_a_new_version_of_the_format() {
     let locks = [LOCK.id().key().0.to_vec(), wire::encode(&record)].concat();
     let digests = [&states()[..], &wire::encode(&ENTRY), &answers(), &locks]
         .map(|bytes| format!("{:016x}", xxh3_64(bytes)));
-    let format_6 = ["cc1110d5320934ea", "5689ef221919da36", "18922c76f2e9501c", "1160a2173f4a5017"];
-    assert_eq!(digests, format_6, "add a migration, as docs/STORAGE.md says, before changing these digests");
+    let format_7 = ["cc1110d5320934ea", "5689ef221919da36", "18922c76f2e9501c", "1160a2173f4a5017"];
+    assert_eq!(digests, format_7, "add a migration, as docs/STORAGE.md says, before changing these digests");
 }

@@ -20,7 +20,7 @@ use crate::fsck::Vandal;
 use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, sixfold};
 
 /// The first format from which every later one must migrate.
-const OLDEST_FORMAT: u32 = 6;
+const OLDEST_FORMAT: u32 = 7;
 /// One tree was checkpointed, and the other was only in the WAL when the servers were killed.
 const TREES: [&str; 2] = ["checkpointed", "logged"];
 const FAR: u64 = 1 << 33;

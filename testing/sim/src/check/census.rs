@@ -1,6 +1,6 @@
 //! Checks what the servers hold once all is quiet: six equal copies of one tree, and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sixfold_fs::Client;
 use sixfold_fs::inode::{self, Attrs, InodeState, Kind};
@@ -74,8 +74,8 @@ impl Census {
         Ok(census)
     }
 
-    /// Finds any orphan, loop, dangling name or wrong count.
-    pub(crate) fn check(&self) -> Result<(), String> {
+    /// Finds any orphan, loop, dangling name or wrong count. Only the `revivable` inodes may be orphans.
+    pub(crate) fn check(&self, revivable: &BTreeSet<InodeId>) -> Result<(), String> {
         let alive = self.alive()?;
         let mut links = BTreeMap::from([(InodeId::ROOT, 2), (InodeId::VOLUME, 1)]);
         let mut dirs = vec![InodeId::ROOT];
@@ -93,6 +93,7 @@ impl Census {
             }
         }
         alive.iter().try_for_each(|(inode, attrs)| match links.get(inode) {
+            None if revivable.contains(inode) => Ok(()),
             None => Err(format!("inode {inode} cannot be reached from the root")),
             Some(found) if *found == attrs.links => Ok(()),
             Some(found) => Err(format!("inode {inode} counts {} links but has {found}", attrs.links)),
@@ -177,9 +178,9 @@ mod tests {
             census.copies.insert(inode, vec![copy; SET_SIZE]);
         }
         census.children = [(InodeId::ROOT, vec![DIR]), (DIR, vec![FILE])].into();
-        assert_eq!(census.check(), Ok(()));
+        assert_eq!(census.check(&BTreeSet::new()), Ok(()));
         damage(&mut census);
-        census.check().unwrap_err()
+        census.check(&BTreeSet::new()).unwrap_err()
     }
 
     fn change_file(census: &mut Census, change: impl Fn(&mut InodeState)) {

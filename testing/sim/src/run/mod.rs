@@ -21,10 +21,12 @@ mod overtaken_rename;
 mod recovery;
 mod wrong_folders;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_fs::inode::Kind;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::LEASE_MAX;
 
 use self::bursts::{Cue, Task};
@@ -61,6 +63,8 @@ struct Run {
     lost: Option<NodeId>,
     /// The server of a long outage, and what will bring it back.
     outage: Option<(NodeId, Vec<Remedy>)>,
+    /// The deleted inodes that a fault beyond the budget may have brought back, without their names.
+    revivable: BTreeSet<InodeId>,
     probe_ending: Option<Ending>,
     steps: u64,
 }
@@ -163,6 +167,7 @@ impl Run {
             trap_fault: Fault::Crash,
             lost: None,
             outage: None,
+            revivable: BTreeSet::new(),
             probe_ending: None,
             steps: 0,
         }

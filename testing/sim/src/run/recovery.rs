@@ -116,7 +116,7 @@ impl Run {
         let deadline = self.world.now() + HEALING_MAX;
         loop {
             self.pass(Duration::from_secs(1))?;
-            match self.take_census(node, away)?.and_then(|census| census.check()) {
+            match self.take_census(node, away)?.and_then(|census| census.check(&self.revivable)) {
                 Err(complaint) if self.world.now() < deadline => self.world.note(format_args!("{complaint}")),
                 verdict => return verdict,
             }

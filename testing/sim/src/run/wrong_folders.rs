@@ -3,18 +3,20 @@
 //! Calls may fail meanwhile, but none may get a wrong answer. Once the right folders are back, every acknowledged
 //! change must be there.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
-use sixfold_disk::Snapshot;
+use sixfold_disk::{MemoryDisk, Snapshot};
 use sixfold_fs::Locking;
 use sixfold_fs::ops::Hold;
+use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::{Plan, Step, sides};
-use sixfold_protocol::{READ_QUORUM, SET_SIZE, ServerId, SetId};
-use sixfold_store::{Cache, Disk, FileName};
+use sixfold_protocol::{InodeId, READ_QUORUM, SET_SIZE, ServerId, SetId, Version, VolumeId};
+use sixfold_store::{Cache, Disk, FileName, Identity, Options, Store};
 
 use super::Run;
 use crate::Verdict;
@@ -169,10 +171,35 @@ impl Run {
         }
         right.iter().for_each(|(server, _)| self.world.start(*server));
         self.pass(SETTLING)?;
+        self.revivable = self.revivable_inodes(&old, &right);
+        self.workload.known.retain(|handle| !self.revivable.contains(&handle.inode));
         self.swap(right);
         self.salvage_if_needed()?;
         self.check_healing()?;
         self.check_durability()
+    }
+
+    /// The inodes that the `right` folders have deleted and forgotten, and whose first log entry is still prepared in all
+    /// the `old` copies of those folders. A creator that dies after three sends leaves the same, and recovery keeps that.
+    fn revivable_inodes(&self, old: &[Snapshot], right: &Folders) -> BTreeSet<InodeId> {
+        let open = |server: NodeId, folder: &Snapshot| {
+            let disk = MemoryDisk::new();
+            disk.restore(folder);
+            let identity = Identity { volume: VolumeId(1), server: ServerId(server as u16) };
+            Store::open(disk, identity, Options::tiny()).expect("the disk is sound")
+        };
+        let state = |store: &mut Store, inode| store.replica(inode).expect("the disk is sound").replica_state;
+        let mut inodes = self.world.inodes.clone();
+        for (server, folder) in right {
+            let (mut old, mut right) = (open(*server, &old[*server]), open(*server, folder));
+            inodes.retain(|&inode| {
+                let ReplicaState { committed, last, .. } = state(&mut old, inode);
+                committed == Version::ZERO
+                    && last != committed
+                    && state(&mut right, inode).last == Version::ZERO
+            });
+        }
+        inodes
     }
 
     /// Three or four folders are gone for good. A salvage keeps every name, and every read is right or fails.

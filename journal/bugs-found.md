@@ -380,7 +380,19 @@ the history does not show which of them was at work.
 - An `open` compared the file's size with a bound on the kernel's size that it had read *before* its `stat`, and so missed an append that finished meanwhile. It now reads the bound afterwards.
 
 The last two are fixed by reasoning alone. **A window remains,** from the append's reply until the correction, which needs the inode's lock that the appender holds. Holding a short page read back until then would not close
-it, because a cached page causes no request, and the next write would wait for that page while it held the lock. `docs/SEMANTICS.md` now states the window. The test's model does not allow for it, so the test can still fail this way.
+it, because a cached page causes no request, and the next write would wait for that page while it held the lock. `docs/SEMANTICS.md` now states the window.
+
+We then read the kernel's code for a way to close the window, and found none.
+
+| Idea | Why not |
+|---|---|
+| Another reply to the append | `fuse_direct_write_iter` sets the size from its own offset and the reply's length. It repeats no write, so an error or a short length reaches the program |
+| Lower the size before the reply | The offset has been taken already, and the size becomes that offset plus the length whatever it was meanwhile |
+| Drop the cached pages before the reply, and hold page reads back until the correction | `filemap_splice_read` reads the size *after* it has taken its pages. A `sendfile` that is preempted between the two needs nothing more from the mount |
+| Keep `sendfile` out of the page cache | Only the program can, with `O_DIRECT`. A kernel patch does so for every file that FUSE opens for direct I/O, and will close the window. Our Linux 7.3.0 lacks it |
+
+The same sum is too *small* after another mount has extended the file. A file of 1 byte grew to 4 elsewhere and got 1 byte appended here, and `sendfile` sent the first 2. No run had shown that, and it is within close-to-open.
+The test's model now allows both sums, and only after a resize by another mount and then an append by this one, both since the `open`. Ten wrong histories in `examples.rs` mark the edges.
 
 ## By reading
 
@@ -481,10 +493,17 @@ the victim was deleted. The first client then found its victim gone, took that f
 Found by `recalls.rs`. A client that heard nothing suspected the home before it counted itself as cut off, which takes a second. Its read still reached the next server, which took the lock and so ended everybody's leases.
 A client now turns to another home only if it has heard some server well after the usual one fell silent.
 
-### Not fixed: a deleted file that three rolled-back stores bring back is born again
+### A deleted file that three rolled-back stores bring back
 
 Beyond the fault budget, in `play_unnoticed_rollback`. The old folders had a file whose birth was still an intent, and the others had deleted and forgotten it. Recovery brought that intent back. A create's record stays in its vote slot until the slot
-is used again, so garbage collection took the intent for committed, and left a file with a link and no name. Nothing is lost, and `fsck` reports the file.
+is used again, so garbage collection took the intent for committed, and left a file with a link and no name. Nothing is lost, and `fsck` reports the file. It happened in 16 of 4,000 runs of that script.
+
+**We changed the test, and not the system.** A first entry on three servers is just what a creator leaves if it dies after three sends, and a recovery that hears four or five servers must keep such an entry. Nor can the directory tell
+that the file has been deleted: a rename takes the name away without asking the file. The promise beyond the budget is to destroy nothing, and nothing is destroyed. The script also forges the superblocks of folders that are
+many seconds old. A real rollback goes unnoticed only within half a second, and a file is not deleted until 2.5 s after its last name has gone.
+
+The script now works out from the folders which inodes can come back: those that the right folders have forgotten, and whose first entry is still prepared in all three old ones. Only these may end without a name, and their six copies must still agree.
+There were such inodes in 218 of the 4,000 runs, and all 4,000 pass.
 
 ### Not fixed: two seeds of the runs about contended names
 

@@ -41,7 +41,7 @@ fn lock(api: LockApi, mode: LockMode, bytes: Range<u8>) -> Call {
 
 fn bytes(text: &[u8]) -> Outcome {
     let mut head = [0; HEAD];
-    head[..text.len()].copy_from_slice(text);
+    head.iter_mut().zip(text).for_each(|(place, byte)| *place = *byte);
     Outcome::Contents(Contents { size: text.len() as u64, head })
 }
 
@@ -243,6 +243,30 @@ fn every_append_shows_once() {
     let appended = History::new().then(THERE, Call::Append(FD), Done).during(1, HERE, Call::Append(FD), Done);
     appended.next_gives(HERE, Call::Pread(FD), bytes(b"++"), bytes(b"+++"));
     appended.next_gives(HERE, Call::Sendfile(FD), bytes(b"++"), bytes(b"+"));
+}
+
+/// A `sendfile` is recorded from the start of its `open`, which here comes before the last two calls or before the last.
+#[test]
+fn sendfile_has_a_false_size_only_after_a_resize_elsewhere_and_then_an_append_here() {
+    let start = History::new().then(HERE, Call::Pwrite(FD, 0, b'a'), Done);
+    let after = |resizer, size, appender| {
+        start.clone().then(resizer, Call::Truncate(FD, size), Done).then(appender, Call::Append(FD), Done)
+    };
+    let sent = |history: History, calls, text| history.during(calls, HERE, Call::Sendfile(FD), bytes(text));
+    sent(after(THERE, 0, NEIGHBOUR), 2, b"+\0").is_accepted();
+    sent(after(THERE, 0, NEIGHBOUR), 2, b"++").is_rejected();
+    sent(after(THERE, 0, NEIGHBOUR), 2, b"+\0\0").is_rejected();
+    sent(after(THERE, 0, NEIGHBOUR), 1, b"+\0").is_rejected();
+    sent(after(NEIGHBOUR, 0, NEIGHBOUR), 2, b"+\0").is_rejected();
+    sent(after(THERE, 0, THERE), 2, b"+\0").is_rejected();
+    sent(after(THERE, 1, NEIGHBOUR), 2, b"a+\0").is_rejected();
+    let appended_first = start.clone().then(NEIGHBOUR, Call::Append(FD), Done);
+    sent(appended_first.then(THERE, Call::Truncate(FD, 0), Done), 2, b"a+\0").is_rejected();
+
+    sent(after(THERE, 3, NEIGHBOUR), 2, b"a\0").is_accepted();
+    sent(after(THERE, 3, NEIGHBOUR), 1, b"a\0").is_rejected();
+    sent(after(THERE, 3, THERE), 2, b"a\0").is_rejected();
+    sent(after(THERE, 3, NEIGHBOUR), 2, b"a\0\0+\0").is_rejected();
 }
 
 #[test]

@@ -104,6 +104,7 @@ impl<'a> Search<'a> {
                 races_with_links: matches!(record.outcome, Outcome::Attributes(_))
                     && linking.iter().any(|other| overlaps(other)),
                 open_if_stale: model::open_if_stale(record, history),
+                misplaced_appends: model::misplaced_appends(record, history),
                 races_with_stale: stale.iter().any(|other| overlaps(other)),
                 is_cut_short: record.outcome == Outcome::Failed(libc::EIO)
                     && silences.iter().any(|it| it.caller.mount == record.caller.mount && overlaps(it)),

@@ -127,12 +127,20 @@ impl Step<'_> {
     }
 
     /// `sendfile` takes no lock, so the size and each byte may come from different moments.
+    ///
+    /// It ends at the kernel's copy of the size, to which each append on this mount adds one, wherever the byte has landed.
+    /// That gives a size that the file never had if the file has since shrunk below the copy, or grown past the sum.
     pub(super) fn sendfile(&mut self) -> Flow {
         let Outcome::Contents(seen) = self.record.outcome else { return Err(Stop::Disagrees) };
         let contents = self.held()?.contents;
+        let size = contents.size;
+        let is_false_sum = self.progress.copied_size.is_some_and(|copy| size < copy || size > seen.size);
+        if size < seen.size && seen.size <= size + self.entry.misplaced_appends {
+            self.progress.copied_size = self.progress.copied_size.max(Some(size));
+        }
         self.look_in_turn((0..HEAD + 1).map(|index| match seen.head.get(index) {
             Some(byte) => index as u64 >= seen.size || *byte == contents.head[index],
-            None => seen.size == contents.size,
+            None => seen.size == size || is_false_sum,
         }))
     }
 }

@@ -17,7 +17,7 @@ use libc::{EIO, ESTALE};
 
 use self::locks::Lock;
 use self::walk::Walk;
-use crate::call::{Attributes, Call, Contents, Kind, NAMES, Name, Outcome, Record, Time, User};
+use crate::call::{Attributes, Call, Contents, Kind, NAMES, Name, Opening, Outcome, Record, Time, User};
 use crate::plan::MOUNTS;
 
 /// The model's name for an inode: the index of the call that made it, plus one.
@@ -162,6 +162,8 @@ pub(crate) struct Progress {
     found: [Option<Id>; 2],
     /// The open directory that the call has found, and that another mount must move to explain an `ESTALE`.
     awaits_move: Option<Id>,
+    /// The largest size that a `sendfile` has met, from which appends could have taken the kernel to the size that it sent.
+    copied_size: Option<u64>,
 }
 
 impl Progress {
@@ -183,6 +185,8 @@ pub(crate) struct Entry<'a> {
     pub(crate) races_with_links: bool,
     /// What `open_if_stale` gives.
     pub(crate) open_if_stale: Vec<u64>,
+    /// What `misplaced_appends` gives.
+    pub(crate) misplaced_appends: u64,
     /// Whether a call that failed with `ESTALE` ran at the same time.
     pub(crate) races_with_stale: bool,
     /// Whether it failed with `EIO` across a long pause of its mount. Such a call is whole or absent.
@@ -227,6 +231,26 @@ pub(crate) fn open_if_stale(record: &Record, history: &[&Record]) -> Vec<u64> {
         }
     }
     open
+}
+
+/// For a `sendfile`, how many appends on its mount may have followed a resize by another mount, both since the `open`.
+pub(crate) fn misplaced_appends(record: &Record, history: &[&Record]) -> u64 {
+    let Call::Sendfile(_) = record.call else { return 0 };
+    let on_file = history.iter().filter(|other| {
+        other.start <= record.end
+            && record.start <= other.end
+            && other.numbers().any(|it| it == record.used[0].number)
+    });
+    let (here, elsewhere): (Vec<&&Record>, _) =
+        on_file.partition(|other| other.caller.mount == record.caller.mount);
+    let resizes = |other: &Record| {
+        matches!(other.call, Call::Pwrite(..) | Call::Truncate(..) | Call::Open(_, _, Opening::Truncate, _))
+    };
+    let follows_resize =
+        |append: &Record| elsewhere.iter().any(|other| resizes(other) && other.start <= append.end);
+    let appends =
+        here.iter().filter(|other| matches!((&other.call, &other.outcome), (Call::Append(_), Outcome::Done)));
+    appends.filter(|append| follows_resize(append)).count() as u64
 }
 
 /// Why a call has no next step.

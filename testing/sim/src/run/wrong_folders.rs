@@ -282,6 +282,8 @@ impl Run {
         let (node, file) = (self.tasks[0].node, self.workload.shared[0]);
         let append = self.workload.append(file);
         self.probe(node, append, Service::DELAYED)?;
+        // While a small entry is only prepared, three servers hold enough fragments for a recovery.
+        self.pass(NEWS)?;
         let right = self.swap(servers[1..].iter().map(|&server| (server, old[server].clone())).collect());
         self.world.start(servers[0]);
         self.pass(SETTLING)?;

@@ -19,7 +19,7 @@ unlink by guessing the program's next call. A rename ran in five nested loops, a
 | **Everybody votes, and a popular name forecasts its victims** | Chosen |
 | The same, with the queue only in the leader's memory | Saves one log entry for each contended replace. But the queue would be lost at every move of the lock, and a dead client's place would need a timer of its own. As an intent, a place is cleared away like any other |
 | A vote on top of undecided votes, which commits if those do | As many steps as the queue. But a dead client's call could then take effect long after its death, when a slow client ahead of it committed |
-| The home runs the whole transaction | [Not built](#what-a-home-that-ran-the-transaction-could-gain) |
+| The home runs the whole transaction | Not built |
 
 ### Why the victim still votes
 
@@ -64,8 +64,6 @@ These are [tests](../testing/sim/tests/round_trips/name_budgets.rs), with the lo
 
 The entry that forgot a transaction's record is gone, and so is the one that corrected a guessed create's times. What nobody waits for now is the two resolves. Each rides on its inode's next entry if one comes within 30 ms, so under `rename` a call costs 2.8 entries in all, and
 under `tar -x` a create costs two. A resolve cannot be left out: an intent that stayed would have every later leader ask the other decider again.
-
-RESULTS
 
 ## What the model found
 

@@ -58,6 +58,7 @@ combiner; [words](words.md) translates them.
 | [memory](memory.md) | Why a server grew, and why a mount stayed large |
 | [scale](scale.md) | More sets, and more machines |
 | [overload](overload.md) | How an overload fed itself, and why it now only slows programs down |
+| [credits](credits.md) | Streams that starved their own mount and replies that nobody read: credits, a bulk connection, and what they could not replace |
 | [soak](soak.md) | Half an hour of load, and five minutes of renames |
 | [honest-peak](honest-peak.md) | Why `peak` was too kind, and how it became cold, complete and counted |
 | [load-generator](load-generator.md) | Measuring while checking every answer |

@@ -11,10 +11,12 @@ use std::time::Duration;
 use sixfold_cluster::{Access, Authority, Runtime, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::machine::{Action, Event, LinkId, Machine, Sixfold};
-use sixfold_protocol::message::{Hello, InodeRequest, Reply, Request};
+use sixfold_protocol::message::{
+    BulkFetch, CREDIT_BYTES, Hello, InodeReply, InodeRequest, Reply, Request, Want,
+};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::wire::READ_ONLY_BYTES_MAX;
-use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Version, VolumeId};
+use sixfold_protocol::{ClientId, Clock, FRAGMENT, InodeId, Instant, ServerId, Version, VolumeId};
 use sixfold_transport::{ServerIo, SystemClock, listen};
 use socket2::{SockFilter, SockRef};
 
@@ -207,6 +209,114 @@ fn a_dead_connection_is_replaced_and_one_to_a_silent_server_is_kept() {
     assert_eq!(calls.try_iter().count(), 1, "the standby is used");
 }
 
+/// A client that streams, and its server.
+struct Stream {
+    client: Node,
+    server: Node,
+    id: ClientId,
+    main: LinkId,
+    serial: u64,
+}
+
+impl Stream {
+    const STRIPES: u64 = 256;
+
+    fn start(server: Node, address: &str) -> Self {
+        let access = access(volume(address), Role::ReadOnly);
+        let client = Node::caller(&access);
+        Self { client, id: access.principal().client_id(1), main: server.next_caller(), server, serial: 0 }
+    }
+
+    fn ask(&mut self) {
+        self.serial += 1;
+        let (client, serial, stripes) = (self.id, self.serial, 0..Self::STRIPES);
+        let fetch = BulkFetch { client, inode: InodeId::ROOT, serial, at: Version::ZERO, stripes };
+        self.client.act([Action::Send(SERVER, Request::BulkFetch(fetch))]);
+    }
+
+    /// The link on which the latest fetch arrives.
+    fn arrival(&self) -> LinkId {
+        match self.server.next() {
+            Event::Request(link, Request::BulkFetch(fetch)) if fetch.serial == self.serial => link,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn answer(&self, link: LinkId) {
+        let reply = Reply::Inode(InodeId::ROOT, InodeReply::Fetched(self.serial, None));
+        self.server.act([Action::Reply(link, reply.clone())]);
+        assert!(matches!(self.client.next(), Event::Reply(SERVER, heard) if heard == reply));
+    }
+
+    /// Fetches until a bulk link is up. The last fetch is left unanswered on that link.
+    fn bulk_link(&mut self) -> LinkId {
+        for _ in 0..PATIENCE.as_millis() {
+            self.ask();
+            match self.arrival() {
+                link if link == self.main => self.answer(link),
+                link => return link,
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        panic!("there is no bulk link");
+    }
+}
+
+#[test]
+fn bulk_fetches_have_a_connection_of_their_own_whose_loss_the_machine_never_sees() {
+    let (server, address) = Node::server();
+    let mut stream = Stream::start(server, &address);
+    let closed = stream.bulk_link();
+    stream.server.act([Action::Reply(closed, text(5)), Action::Close(closed)]);
+    assert_eq!(stream.arrival(), stream.main);
+    stream.answer(stream.main);
+
+    let silent = stream.bulk_link();
+    assert_eq!(stream.arrival(), stream.main);
+    assert_ne!(silent, closed);
+    stream.answer(stream.main);
+}
+
+#[test]
+fn only_a_client_that_streams_has_a_second_connection() {
+    let ((server, address), (listener, detour)) = (Node::server(), port());
+    let calls = forward(listener, address);
+    let mut stream = Stream::start(server, &detour);
+    assert!(calls.recv().is_ok() && calls.recv_timeout(Duration::from_secs(1)).is_err());
+    let bulk = stream.bulk_link();
+    stream.answer(bulk);
+    // Peeking at a socket that its client has closed no longer blocks.
+    let socket = calls.recv().unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert!(!socket.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock));
+    stream.client.act([Action::Send(SERVER, Request::Goodbye)]);
+    assert_eq!(stream.server.next_caller(), stream.main);
+}
+
+#[test]
+fn a_caller_that_overdraws_its_credit_is_dropped() {
+    let (server, address) = Node::server();
+    let mut stream = Stream::start(server, &address);
+    let fetch = |serial| {
+        let want = Want::Fragments(0..Stream::STRIPES);
+        Action::Send(
+            SERVER,
+            Request::Inode(InodeId::ROOT, InodeRequest::Fetch { serial, at: Version::ZERO, want }),
+        )
+    };
+    let credits = (CREDIT_BYTES / FRAGMENT) as u64 / Stream::STRIPES;
+    // An answer gives its credit back.
+    for serial in 1..=2 * credits {
+        stream.serial = serial;
+        stream.client.act([fetch(serial)]);
+        stream.server.next();
+        stream.answer(stream.main);
+    }
+    stream.client.act((0..=credits).map(fetch));
+    (0..credits).for_each(|_| assert!(matches!(stream.server.next(), Event::Request(..))));
+    assert!(matches!(stream.server.next(), Event::Closed(_)));
+}
+
 #[test]
 fn a_timer_set_from_another_thread_fires() {
     let (server, address) = Node::server();
@@ -285,6 +395,9 @@ fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
     assert!(
         refusal(Role::Server(ServerId(1)), &|own| hello(own, Some(SERVER))).contains("not that server's")
     );
+    let (inode, at) = (InodeId::ROOT, Version::ZERO);
+    let fetch = |own: ClientId| BulkFetch { client: ClientId(!own.0), inode, serial: 1, at, stripes: 0..1 };
+    assert!(refusal(Role::ReadOnly, &|own| Request::BulkFetch(fetch(own))).contains("another credential"));
     assert!(
         refusal(Role::Client, &|_| Request::Query(1, Query::AntiEntropy)).contains("takes the role admin")
     );

@@ -3,6 +3,7 @@
 //! Grants belong to a session. They can be trusted only while that same session is open and its lease runs, and the
 //! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
+mod credits;
 mod latency;
 mod liveness;
 
@@ -21,9 +22,11 @@ use sixfold_protocol::timing::{
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
-    InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
+    DATA_FRAGMENTS, InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
 };
 
+pub(crate) use self::credits::Class;
+use self::credits::{Credit, Turns};
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
 use crate::outgoing::{Header, Outgoing};
@@ -62,6 +65,7 @@ pub(crate) struct Session {
     ticket_clock: Option<(Ticket, Instant)>,
     latency: Latency,
     liveness: Liveness,
+    credit: Credit,
     participation: Participation,
     disk_hangs: bool,
     /// Why the server last turned this client away.
@@ -116,6 +120,10 @@ impl Session {
         &self.latency
     }
 
+    pub(crate) fn credit(&self) -> &Credit {
+        &self.credit
+    }
+
     pub(crate) fn rejection(&self) -> Option<String> {
         self.rejected.clone()
     }
@@ -141,6 +149,7 @@ pub(crate) struct Sessions {
     changed: bool,
     /// When `run` next has something to do.
     wake_at: Instant,
+    turns: Turns,
     outbox: Vec<Outgoing>,
 }
 
@@ -161,6 +170,7 @@ impl Sessions {
             in_touch: Range::default(),
             changed: false,
             wake_at: Instant(u64::MAX),
+            turns: Turns::default(),
             outbox: Vec::new(),
         }
     }
@@ -209,6 +219,33 @@ impl Sessions {
                 self.outbox.push(share);
             }
         }
+    }
+
+    /// Spends credit on a fetch, and returns whether there was enough. A session that is not open sends nothing anyway.
+    pub(crate) fn spend_credit(&mut self, server: ServerId, serial: u64, bytes: usize) -> bool {
+        self[server].state != State::Open || self.get(server).credit.spend(serial, bytes)
+    }
+
+    /// Whether a new fetch may go at once. If not, its inode must [wait for its turn](Self::await_turn).
+    pub(crate) fn may_fetch(&self, set: SetId, class: Class) -> bool {
+        self.turns.is_empty(set, class) && self.has_credit(set, class)
+    }
+
+    pub(crate) fn await_turn(&mut self, inode: InodeId, class: Class) {
+        self.turns.push(inode, class);
+    }
+
+    /// An inode that may now send one fetch of this class.
+    pub(crate) fn poll_turn(&mut self) -> Option<(InodeId, Class)> {
+        let (set, class) = self.turns.queues().find(|&(set, class)| self.has_credit(set, class))?;
+        Some((self.turns.pop(set, class)?, class))
+    }
+
+    /// Any four servers will do, so a server whose disk hangs keeps only its own credit. If fewer answer, a fetch goes
+    /// all the same, and fails.
+    fn has_credit(&self, set: SetId, class: Class) -> bool {
+        let with_room = self.answering(set).filter(|session| session.credit.has_room(class));
+        with_room.count() >= self.answering(set).count().min(DATA_FRAGMENTS)
     }
 
     /// Answers a remote caller.
@@ -404,8 +441,14 @@ impl Sessions {
         now - self.in_touch.end >= CUT_OFF_AFTER
     }
 
-    /// Notes a message, which whatever it says shows that the server is alive. Returns it if it concerns others too.
+    /// Notes a message, which shows that the server is alive. Returns it if it concerns others too.
     pub(crate) fn handle_reply(&mut self, server: ServerId, reply: Reply, now: Instant) -> Option<Reply> {
+        // A stream's fragments may have come on the bulk connection, while the session's own is dead.
+        if let Reply::Inode(_, InodeReply::Fetched(serial, _)) = reply
+            && self.get(server).credit.refund(serial) == Some(Class::Stream)
+        {
+            return Some(reply);
+        }
         self.handle_heard(server, now);
         let session = self.get(server);
         match reply {

@@ -16,7 +16,12 @@ use crate::item::{Key, Page};
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
 use crate::read_lease::{Part, ReadLease};
-use crate::{BootId, ClientId, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId};
+use crate::{
+    BootId, ClientId, FRAGMENT, GrantId, InodeId, Instant, OpId, ServerId, TermId, Ticket, Version, VolumeId,
+};
+
+/// The most that a client may have asked one server for and not yet received, by [`Want::credit`].
+pub const CREDIT_BYTES: usize = 8 << 20;
 
 /// From a client to a server.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -42,6 +47,23 @@ pub enum Request {
     HeldAdvisoryLocks(HeldAdvisoryLocks),
     /// Asks the server's home to renew this client's read leases, as from this time on the client's clock.
     RenewReadLeases(Instant),
+    /// A fetch that needs no session, and no order with any other message. So it may use a connection of its own.
+    BulkFetch(BulkFetch),
+}
+
+/// Asks for a stream's fragments. The answer is [`InodeReply::Fetched`].
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct BulkFetch {
+    /// Who asks, since the connection may have had no hello.
+    pub client: ClientId,
+    /// The inode.
+    pub inode: InodeId,
+    /// A number for the answer.
+    pub serial: u64,
+    /// The version.
+    pub at: Version,
+    /// At most [`Want::STRIPES_MAX`] stripes.
+    pub stripes: Range<u64>,
 }
 
 /// The advisory locks that a client holds or is taking, by their serials.
@@ -247,6 +269,12 @@ pub enum Want {
 impl Want {
     /// The most stripes in one fetch.
     pub const STRIPES_MAX: u64 = 512;
+
+    /// The credit that a valid fetch of this spends, if any. The size of a page of items or extents is not known ahead.
+    pub fn credit(&self) -> Option<usize> {
+        let Self::Fragments(stripes) = self else { return None };
+        Some(stripes.end.saturating_sub(stripes.start).max(1) as usize * FRAGMENT)
+    }
 }
 
 /// The answer to a [`Want`].

@@ -104,6 +104,8 @@ impl Node {
         match request {
             Request::Hello(hello) => self.handle_hello(link, hello),
             Request::Ping(lease) => self.handle_ping(link, lease),
+            Request::BulkFetch(fetch) if self.sessions.is_evicted(fetch.client) => self.turn_out(link),
+            Request::BulkFetch(fetch) => self.reads.fetch_bulk(&mut context!(self), link, fetch)?,
             // Requests that were queued behind the one that ended a session do not each need a line in the log.
             _ if self.sessions.has_ended(link) => {}
             _ if !self.sessions.is_open(link) => self.reject(link, NOT_OPEN.into()),

@@ -13,9 +13,9 @@ use std::time::Duration;
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{Data, InodeReply, Reply, Want};
+use sixfold_protocol::message::{BulkFetch, Data, InodeReply, Reply, Want};
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::{InodeId, Instant, Version, wire};
+use sixfold_protocol::{ClientId, InodeId, Instant, Version, wire};
 use sixfold_store::Read;
 
 use crate::context::Context;
@@ -41,7 +41,7 @@ pub(crate) struct Reads {
 #[derive(Clone, Copy)]
 pub(crate) struct Reader {
     link: LinkId,
-    credential: CredentialPrefix,
+    client: ClientId,
     serial: u64,
     inode: InodeId,
     at: Version,
@@ -51,7 +51,8 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub(crate) fn explain_wait(&self, cx: &Context, waited: Duration) -> String {
-        let (client, inode) = (cx.sessions.name(self.link), self.inode);
+        let session = cx.sessions.links_of(self.client).pop().unwrap_or(self.link);
+        let (client, inode) = (cx.sessions.name(session), self.inode);
         format!("slow read: {client} has waited {waited:.1?} on inode {inode} for the disk")
     }
 }
@@ -77,8 +78,14 @@ impl Reads {
         at: Version,
         want: Want,
     ) -> Result<()> {
-        let credential = cx.sessions.credential(link);
-        self.read(cx, Reader { link, credential, serial, inode, at, is_copy: false }, want)
+        let client = cx.sessions.client(link);
+        self.read(cx, Reader { link, client, serial, inode, at, is_copy: false }, want)
+    }
+
+    /// The same on a connection that may have no session.
+    pub(crate) fn fetch_bulk(&mut self, cx: &mut Context, link: LinkId, fetch: BulkFetch) -> Result<()> {
+        let BulkFetch { client, inode, serial, at, stripes } = fetch;
+        self.read(cx, Reader { link, client, serial, inode, at, is_copy: false }, Want::Fragments(stripes))
     }
 
     /// Reads for a peer's repair, at `oldest` or at a later committed version. A server that does not vote on the inode
@@ -92,13 +99,13 @@ impl Reads {
         oldest: Version,
         want: Want,
     ) -> Result<()> {
-        let (state, credential) = (cx.replica_state(inode)?, cx.sessions.credential(link));
+        let (state, client) = (cx.replica_state(inode)?, cx.sessions.client(link));
         let at = if state.partial { oldest } else { oldest.max(state.committed) };
-        self.read(cx, Reader { link, credential, serial, inode, at, is_copy: true }, want)
+        self.read(cx, Reader { link, client, serial, inode, at, is_copy: true }, want)
     }
 
     fn read(&mut self, cx: &mut Context, reader: Reader, want: Want) -> Result<()> {
-        let Reader { credential, inode, at, .. } = reader;
+        let (Reader { inode, at, .. }, credential) = (reader, reader.client.credential());
         let data = match want {
             _ if !self.may_answer(credential) => None,
             _ if cx.store.replica(inode)?.replica_state.partial => None,
@@ -137,7 +144,7 @@ impl Reads {
     }
 
     pub(crate) fn finish(&mut self, cx: &mut Context, reader: Reader, data: Data) {
-        *self.on_disk.entry(reader.credential).or_default() -= 1;
+        *self.on_disk.entry(reader.client.credential()).or_default() -= 1;
         self.send(cx, reader, Some(data));
     }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::activity::{Caller, Usage};
-use sixfold_protocol::hash::{HashMap, HashSet};
+use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
 use sixfold_protocol::metadata::AdvisoryLockId;
@@ -50,8 +50,8 @@ struct Session {
     pinged_at: Instant,
     /// By then every lease that the session has been given is over.
     expires_at: Instant,
-    /// The inodes that the client has open.
-    referenced: HashSet<InodeId>,
+    /// The inodes that the client has open. A hash table would keep its largest size after they were closed.
+    referenced: BTreeSet<InodeId>,
     /// Those open inodes whose close garbage collection waits for.
     awaited: BTreeSet<InodeId>,
     /// For the awaited inodes on which the client holds advisory locks, those locks' serials.
@@ -218,8 +218,12 @@ impl Sessions {
         self.hello(link)?.host
     }
 
+    pub(crate) fn client(&self, link: LinkId) -> ClientId {
+        self.hello(link).map(|hello| hello.client).unwrap_or_default()
+    }
+
     pub(crate) fn credential(&self, link: LinkId) -> CredentialPrefix {
-        self.hello(link).map(|hello| hello.client.credential()).unwrap_or_default()
+        self.client(link).credential()
     }
 
     pub(crate) fn shared(&self) -> OpenSessions {

@@ -96,6 +96,8 @@ pub(crate) struct Outbox {
     start: usize,
     /// The most that the buffer has held since the last [`shrink`](Self::shrink).
     peak: usize,
+    /// All the bytes that have ever been sent.
+    sent: u64,
 }
 
 impl Outbox {
@@ -113,7 +115,10 @@ impl Outbox {
     pub(crate) fn drain(&mut self, mut sink: impl Write) -> io::Result<()> {
         let mut outcome = Ok(());
         while self.unsent_bytes() > 0 && outcome.is_ok() {
-            outcome = sink.write(&self.buffer[self.start..]).map(|count| self.start += count);
+            outcome = sink.write(&self.buffer[self.start..]).map(|count| {
+                self.start += count;
+                self.sent += count as u64;
+            });
         }
         // Never moving more bytes than have been sent keeps the cost of a long queue linear.
         if self.start >= self.unsent_bytes() {
@@ -124,6 +129,10 @@ impl Outbox {
 
     pub(crate) fn is_streaming(&self) -> bool {
         self.peak >= STREAMING_BYTES
+    }
+
+    pub(crate) fn sent_bytes(&self) -> u64 {
+        self.sent
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {

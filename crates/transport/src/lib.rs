@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `endpoint`, `handshake`, `acceptor` | Both ends of a new connection prove who they are |
 //! | `frame`, `channel` | An authenticated socket carries encrypted frames |
-//! | `pipe`, `quota` | A channel never blocks, and its buffers are bounded |
+//! | `pipe`, `quota`, `credit` | A channel never blocks, and its buffers are bounded |
 //! | `links` | One thread's connections turn frames into events, and actions into frames |
 //! | `loopback` | A server's own machines reach it through queues in memory |
 //! | `read_ahead`, `io_thread`, `io_threads` | Reading, writing and encryption happen outside the machine's mutex |
@@ -17,6 +17,7 @@
 
 mod acceptor;
 mod channel;
+mod credit;
 mod endpoint;
 mod fault;
 mod frame;
@@ -41,7 +42,7 @@ pub use fault::Fault;
 pub use frame::FRAME_BYTES_MAX;
 pub use handshake::connect;
 pub use pipe::messages_received;
-pub use policy::{Caller, Incoming, Outgoing, Policy};
+pub use policy::{Caller, Cost, Incoming, Outgoing, Policy};
 pub use pool::Pool;
 pub use runtime::{Runtime, ServerIo};
 pub use system::{SystemClock, random};

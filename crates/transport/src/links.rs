@@ -7,6 +7,7 @@
 //! cluster's membership: a node whose peers would believe it announces its version when a link opens, and again
 //! whenever it adopts a newer one.
 
+mod bulk;
 mod standby;
 
 use std::collections::VecDeque;
@@ -17,10 +18,12 @@ use mio::{Registry, Token};
 use sixfold_machine::hash::HashMap;
 use sixfold_machine::{Action, Event, LinkId};
 
+use self::bulk::Bulk;
 use self::standby::Standbys;
 use crate::channel::TURN_BYTES;
+use crate::credit::Credit;
 use crate::pipe::Pipe;
-use crate::policy::ServerId;
+use crate::policy::{Reply, ServerId};
 use crate::quota::Share;
 use crate::read_ahead::ReadAhead;
 use crate::timing::SILENT_TICKS_MAX;
@@ -40,13 +43,15 @@ pub(crate) struct Admitted<P: Policy> {
 
 enum Peer<P: Policy> {
     Server(ServerId<P>),
-    Caller(SocketAddr, P::Validator),
+    Bulk(Bulk<P>),
+    Caller(SocketAddr, P::Validator, Credit),
 }
 
 pub(crate) struct Link<P: Policy> {
     peer: Peer<P>,
     pipe: Pipe,
-    /// The ticks since a caller was admitted, until its first request reaches the machine.
+    /// The ticks since a caller was admitted, until its first request reaches the machine. Bulk requests only start the
+    /// count again, because the machine keeps nothing for their link, and so would never close it.
     silent_ticks: Option<u8>,
     in_readable: bool,
     in_unflushed: bool,
@@ -61,6 +66,8 @@ pub(crate) struct Links<P: Policy> {
     links: HashMap<LinkId, Link<P>>,
     last_id: LinkId,
     servers: HashMap<ServerId<P>, LinkId>,
+    /// A bulk link that has failed stays here until the next tick, so that it is not dialled again at once.
+    bulk_links: HashMap<ServerId<P>, LinkId>,
     standbys: Standbys<ServerId<P>>,
     /// Why each server was last lost, until it answers again.
     faults: HashMap<ServerId<P>, String>,
@@ -85,6 +92,7 @@ impl<P: Policy> Links<P> {
             links: HashMap::default(),
             last_id,
             servers: HashMap::default(),
+            bulk_links: HashMap::default(),
             standbys: Standbys::new(),
             faults: HashMap::default(),
             readable: VecDeque::new(),
@@ -119,6 +127,7 @@ impl<P: Policy> Links<P> {
                     self.announced = Some(policy);
                 }
             };
+            let sent = link.pipe.progress().start;
             let more = link.pipe.receive(&mut self.scratch, |frame| {
                 match &mut link.peer {
                     &mut Peer::Server(server) => match self.policy.decode_reply(frame)? {
@@ -132,16 +141,36 @@ impl<P: Policy> Links<P> {
                         Incoming::Membership(policy) => note_announced(policy),
                         Incoming::Ignored => {}
                     },
-                    Peer::Caller(_, validator) => match self.policy.decode_request(validator, frame)? {
-                        Incoming::Message(request) => {
-                            link.silent_ticks = None;
-                            handle(Event::Request(id, request));
+                    Peer::Bulk(bulk) => {
+                        if let Incoming::Message(reply) = self.policy.decode_reply(frame)?
+                            && bulk.take_reply(&reply)
+                        {
+                            handle(Event::Reply(bulk.server, reply));
                         }
-                        Incoming::Membership(policy) => note_announced(policy),
-                        Incoming::Ignored => {}
-                    },
+                    }
+                    Peer::Caller(_, validator, credit) => {
+                        match self.policy.decode_request(validator, frame)? {
+                            Incoming::Message(request) => {
+                                if let Some(cost) = P::cost(&request) {
+                                    credit.spend(cost, P::CREDIT_BYTES, sent)?;
+                                }
+                                link.silent_ticks = link.silent_ticks.and(P::is_bulk(&request).then_some(0));
+                                handle(Event::Request(id, request));
+                            }
+                            Incoming::Membership(policy) => note_announced(policy),
+                            Incoming::Ignored => {}
+                        }
+                    }
                 }
                 Ok(())
+            });
+            let more = more.and_then(|more| {
+                match &mut link.peer {
+                    Peer::Server(_) => {}
+                    Peer::Bulk(bulk) => bulk.note_bytes(),
+                    Peer::Caller(.., credit) => link.pipe.set_promised(credit.unanswered_bytes())?,
+                }
+                Ok(more)
             });
             match more {
                 Ok(true) => self.readable.push_back(id),
@@ -171,12 +200,13 @@ impl<P: Policy> Links<P> {
             }
             Action::Suspect { server, may_end } => self.suspect(server, may_end, dial),
             Action::Send(server, request) => {
-                if let Some(&id) = self.servers.get(&server) {
+                if let Some(&main) = self.servers.get(&server) {
+                    let id = self.bulk_link_for(server, &request, dial).unwrap_or(main);
                     self.push(id, Outgoing::Request(request));
                 }
             }
             Action::Disconnect(server) => self.disconnect(server),
-            Action::Reply(id, reply) => self.push(id, Outgoing::Reply(reply)),
+            Action::Reply(id, reply) => self.reply(id, reply),
             Action::Close(id) => {
                 if let Some(mut link) = self.links.remove(&id) {
                     let _ = link.pipe.flush(); // The link ends now, whether or not this works.
@@ -186,7 +216,7 @@ impl<P: Policy> Links<P> {
     }
 
     pub(crate) fn admit(&mut self, Admitted { channel, address, validator, share }: Admitted<P>) {
-        let id = self.add(Peer::Caller(address, validator), Some(0));
+        let id = self.add(Peer::Caller(address, validator, Credit::default()), Some(0));
         self.attach(id, Ok(channel));
         match share {
             Ok(share) if let Some(link) = self.links.get_mut(&id) => link.pipe.charge_to(share),
@@ -217,15 +247,17 @@ impl<P: Policy> Links<P> {
 
     /// Sends what the batch has queued.
     pub(crate) fn flush(&mut self) {
-        let mut unflushed = std::mem::take(&mut self.unflushed);
-        for id in unflushed.drain(..) {
+        // A bulk link that fails here adds its main link to the list.
+        let mut next = 0;
+        while let Some(&id) = self.unflushed.get(next) {
+            next += 1;
             let Some(link) = self.links.get_mut(&id) else { continue };
             link.in_unflushed = false;
             if let Err(fault) = link.pipe.flush() {
                 self.fail(id, &fault);
             }
         }
-        self.unflushed = unflushed;
+        self.unflushed.clear();
     }
 
     /// Whether a link has failed, and the machine has yet to hear of it.
@@ -237,13 +269,15 @@ impl<P: Policy> Links<P> {
         self.ended.drain(..)
     }
 
-    /// Shrinks quiet buffers, and drops silent callers.
+    /// Shrinks quiet buffers, and drops silent callers and quiet bulk links.
     pub(crate) fn tick(&mut self) {
         let mut silent = Vec::new();
+        self.bulk_links.retain(|_, id| self.links.contains_key(id));
         for (&id, link) in &mut self.links {
             link.pipe.shrink();
             link.silent_ticks = link.silent_ticks.map(|ticks| ticks + 1);
-            silent.extend((link.silent_ticks == Some(SILENT_TICKS_MAX)).then_some(id));
+            let is_quiet = if let Peer::Bulk(bulk) = &mut link.peer { bulk.tick() } else { false };
+            silent.extend((is_quiet || link.silent_ticks == Some(SILENT_TICKS_MAX)).then_some(id));
         }
         silent.into_iter().for_each(|id| self.fail(id, &Fault::Silent));
     }
@@ -329,6 +363,17 @@ impl<P: Policy> Links<P> {
         self.last_id
     }
 
+    fn reply(&mut self, id: LinkId, reply: Reply<P>) {
+        let serial = P::serial(&reply);
+        self.push(id, Outgoing::Reply(reply));
+        if let Some(serial) = serial
+            && let Some(Link { peer: Peer::Caller(.., credit), pipe, .. }) = self.links.get_mut(&id)
+        {
+            credit.note_reply(serial, pipe.progress().end);
+            let _ = pipe.set_promised(credit.unanswered_bytes()); // The flush weighs the pipe again.
+        }
+    }
+
     fn push(&mut self, id: LinkId, message: Outgoing<P::Messages>) {
         if let Some(link) = self.links.get_mut(&id) {
             link.pipe.push(|buffer| self.policy.encode(message, buffer));
@@ -345,6 +390,7 @@ impl<P: Policy> Links<P> {
     fn disconnect(&mut self, server: ServerId<P>) {
         // The machine would take an undelivered `Lost` of the old link for the loss of its next link to that server.
         self.ended.retain(|event| !matches!(event, Event::Lost(lost) if *lost == server));
+        self.end_bulk_link(server);
         if let Some(link) = self.servers.remove(&server).and_then(|id| self.links.remove(&id)) {
             link.pipe.abort();
         }
@@ -355,6 +401,7 @@ impl<P: Policy> Links<P> {
         match link.peer {
             Peer::Server(server) => {
                 self.servers.remove(&server);
+                self.end_bulk_link(server);
                 // A server that is down is called again and again, so only a new cause is logged.
                 let cause = fault.to_string();
                 if self.faults.insert(server, cause.clone()).as_ref() != Some(&cause) {
@@ -362,7 +409,11 @@ impl<P: Policy> Links<P> {
                 }
                 self.ended.push(Event::Lost(server));
             }
-            Peer::Caller(address, _) => {
+            Peer::Bulk(bulk) => {
+                tracing::debug!(server = %bulk.server, %fault, "a bulk connection ended");
+                self.fall_back(bulk);
+            }
+            Peer::Caller(address, ..) => {
                 fault.log(address);
                 self.ended.extend(link.silent_ticks.is_none().then_some(Event::Closed(id)));
                 if let Fault::Refused(reason) = fault {

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -40,8 +41,10 @@ pub(crate) struct Pipe {
     is_ending: bool,
     /// Why a write failed. This is reported only after reading to the end, since the peer may have said why it left.
     write_error: Option<io::Error>,
-    /// A frame has been left out of the outbox for lack of room.
+    /// The outbox has been dropped for lack of room.
     has_overflowed: bool,
+    /// The bytes of the replies that the peer has spent credit on, and that are not in the outbox yet.
+    promised: usize,
     /// The part of a caller's quota that this connection uses. Connections that we made have none.
     share: Option<Share>,
 }
@@ -70,6 +73,10 @@ impl Pipe {
 
     fn descriptor(&self) -> Option<RawFd> {
         self.channel.as_ref().map(|channel| channel.lock().socket().as_raw_fd())
+    }
+
+    pub(crate) fn is_attached(&self) -> bool {
+        self.channel.is_some()
     }
 
     /// Who is at the other end, once the handshake is over.
@@ -129,13 +136,34 @@ impl Pipe {
 
     /// Queues a frame for the next [`flush`](Self::flush).
     ///
-    /// A few small requests can ask for gigabytes, so frames are dropped once the queue is far past its limit. The peer
-    /// never sees a gap, because nothing is queued after a dropped frame, and the next flush ends the connection.
+    /// One batch of small requests can ask for gigabytes, so the queue is dropped as soon as a frame takes it past a
+    /// limit. The peer never sees a gap, because nothing more is queued, and the next flush ends the connection.
     pub(crate) fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
-        self.has_overflowed |= self.outbox.unsent_bytes() > 2 * UNSENT_BYTES_MAX;
-        if !self.has_overflowed {
-            self.outbox.push(encode);
+        if self.has_overflowed {
+            return;
         }
+        self.outbox.push(encode);
+        if self.weigh().is_err() {
+            (self.has_overflowed, self.outbox, self.share) = (true, Outbox::default(), None);
+        }
+    }
+
+    /// Counts replies that are yet to come as if they were queued.
+    pub(crate) fn set_promised(&mut self, bytes: usize) -> Result<(), Fault> {
+        self.promised = bytes;
+        self.weigh()
+    }
+
+    fn weigh(&mut self) -> Result<(), Fault> {
+        let unsent = self.outbox.unsent_bytes();
+        let shared = self.share.as_mut().map_or(Ok(()), |share| share.set_unsent(unsent + self.promised));
+        // A reason would be of no use to a peer that does not read, and could not follow half a frame.
+        if shared.is_err() || unsent > UNSENT_BYTES_MAX { Err(Fault::Backlog) } else { Ok(()) }
+    }
+
+    /// How much of all that was ever queued the socket has taken, and how much that is in all.
+    pub(crate) fn progress(&self) -> Range<u64> {
+        self.outbox.sent_bytes()..self.outbox.sent_bytes() + self.outbox.unsent_bytes() as u64
     }
 
     /// Sends all that the socket will take.
@@ -152,10 +180,7 @@ impl Pipe {
                 }
             }
         }
-        if self.has_overflowed || self.outbox.unsent_bytes() > UNSENT_BYTES_MAX {
-            return Err(Fault::Backlog);
-        }
-        self.share.as_mut().map_or(Ok(()), |share| share.set_unsent(self.outbox.unsent_bytes()))
+        if self.has_overflowed { Err(Fault::Backlog) } else { self.weigh() }
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
@@ -176,5 +201,25 @@ impl Pipe {
             // A failure is harmless: the network can deliver late in any case, and machines must allow for that.
             let _ = SockRef::from(channel.lock().socket()).set_linger(Some(Duration::ZERO));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::quota::{BUFFERED_BYTES_MAX, Quotas};
+
+    /// A server queues a whole batch of replies, on all its connections, before it flushes any.
+    #[test]
+    fn replies_count_against_their_credential_before_any_flush() {
+        const ROOM: usize = 8 << 20;
+        let mut quotas = Quotas::default();
+        let mut pipes = [(); 9].map(|()| Pipe { share: quotas.admit(1).ok(), ..Pipe::default() });
+        pipes[0].set_promised(BUFFERED_BYTES_MAX - ROOM).unwrap();
+        for pipe in &mut pipes[1..] {
+            (0..6).for_each(|_| pipe.push(|buffer| buffer.resize(buffer.len() + (1 << 20), 7)));
+        }
+        assert!(pipes.iter().map(|pipe| pipe.outbox.unsent_bytes()).sum::<usize>() <= ROOM);
+        assert!(pipes[1].flush().is_ok() && pipes[2].flush().is_err());
     }
 }

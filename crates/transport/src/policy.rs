@@ -22,6 +22,9 @@ pub trait Policy: Clone + Send + Sync + 'static {
     /// What is remembered about one caller in order to check its requests.
     type Validator: Send;
 
+    /// The most that the requests of one connection may [`cost`](Self::cost) until their replies are sent.
+    const CREDIT_BYTES: usize;
+
     /// How this node proves who it is.
     fn endpoint(&self) -> &Endpoint;
 
@@ -45,6 +48,15 @@ pub trait Policy: Clone + Send + Sync + 'static {
 
     /// About how many bytes a reply would take in a frame.
     fn reply_bytes(reply: &Reply<Self>) -> usize;
+
+    /// The credit that a checked request spends, if it asks for a reply of a known size.
+    fn cost(request: &Request<Self>) -> Option<Cost>;
+
+    /// The [`Cost::serial`] of the request that a reply answers, if that may have had a cost.
+    fn serial(reply: &Reply<Self>) -> Option<u64>;
+
+    /// Whether a request that has a cost may go on a connection of its own, out of order and more than once.
+    fn is_bulk(request: &Request<Self>) -> bool;
 
     /// Appends the contents of one frame to `buffer`.
     fn encode(&self, message: Outgoing<Self::Messages>, buffer: &mut Vec<u8>);
@@ -92,6 +104,15 @@ pub struct Caller<V> {
     pub is_server: bool,
     /// The largest frame that the caller may send.
     pub frame_bytes_max: usize,
+}
+
+/// The credit that one request spends.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    /// Pairs the request with its one reply.
+    pub serial: u64,
+    /// About the most that the reply will take.
+    pub bytes: usize,
 }
 
 /// What a frame turned out to hold.

@@ -7,10 +7,10 @@ use sixfold_machine::hash::HashMap;
 
 use crate::Fault;
 
-/// Thousands of mounts may share a credential. Each has one connection to a server, and for a moment two.
+/// Thousands of mounts may share a credential. Each has one connection to a server, and two while it reads a stream.
 const CONNECTIONS_MAX: usize = 8192;
 /// Hundreds of mounts that all stream at once have a few MiB under way each.
-const BUFFERED_BYTES_MAX: usize = 4 << 30;
+pub(crate) const BUFFERED_BYTES_MAX: usize = 4 << 30;
 /// A connection that buffers no more than this is never dropped for the sake of the others.
 const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
 
@@ -29,7 +29,7 @@ impl Quotas {
     }
 }
 
-/// What one connection has in its buffers.
+/// What one connection has in its buffers. The replies that it has spent credit on count as unsent already.
 pub(crate) struct Share {
     total: Arc<AtomicUsize>,
     received: usize,

@@ -3,6 +3,8 @@
 //! A fetch names one version, so it needs no grant, and any server that has that version may answer. The fewest servers
 //! that will do are asked first, and the others if those fail or are slow. What arrives only fills gaps in the cache, so
 //! it cannot undo a write that ran while the fetch was under way.
+//!
+//! A fetch of fragments waits until the servers have credit for it, and then asks its four servers together.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,7 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_protocol::entry::{Extent, FragmentRange};
-use sixfold_protocol::message::{self, InodeRequest, Needed, Want};
+use sixfold_protocol::message::{self, BulkFetch, InodeRequest, Needed, Request, Want};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::HEDGE_AFTER;
 use sixfold_protocol::{
@@ -18,9 +20,11 @@ use sixfold_protocol::{
 };
 
 use super::grants::Grants;
-use super::lock::Failed;
+use super::lock::{Failed, Lock};
+use super::pipeline::Pipeline;
 use crate::cache::Cache;
 use crate::engine::Context;
+use crate::session::Class;
 use crate::slow::Wait;
 use crate::{COPY_BYTES, Data, StateMachine};
 
@@ -35,13 +39,34 @@ pub(crate) struct Fetches {
     under_way: Vec<Fetch>,
     /// The bytes that have been read in sequence up to now.
     streak: Range<u64>,
+    /// By [`Class`], whether the inode is in the queue for credit.
+    awaits_turn: [bool; 2],
+}
+
+/// The version to fetch, and what is known of the servers that have it.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    at: Version,
+    grants: Option<&'a Grants>,
+    /// No log entry is in flight. Otherwise a fetch on the bulk connection could overtake the entry that it reads.
+    is_settled: bool,
+}
+
+impl<'a> Source<'a> {
+    pub(super) fn of<S: StateMachine>(lock: &'a Lock, pipeline: &Pipeline<S>, cache: &Cache<S>) -> Self {
+        Self { at: cache.version, grants: lock.grants(), is_settled: pipeline.is_empty() }
+    }
 }
 
 struct Fetch {
     serial: u64,
     at: Version,
     want: Want,
-    sent_at: Instant,
+    is_bulk: bool,
+    /// Absent while the fetch waits for credit.
+    sent_at: Option<Instant>,
+    /// The other servers are not asked before then, merely because the first ones are slow.
+    hedge_at: Option<Instant>,
     asked: [Asked; SET_SIZE],
     decoded: Option<Decoded>,
 }
@@ -70,14 +95,14 @@ enum Asked {
 
 impl Fetches {
     pub(super) fn new(inode: InodeId) -> Self {
-        Self { inode, under_way: Vec::new(), streak: 0..0 }
+        Self { inode, under_way: Vec::new(), streak: 0..0, awaits_turn: [false; 2] }
     }
 
     /// Starts to fetch whatever part of `want` is not on its way already.
-    pub(super) fn fetch(&mut self, cx: &mut Context, grants: Option<&Grants>, at: Version, want: Want) {
+    pub(super) fn fetch(&mut self, cx: &mut Context, source: Source, want: Want) {
         let Want::Fragments(stripes) = want else {
             if self.under_way.iter().all(|fetch| fetch.want != want) {
-                self.start(cx, grants, at, want, 1);
+                self.start(cx, source, want);
             }
             return;
         };
@@ -88,7 +113,7 @@ impl Fetches {
         for gap in coming.collect::<RangeSet<u64>>().gaps(&stripes) {
             for start in gap.clone().step_by(FETCH_STRIPES as usize) {
                 let want = Want::Fragments(start..gap.end.min(start + FETCH_STRIPES));
-                self.start(cx, grants, at, want, DATA_FRAGMENTS);
+                self.start(cx, source, want);
             }
         }
     }
@@ -103,7 +128,7 @@ impl Fetches {
     pub(super) fn read_ahead<S: StateMachine>(
         &mut self,
         cx: &mut Context,
-        grants: Option<&Grants>,
+        source: Source,
         cache: &Cache<S>,
         data: &Data,
     ) {
@@ -112,43 +137,66 @@ impl Fetches {
         // A read that has to wait comes here twice.
         let goes_on = streak.end == bytes.start || (streak.end == bytes.end && streak.start <= bytes.start);
         *streak = if goes_on { streak.start } else { bytes.start }..bytes.end;
-        if (streak.start < bytes.start || bytes.start == 0) && !grants.is_some_and(Grants::is_recalled) {
+        if (streak.start < bytes.start || bytes.start == 0) && !source.grants.is_some_and(Grants::is_recalled)
+        {
             let reach = (streak.end.saturating_sub(streak.start).saturating_mul(8)).min(READ_AHEAD_MAX);
             // The end is rounded down to a whole step, so that small reads do not make small fetches.
             let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
             let end = (bytes.end.saturating_add(reach) / step * step).min(cache.metadata.length);
             for gap in cache.gaps(stripes_of(bytes.end..end)) {
-                self.fetch(cx, grants, cache.version, Want::Fragments(gap));
+                self.fetch(cx, source, Want::Fragments(gap));
             }
         }
     }
 
-    fn start(&mut self, cx: &mut Context, grants: Option<&Grants>, at: Version, want: Want, servers: usize) {
+    fn start(&mut self, cx: &mut Context, source: Source, want: Want) {
         cx.stats.fetches += 1;
+        let class = want.credit().map(Class::of);
         let mut fetch = Fetch {
             serial: cx.ids.serial(),
-            at,
+            at: source.at,
             want,
-            sent_at: cx.now,
+            is_bulk: false,
+            sent_at: None,
+            hedge_at: None,
             asked: Default::default(),
             decoded: None,
         };
-        let mut slots = self.inode.slots();
-        if servers == 1 {
-            // Any server will do, so a home asks its own and other clients spread out. Fragments come from the four that
-            // need no decoding.
-            slots.rotate_left((cx.config.id.0 % SET_SIZE as u64) as usize);
-            slots.sort_by_key(|&slot| cx.config.host != Some(self.inode.set().server(slot)));
+        match class.filter(|&class| !cx.sessions.may_fetch(self.inode.set(), class)) {
+            Some(class) => self.await_turn(cx, class),
+            None => fetch.send(cx, self.inode, source),
         }
-        let lags = |slot| grants.is_some_and(|grants| !grants.is_in_sync(slot));
-        slots.sort_by_key(|&slot| (!cx.session(self.inode, slot).is_answering(), lags(slot)));
-        slots[..servers].iter().for_each(|&slot| fetch.ask(cx, self.inode, slot));
         self.under_way.push(fetch);
     }
 
-    pub(super) fn handle_data(&mut self, serial: u64, slot: usize, data: Option<message::Data>) {
+    fn await_turn(&mut self, cx: &mut Context, class: Class) {
+        if !std::mem::replace(&mut self.awaits_turn[class as usize], true) {
+            cx.sessions.await_turn(self.inode, class);
+        }
+    }
+
+    /// Sends the oldest fetch of a class that waits for credit. The next waits until the other inodes have had a turn.
+    pub(super) fn take_turn(&mut self, cx: &mut Context, source: Source, class: Class) {
+        self.awaits_turn[class as usize] = false;
+        let mut waiting = self.under_way.iter_mut().filter(|it| it.sent_at.is_none() && it.is_of(class));
+        if let Some(fetch) = waiting.next() {
+            fetch.send(cx, self.inode, source);
+        }
+        if waiting.next().is_some() {
+            self.await_turn(cx, class);
+        }
+    }
+
+    pub(super) fn handle_data(
+        &mut self,
+        serial: u64,
+        slot: usize,
+        data: Option<message::Data>,
+        now: Instant,
+    ) {
         if let Some(fetch) = self.find(serial) {
             fetch.asked[slot] = data.map_or(Asked::InVain, Asked::Gave);
+            fetch.note_answer(now);
         }
     }
 
@@ -190,14 +238,20 @@ impl Fetches {
             if fetch.fill(cache) {
                 continue;
             }
-            if !fetch.awaits(cx, self.inode) || cx.is_overdue(HEDGE_AFTER, self.inode, fetch.sent_at) {
+            let Some(sent_at) = fetch.sent_at else {
+                self.under_way.push(fetch);
+                continue;
+            };
+            let is_slow = fetch.hedge_at.is_some_and(|at| cx.now >= at)
+                && cx.is_overdue(HEDGE_AFTER, self.inode, sent_at);
+            if is_slow || !fetch.awaits(cx, self.inode) {
                 for slot in 0..SET_SIZE {
                     if matches!(fetch.asked[slot], Asked::Not) {
                         fetch.ask(cx, self.inode, slot);
                     }
                 }
             }
-            if fetch.awaits(cx, self.inode) {
+            if fetch.awaits(cx, self.inode) || fetch.awaits_credit(cx, self.inode) {
                 self.under_way.push(fetch);
             } else if fetch.at == cache.version && is_settled {
                 return Err(Failed);
@@ -235,19 +289,71 @@ impl Fetches {
 
     pub(super) fn wait(&self) -> Option<Wait> {
         let oldest = self.under_way.first()?;
+        if oldest.sent_at.is_none() {
+            return Some(Wait::Local("waiting for credit"));
+        }
         Some(Wait::on("fetching from", self.inode, |slot| matches!(oldest.asked[slot], Asked::InSession(_))))
     }
 }
 
 impl Fetch {
+    fn is_of(&self, class: Class) -> bool {
+        self.want.credit().map(Class::of) == Some(class)
+    }
+
+    /// Asks the fewest servers that will do. After a wait for credit, they may have only a later version than before.
+    fn send(&mut self, cx: &mut Context, inode: InodeId, source: Source) {
+        (self.at, self.sent_at) = (source.at, Some(cx.now));
+        self.is_bulk = self.is_of(Class::Stream) && source.is_settled;
+        self.hedge_at = (!self.is_of(Class::Stream)).then_some(cx.now);
+        let (mut slots, class) = (inode.slots(), self.want.credit().map(Class::of));
+        if class.is_none() {
+            // Any server will do, so a home asks its own and other clients spread out. Fragments come from the four that
+            // need no decoding.
+            slots.rotate_left((cx.config.id.0 % SET_SIZE as u64) as usize);
+            slots.sort_by_key(|&slot| cx.config.host != Some(inode.set().server(slot)));
+        }
+        slots.sort_by_key(|&slot| {
+            let session = cx.session(inode, slot);
+            let lags = source.grants.is_some_and(|grants| !grants.is_in_sync(slot));
+            (!session.is_answering(), lags, class.is_some_and(|class| !session.credit().has_room(class)))
+        });
+        let servers = if class.is_none() { 1 } else { DATA_FRAGMENTS };
+        slots[..servers].iter().for_each(|&slot| self.ask(cx, inode, slot));
+    }
+
+    /// Does nothing if the session has no credit left.
     fn ask(&mut self, cx: &mut Context, inode: InodeId, slot: usize) {
+        let (serial, at, server) = (self.serial, self.at, inode.set().server(slot));
+        if self.want.credit().is_some_and(|bytes| !cx.sessions.spend_credit(server, serial, bytes)) {
+            return;
+        }
         self.asked[slot] = Asked::InSession(cx.session(inode, slot).serial());
-        let request = InodeRequest::Fetch { serial: self.serial, at: self.at, want: self.want.clone() };
-        cx.sessions.send_about(inode, slot, request);
+        let request = match self.want.clone() {
+            Want::Fragments(stripes) if self.is_bulk => {
+                Request::BulkFetch(BulkFetch { client: cx.config.id, inode, serial, at, stripes })
+            }
+            want => Request::Inode(inode, InodeRequest::Fetch { serial, at, want }),
+        };
+        cx.sessions.send(server, request);
+    }
+
+    /// If all of a stream's servers are slow, the client's own link is full, and more requests would only fill it
+    /// further. So the two spare servers are asked only once two others have answered, in half the time so far.
+    fn note_answer(&mut self, now: Instant) {
+        let answers = self.asked.iter().filter(|asked| matches!(asked, Asked::Gave(_) | Asked::InVain));
+        if answers.count() == DATA_FRAGMENTS - (SET_SIZE - DATA_FRAGMENTS) {
+            self.hedge_at = self.hedge_at.or(self.sent_at.map(|sent_at| now + (now - sent_at)));
+        }
     }
 
     fn awaits(&self, cx: &Context, inode: InodeId) -> bool {
         (0..SET_SIZE).any(|slot| matches!(self.asked[slot], Asked::InSession(session) if cx.may_answer(inode, slot, session)))
+    }
+
+    fn awaits_credit(&self, cx: &Context, inode: InodeId) -> bool {
+        (0..SET_SIZE)
+            .any(|slot| matches!(self.asked[slot], Asked::Not) && cx.session(inode, slot).is_answering())
     }
 
     /// Fills the cache if enough has arrived, and returns whether it has.

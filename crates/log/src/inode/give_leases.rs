@@ -15,7 +15,7 @@ use sixfold_protocol::runs::{Stripes, stripes_of};
 use sixfold_protocol::{ClientId, Instant, STRIPE};
 
 use super::Inode;
-use super::fetch::is_bulk;
+use super::fetch::{Source, is_bulk};
 use crate::call::Call;
 use crate::engine::Context;
 use crate::follow_ups::Named;
@@ -91,7 +91,7 @@ impl<S: StateMachine> Inode<S> {
         });
         let data = object.read(bytes.clone());
         for want in object.finish().1 {
-            self.fetches.fetch(cx, self.lock.grants(), version, want);
+            self.fetches.fetch(cx, Source::of(&self.lock, &self.pipeline, &self.cache), want);
         }
         let mut stripes = Stripes::default();
         stripes.insert(bytes.start / STRIPE as u64, data.ok()?);

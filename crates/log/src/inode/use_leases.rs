@@ -16,6 +16,7 @@ use sixfold_protocol::timing::{HEDGE_AFTER, PART_LEASE_USED_FOR};
 use sixfold_protocol::{InodeId, Instant};
 
 use super::Inode;
+use super::fetch::Source;
 use crate::call::Call;
 use crate::engine::Context;
 use crate::{Answer, Object, Snapshot, StateMachine, Stop};
@@ -215,13 +216,14 @@ impl<S: StateMachine> Inode<S> {
         let (version, committed) = (self.cache.version, self.seen().unwrap_or(0));
         let mut object = Object::new(self.id, (cx.now, cx.wall), cx.sessions, committed, &mut self.cache);
         let (step, wants) = (S::apply(&mut call.op, &mut object), object.finish().1);
+        let source = Source::of(&self.lock, &self.pipeline, &self.cache);
         let tried = match step {
             Ok(output) => Tried::Answered(Ok(output)),
             Err(Stop::Failed(error)) => Tried::Answered(Err(error)),
             Err(Stop::Missing)
                 if has_left_it_out || self.fetches.is_stream(&self.cache, &call.properties.data) =>
             {
-                wants.into_iter().for_each(|want| self.fetches.fetch(cx, None, version, want));
+                wants.into_iter().for_each(|want| self.fetches.fetch(cx, source, want));
                 call.leased_version = Some(version);
                 Tried::Waiting
             }
@@ -230,7 +232,7 @@ impl<S: StateMachine> Inode<S> {
                 return Tried::ForHome;
             }
         };
-        self.fetches.read_ahead(cx, None, &self.cache, &call.properties.data);
+        self.fetches.read_ahead(cx, source, &self.cache, &call.properties.data);
         tried
     }
 

@@ -9,7 +9,7 @@ use crate::activity::{FileLockWait, FileUsage, Usage};
 use crate::generation::{Greeting, History, Superblock};
 use crate::inventory::{SCOPE_BUCKETS_MAX, Scope};
 use crate::message::{
-    Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
+    BulkFetch, Forward, HeldAdvisoryLocks, Hello, InodeRequest, Lease, Lock, Mode, Needed, Request, Want,
 };
 use crate::query::{BUCKETS, INSPECT_MAX, Query, bucket_of};
 use crate::read_lease::Part;
@@ -61,6 +61,10 @@ impl Validator {
                 return verdict.unwrap_or_else(Verdict::Refuse);
             }
             Request::Query(_, asked) => sender.needs(asked.role()).and_then(|()| query(self.set, asked)),
+            Request::BulkFetch(BulkFetch { client, inode, serial: _, at: _, stripes: wanted }) => self
+                .own(*client)
+                .and_then(|()| in_set(self.set, *inode))
+                .and_then(|()| stripes(wanted, Want::STRIPES_MAX)),
         };
         checked.map_or_else(Verdict::Refuse, |()| Verdict::Allow)
     }
@@ -69,15 +73,17 @@ impl Validator {
     fn hello(&mut self, hello: &Hello) -> Checked {
         let Hello { volume: _, server: _, client, serial: _, host, name } = hello;
         ensure(self.client.is_none(), "a connection has only one hello")?;
-        if self.principal.client_id(client.0) != *client {
-            return Err(Invalid::ForeignId(*client));
-        }
+        self.own(*client)?;
         if host.is_some_and(|host| self.principal.role != Role::Server(host)) {
             return Err(Invalid::ForeignHost(self.principal.role));
         }
         count("the length of a client's name", name.len(), TEXT_BYTES_MAX)?;
         self.client = Some(*client);
         Ok(())
+    }
+
+    fn own(&self, client: ClientId) -> Checked {
+        if self.principal.client_id(client.0) == client { Ok(()) } else { Err(Invalid::ForeignId(client)) }
     }
 }
 

@@ -28,6 +28,10 @@ forms! {
         3 OpenRef { 0 add: Vec<InodeId>, 1 remove: Vec<InodeId> },
         4 Inode(0 inode: InodeId, 1 request: InodeRequest), 5 Query(0 serial: u64, 1 query: Query),
         6 HeldAdvisoryLocks(0 held_advisory_locks: HeldAdvisoryLocks), 7 RenewReadLeases(0 from: Instant),
+        8 BulkFetch(0 fetch: BulkFetch),
+    }
+    struct BulkFetch for message::BulkFetch {
+        0 client: ClientId, 1 inode: InodeId, 2 serial: u64, 3 at: Version, 4 stripes: Range<u64>,
     }
     struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
     struct Hello for message::Hello {

@@ -11,6 +11,7 @@ mod faults;
 mod formats;
 mod fsck;
 mod hostile;
+mod hostile_readers;
 mod interruptions;
 mod monitoring;
 mod mount_options;

@@ -5,6 +5,7 @@
 mod failover;
 mod lock_moves;
 mod recalls;
+mod streams;
 
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;

@@ -2,18 +2,20 @@
 //!
 //! Each delivers in order, at its own pace. A partition holds messages back and loses none. A break
 //! loses any suffix in each direction, and each end hears of it soon, late or never.
+//!
+//! A bulk fetch and its answer keep no order with other messages, as if they had a connection of their own.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use fastrand::Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sixfold_fs::InodeState;
-use sixfold_protocol::ServerId;
 use sixfold_protocol::access::Principal;
 use sixfold_protocol::machine::{Action, Event, LinkId};
-use sixfold_protocol::message::Request;
+use sixfold_protocol::message::{InodeReply, Reply, Request};
 use sixfold_protocol::validate::{Validator, Verdict};
+use sixfold_protocol::{ServerId, wire};
 
 use super::NodeId;
 use super::clock::TrueTime;
@@ -42,11 +44,14 @@ struct Socket {
     inbound: VecDeque<Packet>,
     /// Checks what the caller sends. Only the server's end uses it.
     validator: Validator,
+    /// The serials of the bulk fetches that are on their way to it, or that it has yet to answer.
+    bulk_fetches: FxHashSet<u64>,
 }
 
 struct Packet {
     sent: Duration,
     due: Duration,
+    is_bulk: bool,
     event: Event,
 }
 
@@ -67,13 +72,24 @@ pub(crate) struct Network {
     calls: FxHashMap<(NodeId, ServerId), SocketId>,
     /// From whom to whom nothing gets through that was sent after this time.
     blocked: FxHashMap<(NodeId, NodeId), Duration>,
+    /// The nodes that have a slow link: the bytes that it brings in a second, and when its one queue will be empty.
+    downlinks: FxHashMap<NodeId, (u32, Duration)>,
     arrivals: Agenda<SocketId>,
 }
 
 impl Network {
     pub(super) fn new(time: TrueTime, rng: Rng, delay_micros: u64) -> Self {
-        let (calls, blocked) = Default::default();
-        Self { time, rng, delay_micros, sockets: Vec::new(), calls, blocked, arrivals: Agenda::new() }
+        let (calls, blocked, downlinks) = Default::default();
+        Self {
+            time,
+            rng,
+            delay_micros,
+            sockets: Vec::new(),
+            calls,
+            blocked,
+            downlinks,
+            arrivals: Agenda::new(),
+        }
     }
 
     /// Opens a connection. With a `refusal`, nobody is listening.
@@ -93,6 +109,7 @@ impl Network {
                 severed: false,
                 inbound: VecDeque::new(),
                 validator: Validator::new(principal, ServerId(node_of(server) as u16).set()),
+                bulk_fetches: FxHashSet::default(),
             });
         }
         self.calls.insert((from, server), caller);
@@ -175,6 +192,17 @@ impl Network {
     /// Has `socket` looked at again after `wait`.
     pub(super) fn revisit(&mut self, socket: SocketId, wait: Duration) {
         self.arrivals.book(self.time.get() + wait, socket);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn limit_downlink(&mut self, node: NodeId, bytes_per_second: u32) {
+        self.downlinks.insert(node, (bytes_per_second, Duration::ZERO));
+    }
+
+    /// How many connections a node has ever opened.
+    #[cfg(test)]
+    pub(crate) fn count_calls(&self, node: NodeId) -> usize {
+        self.sockets.iter().step_by(2).filter(|socket| socket.node == node).count()
     }
 
     /// Holds back everything from the first of each pair to the second.
@@ -271,11 +299,26 @@ impl Network {
     }
 
     fn enqueue(&mut self, to: SocketId, delay: Duration, event: Event) {
-        let Socket { open, severed, inbound, .. } = &mut self.sockets[to.0];
+        let is_bulk = match &event {
+            Event::Request(_, Request::BulkFetch(fetch)) => {
+                self.sockets[to.0].bulk_fetches.insert(fetch.serial)
+            }
+            Event::Reply(_, Reply::Inode(_, InodeReply::Fetched(serial, _))) => {
+                self.sockets[to.peer().0].bulk_fetches.remove(serial)
+            }
+            _ => false,
+        };
+        let Socket { node, open, severed, inbound, .. } = &mut self.sockets[to.0];
         if *open && !*severed {
             let sent = self.time.get();
-            let due = inbound.back().map_or(sent, |packet| packet.due).max(sent + delay);
-            inbound.push_back(Packet { sent, due, event });
+            let ahead = inbound.iter().rfind(|packet| packet.is_bulk == is_bulk);
+            let mut due = ahead.map_or(sent, |packet| packet.due).max(sent + delay);
+            if let (Some((rate, free_at)), Event::Reply(_, reply)) = (self.downlinks.get_mut(node), &event) {
+                *free_at = sent.max(*free_at) + Duration::from_secs(wire::size(reply) as u64) / *rate;
+                due = due.max(*free_at + delay);
+            }
+            let place = inbound.partition_point(|packet| packet.due <= due);
+            inbound.insert(place, Packet { sent, due, is_bulk, event });
             self.arrivals.book(due, to);
         }
     }

@@ -1,0 +1,210 @@
+//! A real server's memory stays bounded, whatever read-only sessions ask for and leave unread.
+
+use std::fs;
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use sixfold_cluster::{Access, Connection, Options, Runtime};
+use sixfold_fs::inode::Kind;
+use sixfold_fs::item::Family;
+use sixfold_fs::ops::{self, ReadLink};
+use sixfold_fs::{Client, Config, Locking, NewInode};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
+use sixfold_protocol::message::{Forward, Hello, InodeRequest, Lease, Request, Want};
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::validate::OPEN_REFS_MAX;
+use sixfold_protocol::{ClientId, InodeId, Instant, OpId, ServerId, SetId, Version};
+use sixfold_transport::{Channel, Outgoing, Policy, SystemClock};
+
+use crate::support::{Cluster, Node, eventually, noise};
+
+const MIB: usize = 1 << 20;
+const SERVER: ServerId = ServerId(0);
+
+/// The most memory that the server has ever had, in MiB.
+fn peak_memory(cluster: &Cluster) -> usize {
+    let pid = cluster.pid(Node::Server(0)).expect("the server is running").as_raw_nonzero();
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+}
+
+/// A session that reads nothing.
+struct Deaf {
+    access: Access,
+    id: ClientId,
+    channel: Channel,
+}
+
+impl Deaf {
+    fn open(cluster: &Cluster, number: u64) -> Self {
+        let access = cluster.access(Role::ReadOnly);
+        let (id, channel) = (access.principal().client_id(number), access.call(SERVER).unwrap());
+        let (volume, name) = (access.volume().id(), format!("deaf {number}"));
+        let mut session = Self { access, id, channel };
+        session.send([Request::Hello(Hello {
+            volume,
+            server: SERVER,
+            client: id,
+            serial: 1,
+            host: None,
+            name,
+        })]);
+        session
+    }
+
+    fn send(&mut self, requests: impl IntoIterator<Item = Request>) -> bool {
+        let mut bytes = Vec::new();
+        for request in requests {
+            let mut frame = Vec::new();
+            self.access.encode(Outgoing::Request(request), &mut frame);
+            bytes.extend((frame.len() as u32).to_le_bytes().into_iter().chain(frame));
+        }
+        self.channel.write_all(&bytes).and_then(|()| self.channel.flush()).is_ok()
+    }
+}
+
+/// Has many sessions send batches of the same request, until the server drops them. Returns how much it grew.
+fn flood(
+    cluster: &Cluster,
+    sessions: Range<u64>,
+    batch: usize,
+    request: impl Fn(ClientId, u64) -> Request,
+) -> usize {
+    let before = peak_memory(cluster);
+    let mut sessions = Vec::from_iter(sessions.map(|number| Deaf::open(cluster, number)));
+    let mut serials = 0..;
+    eventually("the server drops them all", || {
+        sessions.retain_mut(|session| {
+            let id = session.id;
+            session.send(serials.by_ref().take(batch).map(|serial| request(id, serial)))
+        });
+        sessions.is_empty()
+    });
+    peak_memory(cluster) - before
+}
+
+/// Waits until the server has settled on a version of an inode.
+fn version(cluster: &Cluster, inode: InodeId) -> Version {
+    let (admin, mut at) = (Connection::open(&cluster.access(Role::Admin), Options::default()).unwrap(), None);
+    eventually("the server hears of the commit", || {
+        let client = admin.client().clone();
+        let answer = admin.block_on(async move { client.ask(SERVER, Query::Inspect(vec![inode])).await });
+        let Ok(Answer::Inspected(copies)) = answer else { return false };
+        let state = copies[0].replica_state;
+        at = Some(state.last).filter(|&last| last == state.committed && last != Version::ZERO);
+        at.is_some()
+    });
+    admin.close();
+    at.unwrap()
+}
+
+#[test]
+fn sessions_that_never_read_their_fragments_cost_only_their_credit() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    // Small writes leave the fragments in the server's memory, where nothing limits how fast they are served.
+    let mut file = fs::File::create(cluster.path(0, "file")).unwrap();
+    noise(1, 2 * MIB).chunks(64 << 10).for_each(|chunk| file.write_all(chunk).unwrap());
+    let inode = InodeId(file.metadata().unwrap().ino());
+    let at = version(&cluster, inode);
+    let fetch = |_, serial| {
+        Request::Inode(inode, InodeRequest::Fetch { serial, at, want: Want::Fragments(0..Want::STRIPES_MAX) })
+    };
+    // A batch of four is within the credit, which is overdrawn only because the replies stay unread.
+    for (sessions, batch) in [(1..17, 4), (17..33, 400)] {
+        let grown = flood(&cluster, sessions, batch, fetch);
+        println!("16 sessions took {grown} MiB with batches of {batch}");
+        assert!(grown < 16 * 24);
+    }
+    fs::write(cluster.path(0, "after"), "").unwrap();
+}
+
+/// A writer that makes the target of each symlink 12 MiB long on its way to the servers.
+struct Inflater(Client);
+
+impl Machine<Sixfold> for Inflater {
+    fn handle(&mut self, event: Event) {
+        self.0.handle(event);
+    }
+
+    fn run(&mut self, actions: &mut Vec<Action>) -> Instant {
+        let due = self.0.run(actions);
+        for action in actions {
+            if let Action::Send(_, Request::Inode(_, InodeRequest::Append { entry, .. })) = action {
+                for (_, target) in Arc::make_mut(entry).change.items.range_mut(Family::Target.keys()) {
+                    *target = Some(vec![b'x'; 12 * MIB].into());
+                }
+            }
+        }
+        due
+    }
+}
+
+#[test]
+fn sessions_that_never_read_a_huge_link_are_dropped_one_by_one() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let access = cluster.access(Role::Client);
+    let config = Config::new(access.volume().id(), 1, access.principal().client_id(1));
+    let client = Client::new(Config { locking: Locking::Eager, ..config }, Arc::new(SystemClock));
+    let (writer, (made, link)) =
+        (Runtime::start(Inflater(client.clone()), &access).unwrap(), mpsc::channel());
+    let new = NewInode { kind: Kind::Symlink, mode: 0o777, uid: 0, gid: 0, device: 0, target: "x".into() };
+    client.clone().spawn(async move {
+        let link = client.create(InodeId::ROOT, "link".into(), new).await.unwrap().0;
+        client.sleep(Duration::from_secs(1)).await;
+        client.leave();
+        made.send(link).unwrap();
+    });
+    writer.wake();
+    let inode = link.recv().unwrap();
+    assert!(fs::read_link(cluster.path(0, "link")).is_err(), "the target is not huge");
+
+    let at = version(&cluster, inode);
+    let grown = flood(&cluster, 1..17, 400, |client, serial| {
+        let forward = Forward {
+            serial,
+            id: OpId { client, counter: serial },
+            op: ops::Request::new(ReadLink, Default::default()).encode(),
+            in_doubt: false,
+            confirmed: 0,
+            seen: None,
+            start_by: Instant(u64::MAX),
+            lease_from: serial.is_multiple_of(4).then_some(Instant(0)),
+            reaches_five: true,
+            is_clean: false,
+            park_for: Duration::ZERO,
+        };
+        let fetch = InodeRequest::Fetch { serial, at, want: Want::Items(Family::Target.keys()) };
+        Request::Inode(
+            inode,
+            if serial.is_multiple_of(2) { InodeRequest::Forward(forward.into()) } else { fetch },
+        )
+    });
+    println!("16 sessions took {grown} MiB");
+    // Each may leave 64 MiB unread, and one reply more.
+    assert!(grown < 16 * (64 + 12));
+    fs::write(cluster.path(0, "after"), "").unwrap();
+}
+
+#[test]
+fn open_references_that_have_been_removed_take_no_memory() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let inodes = Vec::from_iter((1..=1_000_000).map(|number| InodeId::new(number, SetId(0), false)));
+    let mut sessions: Vec<Deaf> = Vec::new();
+    let mut add_and_remove = |number| {
+        let mut session = Deaf::open(&cluster, number);
+        let lists = || inodes.chunks(OPEN_REFS_MAX).map(Vec::from);
+        assert!(session.send(lists().map(|add| Request::OpenRef { add, remove: Vec::new() })));
+        assert!(session.send(lists().map(|remove| Request::OpenRef { add: Vec::new(), remove })));
+        sessions.push(session);
+        sessions.iter_mut().for_each(|session| assert!(session.send([Request::Ping(Lease::default())])));
+        peak_memory(&cluster)
+    };
+    let peaks = Vec::from_iter((1..=10).map(&mut add_and_remove));
+    println!("peaks in MiB: {peaks:?}");
+    assert!(peaks[9] - peaks[1] < 8 * 8);
+}

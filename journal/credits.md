@@ -1,0 +1,63 @@
+# Credits, and a connection for bulk reads
+
+## The problem
+
+**A mount that reads streams starved its own small calls.** `scripts/time-slow-link` gives a mount a link of 1 Gbit/s, has `dd` read some files, and appends a line every 20 ms.
+With 16 streams a line took 4 s, and with 64 the mount lost its sessions. Each stream asked for 8 MiB ahead, whatever the others had asked for, and pongs waited behind all of it. After 50 ms each
+fetch was also sent to the two other servers, which made the queue half as long again.
+
+**A client that never read its answers could make a server grow to 15 GiB.** A request of 40 bytes asks for 512 KiB. The limit for a credential was checked when a connection was
+flushed, and that came after all the replies of a batch had been encoded, for all connections.
+
+## The design
+
+1. **A fetch of fragments spends credit, at the size of its answer.** The answer gives the credit back. A client that has none left waits, and a server drops a connection that overdraws.
+   The server counts the credit from the request until the socket has taken the reply, against the credential's limit too. So a reply is weighed before it exists.
+2. **Small fetches and streams have separate credits and separate queues,** in the client. In each queue the inodes take turns, one fetch each.
+3. **A stream's fetches use a second connection.** It has no session and no pings. It is opened at the first such fetch, and closed after some idle seconds. While it is not up, and when it
+   fails or falls silent, the fetches use the session's connection. So the log never hears of it, and there is no second failure detector.
+
+What may use that connection follows from what needs no order. A fetch names its version, and gets that or nothing. But it must not overtake the log entry that makes that version, so a client with entries in
+flight fetches on the session. An append must stay ahead of the release behind it, so it stays on the session, whatever its size. A server's healing client already has connections of its own.
+
+## What we did not build
+
+**Credits for every request.** A forwarded call may wait for another client, so it would have to give its credit back and win it again, and its answer may bring 256 leases, so its size has no useful bound.
+Nor would it bound a server's memory better: a credential may open thousands of connections, so the limit that binds is the credential's. Those replies are weighed one by one as they are encoded.
+
+**Not reading from a connection that has overdrawn,** instead of dropping it. An honest client never overdraws, and one read of a socket already holds thousands of requests.
+
+**Granting credit in messages,** as SMB does. A fixed amount needs no message, and 2 MiB from each of four servers fills 10 Gbit/s for 7 ms.
+
+## What it gave
+
+`scripts/time-slow-link`, one run of 6 s each, on a machine at load 27 to 42. The link carries 119 MB/s.
+
+| Streams | A small write before: median, slowest, ms | After | MB/s read before, after | Slowest stream ÷ mean before, after |
+|---|---|---|---|---|
+| 1 | 41, 338 | 6, 71 | 110, 118 | |
+| 5 | 379, 768 | 7, 119 | 105, 104 | 0.95, 0.98 |
+| 16 | 1,075, 4,006 | 12, 140 | 70, 111 | 0.50, 0.98 |
+| 64 | 1,562, 3,883, and 12 sessions lost | 14, 106 | 33, 94 | 0.29, 0.94 |
+
+The simulator's link has one queue for all connections, so `farm/streams.rs` shows the credits alone: the slowest write takes 0.2 s, with any number of streams.
+
+On loopback `scripts/time-streams` showed no difference beyond the noise, which was large: two alternating runs each, at load 18 to 34. One reader of frames got 714 and 743 MB/s before and 605 and 690 after,
+and one `dd` 848 and 766 before and 851 and 1,106 after. Eight readers of frames got 4,198 and 3,769 before, and 4,146 and 2,551 after. So a loss of a tenth is not ruled out.
+
+The tests in `hostile_readers.rs` give a server's growth, in MiB:
+
+| | Before | After |
+|---|---|---|
+| 16 sessions fetch cached stripes, and read nothing | 2,096 | 112 at most |
+| 16 sessions read a link whose target is 12 MiB long, and read nothing | 355 | 220 |
+| 8 more sessions each add and remove a million open references | 166 | 15 |
+
+The link had been mended already: a home refuses a stored target that no operation could have made. The open references were kept in a hash table, which never shrinks, and are now in a tree.
+
+## What is left
+
+- A hostile credential can still fill its 4 GiB, with many connections. It can no longer pass that.
+- Pages of items spend no credit, since nobody knows their size ahead. The limit on the answers to one batch stays for them.
+- A stream that is written still delays its mount's small calls, by up to four log entries for each file.
+- The credit is for each server, so a mount that streams from many sets has more under way: 12 MiB for each set.

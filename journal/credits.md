@@ -58,6 +58,6 @@ The link had been mended already: a home refuses a stored target that no operati
 ## What is left
 
 - A hostile credential can still fill its 4 GiB, with many connections. It can no longer pass that.
-- Pages of items spend no credit, since nobody knows their size ahead. The limit on the answers to one batch stays for them.
+- Pages of items spend no credit, since nobody knows their size ahead. The limit on the bytes of answers stays for them.
 - A stream that is written still delays its mount's small calls, by up to four log entries for each file.
 - The credit is for each server, so a mount that streams from many sets has more under way: 12 MiB for each set.

@@ -1,18 +1,44 @@
 //! Work that blocks on the disk. The server hands it out as jobs, and whoever drives the server runs them.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use futures::channel::oneshot::{self, Receiver};
 use sixfold_protocol::Instant;
+use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Data;
 use sixfold_protocol::time::Peak;
-use sixfold_store::{Read, Store};
+use sixfold_store::{Deferred, InventoryRows, Store};
 
-use crate::Result;
 use crate::context::Context;
-use crate::reads::{Reader, Reads};
+use crate::reads::{Queued, Reader, Reads};
 use crate::stalls::{Stalls, Wait, is_slow};
+use crate::sync_point::SyncPoint;
+use crate::{Result, queries};
 
-const LARGE_READ_FRAGMENTS: u64 = 64;
+/// Bounds the memory that the rows of inventories take.
+const INVENTORIES_MAX: usize = 64;
+
+/// The kinds of job that must not wait for each other. Each needs threads of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobQueue {
+    /// Syncs that a writer waits for.
+    Syncs,
+    /// Reads that are large enough to be part of a stream.
+    Streams,
+    /// Reads for this server's healing, or for a peer's.
+    Healing,
+    /// Small reads, and the few background jobs of the store.
+    Other,
+}
+
+/// The query that an inventory will answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Lister {
+    pub link: LinkId,
+    pub serial: u64,
+    pub with_quarantined: bool,
+}
 
 /// Disk work, to be done on any thread.
 pub struct Job(Work);
@@ -20,8 +46,10 @@ pub struct Job(Work);
 enum Work {
     /// A group commit comes with the time at which it began.
     Store(sixfold_store::Job, Option<Instant>),
-    /// A read comes with the time at which it was asked for.
-    Read(Reader, Read, Instant),
+    Read(Queued),
+    Inventory(Lister, Deferred<InventoryRows>),
+    /// A read for a healing task, which is sent the result.
+    ForTask(Box<dyn FnOnce() + Send>),
 }
 
 /// A job that has run.
@@ -30,6 +58,8 @@ pub struct Done(Finished);
 enum Finished {
     Store(sixfold_store::Done, Option<Instant>),
     Read(Reader, Result<Data>, Instant),
+    Inventory(Lister, Result<InventoryRows>),
+    ForTask,
 }
 
 impl Job {
@@ -37,20 +67,25 @@ impl Job {
     pub fn run(self) -> Done {
         Done(match self.0 {
             Work::Store(job, began) => Finished::Store(job.run(), began),
-            Work::Read(reader, read, asked_at) => {
-                Finished::Read(reader, read.load().map(Data::Fragments), asked_at)
+            Work::Read(Queued { reader, read, asked_at, .. }) => {
+                Finished::Read(reader, read.load(), asked_at)
+            }
+            Work::Inventory(lister, rows) => Finished::Inventory(lister, rows.load()),
+            Work::ForTask(read) => {
+                read();
+                Finished::ForTask
             }
         })
     }
 
-    /// Whether this is a sync that a writer waits for, which must never queue behind other work.
-    pub fn is_urgent(&self) -> bool {
-        matches!(&self.0, Work::Store(job, _) if job.is_urgent())
-    }
-
-    /// Whether this reads enough to be part of a stream.
-    pub fn is_large_read(&self) -> bool {
-        matches!(&self.0, Work::Read(_, read, _) if read.count() >= LARGE_READ_FRAGMENTS)
+    /// Where it is to wait for a thread.
+    pub fn queue(&self) -> JobQueue {
+        match &self.0 {
+            Work::Store(job, _) if job.is_urgent() => JobQueue::Syncs,
+            Work::Store(..) => JobQueue::Other,
+            Work::Read(read) => read.queue,
+            Work::Inventory(..) | Work::ForTask(_) => JobQueue::Healing,
+        }
     }
 }
 
@@ -62,14 +97,32 @@ pub(crate) struct DiskJobs {
     disk_time: Peak,
     /// When each running group commit began, oldest first.
     syncs: Vec<Instant>,
+    /// The reads for healing that have not been handed out yet.
+    healing: VecDeque<Work>,
+    inventories: usize,
 }
 
 impl DiskJobs {
+    /// Returns false if there are too many already.
+    pub(crate) fn add_inventory(&mut self, lister: Lister, rows: Deferred<InventoryRows>) -> bool {
+        let has_room = self.inventories < INVENTORIES_MAX;
+        if has_room {
+            self.inventories += 1;
+            self.healing.push_back(Work::Inventory(lister, rows));
+        }
+        has_room
+    }
+
+    pub(crate) fn add_for_task<T: Send + 'static>(&mut self, read: Deferred<T>) -> Receiver<Result<T>> {
+        let (sender, result) = oneshot::channel();
+        // A task that has gone away needs no result.
+        self.healing.push_back(Work::ForTask(Box::new(move || drop(sender.send(read.load())))));
+        result
+    }
+
     pub(crate) fn poll(&mut self, store: &mut Store, reads: &mut Reads, now: Instant) -> Option<Job> {
         let Some(job) = store.poll_job() else {
-            return reads
-                .poll_queued()
-                .map(|(reader, read, asked_at)| Job(Work::Read(reader, read, asked_at)));
+            return reads.poll_queued().map(Work::Read).or_else(|| self.healing.pop_front()).map(Job);
         };
         let began = job.is_urgent().then_some(now);
         self.syncs.extend(began);
@@ -105,6 +158,14 @@ impl DiskJobs {
                 reads.finish(cx, reader, data?);
                 Ok(())
             }
+            Finished::Inventory(Lister { link, serial, with_quarantined }, rows) => {
+                self.inventories -= 1;
+                let (answer, shown) =
+                    (queries::inventory(cx, rows?, with_quarantined)?, SyncPoint::all(cx.store));
+                reads.answer(cx, link, serial, answer, shown);
+                Ok(())
+            }
+            Finished::ForTask => Ok(()),
         }
     }
 

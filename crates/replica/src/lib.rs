@@ -15,6 +15,7 @@ mod jobs;
 mod locks;
 mod node;
 mod operator;
+mod parked;
 mod peering;
 mod queries;
 mod quota;
@@ -37,7 +38,7 @@ use sixfold_store::{Store, StoreError};
 
 use crate::heal::Healer;
 pub use crate::heal::{Abandoned, Collector, Peers, View};
-pub use crate::jobs::{Done, Job};
+pub use crate::jobs::{Done, Job, JobQueue};
 use crate::node::Node;
 pub use crate::quota::{Footprint, Limits};
 pub use crate::sessions::OpenSessions;

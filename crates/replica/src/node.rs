@@ -25,6 +25,7 @@ use std::sync::atomic::AtomicU64;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request};
 use sixfold_protocol::query::{Answer, Health, Query};
@@ -36,8 +37,9 @@ pub(crate) use self::local::Local;
 use crate::acceptor::Acceptor;
 use crate::context::Outbox;
 use crate::heal::Backlog;
-use crate::jobs::{DiskJobs, Done, Job};
+use crate::jobs::{DiskJobs, Done, Job, Lister};
 use crate::locks::LockTable;
+use crate::parked::{Parked, Waiting};
 use crate::peering::Peering;
 use crate::quota::{Footprint, Quotas, Resource};
 use crate::reads::Reads;
@@ -59,6 +61,7 @@ pub(crate) struct Node {
     quotas: Quotas,
     locks: LockTable,
     acceptor: Acceptor,
+    parked: Parked,
     reads: Reads,
     jobs: DiskJobs,
     room: Room,
@@ -83,6 +86,7 @@ impl Node {
             quotas: Quotas::new(limits),
             locks: LockTable::new(now),
             acceptor: Acceptor::new(limits),
+            parked: Parked::new(limits.parked_bytes),
             reads: Reads::new(limits),
             jobs: DiskJobs::default(),
             room: Room::default(),
@@ -101,6 +105,18 @@ impl Node {
     }
 
     pub(crate) fn handle_request(&mut self, link: LinkId, request: Request) -> Result<()> {
+        let Some((earlier, request)) = self.parked.offer(&mut self.store, link, request) else {
+            return Ok(());
+        };
+        self.serve_all(earlier)?;
+        self.serve(link, request)
+    }
+
+    fn serve_all(&mut self, requests: Vec<Waiting>) -> Result<()> {
+        requests.into_iter().try_for_each(|(link, request)| self.serve(link, request))
+    }
+
+    fn serve(&mut self, link: LinkId, request: Request) -> Result<()> {
         match request {
             Request::Hello(hello) => self.handle_hello(link, hello),
             Request::Ping(lease) => self.handle_ping(link, lease),
@@ -169,7 +185,9 @@ impl Node {
         let answer = match query {
             Query::Greet(greeting) => self.handle_greet(link, &greeting),
             Query::Compare(digests) => queries::compare(&context!(self), &digests),
-            Query::Inventory(scope) => queries::inventory(&mut context!(self), &scope)?,
+            Query::Inventory(scope) => {
+                return self.list(Lister { link, serial, with_quarantined: false }, scope);
+            }
             Query::Inspect(inodes) => queries::inspect_all(&mut context!(self), inodes)?,
             Query::RecoveryEntry(inode) => queries::recovery_entry(&mut context!(self), inode)?,
             Query::Copy(inode, oldest, want) => {
@@ -181,7 +199,9 @@ impl Node {
             Query::Report(usage) => self.sessions.keep_report(link, usage, self.now),
             Query::AntiEntropy => Answer::AntiEntropy(self.backlog.request_pass()),
             Query::Superblock => Answer::Greeting(Box::new(self.peering.greeting())),
-            Query::Holdings(scope) => Answer::Inventory(self.store.holdings(&scope)?),
+            Query::Holdings(scope) => {
+                return self.list(Lister { link, serial, with_quarantined: true }, scope);
+            }
             Query::Salvage(step, plan) => {
                 let answer = operator::salvage(step, plan, &mut self.peering, &mut self.backlog, &self.store);
                 self.review_voting();
@@ -190,6 +210,13 @@ impl Node {
             Query::Evict(client) => self.handle_evict(client),
         };
         self.reads.answer(&mut context!(self), link, serial, answer, shown);
+        Ok(())
+    }
+
+    fn list(&mut self, lister: Lister, scope: Scope) -> Result<()> {
+        if !self.jobs.add_inventory(lister, self.store.inventory_rows(scope)) {
+            self.outbox.reply(lister.link, Reply::Answer(lister.serial, Answer::Unable));
+        }
         Ok(())
     }
 
@@ -205,7 +232,12 @@ impl Node {
         self.reads.send_synced_answers(&mut context!(self));
         self.backlog.forget_synced(&self.store);
         while let Some(inode) = self.store.poll_prefetched() {
+            let waiting = self.parked.take(inode);
+            self.serve_all(waiting)?;
             self.locks.note_ready(inode);
+        }
+        while let Some((link, query)) = self.parked.poll_query(&self.store) {
+            self.serve(link, query)?;
         }
         while let Some(inode) = self.locks.poll_touched() {
             let is_ready = self.acceptor.is_synced(inode) && !self.store.is_prefetching(inode);
@@ -219,7 +251,6 @@ impl Node {
         while let Some((inode, stripes)) = self.store.poll_damaged() {
             self.backlog.note_damage(inode, stripes);
         }
-        self.reads.end_batch();
         self.outbox.move_to(actions);
         Ok(self.next_tick())
     }
@@ -227,6 +258,7 @@ impl Node {
     fn tick(&mut self) -> Result<()> {
         self.ticked_at = self.now;
         self.store.tick(self.now);
+        self.reads.tick();
         if self.peering.end_loss_if_synced(&self.store) {
             self.locks.note_all_caught_up();
         }

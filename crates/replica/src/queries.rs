@@ -1,12 +1,11 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
-use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
 use sixfold_protocol::{InodeId, Version};
-use sixfold_store::Store;
+use sixfold_store::{InventoryRows, Store};
 
 use crate::context::Context;
 use crate::sync_point::SyncPoint;
@@ -18,10 +17,10 @@ const LOCK_BYTES_MAX: usize = 512 << 10;
 /// What must be synced before a query's answer may leave.
 pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
     match query {
-        Query::Compare(_) | Query::Inventory(_) | Query::Holdings(_) => SyncPoint::all(store),
+        Query::Compare(_) => SyncPoint::all(store),
         Query::Inspect(inodes) => SyncPoint::of(store, inodes),
         Query::RecoveryEntry(inode) => SyncPoint::of(store, &[*inode]),
-        // The answer to `Copy` is held back once its data has been read, and the rest show no copy.
+        // A copy or an inventory is held back once it has been read, and the rest show no copy.
         _ => SyncPoint::default(),
     }
 }
@@ -38,8 +37,12 @@ pub(crate) fn compare(cx: &Context, theirs: &[u64]) -> Answer {
     if may_list(cx) { Answer::Buckets(differing.collect()) } else { Answer::Unable }
 }
 
-pub(crate) fn inventory(cx: &mut Context, scope: &Scope) -> Result<Answer> {
-    Ok(if may_list(cx) { Answer::Inventory(cx.store.inventory(scope)?) } else { Answer::Unable })
+pub(crate) fn inventory(cx: &mut Context, rows: InventoryRows, with_quarantined: bool) -> Result<Answer> {
+    Ok(match with_quarantined {
+        true => Answer::Inventory(cx.store.holdings(rows)?),
+        false if may_list(cx) => Answer::Inventory(cx.store.inventory(rows)?),
+        false => Answer::Unable,
+    })
 }
 
 pub(crate) fn recovery_entry(cx: &mut Context, inode: InodeId) -> Result<Answer> {
@@ -87,6 +90,7 @@ fn advisory_locks(store: &mut Store, inode: InodeId, at: Version) -> Result<Vec<
         && bytes < LOCK_BYTES_MAX
         && let Some(page) = store.items(inode, at, keys.clone())?
     {
+        let page = page.load()?;
         bytes += page.items.iter().map(|(key, value)| key.0.len() + value.len()).sum::<usize>();
         locks.extend(page.items.iter().filter_map(|(key, _)| AdvisoryLockId::from_key(key)));
         keys.start = page.end;

@@ -22,8 +22,11 @@ pub struct Limits {
     pub bare_promises: usize,
     /// Reads that wait for the disk. One more is answered as if the server lacked the version.
     pub reads: usize,
-    /// Bytes of items and answers that one batch of requests may ask for. The rest are refused in the same way.
+    /// Bytes of items and answers in one tick. The rest are refused in the same way.
     pub answer_bytes: usize,
+    /// Bytes of requests that wait for their inodes to be read from the index, in all. For one more, the server reads
+    /// the index itself, and everybody waits.
+    pub parked_bytes: usize,
     /// Bytes of forwarded operations and their results. One more is handed back as late, to be sent again.
     pub forward_bytes: usize,
     /// Bytes of the home's cache and of its records of read leases, in all. The least recently used inodes go.
@@ -50,6 +53,7 @@ impl Default for Limits {
             // More than a thousand clients read ahead.
             reads: 16_384,
             answer_bytes: 256 << 20,
+            parked_bytes: 64 << 20,
             forward_bytes: 2 << 30,
             // About 100,000 inodes, whose locks take each server of the set another 30 MB.
             home_bytes: 512 << 20,
@@ -72,6 +76,7 @@ impl Limits {
             bare_promises: 24,
             reads: 1024,
             answer_bytes: 4 << 20,
+            parked_bytes: 64 << 10,
             forward_bytes: 8 << 20,
             home_bytes: 8 << 20,
             buffered_bytes: 1 << 20,

@@ -16,25 +16,34 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{BulkFetch, Data, InodeReply, Reply, Want};
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::{ClientId, InodeId, Instant, Version, wire};
-use sixfold_store::Read;
+use sixfold_store::Deferred;
 
 use crate::context::Context;
+use crate::jobs::JobQueue;
 use crate::sync_point::SyncPoint;
 use crate::{Limits, Result, invariants};
 
 /// Bounds the memory that answers take while the disk is stuck.
 const HELD_ANSWERS_MAX: usize = 512;
+const LARGE_READ_FRAGMENTS: u64 = 64;
 
 #[derive(Default)]
 pub(crate) struct Reads {
     limits: Limits,
     /// By credential, the reads that wait for the disk. They count even after their sessions have ended.
     on_disk: HashMap<CredentialPrefix, usize>,
-    /// By credential, the bytes of items and answers that this batch of requests has asked for.
+    /// By credential, the bytes of items and answers that have been sent since the last tick.
     answer_bytes: HashMap<CredentialPrefix, usize>,
     /// Reads that need the disk, and have not been handed out as jobs yet.
-    queued: VecDeque<(Reader, Read, Instant)>,
+    queued: VecDeque<Queued>,
     held: Vec<HeldAnswer>,
+}
+
+pub(crate) struct Queued {
+    pub reader: Reader,
+    pub read: Deferred<Data>,
+    pub queue: JobQueue,
+    pub asked_at: Instant,
 }
 
 /// The request that some data will answer.
@@ -106,52 +115,60 @@ impl Reads {
 
     fn read(&mut self, cx: &mut Context, reader: Reader, want: Want) -> Result<()> {
         let (Reader { inode, at, .. }, credential) = (reader, reader.client.credential());
-        let data = match want {
+        let mut queue = JobQueue::Other;
+        let read = match want {
             _ if !self.may_answer(credential) => None,
             _ if cx.store.replica(inode)?.replica_state.partial => None,
-            Want::Items(keys) if keys.start < keys.end => cx.store.items(inode, at, keys)?.map(Data::Items),
+            Want::Items(keys) if keys.start < keys.end => {
+                cx.store.items(inode, at, keys)?.map(|read| read.map(Data::Items))
+            }
             Want::Extents(from) => {
-                cx.store.extents(inode, at, from)?.map(|(extents, end)| Data::Extents(extents, end))
+                cx.store.extents(inode, at, from)?.map(|read| read.map(|(all, end)| Data::Extents(all, end)))
             }
             Want::Fragments(stripes) if !stripes.is_empty() => {
-                match cx.store.fragments(inode, at, stripes)? {
-                    Some(read) if read.needs_disk() => {
-                        // A client that finds this disk slow asks other servers and goes on, so its reads can pile up here.
-                        let on_disk = self.on_disk.entry(credential).or_default();
-                        if *on_disk < self.limits.reads {
-                            *on_disk += 1;
-                            self.queued.push_back((reader, read, cx.now));
-                            return Ok(());
-                        }
-                        None
+                cx.store.fragments(inode, at, stripes)?.map(|read| {
+                    if read.count() >= LARGE_READ_FRAGMENTS {
+                        queue = JobQueue::Streams;
                     }
-                    read => read.map(Read::load).transpose()?.map(Data::Fragments),
-                }
+                    Deferred::new(read.needs_disk(), || read.load().map(Data::Fragments))
+                })
             }
             Want::Items(_) | Want::Fragments(_) => None,
         };
-        // Fragments that are in memory are shared with the store, and take no more room until they are sent.
-        if let Some(listed @ (Data::Items(_) | Data::Extents(..))) = &data {
-            *self.answer_bytes.entry(credential).or_default() += wire::size(listed);
+        // A client that finds this disk slow asks other servers and goes on, so its reads can pile up here.
+        let on_disk = self.on_disk.entry(credential).or_default();
+        match read.filter(|read| !read.needs_disk() || *on_disk < self.limits.reads) {
+            Some(read) if read.needs_disk() => {
+                *on_disk += 1;
+                let queue = if reader.is_copy { JobQueue::Healing } else { queue };
+                self.queued.push_back(Queued { reader, read, queue, asked_at: cx.now });
+            }
+            read => self.send(cx, reader, read.map(Deferred::load).transpose()?),
         }
-        self.send(cx, reader, data);
         Ok(())
     }
 
-    /// A read that needs the disk, and when it was asked for. Its data must come back through [`finish`](Self::finish).
-    pub(crate) fn poll_queued(&mut self) -> Option<(Reader, Read, Instant)> {
+    /// A read that needs the disk. Its data must come back through [`finish`](Self::finish).
+    pub(crate) fn poll_queued(&mut self) -> Option<Queued> {
         self.queued.pop_front()
     }
 
+    /// Pages are weighed only now, so many may have been started within the limit that end beyond it.
     pub(crate) fn finish(&mut self, cx: &mut Context, reader: Reader, data: Data) {
-        *self.on_disk.entry(reader.client.credential()).or_default() -= 1;
-        self.send(cx, reader, Some(data));
+        let credential = reader.client.credential();
+        *self.on_disk.entry(credential).or_default() -= 1;
+        self.send(cx, reader, Some(data).filter(|_| self.may_answer(credential)));
     }
 
     fn send(&mut self, cx: &mut Context, reader: Reader, data: Option<Data>) {
         let Reader { link, serial, inode, at, .. } = reader;
-        if let Some(Data::Fragments(fragments)) = &data {
-            invariants::check_fragments(inode, fragments);
+        match &data {
+            // Credit bounds the memory of fragments.
+            Some(Data::Fragments(fragments)) => invariants::check_fragments(inode, fragments),
+            Some(page) => {
+                *self.answer_bytes.entry(reader.client.credential()).or_default() += wire::size(page)
+            }
+            None => {}
         }
         if reader.is_copy {
             let answer = data.map_or(Answer::Unable, |data| Answer::Copied(at, data));
@@ -161,12 +178,12 @@ impl Reads {
         }
     }
 
-    /// Whether a credential has any of its quota left in this batch of requests.
+    /// Whether a credential has any of its quota left in this tick.
     pub(crate) fn may_answer(&self, credential: CredentialPrefix) -> bool {
         self.answer_bytes.get(&credential).copied().unwrap_or(0) < self.limits.answer_bytes
     }
 
-    pub(crate) fn end_batch(&mut self) {
+    pub(crate) fn tick(&mut self) {
         self.answer_bytes.clear();
     }
 

@@ -20,7 +20,7 @@ use crate::format::{
     self,
     row::{self, Kind},
 };
-use crate::lookup::SpanLookups;
+use crate::lookup::Lookups;
 use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
 use crate::span::{Dead, Place, Spans, not_empty};
@@ -59,7 +59,7 @@ pub(crate) struct Checkpoint {
     changed: Vec<Changed>,
     tombstones: QueueChange,
     /// The reads that need the index as it is before this checkpoint.
-    lookups: SpanLookups,
+    lookups: Lookups,
     /// The addresses that are reserved for the memtable's fragments.
     room: Range<u64>,
     /// As of when the checkpoint began. Running it adds what it frees.
@@ -82,7 +82,7 @@ impl Checkpoint {
         memtable: Arc<Memtable>,
         changed: Vec<Changed>,
         tombstones: QueueChange,
-        lookups: SpanLookups,
+        lookups: Lookups,
         room: Range<u64>,
         mark: Mark,
         wal_kept_bytes: u64,

@@ -13,10 +13,13 @@ use sixfold_protocol::{FRAGMENT, InodeId};
 use crate::disk::{BLOCK, Cache};
 use crate::error::Result;
 use crate::extent_store;
-use crate::lookup::SpanLookup;
+use crate::lookup::Lookup;
 use crate::reclaim::ReadGuard;
 use crate::span::{CHECKSUM, Place, STRIDE, Span, Spans};
 use crate::storage::Storage;
+
+/// Some stripes, and the search for the whole of each span in the index that has any of them.
+pub(crate) type SpanLookup = (Range<u64>, Arc<Lookup<Vec<Span>>>);
 
 /// Some fragments of one version of an inode, whatever is logged or freed before they are loaded.
 pub struct Read {
@@ -24,7 +27,7 @@ pub struct Read {
     inode: InodeId,
     /// The spans and holes that lie over the index, in order.
     newer: Vec<Span>,
-    lookup: Option<Arc<SpanLookup>>,
+    lookup: Option<SpanLookup>,
     _guard: ReadGuard,
 }
 
@@ -33,7 +36,7 @@ impl Read {
         storage: Arc<Storage>,
         inode: InodeId,
         newer: Vec<Span>,
-        lookup: Option<Arc<SpanLookup>>,
+        lookup: Option<SpanLookup>,
         guard: ReadGuard,
     ) -> Self {
         assert!(newer.is_sorted_by(|a, b| a.stripes.end <= b.stripes.start));
@@ -47,7 +50,7 @@ impl Read {
 
     /// At most how many fragments it covers.
     pub fn count(&self) -> u64 {
-        let looked_up = self.lookup.as_ref().map_or(0..0, |lookup| lookup.stripes());
+        let looked_up = self.lookup.as_ref().map_or(0..0, |(stripes, _)| stripes.clone());
         let others = self.newer.iter().filter(|span| !looked_up.contains(&span.stripes.start));
         others.map(Span::count).sum::<u64>() + (looked_up.end - looked_up.start)
     }
@@ -55,9 +58,8 @@ impl Read {
     /// Gets the fragments. Damaged ones are left out. An error is of the index, and is final for the store.
     pub fn load(self) -> Result<FragmentRange> {
         let mut spans = self.newer;
-        if let Some(lookup) = self.lookup {
-            let stored =
-                lookup.spans(&self.storage)?.into_iter().filter_map(|span| span.within(&lookup.stripes()));
+        if let Some((stripes, lookup)) = self.lookup {
+            let stored = lookup.found(&self.storage)?.into_iter().filter_map(|span| span.within(&stripes));
             let mut all = Spans::default();
             stored.chain(spans).for_each(|span| all.cover(span, drop));
             spans = all.iter().collect();

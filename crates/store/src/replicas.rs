@@ -3,7 +3,7 @@
 //! An inode that is not in memory is exactly as the index has it, and has no log entries with bulk fragments. So a
 //! miss can be served from the index at any time, also while a checkpoint is committing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ use sixfold_protocol::query::{BUCKETS, bucket_of};
 use crate::checkpoint::Mark;
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
+use crate::lookup::Deferred;
 use crate::prefetch::{Prefetch, Prefetcher};
 use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
@@ -25,7 +26,7 @@ use crate::tombstones::{QueueChange, TombstoneBatch, TombstoneQueue};
 /// For each inode that comes into the cache, this many are considered for eviction.
 const EVICTION_STEP: usize = 8;
 
-/// A page of an inventory ends once it has taken this many rows. Clients wait while it is read.
+/// A page of an inventory ends once it has taken this many rows.
 const PAGE_ROWS: usize = 2000;
 /// A row counts once more for each this many bytes, since a writer can make a row take megabytes.
 const ROW_BYTES: usize = 4096;
@@ -111,6 +112,38 @@ pub(crate) struct Cached {
     counts: Counts,
     /// Whether anybody has asked for the inode since the hand last passed.
     used: bool,
+}
+
+/// What the index had for a page of an inventory, and one row more if there is one.
+pub struct InventoryRows {
+    scope: Scope,
+    /// How many checkpoints had finished when the rows were asked for.
+    checkpoints: u64,
+    rows: VecDeque<(InodeId, State)>,
+}
+
+impl InventoryRows {
+    fn read(storage: &Storage, scope: Scope, checkpoints: u64) -> Result<Self> {
+        let (mut rows, mut from, mut room) = (VecDeque::new(), scope.from, PAGE_ROWS);
+        'page: for &bucket in &scope.buckets {
+            let mut keys = row::bucket(bucket);
+            keys.start = from.take().map_or(keys.start, row::inode);
+            for row in storage.values::<format::InodeRow>(keys) {
+                let row = row?;
+                let (inode, is_beyond) = (row.inode, room == 0);
+                if bucket_of(inode) != bucket {
+                    return Err(StoreError::Bug(format!("the row of inode {inode} is in bucket {bucket}")));
+                }
+                let state = state_in(row, inode)?;
+                room = room.saturating_sub(1 + state.weight() / ROW_BYTES);
+                rows.push_back((inode, state));
+                if is_beyond {
+                    break 'page;
+                }
+            }
+        }
+        Ok(Self { scope, checkpoints, rows })
+    }
 }
 
 /// An inode as a checkpoint is to write it.
@@ -218,13 +251,23 @@ impl Replicas {
         self.tombstones.requeue(batch);
     }
 
-    /// `changed` are the inodes that have been updated since the last finished checkpoint began.
+    pub(crate) fn inventory_rows(&self, scope: Scope) -> Deferred<InventoryRows> {
+        let (storage, checkpoints) = (self.storage.clone(), self.finished);
+        Deferred::new(true, move || InventoryRows::read(&storage, scope, checkpoints))
+    }
+
+    /// `changed` are the inodes that have been updated since the last finished checkpoint began. If that checkpoint
+    /// finished after the rows were asked for, some may be out of date and not among those, so all are read again.
     pub(crate) fn inventory(
         &mut self,
-        scope: &Scope,
+        mut read: InventoryRows,
         with_quarantined: bool,
         changed: impl Iterator<Item = InodeId>,
     ) -> Result<Page> {
+        if read.checkpoints != self.finished {
+            read = InventoryRows::read(&self.storage, read.scope, self.finished)?;
+        }
+        let InventoryRows { scope, mut rows, .. } = read;
         let buckets = BTreeSet::from_iter(&scope.buckets);
         let changed: BTreeSet<_> = changed
             .map(|inode| (bucket_of(inode), inode))
@@ -236,24 +279,17 @@ impl Replicas {
         };
         let (mut page, mut from, mut room) = (Page::default(), scope.from, PAGE_ROWS);
         for &bucket in &scope.buckets {
-            let (from, mut keys) = (from.take(), row::bucket(bucket));
-            keys.start = from.map_or(keys.start, row::inode);
-            let from = from.unwrap_or_default();
+            let from = from.take().unwrap_or_default();
             let mut cached = changed.range((bucket, from)..=(bucket, InodeId(u64::MAX))).peekable();
-            let mut rows = self.storage.values::<format::InodeRow>(keys);
-            let (mut row, mut digests) = (rows.next().transpose()?, Vec::new());
-            while let Some(inode) =
-                cached.peek().map(|key| key.1).into_iter().chain(row.as_ref().map(|row| row.inode)).min()
+            let mut digests = Vec::new();
+            while let next_row = rows.front().map(|row| row.0).filter(|&inode| bucket_of(inode) == bucket)
+                && let Some(inode) = cached.peek().map(|key| key.1).into_iter().chain(next_row).min()
             {
                 if room == 0 {
                     page.next = Some(inode);
                     break;
                 }
-                let stored =
-                    row.take_if(|row| row.inode == inode).map(|row| state_in(row, inode)).transpose()?;
-                if stored.is_some() {
-                    row = rows.next().transpose()?;
-                }
+                let stored = rows.pop_front_if(|row| row.0 == inode).map(|row| row.1);
                 room = room.saturating_sub(1 + stored.as_ref().map_or(0, State::weight) / ROW_BYTES);
                 let newest = cached.next_if(|key| key.1 == inode).map(|_| &*self.cache[&inode].state);
                 if let Some((state, digest)) =
@@ -263,7 +299,6 @@ impl Replicas {
                     digests.push((inode, digest));
                 }
             }
-            drop(rows);
             self.audit(bucket, from, page.next, &digests)?;
             if page.next.is_some() {
                 break;

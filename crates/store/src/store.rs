@@ -18,13 +18,13 @@ use crate::error::Result;
 use crate::extent_store::ExtentStore;
 use crate::format::row;
 use crate::job::{Done, Job, Work};
-use crate::lookup::SpanLookups;
+use crate::lookup::{Deferred, Lookups};
 use crate::memtable::Memtables;
 use crate::prefetch::Prefetcher;
 use crate::reclaim::Reclaimer;
 use crate::record::LoggedRecord;
 use crate::recover::{Recovered, recover};
-use crate::replicas::Replicas;
+use crate::replicas::{InventoryRows, Replicas};
 use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
 use crate::storage::{Storage, check_key};
@@ -37,6 +37,9 @@ use crate::{
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
 const PAGE_SPANS: usize = 2048;
+
+/// Extents in order, and the stripe up to which they are complete.
+pub type Extents = (Vec<Extent>, u64);
 
 /// One server's replicas, durable and checksummed.
 ///
@@ -53,7 +56,7 @@ pub struct Store {
     wal: Wal,
     extent_store: ExtentStore,
     reclaimer: Reclaimer,
-    lookups: SpanLookups,
+    lookups: Lookups,
     prefetcher: Prefetcher,
     scrubber: Scrubber,
     repacker: Repacker,
@@ -118,7 +121,7 @@ impl Store {
             wal,
             extent_store,
             reclaimer: Reclaimer::default(),
-            lookups: SpanLookups::default(),
+            lookups: Lookups::default(),
             prefetcher: Prefetcher::default(),
             scrubber: Scrubber::new(mark.scrub_cursor),
             repacker: Repacker::new(mark.stranded_bytes),
@@ -204,6 +207,11 @@ impl Store {
         }
     }
 
+    /// Whether a call about an inode would find its replica in memory.
+    pub fn is_in_memory(&self, inode: InodeId) -> bool {
+        self.replicas.is_in_memory(inode)
+    }
+
     /// Whether an inode waits for that job. [`poll_prefetched`](Self::poll_prefetched) will then return it.
     pub fn is_prefetching(&self, inode: InodeId) -> bool {
         self.prefetcher.is_waiting(inode)
@@ -214,31 +222,36 @@ impl Store {
         self.prefetcher.poll_finished()
     }
 
-    /// The first items in `keys`, at a version that the replica [holds](Replica::holds); else `None`.
-    pub fn items(&mut self, inode: InodeId, at: Version, keys: Range<Key>) -> Result<Option<Page>> {
-        self.view(inode, at)?.map(|view| view.items(keys)).transpose()
+    /// Prepares to read the first items in `keys`, at a version that the replica [holds](Replica::holds); else `None`.
+    /// Like the next two methods, this reads nothing but the inode's own row.
+    pub fn items(&mut self, inode: InodeId, at: Version, keys: Range<Key>) -> Result<Option<Deferred<Page>>> {
+        Ok(self.view(inode, at)?.map(|(view, lookups)| view.items(keys, lookups)))
     }
 
-    /// The first extents from stripe `from` on, and the stripe up to which they are complete.
-    pub fn extents(&mut self, inode: InodeId, at: Version, from: u64) -> Result<Option<(Vec<Extent>, u64)>> {
-        let Some(view) = self.view(inode, at)? else { return Ok(None) };
-        let (spans, end) = view.spans(from..u64::MAX, PAGE_SPANS)?;
-        Ok(Some((read::extents(&spans), end)))
+    /// Prepares to read the first extents from stripe `from` on.
+    pub fn extents(&mut self, inode: InodeId, at: Version, from: u64) -> Result<Option<Deferred<Extents>>> {
+        let Some((view, lookups)) = self.view(inode, at)? else { return Ok(None) };
+        Ok(Some(
+            view.spans(from..u64::MAX, PAGE_SPANS, lookups).map(|(spans, end)| (read::extents(&spans), end)),
+        ))
     }
 
-    /// Prepares to read the fragments of `stripes`. This reads nothing but the inode's own row.
+    /// Prepares to read the fragments of `stripes`.
     pub fn fragments(&mut self, inode: InodeId, at: Version, stripes: Range<u64>) -> Result<Option<Read>> {
-        let Some(view) = self.view(inode, at)? else { return Ok(None) };
+        let Some((view, lookups)) = self.view(inode, at)? else { return Ok(None) };
         let (newer, in_index) = view.newer_spans(&mut stripes.clone(), usize::MAX);
+        let lookup = in_index.map(|stripes| {
+            (stripes.clone(), lookups.add(move |storage| storage.spans(inode, stripes.clone()).collect()))
+        });
         let spans = newer.within(stripes).map(|span| self.extent_store.readable(span)).collect();
-        let lookup = in_index.map(|stripes| self.lookups.add(inode, stripes));
         Ok(Some(Read::new(self.storage.clone(), inode, spans, lookup, self.reclaimer.guard())))
     }
 
-    fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<View<'_>>> {
+    fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<(View<'_>, &mut Lookups)>> {
         let replica = self.replicas.get(inode)?.replica();
         let prepared = replica.entries_through(at).filter(|_| !replica.is_written_off());
-        Ok(prepared.map(|entries| View::new(&self.storage, inode, &self.memtables, entries)))
+        let view = prepared.map(|entries| View::new(&self.storage, inode, &self.memtables, entries));
+        Ok(view.map(|view| (view, &mut self.lookups)))
     }
 
     /// Fragments that a read or the scrub found bad. They may have been overwritten since.
@@ -251,14 +264,19 @@ impl Store {
         self.replicas.digests()
     }
 
-    /// A page of the inodes that have a log entry or are partial, and are not deleted.
-    pub fn inventory(&mut self, scope: &Scope) -> Result<inventory::Page> {
-        self.replicas.inventory(scope, false, self.memtables.inodes())
+    /// Prepares to read what the index has for a page of an [`inventory`](Self::inventory).
+    pub fn inventory_rows(&self, scope: Scope) -> Deferred<InventoryRows> {
+        self.replicas.inventory_rows(scope)
+    }
+
+    /// A page of the inodes that have a log entry or are partial, and are not deleted, as they are now.
+    pub fn inventory(&mut self, rows: InventoryRows) -> Result<inventory::Page> {
+        self.replicas.inventory(rows, false, self.memtables.inodes())
     }
 
     /// What the [`inventory`](Self::inventory) would be if every quarantine ended.
-    pub fn holdings(&mut self, scope: &Scope) -> Result<inventory::Page> {
-        self.replicas.inventory(scope, true, self.memtables.inodes())
+    pub fn holdings(&mut self, rows: InventoryRows) -> Result<inventory::Page> {
+        self.replicas.inventory(rows, true, self.memtables.inodes())
     }
 
     /// Whether an inode is **unsettled**: it has prepared entries, an unused promise or work for garbage collection,
@@ -290,8 +308,8 @@ impl Store {
     }
 
     /// About `count` of the tombstones that have waited longest. A tombstone joins the queue at a checkpoint.
-    pub fn oldest_tombstones(&self, count: usize) -> Result<TombstoneBatch> {
-        self.replicas.tombstones().oldest(&self.storage, count)
+    pub fn oldest_tombstones(&self, count: usize) -> Deferred<TombstoneBatch> {
+        self.replicas.tombstones().oldest(self.storage.clone(), count)
     }
 
     /// Takes a batch off the front of the queue, and puts the inodes that are still in the batch at the back.

@@ -6,11 +6,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use sixfold_protocol::InodeId;
 
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
+use crate::lookup::Deferred;
 use crate::storage::Storage;
 
 /// The most ids in one row.
@@ -57,9 +59,15 @@ impl TombstoneQueue {
         !self.fresh.is_empty()
     }
 
-    pub(crate) fn oldest(&self, storage: &Storage, about: usize) -> Result<TombstoneBatch> {
-        let mut batch = TombstoneBatch { inodes: Vec::new(), end: self.waiting.start };
-        for number in self.waiting.clone().take(BATCH_ROWS_MAX) {
+    /// No checkpoint removes these rows before their batch has been [requeued](Self::requeue).
+    pub(crate) fn oldest(&self, storage: Arc<Storage>, about: usize) -> Deferred<TombstoneBatch> {
+        let rows = self.waiting.clone();
+        Deferred::new(!rows.is_empty(), move || Self::read(&storage, rows, about))
+    }
+
+    fn read(storage: &Storage, rows: Range<u64>, about: usize) -> Result<TombstoneBatch> {
+        let mut batch = TombstoneBatch { inodes: Vec::new(), end: rows.start };
+        for number in rows.take(BATCH_ROWS_MAX) {
             let ids = storage.get::<Vec<format::InodeId>>(&row::queued_tombstones(number))?;
             batch.inodes.extend(ids.ok_or_else(|| StoreError::Bug("a row of tombstones is missing".into()))?);
             batch.end = number + 1;

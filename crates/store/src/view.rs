@@ -14,6 +14,7 @@ use sixfold_protocol::item::{Key, Page};
 
 use crate::error::Result;
 use crate::format::row;
+use crate::lookup::{Deferred, Lookups};
 use crate::memtable::{Delta, Memtables, Older};
 use crate::span::{Dead, Place, Span, Spans};
 use crate::storage::Storage;
@@ -21,8 +22,11 @@ use crate::storage::Storage;
 const PAGE_ITEMS: usize = 512;
 const PAGE_BYTES: usize = 256 << 10;
 
+/// An item without a value is one that has been deleted.
+type Items = BTreeMap<Key, Option<Bytes>>;
+
 pub(crate) struct View<'a> {
-    storage: &'a Storage,
+    storage: &'a Arc<Storage>,
     inode: InodeId,
     memtables: &'a Memtables,
     prepared: Delta,
@@ -30,7 +34,7 @@ pub(crate) struct View<'a> {
 
 impl<'a> View<'a> {
     pub(crate) fn new(
-        storage: &'a Storage,
+        storage: &'a Arc<Storage>,
         inode: InodeId,
         memtables: &'a Memtables,
         entries: &[Arc<LogEntry>],
@@ -42,32 +46,54 @@ impl<'a> View<'a> {
         Self { storage, inode, memtables, prepared }
     }
 
-    /// The first items in `keys`. The page is empty only if there are none.
-    pub(crate) fn items(&self, mut keys: Range<Key>) -> Result<Page> {
-        while !keys.is_empty() {
-            let page = self.page(keys.clone())?;
-            if !page.items.is_empty() {
-                return Ok(page);
-            }
-            keys.start = page.end;
+    /// The first items in `keys`. The page may be empty although there are more, if many have just been deleted.
+    pub(crate) fn items(&self, mut keys: Range<Key>, lookups: &mut Lookups) -> Deferred<Page> {
+        let (deltas, shows_index) = if keys.is_empty() { (Vec::new(), false) } else { self.deltas() };
+        let mut newer = Items::new();
+        for delta in deltas {
+            let changed = delta.items();
+            let changed = changed.range(keys.clone()).map(|(key, value)| (key.clone(), value.clone()));
+            take_page(changed, &mut newer, &mut keys.end);
         }
-        Ok(Page { items: Vec::new(), end: keys.end })
+        let (storage, inode, end) = (self.storage.clone(), self.inode, keys.end.clone());
+        let lookup =
+            shows_index.then(|| lookups.add(move |storage| stored_page(storage, inode, keys.clone())));
+        Deferred::new(shows_index, move || {
+            let stored = lookup.map(|lookup| lookup.found(&storage)).transpose()?;
+            let (mut items, mut end) = stored.unwrap_or((Items::new(), end));
+            items.extend(newer);
+            items.split_off(&end);
+            let mut page = Items::new();
+            take_page(items.into_iter().filter(|(_, value)| value.is_some()), &mut page, &mut end);
+            Ok(Page { items: page.into_iter().filter_map(|(key, value)| Some((key, value?))).collect(), end })
+        })
     }
 
     /// The spans in `stripes` that are not holes, and the stripe up to which that is all of them. It
     /// stops early rather than take more than `limit` spans from one memtable or from the index.
-    pub(crate) fn spans(&self, mut stripes: Range<u64>, limit: usize) -> Result<(Vec<Span>, u64)> {
-        let (mut spans, in_index) = self.newer_spans(&mut stripes, limit);
-        if let Some(in_index) = in_index {
-            let mut rows = self.storage.spans(self.inode, in_index);
-            let stored = rows.by_ref().take(limit).collect::<Result<Vec<_>>>()?;
-            if stored.len() == limit {
-                stripes.end = rows.next().transpose()?.map_or(stripes.end, |span| span.stripes.start);
+    pub(crate) fn spans(
+        &self,
+        mut stripes: Range<u64>,
+        limit: usize,
+        lookups: &mut Lookups,
+    ) -> Deferred<(Vec<Span>, u64)> {
+        let (newer, in_index) = self.newer_spans(&mut stripes, limit);
+        let (storage, inode) = (self.storage.clone(), self.inode);
+        let lookup = in_index.map(|stripes| {
+            lookups.add(move |storage| storage.spans(inode, stripes.clone()).take(limit + 1).collect())
+        });
+        Deferred::new(lookup.is_some(), move || {
+            let mut stored: Vec<Span> = lookup.map_or(Ok(Vec::new()), |lookup| lookup.found(&storage))?;
+            if stored.len() > limit {
+                stripes.end = stored.pop().map_or(stripes.end, |span| span.stripes.start);
             }
-            let newer = std::mem::take(&mut spans);
+            let mut spans = Spans::default();
             stored.into_iter().chain(newer.iter()).for_each(|span| spans.cover(span, drop));
-        }
-        Ok((spans.within(stripes.clone()).filter(|span| span.place != Place::Hole).collect(), stripes.end))
+            Ok((
+                spans.within(stripes.clone()).filter(|span| span.place != Place::Hole).collect(),
+                stripes.end,
+            ))
+        })
     }
 
     /// The spans and holes in `stripes` that lie over the index, and the stripes, if any, that take in all the gaps at
@@ -85,32 +111,6 @@ impl<'a> View<'a> {
         (spans, in_index)
     }
 
-    fn page(&self, mut keys: Range<Key>) -> Result<Page> {
-        let (deltas, shows_index) = self.deltas();
-        let mut items = BTreeMap::new();
-        if shows_index {
-            let rows = self.storage.scan(row::items(self.inode, &keys));
-            // A row shares the memory of its whole block of the index, which the home's cache would then keep.
-            let copy = Bytes::copy_from_slice;
-            let rows = rows.map(|row| {
-                row.map(|(key, value)| (Key(copy(&key[row::INODE_PREFIX..])), Some(copy(&value))))
-            });
-            take_page(rows, &mut items, &mut keys.end)?;
-        }
-        for delta in deltas {
-            let changed = delta.items();
-            let newer = changed.range(keys.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
-            take_page(newer, &mut items, &mut keys.end)?;
-        }
-        items.split_off(&keys.end);
-        let mut page = BTreeMap::new();
-        take_page(items.into_iter().filter(|(_, value)| value.is_some()).map(Ok), &mut page, &mut keys.end)?;
-        Ok(Page {
-            items: page.into_iter().filter_map(|(key, value)| Some((key, value?))).collect(),
-            end: keys.end,
-        })
-    }
-
     /// The deltas that show, oldest first, and whether the index shows under them.
     fn deltas(&self) -> (Vec<&Delta>, bool) {
         let mut deltas: Vec<&Delta> = self.memtables.deltas_of(self.inode).chain([&self.prepared]).collect();
@@ -120,15 +120,23 @@ impl<'a> View<'a> {
     }
 }
 
+/// The first page of `keys` in the index, and where it ends.
+fn stored_page(storage: &Storage, inode: InodeId, mut keys: Range<Key>) -> Result<(Items, Key)> {
+    let (mut items, mut failure) = (Items::new(), Ok(()));
+    let rows = storage
+        .scan(row::items(inode, &keys))
+        .map_while(|row| row.map_err(|error| failure = Err(error)).ok());
+    // A row shares the memory of its whole block of the index, which the home's cache would then keep.
+    let copy = Bytes::copy_from_slice;
+    let rows = rows.map(|(key, value)| (Key(copy(&key[row::INODE_PREFIX..])), Some(copy(&value))));
+    take_page(rows, &mut items, &mut keys.end);
+    failure.map(|()| (items, keys.end))
+}
+
 /// Moves at most a page from `items` to `page`. If there are more, `end` comes down to the first of them.
-fn take_page(
-    items: impl Iterator<Item = Result<(Key, Option<Bytes>)>>,
-    page: &mut BTreeMap<Key, Option<Bytes>>,
-    end: &mut Key,
-) -> Result<()> {
+fn take_page(items: impl Iterator<Item = (Key, Option<Bytes>)>, page: &mut Items, end: &mut Key) {
     let mut bytes = 0;
-    for (count, item) in items.enumerate() {
-        let (key, value) = item?;
+    for (count, (key, value)) in items.enumerate() {
         if count == PAGE_ITEMS || bytes >= PAGE_BYTES {
             *end = key;
             break;
@@ -136,5 +144,4 @@ fn take_page(
         bytes += key.0.len() + value.as_ref().map_or(0, Bytes::len);
         page.insert(key, value);
     }
-    Ok(())
 }

@@ -42,7 +42,8 @@ pub fn wal(bytes: &[u8]) {
     let Ok(mut store) = Store::open(disk, IDENTITY, Options::tiny()) else { return };
     for inode in INODES {
         let Ok(at) = store.replica(inode).map(|replica| replica.replica_state.last) else { return };
-        let _ = (store.items(inode, at, Key::all()), store.extents(inode, at, 0));
+        let _ = store.items(inode, at, Key::all()).map(|read| read.map(|read| read.load()));
+        let _ = store.extents(inode, at, 0).map(|read| read.map(|read| read.load()));
         let _ = store.fragments(inode, at, 0..16).map(|read| read.map(|read| read.load()));
     }
 }

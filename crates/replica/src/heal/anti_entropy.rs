@@ -153,7 +153,7 @@ impl Healer {
         differing: &Differing,
         occasion: Occasion,
     ) -> Result<(Page, Vec<Page>)> {
-        let ours = self.with_local(|local| local.inventory(&scope))?;
+        let ours = self.own_inventory(&scope).await?;
         let peers: Vec<ServerId> = differing.keys().copied().collect();
         let mut theirs = BTreeMap::new();
         for (peer, answer) in self.ask_each(&peers, Query::Inventory(scope)).await {

@@ -10,7 +10,7 @@ use sixfold_protocol::message::{Data, Want};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::runs::Stripes;
 use sixfold_protocol::{DATA_FRAGMENTS, FRAGMENT, InodeId, SET_SIZE, ServerId, Version, code};
-use sixfold_store::{Patch, WalRecord};
+use sixfold_store::{Extents, Patch, WalRecord};
 
 use super::{Healer, Result, RetryReason};
 use crate::node::Local;
@@ -63,7 +63,7 @@ impl<'a> Copier<'a> {
     /// Replaces damaged fragments by ones of the same version. A stripe that has been written since is left alone.
     pub(super) async fn repair_fragments(mut self, stripes: Range<u64>) -> Result<()> {
         let inode = self.inode;
-        let ours = self.healer.with_local(|local| versions(local, inode, stripes.clone()))?;
+        let ours = self.own_versions(stripes).await?;
         let mut is_whole = true;
         for step in steps(&ours.iter().map(|(stripes, _)| stripes.clone()).collect()) {
             let mut fragment_range = self.rebuild(step.clone()).await?.fragment_range;
@@ -97,7 +97,7 @@ impl<'a> Copier<'a> {
         let mut rest = keys.start..end.clone();
         while rest.start < rest.end {
             let ours = self.healer.with_local(|local| local.items(self.inode, rest.clone()))?;
-            let ours = ours.ok_or(RetryReason::Moved)?;
+            let ours = self.healer.load(ours.ok_or(RetryReason::Moved)?).await?;
             for (key, value) in ours.items {
                 if *changes.entry(key.clone()).or_insert(None) == Some(value) {
                     changes.remove(&key);
@@ -114,7 +114,7 @@ impl<'a> Copier<'a> {
         let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
             return Err(RetryReason::TooFewSources);
         };
-        let mut surplus = self.healer.with_local(|local| versions(local, self.inode, from..end))?;
+        let mut surplus = self.own_versions(from..end).await?;
         let mut wanted = RangeSet::new();
         for Extent { stripes, version } in theirs.into_iter().filter(|extent| !extent.stripes.is_empty()) {
             wanted.insert(stripes.clone());
@@ -132,6 +132,17 @@ impl<'a> Copier<'a> {
             lost.into_iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost));
         }
         Ok(end)
+    }
+
+    /// The versions of this server's stripes, at its committed version.
+    async fn own_versions(&self, mut stripes: Range<u64>) -> Result<RangeMap<u64, u64>> {
+        let mut versions = RangeMap::new();
+        while !stripes.is_empty()
+            && let Some(read) = self.healer.with_local(|local| local.extents(self.inode, stripes.start))?
+        {
+            add_versions(&mut versions, &mut stripes, self.healer.load(read).await?);
+        }
+        Ok(versions)
     }
 
     /// What each source has of these stripes, by the index of its fragments.
@@ -225,17 +236,22 @@ impl<'a> Copier<'a> {
     }
 }
 
-/// The versions of this server's stripes, at its committed version.
+/// Like [`Copier::own_versions`], for a caller that must log its patch before the copy can change.
 fn versions(local: &mut Local, inode: InodeId, mut stripes: Range<u64>) -> crate::Result<RangeMap<u64, u64>> {
     let mut versions = RangeMap::new();
     while !stripes.is_empty()
-        && let Some((extents, end)) = local.extents(inode, stripes.start)?
+        && let Some(read) = local.extents(inode, stripes.start)?
     {
-        let clipped = extents.into_iter().map(|extent| (clip(&extent.stripes, &stripes), extent.version));
-        versions.extend(clipped.filter(|(stripes, _)| !stripes.is_empty()));
-        stripes.start = end;
+        add_versions(&mut versions, &mut stripes, read.load()?);
     }
     Ok(versions)
+}
+
+/// Takes in a page of extents, and leaves in `stripes` what lies beyond it.
+fn add_versions(versions: &mut RangeMap<u64, u64>, stripes: &mut Range<u64>, (extents, end): Extents) {
+    let clipped = extents.into_iter().map(|extent| (clip(&extent.stripes, stripes), extent.version));
+    versions.extend(clipped.filter(|(stripes, _)| !stripes.is_empty()));
+    stripes.start = end;
 }
 
 /// The stripes to which a fragment range gives a version and no fragment.

@@ -22,9 +22,11 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::query::{Answer, Inspected, Query};
 use sixfold_protocol::timing::SYNC_POLL;
 use sixfold_protocol::{InodeId, Instant, ServerId};
+use sixfold_store::Deferred;
 
 pub(crate) use self::backlog::Backlog;
 pub use self::unsettled::{Abandoned, Collector};
@@ -130,6 +132,31 @@ impl Healer {
 
     fn with_local<T>(&self, work: impl FnOnce(&mut Local) -> crate::Result<T>) -> Result<T> {
         self.local().unless_failed(work).ok_or(RetryReason::Disk)
+    }
+
+    /// Does a read of this server's store. If that blocks, it does so in a job, while the server goes on.
+    async fn load<T: Send + 'static>(&self, read: Deferred<T>) -> Result<T> {
+        let loaded = if read.needs_disk() {
+            let result = self.local().start_read(read);
+            result.await.map_err(|_| RetryReason::Disk)?
+        } else {
+            read.load()
+        };
+        self.with_local(|_| loaded)
+    }
+
+    /// Waits until jobs have brought these inodes' copies into memory.
+    async fn load_copies(&self, inodes: &[InodeId]) {
+        self.local().prefetch(inodes);
+        while inodes.iter().any(|&inode| self.local().store().is_prefetching(inode)) {
+            self.peers.sleep(SYNC_POLL).await;
+        }
+    }
+
+    async fn own_inventory(&self, scope: &Scope) -> Result<Page> {
+        let read = self.local().store().inventory_rows(scope.clone());
+        let rows = self.load(read).await?;
+        self.with_local(|local| local.inventory(rows))
     }
 
     fn check_room(&self) -> Result<()> {

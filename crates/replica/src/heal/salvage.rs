@@ -67,7 +67,7 @@ impl Healer {
     /// lack an inode that is committed here, that cannot be because a client is creating it just now.
     async fn pages_of_all(&self, scope: Scope) -> Result<[Page; SET_SIZE]> {
         let mut all: [Option<Page>; SET_SIZE] = Default::default();
-        all[self.id.slot()] = Some(self.with_local(|local| local.inventory(&scope))?);
+        all[self.id.slot()] = Some(self.own_inventory(&scope).await?);
         for (peer, answer) in self.ask_each(&self.others(), Query::Inventory(scope)).await {
             if let Answer::Inventory(page) = answer {
                 all[peer.slot()] = Some(page);

@@ -31,7 +31,8 @@ impl Healer {
 
     async fn erase_oldest_tombstones(&self) -> Result<()> {
         self.await_every_peer().await;
-        let mut batch = self.with_local(|local| local.store().oldest_tombstones(BATCH))?;
+        let oldest = self.local().store().oldest_tombstones(BATCH);
+        let mut batch = self.load(oldest).await?;
         if batch.inodes.is_empty() {
             return Ok(());
         }
@@ -53,6 +54,7 @@ impl Healer {
     /// Returns the tombstones that have to stay.
     async fn erase_where_peers_agree(&self, inodes: &[InodeId]) -> Result<Vec<InodeId>> {
         let views = self.inspect(inodes, |_| false).await;
+        self.load_copies(inodes).await;
         self.with_local(|local| {
             let mut kept = Vec::new();
             local.stats().gc_inspections += inodes.len() as u64;

@@ -5,16 +5,16 @@
 
 use std::ops::Range;
 
+use futures::channel::oneshot::Receiver;
 use parking_lot::{Mutex, MutexGuard};
-use sixfold_protocol::entry::Extent;
 use sixfold_protocol::generation::Greeting;
-use sixfold_protocol::inventory::{self, Scope};
+use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{InodeId, Instant, ServerId, Version};
-use sixfold_store::{Replica, Store, TombstoneBatch, WalRecord};
+use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::Node;
 use crate::acceptor::Buffer;
@@ -58,19 +58,29 @@ impl<'a> Local<'a> {
     }
 
     /// The first items in `keys`, at the copy's committed version.
-    pub(crate) fn items(&mut self, inode: InodeId, keys: Range<Key>) -> Result<Option<Page>> {
+    pub(crate) fn items(&mut self, inode: InodeId, keys: Range<Key>) -> Result<Option<Deferred<Page>>> {
         let committed = self.copy(inode)?.replica_state.committed;
         self.0.store.items(inode, committed, keys)
     }
 
     /// The first extents from a stripe on, at the copy's committed version, and the stripe where they end.
-    pub(crate) fn extents(&mut self, inode: InodeId, from: u64) -> Result<Option<(Vec<Extent>, u64)>> {
+    pub(crate) fn extents(&mut self, inode: InodeId, from: u64) -> Result<Option<Deferred<Extents>>> {
         let committed = self.copy(inode)?.replica_state.committed;
         self.0.store.extents(inode, committed, from)
     }
 
-    pub(crate) fn inventory(&mut self, scope: &Scope) -> Result<inventory::Page> {
-        self.0.store.inventory(scope)
+    pub(crate) fn inventory(&mut self, rows: InventoryRows) -> Result<inventory::Page> {
+        self.0.store.inventory(rows)
+    }
+
+    /// Has a job do a read.
+    pub(crate) fn start_read<T: Send + 'static>(&mut self, read: Deferred<T>) -> Receiver<Result<T>> {
+        self.0.jobs.add_for_task(read)
+    }
+
+    /// Has jobs bring the inodes' copies into memory.
+    pub(crate) fn prefetch(&mut self, inodes: &[InodeId]) {
+        inodes.iter().for_each(|&inode| self.0.store.prefetch(inode));
     }
 
     pub(crate) fn inspect(&mut self, inode: InodeId) -> Result<Inspected> {

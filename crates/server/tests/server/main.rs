@@ -1,5 +1,6 @@
 //! One real server, with everybody else played by the test, so that each order of events is exact.
 
+mod cold;
 mod eviction;
 mod gc;
 mod hostile;

@@ -35,7 +35,7 @@ fn no_answer_shows_an_entry_before_it_is_synced() {
         assert_eq!(answers(rig.send(WRITER, request.clone())), []);
         let held_back = answers(rig.sync());
         assert!(held_back.len() == 1 && held_back != [Answer::Unable], "{held_back:?}");
-        assert_eq!(answers(rig.send(WRITER, request)), held_back);
+        assert_eq!(answers([rig.send(WRITER, request), rig.sync()].concat()), held_back);
     }
 }
 

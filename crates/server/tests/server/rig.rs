@@ -31,6 +31,8 @@ pub(crate) type Replies = Vec<(LinkId, Reply)>;
 pub(crate) struct Rig {
     pub(crate) server: Server,
     clock: Arc<ManualClock>,
+    disk: MemoryDisk,
+    rows_read_in_jobs: u64,
     /// A peer that has just restarted, and so answers only pings.
     starting: Option<ServerId>,
     /// What the server has asked its peers, and they have yet to answer.
@@ -45,26 +47,35 @@ impl Rig {
     }
 
     pub(crate) fn with_starting_peer(starting: Option<ServerId>) -> Self {
-        Self::start(starting, Limits::default())
+        Self::start(starting, Limits { parked_bytes: 0, ..Limits::default() }, Options::default())
     }
 
+    /// Like the rigs above, it parks no request, so that a test needs no job for a request to take effect.
     pub(crate) fn with_limits(limits: Limits) -> Self {
-        Self::start(None, limits)
+        Self::start(None, Limits { parked_bytes: 0, ..limits }, Options::default())
     }
 
-    fn start(starting: Option<ServerId>, limits: Limits) -> Self {
-        let store = Store::open_or_format(
-            MemoryDisk::default(),
-            SERVER,
-            Options::default(),
-            sixfold_store::Format::New,
-        )
-        .unwrap();
+    /// A server that keeps only the inodes in use in memory, and parks the requests about the others.
+    pub(crate) fn forgetful(limits: Limits) -> Self {
+        Self::start(None, limits, Options { cached_replicas: 0, ..Options::default() })
+    }
+
+    fn start(starting: Option<ServerId>, limits: Limits, options: Options) -> Self {
+        let disk = MemoryDisk::default();
+        let store = Store::open_or_format(disk.clone(), SERVER, options, sixfold_store::Format::New).unwrap();
         let mut client = sixfold_fs::Config::new(SERVER.volume, 1, ClientId(0));
         client.host = Some(SERVER.server);
         let clock = Arc::new(ManualClock::default());
         let (server, _) = Server::new(Config { client, boot: BootId(1), limits }, store, clock.clone());
-        let mut rig = Self { server, clock, starting, asked: Vec::new(), locks_asked: BTreeSet::new() };
+        let mut rig = Self {
+            server,
+            clock,
+            disk,
+            rows_read_in_jobs: 0,
+            starting,
+            asked: Vec::new(),
+            locks_asked: BTreeSet::new(),
+        };
         rig.pass(2 * LEASE_MAX);
         rig
     }
@@ -148,8 +159,17 @@ impl Rig {
     pub(crate) fn sync_while(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Replies {
         let jobs: Vec<_> = std::iter::from_fn(|| self.server.poll_job()).collect();
         meanwhile(self);
-        jobs.into_iter().for_each(|job| self.server.handle_done(job.run()));
+        for job in jobs {
+            let (before, done) = (self.disk.rows_read(), job.run());
+            self.rows_read_in_jobs += self.disk.rows_read() - before;
+            self.server.handle_done(done);
+        }
         self.pass(Duration::from_millis(1))
+    }
+
+    /// The rows of the index that the server has stood still for.
+    pub(crate) fn rows_read_outside_jobs(&self) -> u64 {
+        self.disk.rows_read() - self.rows_read_in_jobs
     }
 
     pub(crate) fn sync(&mut self) -> Replies {

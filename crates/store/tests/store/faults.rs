@@ -71,8 +71,9 @@ fn a_copy_that_is_written_off_shows_as_absent_and_comes_back_whole() {
         assert_eq!(store.replica(FILE).unwrap().replica_state, Default::default());
         assert!(store.fragments(FILE, Default::default(), 0..3).unwrap().is_none());
         let scope = Scope::of_bucket(bucket_of(FILE));
-        assert_eq!(store.inventory(&scope).unwrap().inodes, [].into());
-        assert_eq!(store.holdings(&scope).unwrap().inodes, [(FILE, before.replica_state)].into());
+        assert_eq!(inventory(&mut store, scope.clone()).unwrap().inodes, [].into());
+        let rows = store.inventory_rows(scope).load().unwrap();
+        assert_eq!(store.holdings(rows).unwrap().inodes, [(FILE, before.replica_state)].into());
         sync(&mut store, FILE, WalRecord::Restore);
         assert_eq!(*store.replica(FILE).unwrap(), before);
         assert_eq!(joined(&read(&mut store, FILE, 2..3)), fragments(2..3, 3));
@@ -426,8 +427,8 @@ fn pages_of_items_and_extents_leave_nothing_out() {
 
     let (mut keys, mut seen) = (Key::all(), Vec::new());
     while !keys.is_empty() {
-        let page = store.items(FILE, version(3), keys.clone()).unwrap().unwrap();
-        assert!((1..=512).contains(&page.items.len()));
+        let page = store.items(FILE, version(3), keys.clone()).unwrap().unwrap().load().unwrap();
+        assert!(page.items.len() <= 512 && page.end > keys.start);
         seen.extend(page.items.into_iter().map(|(key, _)| key));
         keys.start = page.end;
     }
@@ -435,7 +436,7 @@ fn pages_of_items_and_extents_leave_nothing_out() {
 
     let (mut from, mut seen) = (0, Vec::new());
     while from < u64::MAX {
-        let (extents, end) = store.extents(FILE, version(3), from).unwrap().unwrap();
+        let (extents, end) = store.extents(FILE, version(3), from).unwrap().unwrap().load().unwrap();
         assert!(extents.len() < expected.len());
         seen.extend(extents.into_iter().map(|extent| extent.stripes.start / 2));
         from = end;
@@ -452,7 +453,7 @@ fn one_bucket(count: usize) -> Vec<InodeId> {
 fn pages(store: &mut Store, mut meanwhile: impl FnMut(&mut Store)) -> Result<Vec<Vec<InodeId>>, StoreError> {
     let (mut cursor, mut pages) = (Cursor::new([bucket_of(FILE)]), Vec::new());
     while let Some(scope) = cursor.scope() {
-        let mut page = store.inventory(&scope)?;
+        let mut page = inventory(store, scope)?;
         cursor.advance([&mut page]);
         pages.push(page.inodes.into_keys().collect());
         meanwhile(store);
@@ -473,10 +474,21 @@ fn a_crowded_bucket_is_listed_in_pages_while_its_inodes_change_and_another_peer_
     let pages = pages(&mut store, |store| {
         seq += 1;
         inodes.iter().step_by(100).for_each(|inode| create(store, *inode, seq));
-        store.inventory(&Scope::of_bucket(bucket_of(FILE))).unwrap();
+        inventory(store, Scope::of_bucket(bucket_of(FILE))).unwrap();
     });
     let pages = pages.unwrap();
     assert_eq!((pages.len(), pages.concat()), (4, inodes));
+}
+
+#[test]
+fn an_inventory_whose_rows_were_read_before_a_checkpoint_shows_what_is_there_now() {
+    let (_, mut store, mut now) = new();
+    sync(&mut store, FILE, WalRecord::Whole(version(1), alive()));
+    rest(&mut store, &mut now);
+    let rows = store.inventory_rows(Scope::of_bucket(bucket_of(FILE))).load().unwrap();
+    sync(&mut store, FILE, WalRecord::Whole(version(2), alive()));
+    rest(&mut store, &mut now);
+    assert_eq!(store.inventory(rows).unwrap().inodes[&FILE].last, version(2));
 }
 
 #[test]
@@ -498,7 +510,9 @@ fn listing_every_bucket_reads_no_tombstone() {
     let buckets = 0..sixfold_protocol::query::BUCKETS as u16;
     let (mut store, before) = (open(&disk), disk.rows_read());
     assert!(
-        buckets.clone().all(|bucket| store.inventory(&Scope::of_bucket(bucket)).unwrap().inodes.is_empty())
+        buckets
+            .clone()
+            .all(|bucket| inventory(&mut store, Scope::of_bucket(bucket)).unwrap().inodes.is_empty())
     );
     assert_eq!(disk.rows_read() - before, buckets.len() as u64);
 }
@@ -509,7 +523,7 @@ fn a_tombstone_that_goes_to_the_back_of_the_queue_is_not_lost_in_a_crash() {
         let (disk, mut store, mut now) = new();
         [FILE, OTHER].into_iter().for_each(|inode| sync(&mut store, inode, delete(1)));
         rest(&mut store, &mut now);
-        let mut batch = store.oldest_tombstones(10).unwrap();
+        let mut batch = store.oldest_tombstones(10).load().unwrap();
         assert_eq!(batch.inodes, [FILE, OTHER]);
         sync(&mut store, batch.inodes.remove(0), WalRecord::Erase);
         store.requeue_tombstones(batch);
@@ -517,7 +531,7 @@ fn a_tombstone_that_goes_to_the_back_of_the_queue_is_not_lost_in_a_crash() {
             rest(&mut store, &mut now);
         }
         let expected: &[InodeId] = if checkpoints { &[OTHER] } else { &[FILE, OTHER] };
-        assert_eq!(open(&disk).oldest_tombstones(10).unwrap().inodes, expected);
+        assert_eq!(open(&disk).oldest_tombstones(10).load().unwrap().inodes, expected);
     }
 }
 

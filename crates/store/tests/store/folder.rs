@@ -156,7 +156,7 @@ fn a_key_that_the_index_cannot_hold_is_an_error_in_a_folder_and_in_memory_alike(
             .unwrap();
     for mut store in [open(&folder), in_memory] {
         let long = Key(vec![1; 70_000].into());
-        let listed = store.items(FILE, Version::ZERO, long.clone()..Key::all().end);
+        let listed = store.items(FILE, Version::ZERO, long.clone()..Key::all().end).unwrap().unwrap().load();
         assert!(matches!(listed, Err(StoreError::KeyTooLong(_))), "{listed:?}");
         let change = Change { metadata: alive(), items: [(long, None)].into(), ..Change::default() };
         assert!(matches!(

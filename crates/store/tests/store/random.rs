@@ -13,10 +13,10 @@ use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
 use sixfold_protocol::{InodeId, Instant};
-use sixfold_store::{Done, FolderDisk, Job, Options, Position, Read, Store, StoreError, WalRecord};
+use sixfold_store::{Done, FolderDisk, Job, Options, Position, Store, StoreError, WalRecord};
 
 use crate::model::{Model, Stripes, stripes_of};
-use crate::support::{IDENTITY, is_extent_store, rest, run_jobs};
+use crate::support::{IDENTITY, inventory, is_extent_store, rest, run_jobs};
 
 const INODES: u64 = 8;
 
@@ -34,7 +34,8 @@ struct Run {
     histories: BTreeMap<InodeId, History>,
     jobs: Vec<Job>,
     done: Vec<Done>,
-    reads: Vec<(Read, Stripes)>,
+    /// Each loads a read that was asked for earlier, and checks it.
+    reads: Vec<Box<dyn FnOnce()>>,
 }
 
 fn seeds(default: u64) -> impl Iterator<Item = u64> {
@@ -133,12 +134,12 @@ fn observe(store: &mut Store, inode: InodeId) -> Result<Model, StoreError> {
         quarantined: replica.quarantined,
         metadata: replica.metadata.clone(),
         entries: [&replica.superseded[..], &replica.prepared].concat(),
-        items: store.items(inode, at, Key::all())?.unwrap().items.into_iter().collect(),
+        items: store.items(inode, at, Key::all())?.unwrap().load()?.items.into_iter().collect(),
         stripes: stripes_of(&store.fragments(inode, at, 0..u64::MAX)?.unwrap().load()?),
     };
     assert_eq!(seen.replica(), replica);
     assert_eq!(store.is_unsettled(inode)?, seen.is_unsettled());
-    let listed = store.inventory(&Scope::of_bucket(bucket_of(inode)))?.inodes.remove(&inode);
+    let listed = inventory(store, Scope::of_bucket(bucket_of(inode)))?.inodes.remove(&inode);
     assert_eq!(listed, seen.is_listed().then_some(replica_state));
     Ok(seen)
 }
@@ -220,24 +221,36 @@ impl Run {
         let model = model.after(inode, &WalRecord::Committed(at));
 
         let keys = records::key(&mut self.rng)..records::key(&mut self.rng);
-        let page = self.store.items(inode, at, keys.clone()).unwrap().unwrap();
-        assert_eq!(page.items, Vec::from_iter(model.items.into_iter().filter(|(key, _)| keys.contains(key))));
-        assert_eq!(page.end, keys.end);
+        let items = self.store.items(inode, at, keys.clone()).unwrap().unwrap();
 
         let stripes = records::stripes(&mut self.rng);
-        let (extents, end) = self.store.extents(inode, at, stripes.start).unwrap().unwrap();
-        let versions =
-            extents.iter().flat_map(|extent| extent.stripes.clone().map(|at| (at, extent.version)));
-        assert!(versions.eq(model.stripes.range(stripes.start..).map(|(&at, &(version, _))| (at, version))));
-        assert_eq!(end, u64::MAX);
+        let extents = self.store.extents(inode, at, stripes.start).unwrap().unwrap();
+        let fragments = self.store.fragments(inode, at, stripes.clone()).unwrap().unwrap();
+        self.reads.push(Box::new(move || {
+            let page = items.load().unwrap();
+            assert_eq!(
+                page.items,
+                Vec::from_iter(model.items.into_iter().filter(|(key, _)| keys.contains(key)))
+            );
+            assert_eq!(page.end, keys.end);
 
-        let expected = model.stripes.into_iter().filter(|(stripe, _)| stripes.contains(stripe)).collect();
-        self.reads.push((self.store.fragments(inode, at, stripes).unwrap().unwrap(), expected));
+            let (extents, end) = extents.load().unwrap();
+            let versions =
+                extents.iter().flat_map(|extent| extent.stripes.clone().map(|at| (at, extent.version)));
+            assert!(
+                versions.eq(model.stripes.range(stripes.start..).map(|(&at, &(version, _))| (at, version)))
+            );
+            assert_eq!(end, u64::MAX);
+
+            let expected: Stripes =
+                model.stripes.into_iter().filter(|(stripe, _)| stripes.contains(stripe)).collect();
+            assert!(stripes_of(&fragments.load().unwrap()) == expected);
+        }));
     }
 
     fn finish_a_read(&mut self) {
-        if let Some((read, expected)) = take_any(&mut self.rng, &mut self.reads) {
-            assert!(stripes_of(&read.load().unwrap()) == expected);
+        if let Some(check) = take_any(&mut self.rng, &mut self.reads) {
+            check();
         }
     }
 
@@ -265,7 +278,7 @@ impl Run {
         };
         assert_eq!(run.store.unsettled_in_index(InodeId(0), usize::MAX).unwrap(), those(Model::is_unsettled));
         let tombstones = those(|model| model.replica().is_tombstone());
-        let queued = run.store.oldest_tombstones(usize::MAX).unwrap().inodes;
+        let queued = run.store.oldest_tombstones(usize::MAX).load().unwrap().inodes;
         assert!(tombstones.iter().all(|inode| queued.contains(inode)));
         assert_eq!(run.store.stats().held.tombstones, tombstones.len() as u64);
         run

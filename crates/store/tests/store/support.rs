@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sixfold_protocol::entry::{Change, FragmentRange, LogEntry, Redundancy};
+use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId, TermId, Version, VolumeId};
-use sixfold_store::{FileName, Identity, Store, WalRecord};
+use sixfold_store::{FileName, Identity, Store, StoreError, WalRecord};
 
 pub(crate) const IDENTITY: Identity = Identity { volume: VolumeId(7), server: ServerId(3) };
 pub(crate) const FILE: InodeId = InodeId(2 << 12);
@@ -16,6 +17,10 @@ pub(crate) const OTHER: InodeId = InodeId(3 << 12);
 
 pub(crate) fn is_extent_store(file: FileName) -> bool {
     matches!(file, FileName::Segment(_))
+}
+
+pub(crate) fn inventory(store: &mut Store, scope: Scope) -> Result<Page, StoreError> {
+    store.inventory(store.inventory_rows(scope).load()?)
 }
 
 pub(crate) fn version(seq: u64) -> Version {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sixfold_disk::{MemoryDisk, Snapshot};
-use sixfold_server::{Done, Job};
+use sixfold_server::{Done, Job, JobQueue};
 use sixfold_store::Format;
 
 use super::Stop;
@@ -108,7 +108,9 @@ impl Drive {
         while self.jobs.next_time() <= now {
             match self.jobs.pop()? {
                 Stage::Queued(job) => {
-                    if let Some(truth) = self.truth.as_mut().filter(|_| job.is_urgent() && self.rng.bool()) {
+                    if let Some(truth) =
+                        self.truth.as_mut().filter(|_| job.queue() == JobQueue::Syncs && self.rng.bool())
+                    {
                         *truth = self.disk.snapshot();
                     }
                     self.jobs.book(now + self.rng.micros(5..50), Stage::Finished(job.run()));

@@ -17,7 +17,6 @@
 
 mod acceptor;
 mod channel;
-mod choice;
 mod credit;
 mod endpoint;
 mod fault;
@@ -34,12 +33,10 @@ mod quota;
 mod read_ahead;
 mod runtime;
 mod system;
-mod tasks;
 mod timing;
 
 pub use acceptor::listen;
 pub use channel::Channel;
-pub use choice::Runtime;
 pub use endpoint::{Endpoint, SERVER_NAME};
 pub use fault::Fault;
 pub use frame::FRAME_BYTES_MAX;
@@ -47,5 +44,5 @@ pub use handshake::connect;
 pub use pipe::messages_received;
 pub use policy::{Caller, Cost, Incoming, Outgoing, Policy};
 pub use pool::Pool;
-pub use runtime::ServerIo;
+pub use runtime::{Runtime, ServerIo};
 pub use system::{SystemClock, random};

@@ -7,8 +7,8 @@
 //! cluster's membership: a node whose peers would believe it announces its version when a link opens, and again
 //! whenever it adopts a newer one.
 
-pub(crate) mod bulk;
-pub(crate) mod standby;
+mod bulk;
+mod standby;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -51,23 +51,9 @@ pub(crate) struct Pipe {
 
 impl Pipe {
     pub(crate) fn attach(&mut self, channel: Channel, registry: &Registry, token: Token) -> io::Result<()> {
-        self.attach_unregistered(channel)?;
-        self.register(registry, token)
-    }
-
-    pub(crate) fn attach_unregistered(&mut self, channel: Channel) -> io::Result<()> {
         channel.socket().set_nonblocking(true)?;
         self.channel = Some(Arc::new(Mutex::new(channel)));
-        Ok(())
-    }
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.is_full
-    }
-
-    pub(crate) fn note_ready(&mut self, is_writable: bool, is_ending: bool) {
-        self.is_full &= !is_writable;
-        self.is_ending |= is_ending;
+        self.register(registry, token)
     }
 
     /// Counts the bytes in this pipe's buffers against a quota from now on.

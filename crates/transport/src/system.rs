@@ -65,18 +65,9 @@ pub(crate) struct Alarm {
 
 impl Alarm {
     pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
-        let alarm = Self::unregistered()?;
-        registry.register(&mut SourceFd(&alarm.timer.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(alarm)
-    }
-
-    pub(crate) fn unregistered() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self { timer, due: None })
-    }
-
-    pub(crate) fn duplicate(&self) -> io::Result<OwnedFd> {
-        self.timer.try_clone()
     }
 
     /// Rings at `time` or before. The timer is never set later, since ringing early costs less than a system call.

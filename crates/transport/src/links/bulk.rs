@@ -13,26 +13,26 @@ use crate::policy::{Reply, Request, ServerId};
 use crate::timing::{BULK_IDLE_TICKS_MAX, BULK_SILENT_TICKS_MAX};
 use crate::{Outgoing, Policy};
 
-pub(crate) struct Bulk<P: Policy> {
-    pub(crate) server: ServerId<P>,
+pub(super) struct Bulk<P: Policy> {
+    pub(super) server: ServerId<P>,
     /// By serial.
-    pub(crate) unanswered: BTreeMap<u64, Request<P>>,
+    unanswered: BTreeMap<u64, Request<P>>,
     /// The ticks since a byte arrived, or since the link began to wait for one.
-    pub(crate) quiet_ticks: u8,
+    quiet_ticks: u8,
 }
 
 impl<P: Policy> Bulk<P> {
-    pub(crate) fn note_bytes(&mut self) {
+    pub(super) fn note_bytes(&mut self) {
         self.quiet_ticks = 0;
     }
 
     /// Whether the machine is to have a reply. Anything else, such as a refusal, concerns only this link.
-    pub(crate) fn take_reply(&mut self, reply: &Reply<P>) -> bool {
+    pub(super) fn take_reply(&mut self, reply: &Reply<P>) -> bool {
         P::serial(reply).and_then(|serial| self.unanswered.remove(&serial)).is_some()
     }
 
     /// Returns whether the link has been quiet for too long.
-    pub(crate) fn tick(&mut self) -> bool {
+    pub(super) fn tick(&mut self) -> bool {
         self.quiet_ticks += 1;
         let most = if self.unanswered.is_empty() { BULK_IDLE_TICKS_MAX } else { BULK_SILENT_TICKS_MAX };
         self.quiet_ticks >= most
@@ -41,7 +41,7 @@ impl<P: Policy> Bulk<P> {
 
 impl<P: Policy> Links<P> {
     /// The link on which a request for `server` is to go, if that is not the main one.
-    pub(crate) fn bulk_link_for(
+    pub(super) fn bulk_link_for(
         &mut self,
         server: ServerId<P>,
         request: &Request<P>,
@@ -64,13 +64,13 @@ impl<P: Policy> Links<P> {
     }
 
     /// Repeats on the main link what a bulk link has left unanswered.
-    pub(crate) fn fall_back(&mut self, bulk: Bulk<P>) {
+    pub(super) fn fall_back(&mut self, bulk: Bulk<P>) {
         if let Some(&main) = self.servers.get(&bulk.server) {
             bulk.unanswered.into_values().for_each(|request| self.push(main, Outgoing::Request(request)));
         }
     }
 
-    pub(crate) fn end_bulk_link(&mut self, server: ServerId<P>) {
+    pub(super) fn end_bulk_link(&mut self, server: ServerId<P>) {
         if let Some(link) = self.bulk_links.remove(&server).and_then(|id| self.links.remove(&id)) {
             link.pipe.abort();
         }

@@ -12,31 +12,31 @@ use sixfold_machine::hash::HashMap;
 use crate::Channel;
 
 /// For each server that has a standby, the id under which it was dialled, and its channel if it has got through.
-pub(crate) struct Standbys<S>(HashMap<S, (LinkId, Option<Channel>)>);
+pub(super) struct Standbys<S>(HashMap<S, (LinkId, Option<Channel>)>);
 
 impl<S: Eq + Hash> Standbys<S> {
-    pub(crate) fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self(HashMap::default())
     }
 
     /// Notes that a standby is to be dialled under `id`, and returns true, unless the server has one already.
-    pub(crate) fn begin(&mut self, server: S, id: LinkId) -> bool {
+    pub(super) fn begin(&mut self, server: S, id: LinkId) -> bool {
         self.0.entry(server).or_insert((id, None)).0 == id
     }
 
     /// Records the outcome of a standby's handshake, unless the standby has been dropped meanwhile.
-    pub(crate) fn attach(&mut self, id: LinkId, channel: Option<Channel>) {
+    pub(super) fn attach(&mut self, id: LinkId, channel: Option<Channel>) {
         if let Some(standby) = self.0.values_mut().find(|standby| standby.0 == id) {
             standby.1 = channel;
         }
     }
 
-    pub(crate) fn is_ready(&self, server: S) -> bool {
+    pub(super) fn is_ready(&self, server: S) -> bool {
         matches!(self.0.get(&server), Some((_, Some(_))))
     }
 
     /// Forgets a server's standby, and returns its channel if it had got through.
-    pub(crate) fn take(&mut self, server: S) -> Option<Channel> {
+    pub(super) fn take(&mut self, server: S) -> Option<Channel> {
         self.0.remove(&server)?.1
     }
 }

@@ -22,11 +22,10 @@ use sixfold_machine::{Instant, Machine};
 
 use super::node::OnAdopt;
 use super::{Receivers, Runtime, spawn_poller};
-use crate::choice::{Chosen, Design};
 use crate::io_threads::IoThreads;
 use crate::loopback::Loopback;
 use crate::policy::{Action, Event};
-use crate::{Policy, acceptor, tasks};
+use crate::{Policy, acceptor};
 
 /// Starts a machine that others call.
 pub struct ServerIo<P: Policy> {
@@ -58,22 +57,8 @@ impl<P: Policy> ServerIo<P> {
         Self { on_adopt: Box::new(on_adopt), ..self }
     }
 
-    /// Like [`Runtime::start`](crate::Runtime::start).
+    /// Like [`Runtime::start`].
     pub fn start<M: Machine<P::Messages> + 'static>(
-        self,
-        machine: M,
-        policy: &P,
-    ) -> io::Result<crate::Runtime<M, P>> {
-        let Some(design) = Design::named_by("SIXFOLD_SERVER_RUNTIME") else {
-            return Ok(crate::Runtime(Chosen::Own(self.start_own(machine, policy)?)));
-        };
-        let delegate = (self.delegate, self.is_for_delegate);
-        let runtime =
-            tasks::Runtime::serve((machine, policy, design), self.listener, delegate, self.on_adopt)?;
-        Ok(crate::Runtime(Chosen::Tokio(runtime)))
-    }
-
-    fn start_own<M: Machine<P::Messages> + 'static>(
         self,
         machine: M,
         policy: &P,

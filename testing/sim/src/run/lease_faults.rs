@@ -287,11 +287,14 @@ impl Run {
         let [before, after] =
             appends.map(|call| move |run: &mut Self| run.probe(writer, call, Service::DELAYED));
         before(self)?;
-        // Pongs that come late make a home ask for longer leases.
-        let cut = between(&[home], &peers_of(home));
-        self.world.network.block(&cut);
-        self.pass_about(800)?;
-        self.world.network.unblock(&cut);
+        // A home asks for longer leases only if pong after pong comes late, so each direction is held up in turn.
+        let (pings, pongs): (Vec<_>, Vec<_>) =
+            peers_of(home).into_iter().map(|peer| ((home, peer), (peer, home))).unzip();
+        for cut in [&pings, &pongs].repeat(4) {
+            self.world.network.block(cut);
+            self.pass_about(300)?;
+            self.world.network.unblock(cut);
+        }
         self.pass_about(600)?;
         self.probe(reader, Call::Permissions(dir), Service::DELAYED)?;
         self.world.network.break_calls(home, &peers_of(home), true);

@@ -19,7 +19,7 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::Forward;
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{ClientId, Clock, InodeId, OpId, SET_SIZE, STRIPE, ServerId};
+use sixfold_protocol::{ClientId, Clock, InodeId, Instant, OpId, SET_SIZE, STRIPE, ServerId};
 
 use crate::lockstep::{Lockstep, NAME, ROUND, Round, UNTIL_CHECKPOINT, VOLUME, to_all};
 
@@ -496,13 +496,17 @@ fn items_that_no_operation_could_have_stored_are_errors() {
 
 /// Has a client execute one remote caller's append, and returns by how much that has made the file grow.
 fn forward_an_append(world: &mut Lockstep, home: usize, in_doubt: bool) -> u64 {
+    forward_an_append_by(world, home, in_doubt, world.time.now() + LEASE_MAX)
+}
+
+fn forward_an_append_by(world: &mut Lockstep, home: usize, in_doubt: bool, start_by: Instant) -> u64 {
     let size = |world: &mut Lockstep| world.call(home, async |it, file| it.stat(file).await).0.unwrap().size;
     let before = size(world);
     let request = ops::Request::new(
         Write { offset: None, data: "line".into(), drop_set_id: false },
         Default::default(),
     );
-    let (id, start_by) = (OpId { client: ClientId(9), counter: 1 }, world.time.now() + LEASE_MAX);
+    let id = OpId { client: ClientId(9), counter: 1 };
     let forward = Forward {
         serial: 0,
         id,
@@ -519,6 +523,16 @@ fn forward_an_append(world: &mut Lockstep, home: usize, in_doubt: bool) -> u64 {
     world.clients[home].execute(LinkId(0), world.file, forward, request);
     world.pass(20 * ROUND);
     size(world) - before
+}
+
+/// Its client may have reported it as failed by now.
+#[test]
+fn a_forwarded_write_that_arrives_after_its_deadline_does_not_start() {
+    let mut world = Lockstep::new(Locking::Eager);
+    let start_by = world.time.now();
+    world.pass(ROUND);
+    assert_eq!(forward_an_append_by(&mut world, 0, false, start_by), 0);
+    assert_eq!(forward_an_append(&mut world, 0, false), 4);
 }
 
 #[test]

@@ -7,8 +7,9 @@
 //!
 //! The search is Wing and Gong's, with Lowe's memory of the states that it has tried. A dozen overlapping calls
 //! that were cut short have too many orders for it, if its first guess about one of them is wrong. It is then
-//! run again on only the orders in which few of those take effect in a row. That can find an order, but never
-//! rule one out.
+//! run again on only the orders in which few of those take effect in a row. Twenty calls that a fault has held up are as
+//! bad, so it is also run on the orders in which few calls in a row pass one that ended earlier. Such a search can find
+//! an order, but never rule one out.
 
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
@@ -20,8 +21,15 @@ use crate::call::{Ending, Handle, Observed, Output};
 
 /// Giving up counts as a failure, so that no history passes unchecked.
 const STATES_MAX: usize = 2_000_000;
-/// How many calls that were cut short may take effect in a row, in each of the narrower searches.
+/// How many doubtful calls may take effect in a row, in each of the narrower searches.
 const NARROWER: RangeInclusive<usize> = 1..=6;
+
+/// Which calls a narrower search takes for doubtful.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    CutShort,
+    CutShortOrEarly,
+}
 
 /// Checks the calls on `top` and all below it, starting from when it was empty.
 pub(crate) fn linearizable<'a>(
@@ -35,12 +43,15 @@ pub(crate) fn linearizable<'a>(
     };
     let mut calls: Vec<&Observed> = history.into_iter().filter(matters).collect();
     calls.sort_by_key(|observed| observed.end);
-    let (mut search, empty) = (Search::new(&calls, None), Reference::new(top));
+    let (mut search, empty) = (Search::new(&calls, None, Doubt::CutShort), Reference::new(top));
     if search.extend(&empty) {
         return Ok(());
     }
     let gave_up = search.tried.len() >= STATES_MAX;
-    if gave_up && NARROWER.into_iter().any(|row_max| Search::new(&calls, Some(row_max)).extend(&empty)) {
+    let finds = |row_max, doubt| Search::new(&calls, Some(row_max), doubt).extend(&empty);
+    if gave_up
+        && NARROWER.into_iter().any(|row| finds(row, Doubt::CutShortOrEarly) || finds(row, Doubt::CutShort))
+    {
         return Ok(());
     }
     let verdict = if gave_up { "the search gave up at" } else { "no order explains" };
@@ -54,15 +65,16 @@ struct Search<'a> {
     tried: FxHashSet<u64>,
     /// The first call that no order has yet got past.
     best: usize,
-    /// In a narrower search, how many calls that were cut short may take effect in a row, and how many more now.
+    /// In a narrower search, how many doubtful calls may take effect in a row, and how many more now.
     row_max: Option<usize>,
     row_left: Option<usize>,
+    doubt: Doubt,
 }
 
 impl<'a> Search<'a> {
-    fn new(calls: &'a [&'a Observed], row_max: Option<usize>) -> Self {
+    fn new(calls: &'a [&'a Observed], row_max: Option<usize>, doubt: Doubt) -> Self {
         let placed = vec![false; calls.len()];
-        Self { calls, placed, tried: FxHashSet::default(), best: 0, row_max, row_left: row_max }
+        Self { calls, placed, tried: FxHashSet::default(), best: 0, row_max, row_left: row_max, doubt }
     }
 
     /// Whether the calls that are not yet placed can follow from `state`.
@@ -88,7 +100,8 @@ impl<'a> Search<'a> {
 
     fn apply(&mut self, index: usize, state: &Reference) -> bool {
         let observed = self.calls[index];
-        let row_left = match self.row_left.filter(|_| was_cut_short(observed)) {
+        let is_early = self.doubt == Doubt::CutShortOrEarly && self.unplaced().next() != Some(index);
+        let row_left = match self.row_left.filter(|_| was_cut_short(observed) || is_early) {
             Some(0) => return false,
             Some(left) => Some(left - 1),
             None => self.row_max,

@@ -394,6 +394,11 @@ We then read the kernel's code for a way to close the window, and found none.
 The same sum is too *small* after another mount has extended the file. A file of 1 byte grew to 4 elsewhere and got 1 byte appended here, and `sendfile` sent the first 2. No run had shown that, and it is within close-to-open.
 The test's model now allows both sums, and only after a resize by another mount and then an append by this one, both since the `open`. Ten wrong histories in `examples.rs` mark the edges.
 
+### A stalled waiter held a lock that the model did not know of
+
+Seed 4 of the same rounds, at a load of 100. A `flock` got `EAGAIN` while nobody seemed to hold the lock. An unlock had just handed it to a waiter whose mount was then stopped for 8 s, so the servers revoked it again, and the waiter woke to `EINTR`.
+`docs/SEMANTICS.md` says that a stalled waiter may keep the others out, and the model did not allow it. It now does, if the wait lasts until its mount may have lost its locks.
+
 ## By reading
 
 A reviewer who had written none of the code read all of it, and tried what looked doubtful. Nothing lost data.
@@ -504,6 +509,16 @@ many seconds old. A real rollback goes unnoticed only within half a second, and 
 
 The script now works out from the folders which inodes can come back: those that the right folders have forgotten, and whose first entry is still prepared in all three old ones. Only these may end without a name, and their six copies must still agree.
 There were such inodes in 218 of the 4,000 runs, and all 4,000 pass.
+
+### A right history that the search could not order
+
+Seed 1646 of the runs about contended names. Two servers were down, and held up twenty changes for over a second. A `stat` meanwhile showed two of them, both links. The search tried the changes in the order of their ends, so it had
+put in a replace before it came to the links, and then gave up among the orders of all the rest. A narrower search now also limits how many calls in a row may pass one that ended earlier, and finds an order in 666 states.
+
+### A planted bug that was no longer caught
+
+`lease-02-keep-the-later-deadline` needs a home with a long session lease. Its script cut the home off once to get one, and a home has since learned to take one late pong for a hiccup. The script now holds up
+pings and pongs in turn, and 18 of 1,000 seeds catch the bug, where none of 20,000 had.
 
 ### Not fixed: two seeds of the runs about contended names
 

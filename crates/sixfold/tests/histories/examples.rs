@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use libc::{EACCES, EAGAIN, EIO, ENOENT, EPERM, ESTALE};
+use libc::{EACCES, EAGAIN, EINTR, EIO, ENOENT, EPERM, ESTALE};
 
 use crate::call::Outcome::{Done, Failed, Opened};
 use crate::call::*;
@@ -267,6 +267,21 @@ fn sendfile_has_a_false_size_only_after_a_resize_elsewhere_and_then_an_append_he
     sent(after(THERE, 3, NEIGHBOUR), 1, b"a\0").is_rejected();
     sent(after(THERE, 3, THERE), 2, b"a\0").is_rejected();
     sent(after(THERE, 3, NEIGHBOUR), 2, b"a\0\0+\0").is_rejected();
+}
+
+#[test]
+fn an_interrupted_waiter_may_have_held_the_lock_only_if_its_mount_then_lost_its_locks() {
+    let request = LockRequest { api: LockApi::Flock, mode: LockMode::Exclusive, bytes: 0..0 };
+    let take = Call::Lock(FD, request.clone());
+    let held = History::new().then(HERE, take.clone(), Done);
+    let freed = held.then(HERE, lock(LockApi::Flock, LockMode::Unlock, 0..0), Done);
+    let refused = freed.then(HERE, take.clone(), Failed(EAGAIN));
+    let waited = |history: History, calls| {
+        history.during(calls, THERE, Call::LockWait(FD, request.clone()), Failed(EINTR))
+    };
+    waited(refused.clone(), 2).is_rejected();
+    waited(refused.clone().then(NEIGHBOUR, Call::LoseLocks, Done), 3).is_rejected();
+    waited(refused.then(THERE, Call::LoseLocks, Done), 3).next_gives(HERE, take, Done, Failed(EAGAIN));
 }
 
 #[test]

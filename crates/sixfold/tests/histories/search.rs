@@ -97,6 +97,8 @@ impl<'a> Search<'a> {
         let silences = those(|it| it.call == Call::LoseLocks);
         let entries = history.iter().zip(1..).map(|(&record, id)| {
             let overlaps = |other: &Record| other.start <= record.end && record.start <= other.end;
+            let spans_silence =
+                silences.iter().any(|it| it.caller.mount == record.caller.mount && overlaps(it));
             Entry {
                 record,
                 id,
@@ -106,8 +108,8 @@ impl<'a> Search<'a> {
                 open_if_stale: model::open_if_stale(record, history),
                 misplaced_appends: model::misplaced_appends(record, history),
                 races_with_stale: stale.iter().any(|other| overlaps(other)),
-                is_cut_short: record.outcome == Outcome::Failed(libc::EIO)
-                    && silences.iter().any(|it| it.caller.mount == record.caller.mount && overlaps(it)),
+                spans_silence,
+                is_cut_short: record.outcome == Outcome::Failed(libc::EIO) && spans_silence,
             }
         });
         let events = history.iter().enumerate().flat_map(|(call, record)| {

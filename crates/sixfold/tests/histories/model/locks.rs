@@ -104,6 +104,16 @@ impl Step<'_> {
             self.end_fence_if_unlocked(inode.id);
             return self.succeed();
         }
+        // A waiter on a silent mount may be handed the lock, lose it without hearing of either, and then be interrupted.
+        let is_asked =
+            |lock: &&Lock| (lock.inode, lock.owner) == (inode.id, owner) && bytes.contains(&lock.byte);
+        let own = self.tree.locks.iter().find(is_asked).map(|lock| lock.standing);
+        let may_hold_unaware = self.entry.spans_silence && self.failed_with(libc::EINTR) && own.is_none();
+        if self.progress.stage == 1 {
+            self.unlock(inode.id, owner, bytes);
+            self.end_fence_if_unlocked(inode.id);
+            return Err(if own == Some(Standing::Held) { Stop::Disagrees } else { Stop::Returned });
+        }
         let is_converted = |lock: &Lock| {
             (lock.inode, lock.owner, lock.byte) == (inode.id, owner, FLOCK_BYTE)
                 && lock.is_exclusive != is_exclusive
@@ -130,7 +140,7 @@ impl Step<'_> {
             bytes.map(|byte| Lock { inode: inode.id, owner, byte, is_exclusive, standing: Standing::Held });
         self.tree.locks.extend(taken);
         self.tree.locks.sort();
-        self.succeed()
+        if may_hold_unaware { self.next_stage() } else { self.succeed() }
     }
 
     /// Linux reports a whole lock of any one owner, and the lowest of that owner's that conflict.

@@ -189,6 +189,8 @@ pub(crate) struct Entry<'a> {
     pub(crate) misplaced_appends: u64,
     /// Whether a call that failed with `ESTALE` ran at the same time.
     pub(crate) races_with_stale: bool,
+    /// Whether it ran across a long pause of its mount.
+    pub(crate) spans_silence: bool,
     /// Whether it failed with `EIO` across a long pause of its mount. Such a call is whole or absent.
     pub(crate) is_cut_short: bool,
 }

@@ -87,7 +87,7 @@ impl GarbageCollector {
             return done;
         }
         // A client's open reference may have reached only some of the servers, so any one of them can keep the file.
-        if !std::env::var("X").unwrap_or_default().contains("nogc") && stays_nameless(&before, &after) && !now.referenced && peers().all(|view| !view.referenced) {
+        if stays_nameless(&before, &after) && !now.referenced && peers().all(|view| !view.referenced) {
             let was_born = after.life != Life::Unborn;
             steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(inode, was_born)));
         }

@@ -90,7 +90,7 @@ impl Operation for Vote {
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
             is_void_if_deleted: !decides,
             skips_backpressure: decides,
-            is_worth_a_lock: decides && sets_names && !(crate::x("nolock") && edits.iter().all(|e| matches!(e, Edit::SetName(SetName { to: None, .. })))),
+            is_worth_a_lock: decides && sets_names,
             is_step: !decides,
             ..Self::PROPERTIES
         }
@@ -112,7 +112,7 @@ impl Operation for Vote {
     fn apply(&self, inode: &mut View) -> Step<Ballot> {
         let Intent { tx, slot, deciders, edits, .. } = &self.intent;
         let decider = deciders.iter().find(|decider| decider.inode == inode.id());
-        let decides_alone = decider.is_some() && (deciders.len() == 1 || crate::x("ceil") && deciders[1].role == Role::Directory);
+        let decides_alone = decider.is_some() && deciders.len() == 1;
         // Such a vote would lay an intent past the limit.
         if self.turn == Turn::Take && !decides_alone {
             return Err(Error::Invalid.into());

@@ -65,7 +65,7 @@ impl<'a> Attempt<'a> {
             }
             outcome
         };
-        let ctimes = join_all(renamed.into_iter().filter(|_| !crate::x("notouch")).map(|inode| client.apply(inode, Touch)));
+        let ctimes = join_all(renamed.into_iter().map(|inode| client.apply(inode, Touch)));
         join(vote, ctimes).await.0.map(|()| self.transaction)
     }
 
@@ -134,7 +134,7 @@ impl<'a> Attempt<'a> {
         let second = match Vec::from_iter(self.parts.iter().filter(|(inode, _)| **inode != dir))[..] {
             [(&inode, edits)] if self.parts[&dir].iter().all(|edit| edit.name().is_some()) => match edits[..]
             {
-                [Edit::SetName(_)] if !crate::x("seq") => Some((inode, Role::Directory)),
+                [Edit::SetName(_)] => Some((inode, Role::Directory)),
                 [Edit::Birth(_)] => Some((inode, Role::NewInode)),
                 [Edit::Unlink(_)] => Some((inode, Role::Victim)),
                 _ => None,
@@ -206,7 +206,6 @@ impl<'a> Attempt<'a> {
                     Err(_) => Err(doubt),
                 }
             }
-            (Ok(Ballot::Voted), Ok(Ballot::Voted)) if crate::x("ceil") && second.role == Role::Directory => { self.laid.clear(); Ok(()) }
             (one, other) => std::cmp::max_by_key(other, one, weight).map(drop),
         }
     }

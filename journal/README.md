@@ -47,6 +47,7 @@ combiner; [words](words.md) translates them.
 | [peak-again](peak-again.md) | Seven more bottlenecks, a guess that lost, and what is left |
 | [busy-machines](busy-machines.md) | Spacing syncs, visiting files at a job's start, and three ideas that lost |
 | [crowding](crowding.md) | Idle cores beside growing queues, and why fewer packets did not help |
+| [packets](packets.md) | Where calls wait on separate machines, and six ways to send fewer packets |
 | [lone-writer](lone-writer.md) | One write, microsecond by microsecond, and what made it quicker |
 | [path-walk](path-walk.md) | Thirteen requests for a `stat`: polling, threads that reply, and who would gain access without `default_permissions` |
 | [streams](streams.md) | Why a stream delayed the small calls of its mount, and what left the mutex |

@@ -19,7 +19,7 @@ unlink by guessing the program's next call. A rename ran in five nested loops, a
 | **Everybody votes, and a popular name forecasts its victims** | Chosen |
 | The same, with the queue only in the leader's memory | Saves one log entry for each contended replace. But the queue would be lost at every move of the lock, and a dead client's place would need a timer of its own. As an intent, a place is cleared away like any other |
 | A vote on top of undecided votes, which commits if those do | As many steps as the queue. But a dead client's call could then take effect long after its death, when a slow client ahead of it committed |
-| The home runs the whole transaction | Not built |
+| The home runs the whole transaction | [Its gain was measured, and it was not built](#what-a-home-that-ran-the-transaction-could-gain) |
 
 ### Why the victim still votes
 
@@ -62,8 +62,37 @@ These are [tests](../testing/sim/tests/round_trips/name_budgets.rs), with the lo
 | link | 2 | 3 | 3 | 2 |
 | move of a directory | 2 | 2 | 5 | 3 |
 
-The entry that forgot a transaction's record is gone, and so is the one that corrected a guessed create's times. What nobody waits for now is the two resolves. Each rides on its inode's next entry if one comes within 30 ms, so under `rename` a call costs 2.8 entries in all, and
+The entry that forgot a transaction's record is gone, and so is the one that corrected a guessed create's times. What nobody waits for now is the two resolves. Each rides on its inode's next entry if one comes within 30 ms (now 200), so under `rename` a call costs 2.8 entries in all, and
 under `tar -x` a create costs two. A resolve cannot be left out: an intent that stayed would have every later leader ask the other decider again.
+
+## What it gave
+
+On a quiet machine of 32 cores, with the commits in turn and three runs of each. The two older commits were timed on different days, each beside the new code.
+
+RESULTS
+
+### What a home that ran the transaction could gain
+
+The figure for `rename` is missed, so we looked at the other design. A home that ran the whole transaction would take one request from the mount, and send the votes and resolves itself. It could not have fewer log entries.
+So we measured a bound that it cannot beat: an unsafe build in which each directory applies its edit at once, with no intent and no resolve.
+
+| Plain renames between directories, 40 mounts | A second | Mounts' and servers' processor time for each, ms |
+|---|---|---|
+| As built | 4,027; 2,672; 4,093 | 2.4-3.0 and 2.6-3.2 |
+| No intents and no resolves | 3,479; 3,445; 4,561 | 2.2-2.6 and 2.4-2.7 |
+| And no new ctime for the file | 4,527; 3,643; 5,273 | 1.8-2.4 and 1.9-2.2 |
+
+That is a tenth at most, where the target needs twice. Nearly half of the time goes on the mounts, which answer 22 FUSE requests for each rename, and no protocol changes that. 44b5a01 was quicker because its kernel cached directories, which [was not safe](no-loans.md).
+
+On separate machines, [packets are the limit](packets.md), and there a home would help only if it had fewer to send. It would not. Half of its votes would cross to the other set, on connections as sparse as a mount's, and
+each such packet then costs two servers where a mount's costs one. We count ten packets at the servers for a rename today, and eight then, for one more hop and ten more rules.
+
+### What did not help `rm -r`
+
+An unlink is a vote of the directory, under the mount's lock, and one of the file, at its home. The first reaches the disks a little earlier, so the second waits for the next sync. 79eb0a9 hid that by guessing the next unlink.
+Against 5.3 to 6.6 s as built, leaving the directory at its home gave 5.4 to 7.3, because each lookup is then a request. No garbage collection gave 4.9 to 6.8, and deferring resolves ten times as long 5.0 to 6.3.
+
+The switches for all these runs are in the commit "Try leaving steps of a rename or an unlink out".
 
 ## What the model found
 

@@ -62,6 +62,14 @@ impl FollowUps {
         self.held.insert(self.count, held);
     }
 
+    /// Has the answer that waits for `follow_up` also wait for the `inodes` which that call has named.
+    pub(crate) fn extend(&mut self, follow_up: FollowUp, inodes: &[Named]) {
+        if let Some(held) = self.held.get_mut(&follow_up.answer) {
+            held.awaited += inodes.len();
+            self.wanted.extend(inodes.iter().map(|&inode| (inode, follow_up)));
+        }
+    }
+
     pub(crate) fn poll_wanted(&mut self) -> Option<(Named, FollowUp)> {
         self.wanted.pop()
     }

@@ -92,9 +92,11 @@ fn bytes_of_all(records: impl IntoIterator<Item = ((Part, LinkId), Record)>) -> 
 impl Lessor {
     /// A new deadline for a client's leases. It passes no later than the home's own (rule 1). Nor does it outlast a recall
     /// that the client has not answered, or a client that can ask but not hear would hold up the next write too (rule 6).
+    /// It runs from the request, not from the answer, since a client whose call has waited long may have died meanwhile.
     pub(crate) fn renew(&mut self, out: &mut Outlet, asked: Asked) -> Lease {
         let lessee = self.lessees.entry(asked.link).or_default();
-        let longest = out.sessions.own_leases_end().min(out.now + out.sessions.renewal_max());
+        let earned = lessee.trusts_until.max(asked.arrived_at + out.sessions.renewal_max());
+        let longest = out.sessions.own_leases_end().min(earned);
         let owed_by = lessee.unanswered.front().map(|(_, until)| *until);
         let until = owed_by.into_iter().fold(longest, Instant::min);
         lessee.trusts_until = lessee.trusts_until.max(until);

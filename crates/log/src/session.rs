@@ -500,7 +500,7 @@ impl Sessions {
         let (session, from) = (self.get(home), from.min(now));
         session.read_leases_until = from + lasts;
         // A home that has refused a renewal is not asked again at once.
-        session.renew_at = Some((from + lasts / 2).max(now + RECHECK_AFTER));
+        session.renew_at = Some(now + ((from + lasts - now) / 2).max(RECHECK_AFTER));
     }
 
     fn handle_heard(&mut self, server: ServerId, now: Instant) {

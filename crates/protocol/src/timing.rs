@@ -143,8 +143,11 @@ pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
 pub const LOCK_MOVE_PAYS_AFTER: Duration = secs(10);
 /// For this long after a home has given a lock up on its own advice, what that client had forwarded may still arrive.
 pub const STRAGGLERS_WITHIN: Duration = millis(5);
-/// Writes that are further apart than this are occasional, and are left to the home.
-pub const WRITE_STREAK_GAP: Duration = secs(2);
+/// Writes that are further apart than this on average are occasional, and are left to the home. Under a client's own lock
+/// each would be six packets, where the home needs one and shares its own with other clients' writes.
+pub const FREQUENT_WRITE_GAP: Duration = millis(50);
+/// A client that has been advised to take a lock does so if it writes again within this time.
+pub const ADVICE_LASTS: Duration = secs(2);
 /// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
 pub const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// How long a home may take to start a call.
@@ -190,7 +193,7 @@ pub const HELD_UP: Duration = millis(100);
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
 pub const STALL_MAX: Timeout = Timeout::new(3000, 4);
 /// How long a deferred change waits for an entry to carry it.
-pub const DEFER_MAX: Duration = millis(30);
+pub const DEFER_MAX: Duration = millis(200);
 /// A read may be ordered before entries in flight only while they are younger than this. Later, their writer may have
 /// been told that they failed, and a failed write must not appear after a read that missed it.
 pub const OVERTAKE_MAX: Duration = millis(100);

@@ -361,7 +361,11 @@ fn a_dead_holder_and_then_a_paused_home_delay_a_waiter_for_under_7_seconds() {
         let (others, paused_after) = (1 + run as usize % 20, (1100 + 6 * run) * MILLISECOND);
         let mut crowd = Crowd::new(others + 1, &[]);
         let (log, holder, waiter) = (crowd.log, SET_SIZE, SET_SIZE + others);
-        crowd.call(async move |client| client.append(log, LINE).await).unwrap();
+        let append_under_own_lock = async move |client: Client| {
+            client.advise_lock(log);
+            client.append(log, LINE).await
+        };
+        crowd.call(append_under_own_lock).unwrap();
         crowd.work(run % 7 * SECOND / 10);
         crowd.world.pause(holder);
         let answered = crowd.start(waiter, async move |client| client.append(log, LINE).await);

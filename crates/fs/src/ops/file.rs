@@ -42,7 +42,10 @@ impl Operation for Stat {
     }
 }
 
-/// Like [`Stat`], for a caller that is about to read the file. A lease on a small file then brings its contents.
+/// Like [`Stat`], for a caller that is opening the file to read it. A lease on a small file then brings its contents.
+///
+/// The link count and the ctime may be old, because this does not wait for transactions. Under a name that others keep
+/// replacing, every file has the intent of the next replace on it.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct StatToRead;
 
@@ -53,7 +56,11 @@ impl Operation for StatToRead {
     no_limits!();
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {
-        Stat.apply(inode)
+        Ok(inode.attrs()?.shown())
+    }
+
+    fn read_at_once(&self, snapshot: &Snapshot<InodeState>, _: &Identity) -> Option<Attrs> {
+        snapshot.state()?.attrs().map(Attrs::shown)
     }
 }
 
@@ -66,9 +73,17 @@ impl Operation for StatPermissions {
     const PROPERTIES: Properties = Properties::READ;
     no_limits!();
 
-    /// A walk asks for a directory's permissions, and then looks a name up in it.
+    /// A walk asks for a directory's permissions, and then looks a name up in it. If the directory holds nothing but
+    /// another directory, the walk can only go on there.
     fn reads(&self, state: &InodeState) -> Reads {
-        Reads { items: entries_if_few(state), part: Some(Part::Stable), ..Reads::default() }
+        let items = entries_if_few(state);
+        let leads_on = state.attrs().is_some_and(|attrs| (attrs.size, attrs.links) == (1, 3));
+        Reads {
+            follow_up: items.clone().filter(|_| leads_on),
+            items,
+            part: Some(Part::Stable),
+            with_data: false,
+        }
     }
 
     fn apply(&self, inode: &mut View) -> Step<Attrs> {

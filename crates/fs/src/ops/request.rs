@@ -15,7 +15,7 @@ use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
-use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatToRead, Step, View};
+use super::{Op, OpForm, Operation, Output, Prune, Resolve, Stat, StatPermissions, StatToRead, Step, View};
 use crate::identity::Identity;
 use crate::inode::{InodeState, Intent, Kind};
 use crate::item::{DirEntry, Family, entry_key};
@@ -165,8 +165,13 @@ impl StateMachine for InodeState {
         DirEntry::decode(item).map(|entry| entry.inode)
     }
 
-    fn follow_up(with_data: bool) -> Request {
-        Request::new(if with_data { Op::from(StatToRead) } else { Stat.into() }, Identity::default())
+    fn follow_up(id: InodeId, with_data: bool) -> Request {
+        let op = match (id.is_directory(), with_data) {
+            (true, _) => Op::from(StatPermissions),
+            (false, true) => StatToRead.into(),
+            (false, false) => Stat.into(),
+        };
+        Request::new(op, Identity::default())
     }
 
     fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {

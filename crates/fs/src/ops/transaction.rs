@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::Properties;
+use sixfold_log::{Properties, Reads};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure};
@@ -13,7 +13,7 @@ use super::directory::search;
 use super::edit::{Edit, Queued, SetName};
 use super::view::{refuse, wait_for};
 use super::{Operation, Step, View};
-use crate::inode::{Attrs, Decider, Intent, Kind, Life, Role, TxRecord};
+use crate::inode::{Attrs, Decider, InodeState, Intent, Kind, Life, Role, TxRecord};
 use crate::item::{DirEntry, Family, Name, entry_key, vote_slot_key};
 use crate::permission::inherited_group;
 use crate::validate::{self, NAMED_MAX, PARTS_MAX};
@@ -86,7 +86,6 @@ impl Operation for Vote {
         let sets_names = edits.iter().any(|edit| edit.name().is_some());
         Properties {
             creates: edits.iter().any(|edit| matches!(edit, Edit::Birth(_))),
-            may_forward: self.conditions.term.is_none(),
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
             is_void_if_deleted: !decides,
             skips_backpressure: decides,
@@ -107,6 +106,11 @@ impl Operation for Vote {
 
     fn changes(&self) -> Vec<Part> {
         edited_names(&self.intent.edits)
+    }
+
+    fn reads(&self, _: &InodeState) -> Reads {
+        let decides_alone = self.decides.is_some() && self.intent.deciders.len() == 1;
+        Reads { part: self.changes().pop().filter(|_| decides_alone), ..Reads::default() }
     }
 
     fn apply(&self, inode: &mut View) -> Step<Ballot> {
@@ -248,6 +252,21 @@ fn remember(inode: &mut View, slot: u32, record: TxRecord) {
     }
 }
 
+/// Gives the term of the inode's exclusive lock, whoever holds that, for a birth to name (rule 3).
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct LockTerm;
+
+impl Operation for LockTerm {
+    type Output = Option<TermId>;
+    const PROPERTIES: Properties =
+        Properties { creates: true, is_step: true, ..Properties::IDEMPOTENT_WRITE };
+    no_limits!();
+
+    fn apply(&self, inode: &mut View) -> Step<Option<TermId>> {
+        Ok(inode.term())
+    }
+}
+
 /// Changes nothing, but recalls the read leases that a transaction's edits of this inode will conflict with. The home then
 /// counts those parts as changing, and so does not lease them again before the edits come.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -317,6 +336,11 @@ impl Operation for Resolve {
     type Output = ();
     const PROPERTIES: Properties = Properties { jumps_queue: true, may_defer: true, ..ENDING };
     no_limits!(tx, committed);
+
+    fn reads(&self, state: &InodeState) -> Reads {
+        let intent = state.intents.iter().find(|intent| intent.tx == self.tx);
+        Reads { part: intent.and_then(|intent| edited_names(&intent.edits).pop()), ..Reads::default() }
+    }
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx) else {
@@ -421,6 +445,11 @@ impl Operation for Decide {
     type Output = bool;
     const PROPERTIES: Properties = ENDING;
     no_limits!(0);
+
+    /// A new inode's home may have the very lock term in which the birth is to run. The asker must end that term (rule 3).
+    fn properties(&self) -> Properties {
+        Properties { may_forward: self.0.decider.role != Role::NewInode, ..Self::PROPERTIES }
+    }
 
     fn apply(&self, inode: &mut View) -> Step<bool> {
         let has_voted = self.0.apply(inode)?;

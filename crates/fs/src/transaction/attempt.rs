@@ -12,8 +12,8 @@ use super::{Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Ballot, Conditions, Decide, Edit, HasVoted, Hold, Move, Outcome, RecallLeases, Resolve, SetName, Touch,
-    Turn, Unlink, Vote,
+    Ballot, Conditions, Decide, Edit, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve, SetName,
+    Touch, Turn, Unlink, Vote,
 };
 use crate::{Client, Conflict, Error, Locking, LogError, Result};
 
@@ -135,7 +135,8 @@ impl<'a> Attempt<'a> {
             [(&inode, edits)] if self.parts[&dir].iter().all(|edit| edit.name().is_some()) => match edits[..]
             {
                 [Edit::SetName(_)] => Some((inode, Role::Directory)),
-                [Edit::Birth(_)] => Some((inode, Role::NewInode)),
+                // A leader that is short of memory may end every lock term before the birth comes.
+                [Edit::Birth(_)] if self.lessons.seniority == 0 => Some((inode, Role::NewInode)),
                 [Edit::Unlink(_)] => Some((inode, Role::Victim)),
                 _ => None,
             },
@@ -147,10 +148,10 @@ impl<'a> Attempt<'a> {
             .filter(|(inode, _)| client.locking() != Locking::PerOp && can_write(dir) && can_write(*inode));
         match second {
             Some((new, Role::NewInode)) => {
-                if !client.is_ours(new) {
-                    client.apply(new, Hold { recover: false }).await?;
-                }
-                self.term = client.term(new);
+                self.term = match client.is_ours(new) {
+                    true => client.term(new),
+                    false => client.apply(new, LockTerm).await?,
+                };
                 second = second.filter(|_| self.term.is_some());
             }
             // The source could not be kept waiting while the transaction queued.

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use sixfold_cluster::Connection;
 use sixfold_fs::identity::Permissions;
 use sixfold_fs::inode::Attrs;
+use sixfold_fs::ops::StatToRead;
 use sixfold_fs::{Client, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
@@ -192,9 +193,22 @@ impl KernelAttrs {
         if is_for_open_file {
             self.sizes.note_next_request(node);
         }
+        // Of an inode that others keep changing, the mount asks only for what the call uses.
+        let call =
+            (self.client.is_changing(inode) && !is_for_open_file).then(|| Syscall::at_once(thread)).flatten();
+        let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
+        if open_mode == Some(libc::O_WRONLY) {
+            let mut attrs = self.client.permissions(inode).await?;
+            attrs.size = self.sizes.latest(node).unwrap_or(attrs.size);
+            let attr = FileAttr { ino: INodeNo(inode.0), ..self.node_attr(node, inode, attrs, began).await };
+            self.ensure_permissions(node, inode, &attr, ReplyKind::Getattr, thread).await;
+            return Ok(attr);
+        }
         let mut guard = self.sizes.lock_shared(node).await;
-        let mut attrs = if inode.is_directory() && self.client.is_changing(inode) && is_permission_check() {
+        let mut attrs = if inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs()) {
             self.client.permissions(inode).await?
+        } else if open_mode == Some(libc::O_RDONLY) {
+            self.client.apply(inode, StatToRead).await?
         } else {
             self.client.stat(inode).await?
         };

@@ -49,14 +49,14 @@ impl<S: StateMachine> Inode<S> {
     /// which must stay out of the queue while it is served.
     pub(super) fn lease_whole(&mut self, cx: &mut Context) -> Vec<Call<S>> {
         let mut fetching = Vec::new();
-        if self.queue.iter().all(|call| call.lessee().is_none()) {
+        if self.queue.iter().all(|call| call.reader().is_none()) {
             return fetching;
         }
         let is_leasable = self.may_lease(cx, &Part::Whole);
         for _ in 0..self.queue.len() {
             let Some(call) = self.queue.take(1).next() else { break };
             let lessee =
-                call.lessee().filter(|&lessee| is_leasable && self.is_worth(cx, &Part::Whole, lessee));
+                call.reader().filter(|&lessee| is_leasable && self.is_worth(cx, &Part::Whole, lessee));
             let Some((client, asked)) = lessee else {
                 match call.is_follow_up() {
                     true => call.hand_back(cx, Forwarded::Declined { in_doubt: false }, &[]),
@@ -101,12 +101,30 @@ impl<S: StateMachine> Inode<S> {
     /// Gives a call its answer. A remote read of an inode that is changing gets leases on the parts that are not.
     pub(super) fn answer(&mut self, cx: &mut Context, call: Call<S>, answer: Answer<S>) {
         let mut named = Vec::new();
-        if let Some(lessee) = call.lessee() {
+        if let Some(lessee) = call.reader() {
             let reads = S::reads(&call.op, &self.cache.state);
             reads.part.iter().for_each(|part| self.lease_parts(cx, part, lessee));
             named = self.named(&reads, lessee.0, cx.now);
+        } else if let Some(writer) = call.lessee() {
+            self.lease_to_writer(cx, call.written_part.as_ref(), writer);
         }
         call.answer(cx, answer, self.seen(), &named);
+    }
+
+    /// Leases what a client has just changed back to it, so that it need not ask about its own changes. It gives the lease
+    /// up again ahead of its next write, in the same packet.
+    fn lease_to_writer(&mut self, cx: &mut Context, part: Option<&Part>, writer: (ClientId, Asked)) {
+        if let Some(part) = part.filter(|part| self.is_worth(cx, part, writer)) {
+            self.lease_parts(cx, part, writer);
+        } else if !self.id.is_directory()
+            && !self.cache.state.is_orphan()
+            && self.is_worth(cx, &Part::Whole, writer)
+            && self.may_lease(cx, &Part::Whole)
+        {
+            let covered =
+                Covered::Whole { version: self.cache.version, items: None, stripes: Stripes::default() };
+            self.give(cx, writer.1, self.cache.metadata.clone(), covered);
+        }
     }
 
     fn lease_parts(&mut self, cx: &mut Context, part: &Part, lessee: (ClientId, Asked)) {

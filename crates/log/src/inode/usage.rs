@@ -8,8 +8,8 @@ use std::time::Duration;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::{
-    ALONE_AFTER, LEASE_AFTER, LOCK_MOVE_PAYS_AFTER, PART_LEASE_USED_FOR, START_WITHIN, STRAGGLERS_WITHIN,
-    WRITE_STREAK_GAP,
+    ADVICE_LASTS, ALONE_AFTER, FREQUENT_WRITE_GAP, LEASE_AFTER, LOCK_MOVE_PAYS_AFTER, PART_LEASE_USED_FOR,
+    START_WITHIN, STRAGGLERS_WITHIN,
 };
 use sixfold_protocol::{ClientId, InodeId, Instant, STRIPE};
 
@@ -18,8 +18,9 @@ use crate::call::Call;
 use crate::engine::Context;
 use crate::{Data, StateMachine};
 
-/// Moving the lock costs about two writes through the home, so a file that is written once or twice stays there.
-const STREAK_MIN: u32 = 3;
+/// A client is advised to take the lock once it is this many writes ahead of one in each [`FREQUENT_WRITE_GAP`]. With
+/// fewer, a slower writer would sooner or later get the lock by chance, and keep it.
+const WRITES_AHEAD_MIN: u32 = 7;
 /// Of data that remote callers append to, a home keeps this many bytes. Readers follow the end.
 const TAIL_BYTES: u64 = 1 << 20;
 
@@ -40,8 +41,8 @@ pub(super) struct Usage {
     handed_off_at: Instant,
     /// Another client called so soon after the last advice that the move of the lock did not pay.
     is_wary: bool,
-    /// How many writes the last caller has made in a row, and when it made the last.
-    streak: (u32, Instant),
+    /// When the last caller's writes would be over, if each took [`FREQUENT_WRITE_GAP`].
+    paced_until: Instant,
     /// Callers whose calls were handed back as late will have sent them again by then.
     expects_until: Instant,
     /// If remote callers have appended, the stripe from which the cache may still have what they wrote.
@@ -78,8 +79,8 @@ impl Usage {
         call: &Call<S>,
     ) -> bool {
         let (client, now) = (call.id.client, cx.now);
-        if self.calls.last != Some(client) || now - self.streak.1 > WRITE_STREAK_GAP {
-            self.streak.0 = 0;
+        if self.calls.last != Some(client) {
+            self.paced_until = now;
         }
         if let Some((_, at)) = self.advised.take_if(|(advised, _)| *advised != client) {
             self.is_wary = now - at < LOCK_MOVE_PAYS_AFTER;
@@ -90,13 +91,14 @@ impl Usage {
         if call.is_write() {
             self.note_write(client, &call.changes, now);
         }
+        let enough = now + FREQUENT_WRITE_GAP * WRITES_AHEAD_MIN;
         if call.properties.is_worth_a_lock {
-            self.streak = (self.streak.0.saturating_add(1), now);
+            self.paced_until = self.paced_until.clamp(now, enough) + FREQUENT_WRITE_GAP;
         }
         if call.properties.data == Data::Append {
             self.appended_from.get_or_insert(0);
         }
-        self.streak.0 >= STREAK_MIN && !self.calls.has_others_than(client, now)
+        self.paced_until > enough && !self.calls.has_others_than(client, now)
     }
 
     fn note_write(&mut self, client: ClientId, parts: &[Part], now: Instant) {
@@ -117,7 +119,7 @@ impl Usage {
     /// The client that has just taken the lock on the home's advice, if any has.
     pub(super) fn new_holder(&self, now: Instant) -> Option<ClientId> {
         let is_taking = |(_, at): &(ClientId, Instant)| {
-            now - *at < WRITE_STREAK_GAP && now - self.handed_off_at < STRAGGLERS_WITHIN
+            now - *at < ADVICE_LASTS && now - self.handed_off_at < STRAGGLERS_WITHIN
         };
         self.advised.filter(is_taking).map(|(client, _)| client)
     }

@@ -116,4 +116,6 @@ fn looks_and_writes_keep_to_their_budgets() {
     assert_eq!(cost(cluster, others_turn, |_| _ = fs::metadata(path(1, 0, "3"))), ONE_REQUEST, "hot stat");
     let reopen = |_| _ = File::options().read(true).write(true).open(path(1, 0, "3")).unwrap();
     assert_eq!(cost(cluster, others_turn, reopen), ONE_REQUEST, "hot open");
+    let reopen = |_| _ = File::options().append(true).open(path(1, 0, "3")).unwrap();
+    assert_eq!(cost(cluster, others_turn, reopen), FREE, "hot open for writing");
 }

@@ -45,7 +45,7 @@ fn wait_for_lock(farm: &mut Farm, node: NodeId, inode: InodeId, limit: Duration)
 
 #[test]
 fn a_mount_that_keeps_changing_an_inode_alone_keeps_its_lock_until_another_wants_it() {
-    let rhythms = [(1, 0), (1, 20), (1, 1500), (8, 0), (8, 20), (64, 5)];
+    let rhythms = [(1, 0), (1, 20), (8, 0), (8, 20), (64, 5)];
     let kinds = [(Kind::File, false), (Kind::File, true), (Kind::Directory, false), (Kind::Directory, true)];
     for (seed, ((kind, other_writes), (threads, pause))) in
         (0..).zip(kinds.into_iter().flat_map(|kind| rhythms.map(|rhythm| (kind, rhythm))))
@@ -53,7 +53,7 @@ fn a_mount_that_keeps_changing_an_inode_alone_keeps_its_lock_until_another_wants
         let (mut farm, pause) = (Farm::new(seed), pause * MILLISECOND);
         let (inode, [writer, other]) = (make(&mut farm, kind), farm.mounts(2).try_into().unwrap());
         let threads = Vec::from_iter((0..threads).map(|_| keep_changing(&mut farm, writer, pause, inode)));
-        let taken = wait_for_lock(&mut farm, writer, inode, PROMPT + 5 * pause);
+        let taken = wait_for_lock(&mut farm, writer, inode, PROMPT + 15 * pause);
         farm.pass(PROMPT);
         let before = farm.of_mounts(&[writer]);
         for _ in 0..100 {
@@ -73,6 +73,16 @@ fn a_mount_that_keeps_changing_an_inode_alone_keeps_its_lock_until_another_wants
             threads.len()
         );
         assert!(given_up < PROMPT && slowest(&threads) < PROMPT);
+    }
+}
+
+#[test]
+fn a_mount_that_changes_an_inode_ten_times_a_second_leaves_its_lock_at_the_home() {
+    for kind in [Kind::File, Kind::Directory] {
+        let mut farm = Farm::new(0);
+        let (inode, writers) = (make(&mut farm, kind), farm.mounts(1));
+        let _changes = keep_changing(&mut farm, writers[0], 100 * MILLISECOND, inode);
+        assert_eq!(moves_in_two_minutes(&mut farm, &writers, inode), [0, 0]);
     }
 }
 
@@ -101,7 +111,7 @@ fn the_lock_of_a_directory_stays_at_its_home_only_while_others_walk_through_it()
     let [writer, walker] = farm.mounts(2).try_into().unwrap();
     let _reads = farm.keep_reading(walker, 100 * MILLISECOND, file);
     let walks = farm.repeat(walker, 20 * MILLISECOND, move |it| async move { it.permissions(dir).await });
-    let _changes = keep_changing(&mut farm, writer, 50 * MILLISECOND, dir);
+    let _changes = keep_changing(&mut farm, writer, 20 * MILLISECOND, dir);
     assert_eq!(moves_in_two_minutes(&mut farm, &[writer], dir), [0, 0]);
     drop(walks);
     wait_for_lock(&mut farm, writer, dir, 12 * SECOND);

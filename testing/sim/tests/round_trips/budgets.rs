@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::{Client, Config, Error, Locking, NewInode};
-use sixfold_protocol::timing::{LEASE_AFTER, LEASE_MAX};
+use sixfold_fs::{Client, Config, Error, Locking, NewInode, Rename};
+use sixfold_protocol::timing::{DEFER_MAX, LEASE_AFTER, LEASE_MAX};
 use sixfold_protocol::{ClientId, InodeId, SET_SIZE};
 
 use crate::lockstep::{Lockstep, NAME, ROUND, UNTIL_CHECKPOINT, VOLUME};
@@ -189,7 +189,7 @@ fn a_cold_lookup_of_a_subdirectory_in_a_large_directory_is_two_requests() {
 #[test]
 fn a_cold_lookup_is_one_request_even_if_the_files_last_writer_has_had_its_lock() {
     let (mut world, dir, file) = library_in_reach(10 * FILES);
-    (0..4).for_each(|_| _ = cost(&mut world, 0, |client| write(client, file, true)));
+    (0..20).for_each(|_| _ = cost(&mut world, 0, |client| write(client, file, true)));
     assert!(world.clients[0].is_ours(file));
     world.clients[0].leave();
     world.pass(UNTIL_CHECKPOINT);
@@ -197,13 +197,12 @@ fn a_cold_lookup_is_one_request_even_if_the_files_last_writer_has_had_its_lock()
 }
 
 #[test]
-fn a_lookup_of_a_file_just_made_in_a_shared_directory_leaves_its_creator_the_lock() {
+fn a_lookup_of_a_directory_just_made_in_a_shared_one_leaves_its_creator_the_lock() {
     let (mut world, dir, _) = library_in_reach(FILES);
-    let new = NewInode { kind: Kind::File, mode: 0o644, uid: 0, gid: 0, device: 0, target: Bytes::new() };
-    let (file, _) = world.call(0, async move |client, _| client.create(dir, NAME, new).await.unwrap()).0;
+    let made = world.create_kind(dir, NAME, Kind::Directory);
     cost(&mut world, 0, |client| stat(client, dir, NAME));
     world.pass(100 * ROUND);
-    assert!(world.clients[0].is_ours(file));
+    assert!(world.clients[0].is_ours(made));
 }
 
 #[test]
@@ -266,11 +265,46 @@ fn a_write_is_one_request_and_one_sync_until_its_client_has_the_lock_and_then_on
             cost(&mut world, 1, |client| stat(client, dir, "0"));
             cost(&mut world, 1, |client| write(client, file, appends))
         });
-        assert!(costs[..3].iter().all(|cost| *cost == WRITE_AT_HOME), "{costs:?}");
-        // The fourth takes the lock.
-        assert_eq!(costs[3].syncs, 1);
-        assert!(costs[4..].iter().all(|cost| *cost == WRITE_UNDER_LOCK), "{costs:?}");
+        assert!(costs[..8].iter().all(|cost| *cost == WRITE_AT_HOME), "{costs:?}");
+        // The ninth takes the lock.
+        assert_eq!(costs[8].syncs, 1);
+        assert!(costs[9..].iter().all(|cost| *cost == WRITE_UNDER_LOCK), "{costs:?}");
     }
+}
+
+#[test]
+fn a_look_at_what_the_client_has_just_changed_is_free() {
+    let (mut world, dir, file) = library_in_reach(10 * FILES);
+    cost(&mut world, 1, |client| stat(client, dir, "0"));
+    assert_eq!(cost(&mut world, 1, |client| write(client, file, true)), WRITE_AT_HOME);
+    assert_eq!(cost(&mut world, 1, |client| stat(client, dir, "0")), FREE);
+
+    let other = world.create_kind(InodeId::ROOT, "other".into(), Kind::Directory);
+    for (from, to) in [((dir, "0"), (dir, "next")), ((dir, "next"), (other, "next"))] {
+        let rename = async move |client: Client| {
+            client.rename(from.0, from.1.into(), to.0, to.1.into(), Rename::Replace).await.unwrap()
+        };
+        cost(&mut world, 1, rename);
+        world.pass(2 * DEFER_MAX);
+        assert_eq!(cost(&mut world, 1, |client| stat(client, to.0, to.1)), FREE);
+    }
+}
+
+#[test]
+fn a_cold_walk_down_directories_that_hold_only_the_next_is_one_request() {
+    let mut world = Lockstep::new(Locking::Home);
+    let top = world.create_kind(InodeId::ROOT, "next".into(), Kind::Directory);
+    (0..3).fold(top, |dir, _| world.create_kind(dir, "next".into(), Kind::Directory));
+    world.pass(LEASE_MAX);
+    world.clients[0].leave();
+    world.pass(UNTIL_CHECKPOINT);
+    let walk = async move |client: Client| {
+        let mut dir = top;
+        for _ in 0..3 {
+            dir = look_up(&client, dir, "next").await.unwrap();
+        }
+    };
+    assert_eq!(cost(&mut world, 1, walk), ONE_REQUEST);
 }
 
 #[test]

@@ -117,6 +117,7 @@ impl Lockstep {
         world.introduce_servers();
         world.file = world.create(NAME);
         world.call(1, async |client, _| client.stat(InodeId::ROOT).await).0.unwrap();
+        world.clients[0].advise_lock(world.file);
         (0..4).for_each(|_| drop(world.write(0, 0, 3 * STRIPE)));
         world.pass(UNTIL_CHECKPOINT);
         world

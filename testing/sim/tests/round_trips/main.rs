@@ -197,7 +197,7 @@ fn filling_a_directory_takes_a_round_trip_for_each_file_and_each_has_its_own_tim
         let create = async move |client: Client, _| client.create(InodeId::ROOT, name, new).await.unwrap();
         let ((file, made), rounds) = world.call(0, create);
         // The first few go to the home, until it tells the client to take the directory's lock.
-        assert!(rounds.len() == 1 || number < 5, "create {number} took {rounds:?}");
+        assert!(rounds.len() == 1 || number < 11, "create {number} took {rounds:?}");
         let seen = world.call(1, async move |client, _| client.stat(file).await.unwrap()).0;
         assert_eq!((seen, seen.mode), (made, mode));
         assert!(seen.mtime >= began);

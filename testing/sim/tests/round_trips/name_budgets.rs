@@ -32,7 +32,7 @@ type Counts = [usize; 4];
 
 /// The counts with the locks at the homes, and with all of them at the caller.
 const BUDGETS: [(Change, Counts, Counts); 10] = [
-    (Change::Create, [1, 2, 13, 4], [1, 1, 18, 4]),
+    (Change::Create, [1, 2, 3, 4], [1, 1, 18, 4]),
     (Change::Mkdir, [1, 2, 13, 4], [1, 2, 24, 4]),
     (Change::Link, [2, 3, 4, 3], [2, 2, 12, 3]),
     (Change::Unlink, [1, 1, 2, 4], [1, 1, 12, 4]),

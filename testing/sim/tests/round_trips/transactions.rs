@@ -7,7 +7,7 @@ use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, Decider, Intent, Kind, Role};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{
-    Ballot, Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, Hold, Prune, SetName, Turn,
+    Ballot, Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, LockTerm, Prune, SetName, Turn,
     Vote,
 };
 use sixfold_fs::{Client, Conflict, Error, InodeState, Locking, Rename, Result};
@@ -69,11 +69,19 @@ fn intent(client: &Client, deciders: &[(InodeId, Role)], edit: impl Into<Edit>) 
 /// Rule 3. It takes a thread that stalls between the two votes, so the test sends the vote itself.
 #[test]
 fn a_new_inode_that_has_said_no_is_never_born() {
+    [false, true].into_iter().for_each(ask_and_then_give_birth);
+}
+
+fn ask_and_then_give_birth(under_own_lock: bool) {
     let (mut world, new) = (world(), InodeId::new(1 << 40, SetId(0), false));
     let birth = Birth { attrs: Attrs::new(Kind::File, 0, WallTime(0)), target: Bytes::new() };
     let intent = intent(&world.clients[1], &[(ROOT, Role::Directory), (new, Role::NewInode)], birth);
-    world.call(1, async move |client, _| client.apply(new, Hold { recover: false }).await).0.unwrap();
-    let conditions = Conditions { term: world.clients[1].term(new), ..Conditions::default() };
+    if under_own_lock {
+        world.clients[1].advise_lock(new);
+    }
+    let term = world.call(1, async move |client, _| client.apply(new, LockTerm).await).0.unwrap();
+    assert_eq!(world.clients[1].is_ours(new), under_own_lock);
+    let conditions = Conditions { term, ..Conditions::default() };
 
     let question = HasVoted { tx: intent.tx, slot: 0, decider: intent.deciders[1], asker: ROOT };
     assert_eq!(world.call(0, async move |client, _| client.apply(new, Decide(question)).await).0, Ok(false));

@@ -53,7 +53,7 @@ impl BusyPoll {
             return Polled::Skipped;
         }
         let began = Instant::now();
-        if sixfold_protocol::x("nopoll") || !self.load.has_spare_core(began) {
+        if !self.load.has_spare_core(began) {
             return Polled::Skipped;
         }
         // A request that is there already is no success for polling: its caller may have run on this very core.

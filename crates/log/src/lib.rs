@@ -43,5 +43,3 @@ pub use object::{Object, Snapshot, ragged_ends, with_detached_object};
 pub use reply_cache::ExpiredReplies;
 pub use state_machine::{Answer, COPY_BYTES, Data, Properties, Reads, StateMachine, Stop};
 pub use stats::Stats;
-
-pub use sixfold_protocol::probe;

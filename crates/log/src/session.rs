@@ -672,17 +672,6 @@ impl Sessions {
     }
 
     fn act(&mut self, action: Action) {
-        let kind = if self.config.host.is_some() { "hs" } else { "ms" };
-        let name = match &action {
-            Action::Send(_, Request::Ping(_)) => "Ping",
-            Action::Send(_, Request::RenewReadLeases(_)) => "Renew",
-            Action::Send(_, Request::OpenRef { .. }) => "OpenRef",
-            Action::Send(_, Request::Inode(_, r)) => match r { InodeRequest::Forward(_) => "Forward", InodeRequest::ReturnLease(..) => "Return", InodeRequest::Committed(_) => "Committed", InodeRequest::Release { .. } => "Release", InodeRequest::Lock { .. } => "Lock", InodeRequest::Fetch { .. } => "Fetch", _ => "inode" },
-            Action::Reply(_, Reply::Inode(_, InodeReply::RecallLease(..))) => "Recall",
-            Action::Reply(_, Reply::Inode(_, InodeReply::Leased(..))) => "Leased",
-            _ => "other",
-        };
-        crate::probe(kind, name, Duration::ZERO);
         self.outbox.push(Outgoing::Ready(action));
     }
 

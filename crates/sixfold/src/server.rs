@@ -56,7 +56,7 @@ const UNFORMATTED: &str = "Is its disk mounted? If the disk replaces one that is
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     // On a shared machine, each reply wakes a client that would otherwise take the processor from the server.
-    ask_for_priority(if sixfold_protocol::x("n0") { 0 } else if sixfold_protocol::x("n10") { -10 } else { SERVER_NICENESS });
+    ask_for_priority(SERVER_NICENESS);
     let kept = credential_path(&args.volume, Role::Server(ServerId(args.id.unwrap_or_default())));
     let access = Access::new(
         Volume::load(&args.volume)?,

@@ -72,7 +72,6 @@ impl Handshake {
 
     fn new(socket: TcpStream, tls: Connection, version: u32) -> Result<Self, Fault> {
         socket.set_nodelay(true)?;
-        if sixfold_machine::x("reno") { rustix::net::sockopt::set_tcp_congestion(&socket, "reno").unwrap(); }
         retransmit_sooner(&socket);
         let unsent = [MAGIC.as_slice(), &version.to_le_bytes()].concat();
         Ok(Self { socket, tls: Box::new(tls), version, unsent, received: Vec::new(), taken: 0 })

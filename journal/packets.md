@@ -43,8 +43,6 @@ This reverses [an earlier choice](homes.md). When we first compared occasional w
 programs did not finish one file in two minutes. Letting the creator take the lock when the home is overloaded, or has been late, came too late to help. So the rule is the same as for writes: a client that creates
 often takes the locks. The programs in that test now finish 1 to 4 files, against 3 to 8 if every creator takes its lock.
 
-RESULTS
-
 ## What gained nothing
 
 Each is one run of 14 s on servers of 4 cores. Runs of the same build differed by more than any of these.

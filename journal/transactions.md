@@ -69,8 +69,6 @@ under `tar -x` a create costs two. A resolve cannot be left out: an intent that 
 
 On a quiet machine of 32 cores, with the commits in turn and three runs of each. The two older commits were timed on different days, each beside the new code.
 
-RESULTS
-
 ### What a home that ran the transaction could gain
 
 The figure for `rename` is missed, so we looked at the other design. A home that ran the whole transaction would take one request from the mount, and send the votes and resolves itself. It could not have fewer log entries.

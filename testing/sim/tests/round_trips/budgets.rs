@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use sixfold_fs::inode::Kind;
-use sixfold_fs::{Client, Config, Error, Locking, NewInode, Rename};
+use sixfold_fs::{Client, Config, Error, Locking, Rename};
 use sixfold_protocol::timing::{DEFER_MAX, LEASE_AFTER, LEASE_MAX};
 use sixfold_protocol::{ClientId, InodeId, SET_SIZE};
 

@@ -58,7 +58,7 @@ combiner; [words](words.md) translates them.
 | [memory](memory.md) | Why a server grew, and why a mount stayed large |
 | [scale](scale.md) | More sets, and more machines |
 | [overload](overload.md) | How an overload fed itself, and why it now only slows programs down |
-| [credits](credits.md) | Streams that starved their own mount and replies that nobody read: credits, a bulk connection, and what they could not replace |
+| [credits](credits.md) | Streams that starved their own mount and replies that nobody read: credits, a bulk connection, a window in place of backpressure, and what had to stay |
 | [index-reads](index-reads.md) | Requests that wait for their rows, pages that are read in jobs, and what still reads under the mutex |
 | [soak](soak.md) | Half an hour of load, and five minutes of renames |
 | [honest-peak](honest-peak.md) | Why `peak` was too kind, and how it became cold, complete and counted |

@@ -1,4 +1,4 @@
-# Credits, and a connection for bulk reads
+# Credits for reads and for forwarded calls, and a connection for bulk
 
 ## The problem
 
@@ -22,7 +22,7 @@ flight fetches on the session. An append must stay ahead of the release behind i
 
 ## What we did not build
 
-**Credits for every request.** A forwarded call may wait for another client, so it would have to give its credit back and win it again, and its answer may bring 256 leases, so its size has no useful bound.
+**Credit in bytes for every request.** The answer to a forwarded call may bring 256 leases, so its size has no useful bound.
 Nor would it bound a server's memory better: a credential may open thousands of connections, so the limit that binds is the credential's. Those replies are weighed one by one as they are encoded.
 
 **Not reading from a connection that has overdrawn,** instead of dropping it. An honest client never overdraws, and one read of a socket already holds thousands of requests.
@@ -54,6 +54,40 @@ The tests in `hostile_readers.rs` give a server's growth, in MiB:
 | 8 more sessions each add and remove a million open references | 166 | 15 |
 
 The link had been mended already: a home refuses a stored target that no operation could have made. The open references were kept in a hash table, which never shrinks, and are now in a tree.
+
+## A window of forwarded calls
+
+[Overload](overload.md) had four cures: timeouts that grow, a random delay of new calls (backpressure), slow start after a lost home, and a random pause before the next home (dispersal). We switched each off, and then tried a fixed number of
+unanswered calls for each client and home in their place. The figures are routines ended in the tests of `crowd.rs`, with seed 1, and in brackets the fewest by any one program.
+
+| | 960 programs, 120 s | 2,880, 240 s | 5,760, 150 s | No overload, 1,000 programs |
+|---|---|---|---|---|
+| All four | 19,817 (8) | 48,245 (4) | 33,568 (1) | 66,846 |
+| No backpressure | 10,645 (7) | 22,279 (1) | fails | 66,846 |
+| No slow start | 19,785 (8) | 40,144 (2) | 3,968 calls fail | 67,177 |
+| No dispersal | 19,087 (7) | 41,904 (4) | 27,039 (1) | 66,846 |
+| Fixed timeouts | fails | 22,065 (1) | fails | 66,846 |
+| Growing timeouts, and two calls | 17,983 (11) | 65,458 (19) | 45,717 (5) | 4,549 |
+| The same with four | 19,604 (12) | 69,986 (17) | 47,373 (5) | 6,908 |
+| Fixed timeouts, and two calls | 4,308 calls fail | 59,134 (15) | 40,791 (4) | 4,549 |
+| A window that every quick pong doubles | 11,699 (10) | 33,571 (5) | 26,909 (1) | 67,773 |
+| **Doubled only while calls wait, and probed only after a quick pong** | 18,277 (13) | 55,537 (9) | 37,082 (2) | 67,773 |
+
+So a window replaces three of the four. It is 8% worse in the first column, and 15% and 10% better in the next two. Five more seeds gave 17,775 to 19,630, 52,947 to 57,553 and 37,692 to 42,711.
+
+We had rejected a window because it can deadlock: a call may wait for another client, whose own call waits for credit. Here the window follows the pongs and not the answers, so it opens whenever the home is not busy.
+At a busy home, a call comes back as late within 2.4 s, and the calls that others wait for need no credit.
+
+**Wrong guess.** With 180 clients of 24 programs, the set never recovered, in 6 seeds of 6. A call that waited for credit pinged all six servers, as any call that is held up in its queue does, and the pings kept the overload going. Without them all six
+seeds end within 35 s of the load. The old cures had never ended in four of those seeds, and took over 200 s in the other two.
+
+With real processes we saw no difference. Six servers on one core, 60 mounts and `peak` at 30,000 a second served 60% before and 56% after, with no error, in one run each on a machine at load 120.
+
+## What had to stay
+
+- **Timeouts that grow.** Calls fail without them, with a window or without. A window of two from each client still makes a queue longer than the fixed timeouts.
+- **The standby connection.** Seeds 1674 and 3105 now pass without it, since plans are drawn differently. But in 2,000 seeds, 204 then stalls for 2 s. It is in the fixed list.
+- **The quotas on bytes.** Credit is for each connection, and only the quotas bound a credential that opens thousands.
 
 ## What is left
 

@@ -24,15 +24,6 @@ impl Ids {
     }
 
     pub(crate) fn term(&mut self) -> TermId {
-        TermId(self.scrambled())
-    }
-
-    /// A number from 0 to 1, by which clients that would act together choose different pauses.
-    pub(crate) fn chance(&mut self) -> f32 {
-        f32::from(self.scrambled() as u8) / 256.0
-    }
-
-    fn scrambled(&mut self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64_with_seed(&self.serial().to_le_bytes(), self.client.0)
+        TermId(xxhash_rust::xxh3::xxh3_64_with_seed(&self.serial().to_le_bytes(), self.client.0))
     }
 }

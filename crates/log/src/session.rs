@@ -6,6 +6,7 @@
 mod credits;
 mod latency;
 mod liveness;
+mod window;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -29,8 +30,9 @@ pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
+use self::window::Window;
+use crate::Config;
 use crate::outgoing::{Header, Outgoing};
-use crate::{Config, Locking};
 
 /// The servers needed for each [`Mode`].
 pub(crate) const QUORUMS: [usize; 2] = [READ_QUORUM, WRITE_QUORUM];
@@ -66,6 +68,7 @@ pub(crate) struct Session {
     latency: Latency,
     liveness: Liveness,
     credit: Credit,
+    window: Window,
     participation: Participation,
     disk_hangs: bool,
     /// Why the server last turned this client away.
@@ -101,10 +104,6 @@ impl Session {
 
     pub(crate) fn is_opening(&self) -> bool {
         self.state == State::Opening && !self.liveness.is_suspect()
-    }
-
-    pub(crate) fn has_spoken_since(&self, time: Instant) -> bool {
-        self.liveness.heard_at() > time
     }
 
     pub(crate) fn is_leased(&self, now: Instant) -> bool {
@@ -248,6 +247,39 @@ impl Sessions {
         with_room.count() >= self.answering(set).count().min(DATA_FRAGMENTS)
     }
 
+    /// Spends credit at a home on as many of an inode's `calls` as may go now, and returns how many.
+    pub(crate) fn admit_calls(&mut self, home: ServerId, inode: InodeId, calls: usize) -> usize {
+        self.get(home).window.spend(inode, calls)
+    }
+
+    /// Gives back the credit of a call that was forwarded in `session`.
+    pub(crate) fn refund_call(&mut self, home: ServerId, session: Option<u64>) {
+        if session == Some(self[home].serial) {
+            self.get(home).window.refund();
+        }
+    }
+
+    /// A home may have fallen silent only because too many calls came at once. If every client then sent them all to
+    /// the next, two servers would be silent, which is an outage. So the windows of its set start again from the least.
+    pub(crate) fn note_home_lost(&mut self, set: SetId) {
+        set.servers().for_each(|server| self.get(server).window.close_down());
+    }
+
+    /// An inode whose turn it is to forward calls.
+    pub(crate) fn poll_forwarding_turn(&mut self) -> Option<InodeId> {
+        self.sessions.iter_mut().find_map(|session| session.window.poll_turn())
+    }
+
+    /// Sends a ping behind the calls at each home for which more are waiting. Its pong may widen the window.
+    pub(crate) fn probe_windows(&mut self, now: Instant) {
+        for server in self.servers() {
+            let Session { window, latency, .. } = self.get(server);
+            if window.begin_probe(latency) {
+                self.ping(server, now);
+            }
+        }
+    }
+
     /// Answers a remote caller.
     pub(crate) fn reply(&mut self, link: LinkId, reply: Reply) {
         self.act(Action::Reply(link, reply));
@@ -318,17 +350,6 @@ impl Sessions {
     pub(crate) fn is_overdue(&self, timeout: Timeout, set: SetId, since: Instant, now: Instant) -> bool {
         // The first test only spares most callers the cost of the second.
         now - since >= timeout.least() && now - since >= self.allow(timeout, set, since)
-    }
-
-    /// The longest that new work on an inode should be delayed. A client that uses homes goes by the inode's own home,
-    /// so that one busy directory or file does not hold back the work of the other five.
-    pub(crate) fn backpressure(&self, inode: InodeId) -> Duration {
-        let of_set = self.latency(inode.set()).backpressure();
-        if of_set.is_zero() || self.config.locking != Locking::Home {
-            return of_set;
-        }
-        let mut homes = inode.group().homes().into_iter().map(|slot| &self[inode.set().server(slot)]);
-        homes.find(|home| home.is_answering()).map_or(of_set, |home| home.latency.backpressure().min(of_set))
     }
 
     /// The lease to ask for. Clients outside the servers are many, and take the longest so that they ping seldom.
@@ -424,7 +445,7 @@ impl Sessions {
     }
 
     /// Since when this client has been hearing from some server or other.
-    pub(crate) fn in_touch_since(&self, now: Instant) -> Instant {
+    fn in_touch_since(&self, now: Instant) -> Instant {
         if self.is_cut_off(now) { now } else { self.in_touch.start }
     }
 
@@ -470,7 +491,9 @@ impl Sessions {
                 if session.their_time(now) < Some(clock) {
                     session.clocks = Some((clock, now));
                 }
-                if session.latency.note(now - lease.from, disk_time, now) {
+                let is_spike = session.latency.note(now - lease.from, disk_time, now);
+                session.window.adjust(&session.latency);
+                if is_spike {
                     self.ping(server, now);
                 }
                 self.changed |= !was_leased;
@@ -646,7 +669,7 @@ impl Sessions {
     }
 
     fn connect(&mut self, server: ServerId, now: Instant) {
-        let Session { serial, rejected, space, .. } = std::mem::take(self.get(server));
+        let Session { serial, rejected, space, window, .. } = std::mem::take(self.get(server));
         let serial = serial + 1;
         *self.get(server) = Session {
             state: State::Opening,
@@ -654,6 +677,7 @@ impl Sessions {
             connected_at: now,
             rejected,
             space,
+            window: window.for_next_session(),
             ..Session::default()
         };
         let Config { volume, id: client, host, .. } = self.config;

@@ -38,7 +38,7 @@ counts! {
     batches: Histogram;
     /// Operations on single inodes.
     calls,
-    /// Operations that backpressure delayed.
+    /// Forwarded operations that had to wait for credit.
     throttled,
     /// Requests for a lock.
     terms,

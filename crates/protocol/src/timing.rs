@@ -85,8 +85,6 @@ pub const OPEN_REF_LEASE: Duration = secs(6);
 
 /// How long a client that is leaving waits for the kernel to take its goodbye messages.
 pub const GOODBYE_PATIENCE: Duration = secs(1);
-/// How often a call under backpressure checks whether the overload has passed.
-pub const BACKPRESSURE_STEP: Duration = millis(100);
 /// How long a query waits for its server.
 pub const QUERY_MAX: Duration = secs(10);
 /// A client that hears no server at all for this long is cut off, or has nothing to wait for.
@@ -108,8 +106,6 @@ pub const LATENCY_MAX: Duration = millis(1500);
 pub const SPIKE_MIN: Duration = millis(100);
 /// A server is overloaded while its queueing delay stays above this.
 pub const QUEUE_MAX: Duration = millis(250);
-/// The longest that backpressure delays a new call.
-pub const BACKPRESSURE_MAX: Duration = secs(30);
 /// A server is silent once a ping has been unanswered this long.
 pub const SILENT_AFTER: Timeout = Timeout::new(100, 1);
 /// The ping timeout when the rest of the set answers, and another server has been heard since the ping.
@@ -153,16 +149,9 @@ pub const START_WITHIN: Duration = millis(2400);
 pub const FORWARD_OVER_AFTER: Duration = millis(3000);
 /// A home that answers pings but not this call is given up on.
 pub const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
-/// A call that has waited this long is a sign of overload. It stays with a silent home until their session ends,
-/// and then pauses for up to as long again, so that the clients do not all reach the next home together.
-pub const CROWDED_AFTER: Duration = secs(1);
-/// A limit on that pause. In a set with low latency, the call has more likely waited for a dead holder.
-pub const DISPERSE_FOR: Timeout = Timeout::new(1000, 100);
-/// The limit on that pause at any latency.
-pub const DISPERSE_MAX: Duration = secs(10);
 /// How long a home that has declined a call is passed over.
 pub const SHUN_FOR: Duration = secs(2);
-/// A server that answers a ping in this time can take more.
+/// A server whose pong was queued for less than this can take more.
 pub const QUICK_PING: Duration = millis(100);
 
 // The leader of a log.

@@ -240,6 +240,47 @@ fn a_crowd_that_swamps_one_home_does_not_swamp_the_next() {
     crowd.finish();
 }
 
+/// The pings alone take over half of each server's time.
+#[test]
+fn a_crowd_on_many_clients_does_not_keep_a_set_busy_after_it_has_stopped() {
+    let mut crowd = Crowd::new(180, &[Routine::Append, Routine::Append, Routine::Follow].repeat(8));
+    crowd.slow_down_servers(MILLISECOND);
+    crowd.work(30 * SECOND);
+    crowd.finish();
+}
+
+/// A lost home has closed the window down, and a dead holder then keeps the first calls waiting.
+#[test]
+fn calls_that_wait_for_another_client_keep_no_credit_from_the_rest() {
+    let mut crowd = Crowd::new(2, &[]);
+    let (log, holder, waiter) = (crowd.log, SET_SIZE, SET_SIZE + 1);
+    let append = move |client: Client| async move { client.append(log, LINE).await };
+    let home = log.group().homes()[0];
+    crowd.world.client(waiter).unwrap().connect(log.set());
+    crowd.rest();
+    crowd.world.pause(home);
+    let failed_over = crowd.start(waiter, append);
+    crowd.work(SECOND);
+    assert!(matches!(failed_over.try_recv(), Ok(Ok(_))));
+    crowd.world.resume(home);
+    crowd.rest();
+    let other =
+        crowd.call(async |client| create(&client, InodeId::ROOT, "other".into(), Kind::File).await).unwrap();
+    crowd.start(waiter, async move |client| client.append(other, LINE).await);
+    crowd.work(3 * SECOND);
+    crowd.call(async move |client| {
+        client.advise_lock(log);
+        append(client).await.unwrap()
+    });
+    crowd.world.pause(holder);
+    let held_up = Vec::from_iter((0..20).map(|_| crowd.start(waiter, append)));
+    crowd.work(10 * MILLISECOND);
+    let passing = crowd.start(waiter, async move |client| client.append(other, LINE).await);
+    crowd.work(50 * MILLISECOND);
+    assert!(matches!(passing.try_recv(), Ok(Ok(_))) && held_up.iter().all(|call| call.try_recv().is_err()));
+    assert!(crowd.world.client(waiter).unwrap().stats().throttled > 0, "the window was never full");
+}
+
 #[test]
 fn a_client_with_hundreds_of_forwarded_requests_gets_past_a_paused_home_within_a_second() {
     let mut crowd = Crowd::new(4, &[Routine::Append; 250]);

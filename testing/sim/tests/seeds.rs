@@ -11,7 +11,7 @@ const REGRESSIONS: &[&[u64]] = &[
     // These failed when a fix was taken out again, or with a planted bug that the batch missed.
     &[87, 1005, 1157, 1279, 2500, 2728, 5568, 5902, 7003, 7067, 28372, 31138],
     // These failed without the standby connection.
-    &[1674, 3105],
+    &[204, 1674, 3105],
     // This failed before a creator took its new inode's lock.
     &[703, 37810, 61914, 88938],
     // These failed before plans were drawn as they are now.

@@ -106,8 +106,7 @@ pub struct AwaitFileLock(pub AdvisoryLockId);
 
 impl Operation for AwaitFileLock {
     type Output = Standing;
-    const PROPERTIES: Properties =
-        Properties { may_park: true, skips_backpressure: true, ..Properties::READ };
+    const PROPERTIES: Properties = Properties { may_park: true, ..Properties::READ };
 
     fn validate(&self, sender: Sender) -> Checked {
         validate::own_lock(sender, &self.0)
@@ -133,7 +132,7 @@ pub struct WithdrawFileLock(pub AdvisoryLockId);
 
 impl Operation for WithdrawFileLock {
     type Output = Standing;
-    const PROPERTIES: Properties = Properties { skips_backpressure: true, ..Properties::IDEMPOTENT_WRITE };
+    const PROPERTIES: Properties = Properties { needs_no_credit: true, ..Properties::IDEMPOTENT_WRITE };
 
     fn validate(&self, sender: Sender) -> Checked {
         validate::own_lock(sender, &self.0)
@@ -166,7 +165,7 @@ pub struct FreeFileLock {
 
 impl Operation for FreeFileLock {
     type Output = ();
-    const PROPERTIES: Properties = Properties { skips_backpressure: true, ..Properties::WRITE };
+    const PROPERTIES: Properties = Properties { needs_no_credit: true, ..Properties::WRITE };
 
     fn validate(&self, sender: Sender) -> Checked {
         let Self { token, bytes, serial: _ } = self;

@@ -27,7 +27,7 @@ const TX_RECORDS_MAX: usize = 256;
 /// The steps that end a transaction. Others may be waiting for them, and any writer may send them, because the
 /// transaction's own client may have died.
 const ENDING: Properties =
-    Properties { is_step: true, skips_backpressure: true, ..Properties::IDEMPOTENT_WRITE };
+    Properties { is_step: true, needs_no_credit: true, ..Properties::IDEMPOTENT_WRITE };
 
 /// Checks a transaction's edits of this inode, and keeps them possible. A sole decider makes them at once.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -89,7 +89,7 @@ impl Operation for Vote {
             may_forward: self.conditions.term.is_none(),
             // The client is still waiting and so has not committed. If the intent was laid, it has been aborted.
             is_void_if_deleted: !decides,
-            skips_backpressure: decides,
+            needs_no_credit: decides,
             is_worth_a_lock: decides && sets_names,
             is_step: !decides,
             ..Self::PROPERTIES

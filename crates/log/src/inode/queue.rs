@@ -117,13 +117,9 @@ impl<S: StateMachine> Queue<S> {
         at < self.paused_until || self.undecided.as_ref().is_some_and(|run| at < run.rest_until)
     }
 
-    pub(super) fn pause_until(&mut self, until: Instant) {
-        self.paused_until = until;
-    }
-
     pub(super) fn back_off(&mut self, now: Instant) {
         let failing_for = self.recent_failures(now).map_or(Duration::ZERO, |run| run.end - run.start);
-        self.pause_until(now + (failing_for / 32).clamp(BACK_OFF.start, BACK_OFF.end));
+        self.paused_until = now + (failing_for / 32).clamp(BACK_OFF.start, BACK_OFF.end);
     }
 
     pub(super) fn note_failed_attempt(&mut self, now: Instant) {

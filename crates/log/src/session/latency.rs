@@ -1,16 +1,15 @@
-//! How slowly a set's servers have been answering, and the timeouts and backpressure that follow from it.
+//! How slowly a set's servers have been answering, and the timeouts that follow from it.
 //!
 //! A timeout is there to get round a server that has stopped. If it strikes work that is only queued, the work is
 //! done again and the queue grows. So each timeout is as short as an idle set allows, but never shorter than a few
 //! times the set's latency. That is the latency of the fifth quickest server, because a write does without the sixth.
 //!
-//! Leases and forwarded requests must still end in a fixed time. So while a queue stands at the servers, clients
-//! also delay their new calls, which costs the servers nothing.
+//! Leases and forwarded requests must still end in a fixed time. The [window](super::window) keeps queues that short.
 
 use std::time::Duration;
 
 use sixfold_protocol::time::Peak;
-use sixfold_protocol::timing::{BACKPRESSURE_MAX, QUEUE_MAX, SPIKE_MIN, Timeout};
+use sixfold_protocol::timing::{QUEUE_MAX, QUICK_PING, SPIKE_MIN, Timeout};
 use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 
 /// In a busy set, the home of the hottest inode may have a queue this many times as long as the other servers'.
@@ -18,8 +17,6 @@ use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 const SKEW_MAX: u32 = 4;
 /// A spike in latency begins when pings become this many times slower, and ends when they become as much quicker.
 const SPIKE_TIMES: u32 = 8;
-/// New calls are then delayed by up to this many times the excess.
-const BACKPRESSURE_TIMES: u32 = 32;
 
 /// What one server's pongs have shown.
 #[derive(Default)]
@@ -56,19 +53,20 @@ impl Latency {
         self.last
     }
 
-    /// The longest that work for this one server should be delayed.
-    pub(crate) fn backpressure(&self) -> Duration {
-        backpressure(self.queue())
+    /// Whether a queue stands at the server.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.queue() > QUEUE_MAX
+    }
+
+    /// Whether the last pong showed that the server can take more.
+    pub(super) fn is_quick(&self) -> bool {
+        self.last.saturating_sub(self.shortest.unwrap_or_default()) < QUICK_PING
     }
 
     /// The queueing delay. It needs two slow round trips that did not overlap, which one hiccup cannot cause.
     fn queue(&self) -> Duration {
         self.last.min(self.earlier).saturating_sub(self.shortest.unwrap_or_default())
     }
-}
-
-fn backpressure(queue: Duration) -> Duration {
-    (queue.saturating_sub(QUEUE_MAX) * BACKPRESSURE_TIMES).min(BACKPRESSURE_MAX)
 }
 
 /// The latencies of those servers of one set that are answering.
@@ -101,15 +99,6 @@ impl<'a> SetLatency<'a> {
     /// A timeout that follows only standing queues, and ignores pongs that a partition held up.
     pub(super) fn for_queue(&self, timeout: Timeout, server: &Latency) -> Duration {
         timeout.under(server.queue().max(self.fifth(Latency::queue)))
-    }
-
-    /// The longest that new work for the set should be delayed.
-    pub(super) fn backpressure(&self) -> Duration {
-        let longest = self.0.into_iter().flatten().map(Latency::queue).max().unwrap_or_default();
-        if longest <= QUEUE_MAX {
-            return Duration::ZERO;
-        }
-        backpressure(longest.min(self.fifth(Latency::queue) * SKEW_MAX))
     }
 
     fn for_server(

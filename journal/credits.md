@@ -40,7 +40,7 @@ Nor would it bound a server's memory better: a credential may open thousands of 
 | 16 | 1,075, 4,006 | 12, 140 | 70, 111 | 0.50, 0.98 |
 | 64 | 1,562, 3,883, and 12 sessions lost | 14, 106 | 33, 94 | 0.29, 0.94 |
 
-The simulator's link has one queue for all connections, so `farm/streams.rs` shows the credits alone: the slowest write takes 0.2 s, with any number of streams.
+The simulator's link has one queue for all connections, so `farm/streams.rs` shows the credits alone: the slowest write takes 0.2 s, with 5 to 64 streams. With no limit on credit it takes 0.8 s with 5.
 
 On loopback `scripts/time-streams` showed no difference beyond the noise, which was large: two alternating runs each, at load 18 to 34. One reader of frames got 714 and 743 MB/s before and 605 and 690 after,
 and one `dd` 848 and 766 before and 851 and 1,106 after. Eight readers of frames got 4,198 and 3,769 before, and 4,146 and 2,551 after. So a loss of a tenth is not ruled out.
@@ -87,11 +87,24 @@ With real processes we saw no difference. Six servers on one core, 60 mounts and
 
 - **Timeouts that grow.** Calls fail without them, with a window or without. A window of two from each client still makes a queue longer than the fixed timeouts.
 - **The standby connection.** Seeds 1674 and 3105 now pass without it, since plans are drawn differently. But in 2,000 seeds, 204 then stalls for 2 s. It is in the fixed list.
+- **The threads for streams, and reading ahead outside the mutex.** Each measured worse when it was switched off. The table has the medians and ranges of five alternating rounds of `frames`, with one set, at load 17 to 41.
+
+  | | One reader, MB/s | Eight readers beside eight writers, MB/s | A hot write meanwhile, p50, ms |
+  |---|---|---|---|
+  | Before credits | 649 (557-721) | 2,877 (2,089-3,126) | 3 (3-4) |
+  | With credits | 608 (532-739) | 2,850 (1,322-3,127) | 3 (3-12) |
+  | And no threads for streams | 660 (570-671) | 2,526 (1,529-2,620) | 6 (4-14) |
+  | Or no reading ahead | 545 (519-608) | 2,768 (1,369-2,972) | 3 (3-9) |
+
+  The ranges overlap, but the hot write was slower in every round without the threads, and so was the one reader without reading ahead. The p99 was 10 to 177 ms, and showed nothing.
+  A bulk connection could go straight to a thread for streams, but large log entries would still need their session's connection to move.
 - **The quotas on bytes.** Credit is for each connection, and only the quotas bound a credential that opens thousands.
 
 ## What is left
 
 - A hostile credential can still fill its 4 GiB, with many connections. It can no longer pass that.
 - Pages of items spend no credit, since nobody knows their size ahead. The limit on the bytes of answers stays for them.
-- A stream that is written still delays its mount's small calls, by up to four log entries for each file.
+- A stream that is written spends no credit, and still delays its mount's small calls. Beside 16 and 64 writers on 1 Gbit/s, a small write took 138 and 594 ms at the median, and 357 and 677 at most. More writers would pass a second.
+- A mount that holds its locks, or runs with `--locking eager`, forwards nothing, so no window slows it down in an overload.
+- The reads that wait for a server's disk are served in order of arrival. Credit bounds each client's share of that queue, and nothing else makes it fair.
 - The credit is for each server, so a mount that streams from many sets has more under way: 12 MiB for each set.

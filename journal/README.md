@@ -47,6 +47,7 @@ combiner; [words](words.md) translates them.
 | [peak-again](peak-again.md) | Seven more bottlenecks, a guess that lost, and what is left |
 | [busy-machines](busy-machines.md) | Spacing syncs, visiting files at a job's start, and three ideas that lost |
 | [crowding](crowding.md) | Idle cores beside growing queues, and why fewer packets did not help |
+| [packets](packets.md) | Where calls wait on separate machines, and six ways to send fewer packets |
 | [lone-writer](lone-writer.md) | One write, microsecond by microsecond, and what made it quicker |
 | [path-walk](path-walk.md) | Thirteen requests for a `stat`: polling, threads that reply, and who would gain access without `default_permissions` |
 | [streams](streams.md) | Why a stream delayed the small calls of its mount, and what left the mutex |
@@ -58,7 +59,7 @@ combiner; [words](words.md) translates them.
 | [memory](memory.md) | Why a server grew, and why a mount stayed large |
 | [scale](scale.md) | More sets, and more machines |
 | [overload](overload.md) | How an overload fed itself, and why it now only slows programs down |
-| [credits](credits.md) | Streams that starved their own mount and replies that nobody read: credits, a bulk connection, and what they could not replace |
+| [credits](credits.md) | Streams that starved their own mount and replies that nobody read: credits, a bulk connection, a window in place of backpressure, and what had to stay |
 | [index-reads](index-reads.md) | Requests that wait for their rows, pages that are read in jobs, and what still reads under the mutex |
 | [soak](soak.md) | Half an hour of load, and five minutes of renames |
 | [honest-peak](honest-peak.md) | Why `peak` was too kind, and how it became cold, complete and counted |

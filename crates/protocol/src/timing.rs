@@ -85,8 +85,6 @@ pub const OPEN_REF_LEASE: Duration = secs(6);
 
 /// How long a client that is leaving waits for the kernel to take its goodbye messages.
 pub const GOODBYE_PATIENCE: Duration = secs(1);
-/// How often a call under backpressure checks whether the overload has passed.
-pub const BACKPRESSURE_STEP: Duration = millis(100);
 /// How long a query waits for its server.
 pub const QUERY_MAX: Duration = secs(10);
 /// A client that hears no server at all for this long is cut off, or has nothing to wait for.
@@ -108,8 +106,6 @@ pub const LATENCY_MAX: Duration = millis(1500);
 pub const SPIKE_MIN: Duration = millis(100);
 /// A server is overloaded while its queueing delay stays above this.
 pub const QUEUE_MAX: Duration = millis(250);
-/// The longest that backpressure delays a new call.
-pub const BACKPRESSURE_MAX: Duration = secs(30);
 /// A server is silent once a ping has been unanswered this long.
 pub const SILENT_AFTER: Timeout = Timeout::new(100, 1);
 /// The ping timeout when the rest of the set answers, and another server has been heard since the ping.
@@ -143,8 +139,11 @@ pub const ALONE_AFTER: Timeout = Timeout::new(1000, 6);
 pub const LOCK_MOVE_PAYS_AFTER: Duration = secs(10);
 /// For this long after a home has given a lock up on its own advice, what that client had forwarded may still arrive.
 pub const STRAGGLERS_WITHIN: Duration = millis(5);
-/// Writes that are further apart than this are occasional, and are left to the home.
-pub const WRITE_STREAK_GAP: Duration = secs(2);
+/// Writes that are further apart than this on average are occasional, and are left to the home. Under a client's own lock
+/// each would be six packets, where the home needs one and shares its own with other clients' writes.
+pub const FREQUENT_WRITE_GAP: Duration = millis(50);
+/// A client that has been advised to take a lock does so if it writes again within this time.
+pub const ADVICE_LASTS: Duration = secs(2);
 /// How long a client that has just connected to a set waits for an inode's usual home, before it turns to the next.
 pub const FIRST_PONG_WITHIN: Timeout = Timeout::new(100, 3);
 /// How long a home may take to start a call.
@@ -153,16 +152,9 @@ pub const START_WITHIN: Duration = millis(2400);
 pub const FORWARD_OVER_AFTER: Duration = millis(3000);
 /// A home that answers pings but not this call is given up on.
 pub const ANSWER_WITHIN: Timeout = Timeout::new(7000, 10);
-/// A call that has waited this long is a sign of overload. It stays with a silent home until their session ends,
-/// and then pauses for up to as long again, so that the clients do not all reach the next home together.
-pub const CROWDED_AFTER: Duration = secs(1);
-/// A limit on that pause. In a set with low latency, the call has more likely waited for a dead holder.
-pub const DISPERSE_FOR: Timeout = Timeout::new(1000, 100);
-/// The limit on that pause at any latency.
-pub const DISPERSE_MAX: Duration = secs(10);
 /// How long a home that has declined a call is passed over.
 pub const SHUN_FOR: Duration = secs(2);
-/// A server that answers a ping in this time can take more.
+/// A server whose pong was queued for less than this can take more.
 pub const QUICK_PING: Duration = millis(100);
 
 // The leader of a log.
@@ -190,7 +182,7 @@ pub const HELD_UP: Duration = millis(100);
 /// How long servers that answer pings may take to sync before the lock is taken afresh.
 pub const STALL_MAX: Timeout = Timeout::new(3000, 4);
 /// How long a deferred change waits for an entry to carry it.
-pub const DEFER_MAX: Duration = millis(30);
+pub const DEFER_MAX: Duration = millis(200);
 /// A read may be ordered before entries in flight only while they are younger than this. Later, their writer may have
 /// been told that they failed, and a failed write must not appear after a read that missed it.
 pub const OVERTAKE_MAX: Duration = millis(100);

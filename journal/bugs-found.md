@@ -536,6 +536,16 @@ Seed 1962 of the runs about contended names: among 38 clients that lock for them
 what a popular name leads to must look the name up, and get its vote in before the name changes again, and its rank does not help with that. Among 39 replacers, a rename away from their name waited for about 90 and 110 replaces in two runs of nine,
 the second time until they had all finished. A mend must let such a call hold the name before it knows what the name leads to.
 
+### A create failed when its home died and its directory was then removed
+
+Seed 10243, once births could run at the home. The next home could not say whether the birth had run, so the client aborted its attempt, and asked the directory for the record. An `rmdir` came in between, and a removed
+directory cannot tell. But the client's own resolve had found the intent still there, which proves that nobody had committed it. A resolve now says so.
+
+### A client that was still connecting took its set for short of servers
+
+Seeds 54178 and 77998: such a client met an intent, did not wait for it, and so aborted a live transaction. Seed 31323: another was cut off with four of six sessions open, and its call failed a second sooner than that of a
+client with all six. A first connection now gets the second that an open one gets, before its server counts as down.
+
 ### Two blocked reads kept out the resolve that they waited for
 
 Seed 714067, with no fault at all. A new file still had its intent, and two reads of 1 MiB waited at its home for the creator's resolve. A third reader kept recalling the home. A recalled holder runs

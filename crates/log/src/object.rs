@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::item::{Key, Page};
-use sixfold_protocol::message::{Mode, Want};
+use sixfold_protocol::message::Want;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::timing::Timeout;
@@ -111,9 +111,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.cache.version.seq
     }
 
-    /// Whether the leader reaches enough servers of a set to write there.
+    /// Whether the leader reaches enough servers of a set to write there, or has only just begun to call them.
     pub fn is_writable(&self, set: SetId) -> bool {
-        self.sessions.has_quorum(set, Mode::Exclusive)
+        !self.sessions.is_read_only(set, self.now)
     }
 
     /// Whether a wait for a set, which began at `since`, has outlasted `timeout`.

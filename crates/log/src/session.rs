@@ -192,6 +192,8 @@ impl Sessions {
         self.grow(usize::from(set.0) + 1);
         if self[set.server(0)].state == State::Unused {
             set.servers().for_each(|server| self.connect(server, now));
+            // A first connection gets as long as an open one, before its server counts as down.
+            self.short_since[usize::from(set.0)] = [Some(now + SUSPECT_MORE_AFTER.least()); 2];
             self.note_change(set, now);
         }
     }
@@ -294,6 +296,13 @@ impl Sessions {
     /// Whether enough of a set's servers answer for a lock in this mode to be of use.
     pub(crate) fn has_quorum(&self, set: SetId, mode: Mode) -> bool {
         self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
+    }
+
+    /// Whether too few of a set's servers answer for a write, although they have had time to connect.
+    pub(crate) fn is_read_only(&self, set: SetId, now: Instant) -> bool {
+        let since =
+            self.short_since.get(usize::from(set.0)).and_then(|since| since[Mode::Exclusive as usize]);
+        since.is_some_and(|since| since <= now)
     }
 
     /// The error for a call that began at `began`, if the set has been short of servers for too long since then.

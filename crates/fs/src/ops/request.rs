@@ -100,7 +100,9 @@ impl Request {
         let times = intents.ok_or(Error::Conflict(Conflict::Outdated))?.into_iter().map(|intent| intent.time);
         object.speculate(times.fold(ctime, WallTime::max), |copy| {
             let copy = &mut View::new(copy, &self.identity, None);
-            self.verdicts.iter().try_for_each(|&(tx, committed)| Resolve { tx, committed }.apply(copy))?;
+            self.verdicts
+                .iter()
+                .try_for_each(|&(tx, committed)| Resolve { tx, committed }.apply(copy).map(drop))?;
             self.op.apply(copy)
         })
     }

@@ -325,7 +325,7 @@ impl Operation for AwaitResolved {
     }
 }
 
-/// Carries out a transaction's intent if the transaction committed, or else drops the intent.
+/// Carries out a transaction's intent if the transaction committed, or else drops the intent. Gives whether the intent was there.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Resolve {
     pub tx: OpId,
@@ -333,7 +333,7 @@ pub struct Resolve {
 }
 
 impl Operation for Resolve {
-    type Output = ();
+    type Output = bool;
     const PROPERTIES: Properties = Properties { jumps_queue: true, may_defer: true, ..ENDING };
     no_limits!(tx, committed);
 
@@ -342,9 +342,9 @@ impl Operation for Resolve {
         Reads { part: intent.and_then(|intent| edited_names(&intent.edits).pop()), ..Reads::default() }
     }
 
-    fn apply(&self, inode: &mut View) -> Step<()> {
+    fn apply(&self, inode: &mut View) -> Step<bool> {
         let Some(index) = inode.state().intents.iter().position(|intent| intent.tx == self.tx) else {
-            return Ok(());
+            return Ok(false);
         };
         let intents = &mut inode.state_mut().intents;
         let intent = intents.remove(index);
@@ -363,7 +363,7 @@ impl Operation for Resolve {
         } else if inode.state().life == Life::Unborn {
             inode.end_life();
         }
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -16,7 +16,11 @@ pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent)
     }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
-    client.apply_once(inode, Resolve { tx: intent.tx, committed }).await.map_err(Error::nothing_changed)
+    client
+        .apply_once(inode, Resolve { tx: intent.tx, committed })
+        .await
+        .map(drop)
+        .map_err(Error::nothing_changed)
 }
 
 /// Resolves the intents that a record names, after which `decider` no longer needs the record.
@@ -32,7 +36,7 @@ pub(super) async fn resolve(
     committed: bool,
 ) -> Result<()> {
     let resolves = inodes.into_iter().map(|inode| client.apply(inode, Resolve { tx, committed }));
-    join_all(resolves).await.into_iter().collect()
+    join_all(resolves).await.into_iter().try_for_each(|resolved| resolved.map(drop))
 }
 
 /// Deals with an intent that has held `request` up for too long. If there is no output, send the request again.

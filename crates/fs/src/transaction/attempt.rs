@@ -283,12 +283,15 @@ impl<'a> Attempt<'a> {
     }
 
     /// Finishes the attempt as another client would, because the second decider cannot say whether it has voted. Another
-    /// client may have done so already, and the second decider may since have been deleted. So only the directory knows.
+    /// client may have done so already, and the second decider may since have been deleted. So the
+    /// answer stands only if the directory still had its intent. Otherwise only the directory's record can tell.
     async fn find_outcome(&self, second: Decider) -> Result<bool> {
         let (&Self { client, tx, slot, .. }, dir) = (self, self.directory());
         let question = |decider| HasVoted { tx, slot, decider, asker: dir };
         let committed = client.apply_once(second.inode, Decide(question(second))).await?;
-        client.apply(dir, Resolve { tx, committed }).await?;
+        if client.apply(dir, Resolve { tx, committed }).await? {
+            return Ok(committed);
+        }
         client.apply(dir, Outcome(question(self.deciders[0]))).await
     }
 

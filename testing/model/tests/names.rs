@@ -37,6 +37,15 @@ fn any_two_calls_are_atomic_and_end() {
     }
 }
 
+/// The other tests choose their calls by hand, and so could leave out the pair that matters.
+#[test]
+fn every_pair_of_changes_and_every_three_moves_are_atomic_and_end() {
+    for faults in [Faults::None, Timeouts] {
+        hold(&format!("two changes, {faults:?}"), &combinations(&every_change_of_names(), 2, faults));
+    }
+    hold("three moves", &combinations(&every_directory_move(), 3, Faults::None));
+}
+
 #[test]
 fn three_calls_that_contend_are_atomic_and_end() {
     hold("on files", &combinations(&on_files(), 3, Faults::None));

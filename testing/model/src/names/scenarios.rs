@@ -130,6 +130,28 @@ pub fn every_program() -> Vec<Program> {
     [on_files(), on_directories(), on_a_popular_name(), unusual()].concat()
 }
 
+/// Every link, removal, rename and exchange among the first tree's names and one free name in each directory.
+pub fn every_change_of_names() -> Vec<Program> {
+    let taken = [a(Root), b(Root), c(Root), a(P), b(P), c(P), a(Q), b(Q), a(R)];
+    let free = [Root, P, Q, R, S].map(d);
+    let mut calls = Vec::from_iter(free.iter().flat_map(|&to| [F, G].map(|file| Link(file, to))));
+    for (index, &from) in taken.iter().enumerate() {
+        calls.push(if matches!(from.0, P | Q) { Unlink(from) } else { Rmdir(from) });
+        calls.extend(taken.iter().chain(&free).filter(|to| **to != from).map(|&to| Rename(from, to)));
+        calls.extend(taken[..index].iter().map(|&other| Exchange(from, other)));
+    }
+    calls.into_iter().map(Program::from).collect()
+}
+
+/// Every move of a directory to another parent.
+pub fn every_directory_move() -> Vec<Program> {
+    let moves = |(from, moved): (Name, Id)| {
+        let parents = [Root, P, Q, R, S].into_iter().filter(move |to| ![from.0, moved].contains(to));
+        parents.map(move |to| Rename(from, d(to)).into())
+    };
+    [(a(Root), P), (b(Root), Q), (c(Root), R), (a(R), S)].into_iter().flat_map(moves).collect()
+}
+
 /// A create or a `mkdir`, and `others` more calls that use the new inode, perhaps before its birth is resolved.
 pub fn on_a_new_inode(others: usize, faults: Faults) -> Vec<Names> {
     let on_file = [Link(File0, d(P)), Unlink(c(Q)), Unlink(d(P)), Rename(c(Q), b(P)), Rename(b(P), c(Q))];

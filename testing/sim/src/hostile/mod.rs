@@ -310,9 +310,9 @@ impl Attacker {
                 let op = if forge.one_in(2) {
                     Hold { recover: false }.into()
                 } else {
-                    // In another role the inode might count as having voted, and leave its abort watermark alone.
-                    let decider =
-                        Decider { inode: honest, role: inode::Role::Directory, seen: forge.extreme() };
+                    // Only as a directory is the inode sure not to count as having voted, and to raise its abort watermark.
+                    let role = if forge.one_in(2) { inode::Role::Directory } else { forge.any() };
+                    let decider = Decider { inode: honest, role, seen: forge.extreme() };
                     Decide(HasVoted { tx, decider, ..forge.any() }).into()
                 };
                 self.forward(forge, honest, op, Vec::new());

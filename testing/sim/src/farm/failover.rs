@@ -69,7 +69,20 @@ async fn make_library(client: Client, dirs: Range<usize>, files_each: usize) -> 
 /// may be asked for again, and no mount may take a lock.
 #[test]
 fn restarting_every_server_in_turn_causes_no_stampede() {
+    restart_every_server_in_turn(true);
+}
+
+/// An operator cannot see whether the mounts have a server back. A mount that has not takes the next server's inodes to a
+/// third home, which recalls the leases that the second has just given. So those may be asked for twice.
+#[test]
+fn restarts_that_do_not_wait_for_the_mounts_cause_no_stampede_either() {
+    restart_every_server_in_turn(false);
+}
+
+fn restart_every_server_in_turn(waits_for_mounts: bool) {
     const MOUNTS: usize = 40;
+    /// A server waits 2 s before it votes, and a mount may take another second to replace a dead connection.
+    const BACK_WITHIN: Duration = Duration::from_secs(4);
     for (seed, stop) in (0..).zip([Stop::Crash, Stop::PowerCut]) {
         let mut farm = Farm::new(seed);
         let (library, mounts) = (farm.make(|client| make_library(client, 0..30, 39)), farm.mounts(MOUNTS));
@@ -99,12 +112,13 @@ fn restarting_every_server_in_turn_causes_no_stampede() {
             farm.world.stop(server, stop);
             farm.pass(2 * SECOND);
             farm.world.start(server);
-            // A mount that has not been welcomed back yet would rightly take the next server's inodes to a third home.
+            let started = farm.world.now();
             let misses_one =
                 |farm: &mut Farm, node| !farm.world.client(node).unwrap().down(SetId(0)).is_empty();
             while !farm.world.server(server).health().is_in_sync()
-                || mounts.iter().any(|&it| misses_one(&mut farm, it))
+                || waits_for_mounts && mounts.iter().any(|&it| misses_one(&mut farm, it))
             {
+                assert!(farm.world.now() - started < BACK_WITHIN, "server {server} is not back");
                 farm.pass(10 * MILLISECOND);
             }
             let (after, took) = (farm.of_mounts(&mounts), slowest(&programs));
@@ -113,8 +127,13 @@ fn restarting_every_server_in_turn_causes_no_stampede() {
                 "{stop:?} of {server}: {asked} requests for {lost} lost leases, slowest pass {took:.1?}"
             );
             // A program may send one request to the lost server before it knows better.
-            assert!((lost..=lost + programs.len() as u64).contains(&asked));
-            assert_eq!((after.terms, after.fetches, farm.of_homes().leases_recalled), (0, 0, 0));
+            if waits_for_mounts {
+                assert!((lost..=lost + programs.len() as u64).contains(&asked));
+                assert_eq!(farm.of_homes().leases_recalled, 0);
+            } else {
+                assert!(asked <= 2 * lost);
+            }
+            assert_eq!((after.terms, after.fetches), (0, 0));
             assert!(took < SECOND);
         }
     }

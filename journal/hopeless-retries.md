@@ -24,10 +24,11 @@ We did not raise the pause after every kind of failed attempt. One reader of a d
 - The rest first grew with the time since the first failure, and began again after a gap of 7 s. But the servers take turns at an inode, so each kept beginning again. And two
   brief failures a few seconds apart would have given a long rest.
 - The test took its last append for unreadable, and swapped the folders before the servers had heard of the commit. But three servers can recover a small entry that is still prepared, so in 12 runs of 200
-  the read rightly succeeded. The test now waits until the entry has been applied.
+  the read rightly succeeded. One test now waits until the entry has been applied, and another lets that read succeed.
+- Without the wait, 7 runs of 200 took over twice the steps of an idle set, and the worst 3.3 times. We blamed recovery entries that only four servers can take. The traces of three showed leaders with caches of 16 KiB
+  that forgot the inode between two calls, and its rest with it. A leader now keeps the rests of up to 1,024 forgotten inodes.
 
 ## What is left
 
-- A leader keeps the rest with its cache of the inode, so one that is short of memory forgets it. Both seeds have caches of 16 KiB, and still run about 20 recoveries a second.
-- A recovery entry that only four servers can take is decided, but never committed, so the servers keep repeating its recovery. Before the test waited, 5 of its 200 runs took 2.1 to 2.4 times the steps of an idle set, probably for that reason. They now take 1.7 times at most.
-- Each stuck inode still costs a few questions every 4 s.
+Each stuck inode still costs a few questions every 4 s, from its repair and again from the anti-entropy pass, and more from garbage collection while it has prepared entries. Without the wait, 4 runs of 200 therefore
+take 2.01 to 2.07 times the steps of an idle set, and so would fail the test's limit of two. The test's own ten seeds are not among those.

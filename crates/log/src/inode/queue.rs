@@ -26,11 +26,11 @@ pub(super) struct Queue<S: StateMachine> {
     paused_until: Instant,
     /// From the first to the last of the latest run of failed attempts.
     failures: Option<Range<Instant>>,
-    undecided: Option<Box<Undecided>>,
+    pub(super) undecided: Option<Box<Undecided>>,
 }
 
 /// A run of recoveries that could not decide. While the same servers answer, the next will hardly do better.
-struct Undecided {
+pub(crate) struct Undecided {
     /// The sum of the rests so far. The time in which nobody wanted the inode does not count.
     rested: Duration,
     rest_until: Instant,

@@ -274,16 +274,20 @@ impl Run {
 
     /// One server misses some writes, and two others start on old folders. Nothing that those writes touched can be
     /// recovered or repaired until the right folders are back, and the servers must spend little on trying.
+    ///
+    /// Unless the last writes `are_applied`, they are still prepared, and so give garbage collection work as well. Three
+    /// servers then hold enough fragments to recover a small one.
     #[cfg(test)]
-    fn play_hopeless_recovery(&mut self) -> Verdict {
+    fn play_hopeless_recovery(&mut self, are_applied: bool) -> Verdict {
         let (old, servers) = (self.make_history()?, self.some_servers(3));
         self.world.stop(servers[0], Stop::PowerCut);
         self.run_bursts()?;
         let (node, file) = (self.tasks[0].node, self.workload.shared[0]);
         let append = self.workload.append(file);
         self.probe(node, append, Service::DELAYED)?;
-        // While a small entry is only prepared, three servers hold enough fragments for a recovery.
-        self.pass(NEWS)?;
+        if are_applied {
+            self.pass(NEWS)?;
+        }
         let right = self.swap(servers[1..].iter().map(|&server| (server, old[server].clone())).collect());
         self.world.start(servers[0]);
         self.pass(SETTLING)?;
@@ -295,13 +299,16 @@ impl Run {
                 if let Ending::Ok(output) =
                     self.probe(node, Call::Read(file, WHOLE_FILE), Service::BOUNDED)?
                 {
-                    return Err(format!("three fragments were enough to read {output:?}"));
+                    if are_applied {
+                        return Err(format!("three fragments were enough to read {output:?}"));
+                    }
+                    self.pass(Duration::from_secs(1))?;
                 }
             }
             Ok((self.steps - steps) / (self.world.now() - start).as_secs())
         };
         // The rests first have to grow.
-        steps_per_second(160)?;
+        steps_per_second(if are_applied { 80 } else { 160 })?;
         let stuck = steps_per_second(40)?;
 
         self.swap(right);
@@ -463,7 +470,10 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
+    use fastrand::Rng;
+
     use crate::run::{Run, check_calm_runs};
+    use crate::trace::Detail;
 
     #[test]
     fn wrong_folders_give_no_wrong_answer_and_the_right_ones_bring_everything_back() {
@@ -482,7 +492,22 @@ mod tests {
 
     #[test]
     fn recoveries_and_repairs_that_cannot_succeed_are_seldom_tried() {
-        check_calm_runs(10, Run::play_hopeless_recovery);
+        check_calm_runs(10, |run| run.play_hopeless_recovery(true));
+    }
+
+    #[test]
+    fn recoveries_that_cannot_decide_on_prepared_entries_are_seldom_tried() {
+        check_calm_runs(10, |run| run.play_hopeless_recovery(false));
+    }
+
+    /// These seeds draw caches that hold only a few inodes.
+    #[test]
+    fn a_leader_that_is_short_of_memory_keeps_its_rests() {
+        for seed in [101, 143, 176] {
+            let run = Run::calm(Rng::with_seed(seed).fork(), Detail::Silent);
+            assert_eq!(run.plan.cache_bytes, 16 << 10);
+            assert_eq!(run.follow_script(|run| run.play_hopeless_recovery(false)).verdict, Ok(()), "{seed}");
+        }
     }
 
     #[test]

@@ -520,6 +520,11 @@ put in a replace before it came to the links, and then gave up among the orders 
 `lease-02-keep-the-later-deadline` needs a home with a long session lease. Its script cut the home off once to get one, and a home has since learned to take one late pong for a hiccup. The script now holds up
 pings and pongs in turn, and 18 of 1,000 seeds catch the bug, where none of 20,000 had.
 
+### A planted bug that a later rule hid
+
+`lease-02-lease-after-the-lock-term` needs a read that waits for a log entry, while the home hands the lock over. A home has since learned to lease nothing for a second after a handoff, which is meant to save recalls, and
+which hid the bug from every seed. With disks that hang for longer, the bug still gives a stale mode. A staged test now does that.
+
 ### Not fixed: two seeds of the runs about contended names
 
 - **7692.** With two sets and no fault, a client aborted a transaction that was 2 ms old. Probably a read met the intent before its client had connected to the decider's set, and so did not wait. The call tried again and succeeded.

@@ -41,6 +41,8 @@ pub(crate) struct Lockstep {
     homes: Vec<Home>,
     /// Only this many of them hear anything.
     pub(crate) reachable: usize,
+    /// While this is set, no server's disk does anything.
+    pub(crate) disks_hang: bool,
     pub(crate) clients: [Client; CLIENTS],
     /// The present connection to each server of each client, and then of each home. Divided by [`CALLERS`], a
     /// connection's number leaves its caller's.
@@ -99,6 +101,7 @@ impl Lockstep {
             servers,
             homes,
             reachable: SET_SIZE,
+            disks_hang: false,
             clients,
             links,
             syncs_in_series: 0,
@@ -207,7 +210,7 @@ impl Lockstep {
         }
         loop {
             while self.run_servers() {}
-            if !self.run_disks() {
+            if self.disks_hang || !self.run_disks() {
                 // Nobody has waited for a sync that comes after the round's last answer.
                 if self.syncs_unanswered.1 {
                     self.syncs_unanswered = (0, false);

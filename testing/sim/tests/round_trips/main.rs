@@ -5,6 +5,7 @@ mod file_locks;
 mod hostile_lessee;
 mod lockstep;
 mod name_budgets;
+mod read_leases;
 mod transactions;
 
 use std::sync::mpsc;

@@ -60,6 +60,7 @@ combiner; [words](words.md) translates them.
 | [scale](scale.md) | More sets, and more machines |
 | [overload](overload.md) | How an overload fed itself, and why it now only slows programs down |
 | [credits](credits.md) | Streams that starved their own mount and replies that nobody read: credits, a bulk connection, a window in place of backpressure, and what had to stay |
+| [cheap-entries](cheap-entries.md) | What a small write costs the servers: a third less time and a quarter fewer bytes, where half was the aim |
 | [index-reads](index-reads.md) | Requests that wait for their rows, pages that are read in jobs, and what still reads under the mutex |
 | [soak](soak.md) | Half an hour of load, and five minutes of renames |
 | [honest-peak](honest-peak.md) | Why `peak` was too kind, and how it became cold, complete and counted |
@@ -80,6 +81,7 @@ combiner; [words](words.md) translates them.
 | [volume-changes](volume-changes.md) | Commands that check first, ask, and can be run again |
 | [metrics-server](metrics-server.md) | Idle sockets that silenced the metrics, and an alert that missed the worst case |
 | [runtime](runtime.md) | Sockets and threads |
+| [tokio](tokio.md) | Four runtimes on tokio, timed against ours, and the narrow gain for which ours stays |
 | [loopback](loopback.md) | A server's own clients reach it through queues in memory |
 | [transport](transport.md) | A transport that knows no message, a library for frames, forms on the wire, and a build in half the time |
 | [permissions](permissions.md) | Checking the caller where the operation runs, and keeping the kernel's copy current |

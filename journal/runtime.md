@@ -25,7 +25,7 @@ work for the machine takes the mutex, runs the machine, and writes to the socket
   hand-over stays, because the network thread must not block on a disk.
 
 An async runtime with a task for each connection would put a channel between the machine and each socket.
-I did not build it, so I have no number for it.
+[It was built and timed later](tokio.md).
 
 Log syncs have their own pool of threads. With one shared pool, enough slow reads would fill it whatever its
 limit, and a sync would wait behind them.

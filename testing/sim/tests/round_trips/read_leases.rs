@@ -20,7 +20,10 @@ async fn chmod(client: Client, inode: InodeId, mode: u16) {
 fn a_read_that_is_answered_after_the_lock_has_left_the_home_gets_no_lease() {
     let mut world = Lockstep::new(Locking::Home);
     let dir = world.create_kind(InodeId::ROOT, "dir".into(), Kind::Directory);
-    world.call(1, |client, _| chmod(client, dir, 0o755));
+    let neighbour = world.create_kind(dir, "neighbour".into(), Kind::File);
+    for inode in [dir, neighbour] {
+        world.call(1, |client, _| chmod(client, inode, 0o755));
+    }
     world.pass(LEASE_MAX);
 
     // The lookup waits for the first `chmod` to commit, and by then the home has given the lock up for the second.
@@ -40,6 +43,8 @@ fn a_read_that_is_answered_after_the_lock_has_left_the_home_gets_no_lease() {
     assert_eq!(answered.try_recv(), Ok(Ok(None)));
     assert!(writer.is_ours(dir));
 
+    // So late a lease would come suspended. Another lease from the same home brings the renewal that revives it.
+    world.call(0, async move |client, _| client.stat(neighbour).await).0.unwrap();
     let seen = world.call(0, async move |client, _| client.permissions(dir).await).0.unwrap();
     assert_eq!(seen.mode, 0o700);
 }

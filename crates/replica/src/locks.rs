@@ -15,7 +15,7 @@ use std::time::Duration;
 use sixfold_protocol::activity::Claim;
 use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{InodeReply, Lock};
+use sixfold_protocol::message::{InodeReply, Lock, Waiter};
 use sixfold_protocol::{GrantId, InodeId, Instant, Ticket};
 
 use self::queue::Queue;
@@ -53,10 +53,13 @@ impl LockTable {
         }
     }
 
-    /// Takes a grant back, and puts its holder in the queue again under the same ticket.
-    pub(crate) fn yield_grant(&mut self, link: LinkId, inode: InodeId, grant: GrantId, now: Instant) {
-        if self.queues.get_mut(&inode).is_some_and(|queue| queue.yield_grant(link, grant, now)) {
-            self.touch(inode);
+    /// Takes a grant back. Its holder keeps its place in the queue only if it was told of an older ticket. Otherwise it
+    /// could answer each recall with a yield, get the grant straight back, and keep the waiters out for ever.
+    pub(crate) fn yield_grant(&mut self, cx: &mut Context, link: LinkId, inode: InodeId, grant: GrantId) {
+        match self.queues.get_mut(&inode).and_then(|queue| queue.yield_grant(link, grant, cx.now)) {
+            Some(Waiter::Older) => self.touch(inode),
+            Some(Waiter::Younger) => self.release(link, inode, cx.outbox),
+            None => {}
         }
     }
 

@@ -147,7 +147,7 @@ impl Node {
                     self.locks.request(&mut context!(self), link, inode, lock);
                 }
             }
-            InodeRequest::Yield(grant) => self.locks.yield_grant(link, inode, grant, self.now),
+            InodeRequest::Yield(grant) => self.locks.yield_grant(&mut context!(self), link, inode, grant),
             InodeRequest::Release { confirm } => {
                 self.locks.release(link, inode, &mut self.outbox);
                 if confirm {

@@ -38,9 +38,6 @@ struct Asked {
     /// Since when the request has waited, or has held the lock.
     since: Instant,
     is_reported_slow: bool,
-    /// When its grant was first recalled, if it then yielded although no older ticket was waiting. Otherwise a holder
-    /// could answer each recall with a yield, get the grant straight back, and never count as ignoring the recall.
-    recalled_at: Option<Instant>,
 }
 
 struct Holder {
@@ -77,7 +74,7 @@ impl Queue {
         ticket_now: Ticket,
     ) -> std::result::Result<(), InodeReply> {
         let client = cx.sessions.hello(link).expect("only an open session can ask for a lock").client;
-        let asked = Asked { request, client, since: cx.now, is_reported_slow: false, recalled_at: None };
+        let asked = Asked { request, client, since: cx.now, is_reported_slow: false };
         if self.would_jump(asked.place(), ticket_now, cx.now) && self.would_keep_waiting(asked.request.mode) {
             cx.stats.tickets_refused += 1;
             return Err(InodeReply::TicketTooOld(asked.request.term, ticket_now));
@@ -86,18 +83,12 @@ impl Queue {
         Ok(())
     }
 
-    /// Returns whether the session held the lock under that grant.
-    pub(super) fn yield_grant(&mut self, link: LinkId, grant: GrantId, now: Instant) -> bool {
-        let Some((_, holder)) =
-            self.holders.extract_if(link..=link, |_, holder| holder.grant == grant).next()
-        else {
-            return false;
-        };
+    /// Returns what the holder of that grant had been told of its waiters, or `None` if the session holds no such grant.
+    pub(super) fn yield_grant(&mut self, link: LinkId, grant: GrantId, now: Instant) -> Option<Waiter> {
+        let (_, holder) = self.holders.extract_if(link..=link, |_, holder| holder.grant == grant).next()?;
         let Holder { asked, recalled, .. } = *holder;
-        let is_first = self.oldest_waiter().is_some_and(|waiter| asked.place() < waiter);
-        let recalled_at = recalled.filter(|_| is_first).map(|(_, since)| since);
-        self.waiters.insert((asked.place(), link), Asked { since: now, recalled_at, ..asked });
-        true
+        self.waiters.insert((asked.place(), link), Asked { since: now, ..asked });
+        Some(recalled.map_or(Waiter::Younger, |(waiter, _)| waiter))
     }
 
     /// Removes a holder or a waiter. Returns its grant if a log entry that was sent under it has not been accepted.
@@ -155,8 +146,7 @@ impl Queue {
                 is_sole || holder.asked.is_shared(),
                 "inode {inode}: an exclusive grant is not the only one"
             );
-            let since = holder.asked.recalled_at.take().unwrap_or(cx.now);
-            holder.recalled = oldest.map(|place| (holder.asked.compare(place), since));
+            holder.recalled = oldest.map(|place| (holder.asked.compare(place), cx.now));
             let mut grant = holder.describe(cx, inode)?;
             if let Some(needed) = holder.asked.request.fragments.clone() {
                 add_fragments(cx, inode, &mut grant, needed)?;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use sixfold_protocol::Ticket;
-use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Reply, Request};
+use sixfold_protocol::machine::{Event, LinkId, Machine};
+use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
 use sixfold_protocol::timing::{DEAF_MAX, LEASE_MAX};
 
 use crate::rig::{INODE, Rig, granted, lock};
@@ -66,6 +66,28 @@ fn a_holder_that_answers_every_recall_with_a_yield_loses_the_lock() {
         }
     }
     panic!("the waiter never got the lock");
+}
+
+/// Readers that yield together would each seem to yield to the one before, and all get their grants straight back.
+#[test]
+fn readers_that_answer_every_recall_by_yielding_together_hold_no_writer_up() {
+    const WRITER: u64 = 21;
+    let mut rig = Rig::new();
+    (1..=WRITER).for_each(|client| drop(rig.hello(client, client)));
+    let grants = Vec::from_iter((1..WRITER).map(|reader| {
+        let mut request = lock(reader);
+        if let Request::Inode(_, InodeRequest::Lock(lock)) = &mut request {
+            lock.mode = Mode::Shared;
+        }
+        granted(&rig.send(reader, request)).unwrap()
+    }));
+    assert_eq!(granted(&rig.send(WRITER, lock(WRITER))), None);
+    for (reader, grant) in (1..).zip(grants) {
+        rig.server.handle(Event::Request(LinkId(reader), Request::Inode(INODE, InodeRequest::Yield(grant))));
+    }
+    let mut replies = rig.pass(Duration::ZERO);
+    replies.retain(|(link, _)| *link == LinkId(WRITER));
+    assert!(granted(&replies).is_some());
 }
 
 #[test]

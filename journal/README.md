@@ -17,6 +17,7 @@ combiner; [words](words.md) translates them.
 | [names](names.md) | Transactions that hold one lock at a time, and the guard that could not keep up |
 | [renames](renames.md) | What one rename costs, and how two directories decide it in one round trip |
 | [transactions](transactions.md) | One protocol for every change of names, why the victim still votes, and a queue that forecasts victims |
+| [holding-names](holding-names.md) | A rename away from a popular name that starved, and a hold that no vote waits for |
 | [leader](leader.md) | Splitting the leader of a log into parts, moving `per-op` outside it, and explaining slow calls by sampling |
 | [replica](replica.md) | Splitting the server into parts and into two crates, what that cost, and a salvage that left files unanswerable |
 | [handoff](handoff.md) | Why a recalled holder does not linger; records in flight; what spares cost |

@@ -535,11 +535,11 @@ which hid the bug from every seed. With disks that hang for longer, the bug stil
 Found by reading. A vote that takes its turn in a name's queue is let past the limit of 1,024 intents, because it removes its own place. A hostile client could send such a vote with another inode as its
 decider, and so lay up to twice as many. The directory now refuses it.
 
-### Not fixed: a rename away from a popular name can starve
+### A rename away from a popular name could starve
 
 Seed 1962 of the runs about contended names: among 38 clients that lock for themselves, an exchange of two popular names took over 1 s with no fault. Only a call that will take any victim can queue. One that moves or exchanges
 what a popular name leads to must look the name up, and get its vote in before the name changes again, and its rank does not help with that. Among 39 replacers, a rename away from their name waited for about 90 and 110 replaces in two runs of nine,
-the second time until they had all finished. A mend must let such a call hold the name before it knows what the name leads to.
+the second time until they had all finished. Such a call now [holds its names](holding-names.md) before it looks them up.
 
 ### A create failed when its home died and its directory was then removed
 

@@ -7,6 +7,7 @@ mod abandoned;
 mod ancestry;
 mod attempt;
 mod hints;
+mod holds;
 mod pause;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ pub(crate) use self::abandoned::get_past;
 pub use self::abandoned::{conclude, resolve_abandoned};
 use self::attempt::Attempt;
 use self::hints::Hints;
+use self::holds::Holds;
 pub(crate) use self::pause::Pause;
 use crate::item::{DirEntry, Name};
 use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
@@ -26,6 +28,8 @@ use crate::{Client, Conflict, Error, Result};
 
 /// Ranks must stop rising, or three calls in a ring could each overtake the next for ever.
 const SENIORITY_MAX: u32 = 8;
+/// A call holds its names once so many attempts have been outdated. One says little, since it may have gone by a hint.
+const HOLD_AFTER: u32 = 2;
 
 /// A name, with its directory.
 pub(crate) type Place = (InodeId, Name);
@@ -72,6 +76,8 @@ impl Transaction {
 struct Lessons {
     /// How many attempts have failed, up to [`SENIORITY_MAX`].
     seniority: u32,
+    /// How many attempts have had the wrong idea of a name.
+    outdated: u32,
     /// Orders the calls that have the same seniority.
     tie_break: u32,
     /// The directories that need to know who owns their files. They cannot see that themselves.
@@ -89,6 +95,18 @@ pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
     names: &[Place],
     plan: impl Fn(Vec<Option<DirEntry>>) -> F,
 ) -> Result<Transaction> {
+    let mut holds = Holds::default();
+    let outcome = attempt_until_done(client, names, plan, &mut holds).await;
+    holds.end(client);
+    outcome
+}
+
+async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
+    client: &Client,
+    names: &[Place],
+    plan: impl Fn(Vec<Option<DirEntry>>) -> F,
+    holds: &mut Holds,
+) -> Result<Transaction> {
     let look_up = || try_join_all(names.iter().map(|(dir, name)| client.entry(*dir, name)));
     let hints = client.coordinator().hints.take(client, names);
     let mut are_hints = hints.is_some() && !names.is_empty();
@@ -101,18 +119,22 @@ pub(crate) async fn run<F: Future<Output = Result<Transaction>>>(
             let transaction = plan(entries.clone()).await?;
             Attempt::new(client, transaction, &lessons).run().await.map_err(Error::not_found_if_gone)
         };
-        let refusal = match attempt.await {
+        let (conflict, refusal) = match attempt.await {
             Ok(transaction) => return Ok(transaction),
             Err(Error::Conflict(conflict)) if conflict != Conflict::Outdated || !names.is_empty() => {
                 client.count(|stats| stats.transactions_retried += 1);
-                lessons.learn(client, conflict).await?;
-                None
+                (conflict, None)
             }
             Err(error) if error.may_be_outdated() && (are_hints || matches!(entries[..], [Some(_), ..])) => {
-                Some(error)
+                (Conflict::Outdated, Some(error))
             }
             Err(error) => return Err(error),
         };
+        let was_outdated = conflict == Conflict::Outdated;
+        lessons.learn(client, conflict).await?;
+        if was_outdated && lessons.outdated >= HOLD_AFTER {
+            holds.lay(client, names, lessons.rank()).await?;
+        }
         let before = std::mem::replace(&mut entries, look_up().await?);
         // A refusal stands only if the names led to what it was about both before and after it.
         if let Some(error) = refusal.filter(|_| !are_hints && before == entries) {
@@ -128,13 +150,15 @@ impl Lessons {
         u64::from(self.seniority + 1) << 32 | u64::from(self.tie_break)
     }
 
-    /// The attempt's own intents are on their way out by now, so it may wait for anything.
+    /// The attempt's own intents are on their way out by now, so it may wait for anything. The call's holds stay, but only
+    /// lower ranks wait for those.
     async fn learn(&mut self, client: &Client, conflict: Conflict) -> Result<()> {
         self.seniority = SENIORITY_MAX.min(self.seniority + 1);
         match conflict {
             Conflict::Outranked { inode, tx } => {
                 client.apply(inode, AwaitResolved(tx)).await.map_err(Error::nothing_changed)?
             }
+            Conflict::Outdated => self.outdated += 1,
             Conflict::Sticky(dir) => self.sticky.push(dir),
             Conflict::BelowAbortWatermark { inode, mark } => _ = self.abort_watermarks.insert(inode, mark),
             _ => {}

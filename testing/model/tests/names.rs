@@ -57,6 +57,11 @@ fn three_calls_that_contend_are_atomic_and_end() {
 }
 
 #[test]
+fn three_calls_end_although_they_hold_their_names() {
+    hold("with holds", &combinations(&with_holds(), 3, Faults::None));
+}
+
+#[test]
 fn calls_are_atomic_whoever_finishes_them() {
     hold("two calls, timeouts", &combinations(&every_program(), 2, Timeouts));
     hold("three on a new inode, timeouts", &on_a_new_inode(2, Timeouts));
@@ -141,6 +146,17 @@ fn every_rule_about_the_queue_is_needed() {
     ] {
         breaks(flaw, without_faults(programs), promise);
     }
+}
+
+#[test]
+fn every_rule_about_holds_is_needed() {
+    let exchange = |one, other, found, moved| Program {
+        holds: true,
+        ..hinted(Exchange(one, other), Some(found), Some(moved))
+    };
+    let (there, back) = (exchange(b(P), b(Q), I, F), exchange(b(Q), b(P), F, I));
+    breaks(HoldRefusesAnyRank, without_faults([there, back]), NO_DEADLOCK);
+    breaks(VoteWaitsForHold, without_faults([Rename(b(Q), b(P)).into(), there]), NO_DEADLOCK);
 }
 
 #[test]

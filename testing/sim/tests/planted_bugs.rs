@@ -19,7 +19,7 @@ const SEEDS: &str = "0..20000";
 struct Bug {
     file: PathBuf,
     edits: Vec<(String, String)>,
-    /// The test in `round_trips` that stages the race, if the seeds seldom do.
+    /// The test, in `round_trips` or in the library, that stages the race, if the seeds seldom do.
     caught_by: Option<String>,
 }
 
@@ -100,7 +100,7 @@ fn cargo(scratch: &Path) -> Command {
 /// Builds and runs one test in `scratch`.
 fn staged_failure(scratch: &Path, test: &str) -> Option<String> {
     let output = cargo(scratch)
-        .args(["test", "--release", "-p", "sixfold-sim", "--test", "round_trips", test])
+        .args(["test", "--release", "-p", "sixfold-sim", "--lib", "--test", "round_trips", test])
         .output()
         .unwrap();
     let report = String::from_utf8(output.stdout).unwrap();

@@ -17,6 +17,8 @@ use crate::permission::Rights;
 use crate::{Conflict, Error, validate};
 
 const LINKS_MAX: u32 = 65_000;
+/// Well below the limit on intents, because a vote that meets that limit must have others than holds to wait for.
+const HOLDS_MAX: usize = 256;
 
 /// All that there is to say about one kind of edit.
 pub(crate) trait Rules {
@@ -73,16 +75,21 @@ macro_rules! edits {
     };
 }
 
-edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, }
+edits! { SetName, Birth, Link, Unlink, Move, PauseNames, Queued, HoldName, }
 
 impl Edit {
     pub(crate) fn changes_stat(&self) -> bool {
         self.rules().changes_stat()
     }
 
-    /// The name that the edit holds, if any.
+    /// The name that the edit sets, if any.
     pub(crate) fn name(&self) -> Option<&Name> {
         if let Self::SetName(edit) = self { Some(&edit.name) } else { None }
+    }
+
+    /// The name that the edit is a hold on, if it is one.
+    pub(crate) fn held_name(&self) -> Option<&Name> {
+        if let Self::HoldName(hold) = self { Some(&hold.0) } else { None }
     }
 }
 
@@ -302,6 +309,10 @@ pub struct Queued {
     pub to: Option<DirEntry>,
 }
 
+/// Changes nothing, but has the votes of lower ranks on a name refused, so that a call can rely on its lookup (rule 12).
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct HoldName(pub Name);
+
 impl Rules for PauseNames {
     fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
         false
@@ -343,6 +354,33 @@ impl Rules for Queued {
     /// Only the directory may give a place.
     fn check(&self, _: &mut View) -> Step<()> {
         Err(Error::Invalid.into())
+    }
+
+    fn make(&self, _: &mut View) {}
+}
+
+impl Rules for HoldName {
+    fn validate(&self) -> Checked {
+        validate::name(&self.0)
+    }
+
+    /// The lookup that comes next waits for the intents that are on the name already.
+    fn waits_for(&self, _: &Edit, _: InodeId) -> bool {
+        false
+    }
+
+    fn can_deadlock(&self, _: InodeId) -> bool {
+        false
+    }
+
+    fn changes_stat(&self) -> bool {
+        false
+    }
+
+    fn check(&self, inode: &mut View) -> Step<()> {
+        inode.directory()?;
+        let holds = inode.state().edits().filter_map(Edit::held_name).count();
+        if holds < HOLDS_MAX { Ok(()) } else { refuse(Conflict::Busy) }
     }
 
     fn make(&self, _: &mut View) {}

@@ -129,10 +129,11 @@ impl Operation for Vote {
             return refuse(Conflict::Aborted);
         }
         self.wait_for_turn(inode)?;
+        self.give_way_to_holds(inode)?;
         let in_the_way = |laid: &Edit| edits.iter().any(|edit| edit.rules().waits_for(laid, inode.id()));
         wait_by_rank(inode, self.waits_below, in_the_way)?;
         if inode.state().intents.len() >= INTENTS_MAX && self.turn != Turn::Take {
-            wait_by_rank(inode, self.waits_below, |_| true)?;
+            wait_by_rank(inode, self.waits_below, |laid| laid.held_name().is_none())?;
         }
         if let Some(victim) = self.join_queue(inode)? {
             return Ok(Ballot::Queued(victim));
@@ -201,6 +202,16 @@ impl Vote {
             return refuse(Conflict::Aborted);
         }
         wait_for(places().next().filter(|first| first.tx != self.intent.tx))
+    }
+
+    /// Rule 12. A vote that waited here would not rise in rank, so one hold after another could keep it out for ever.
+    fn give_way_to_holds(&self, inode: &View) -> Step<()> {
+        let is_set = |name: &Name| self.intent.edits.iter().any(|edit| edit.name() == Some(name));
+        let is_in_the_way = |hold: &&Intent| {
+            hold.rank > self.intent.rank && hold.edits.iter().filter_map(Edit::held_name).any(is_set)
+        };
+        let hold = inode.state().intents.iter().find(is_in_the_way);
+        hold.map_or(Ok(()), |hold| refuse(Conflict::Outranked { inode: inode.id(), tx: hold.tx }))
     }
 
     /// Gives the transaction a place in the queue if it needs one, and then returns its future victim.

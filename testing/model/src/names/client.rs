@@ -16,7 +16,7 @@ const LEAD_MAX: u8 = 4;
 
 impl Names {
     pub(super) fn client_steps(&self, state: &State, client: usize, next: &mut Next<State>) {
-        let Client { stage, awaits, .. } = state.clients[client];
+        let Client { stage, awaits, awaits_hold, .. } = state.clients[client];
         match (stage, self.programs[client].hints) {
             (Stage::NotCalled, _) if !self.may_call(state, client) => {}
             (Stage::NotCalled, Some(hints)) => {
@@ -25,7 +25,9 @@ impl Names {
                 });
             }
             (Stage::NotCalled, None) => self.look_up(state, client, None, next),
-            (Stage::Retrying(refusal), _) if awaits.is_none() || self.has(Flaw::RetriesAtOnce) => {
+            (Stage::Retrying(refusal), _)
+                if awaits.is_none() && awaits_hold.is_none() || self.has(Flaw::RetriesAtOnce) =>
+            {
                 self.look_up(state, client, refusal, next)
             }
             (Stage::Walking(walk), _) => self.walk(state, client, walk, next),
@@ -76,7 +78,7 @@ impl Names {
         self.count_attempt(state, client);
         let this = &mut state.clients[client];
         this.allowed = this.allowed.union(state.truth.outcomes(self.call(client)));
-        (this.looked_up, this.awaits) = ((!are_hints).then_some(entries), None);
+        (this.looked_up, this.awaits, this.awaits_hold) = ((!are_hints).then_some(entries), None, None);
         match self.plan(client, entries) {
             Ok(attempt) => {
                 (this.stage, this.attempt) = (Stage::Voting, attempt);
@@ -259,7 +261,8 @@ impl Names {
         if let Some(victim) = victim {
             add_edit(attempt, victim, Edit::Unlink);
         }
-        (attempt.turn, attempt.deciders, this.awaits) = (Turn::Take, Set::of(DIRECTORY as u8), None);
+        (attempt.turn, attempt.deciders) = (Turn::Take, Set::of(DIRECTORY as u8));
+        (this.awaits, this.awaits_hold) = (None, None);
         self.ask_next(state, client);
     }
 
@@ -385,6 +388,12 @@ impl Names {
         state.require(!state.clients[client].attempt.is_committed, LINEARIZABLE);
         end_attempt(state, client, false, Stage::Retrying(None));
         let looks_up = self.call(client).arrival(client).is_none();
+        if self.programs[client].holds && refusal != Refusal::Conflict {
+            let this = &mut state.clients[client];
+            this.awaits_hold = None;
+            let attempts = ATTEMPTS_COUNTED.min(this.attempts + 1);
+            state.set_hold(client, Some(attempts));
+        }
         match (refusal, state.clients[client].looked_up) {
             (Refusal::Outdated, _) if !looks_up => self.fail(state, client, Outcome::Exists),
             (Refusal::Error(error), _) if !looks_up => self.fail(state, client, error),

@@ -70,6 +70,10 @@ pub enum Flaw {
     OnePathIsEnough,
     /// Rule 11: a mover fails if its walk comes to a directory that has been removed.
     RemovedAncestorIsAnError,
+    /// Rule 12: a hold refuses every other call's votes, whatever the ranks.
+    HoldRefusesAnyRank,
+    /// Rule 12: a vote waits for a hold that outranks it, with its own intents in place.
+    VoteWaitsForHold,
     /// A link's vote does not wait for an intent to take a link away.
     LinkPassesLostLink,
     /// A victim's vote does not wait for an intent to add a link.

@@ -62,17 +62,20 @@ pub struct Program {
     pub hints: Option<[Option<Id>; 2]>,
     /// It never has two deciders, like a client that releases each lock after one operation.
     pub decides_alone: bool,
+    /// It holds its names once an attempt has been outdated, without waiting for a second.
+    pub holds: bool,
 }
 
 impl From<Call> for Program {
     fn from(call: Call) -> Self {
-        Self { call, hints: None, decides_alone: false }
+        Self { call, hints: None, decides_alone: false, holds: false }
     }
 }
 
 impl fmt::Debug for Program {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:?}{}", self.call, if self.decides_alone { " with one decider" } else { "" })?;
+        write!(f, "{}", if self.holds { " with holds" } else { "" })?;
         self.hints.map_or(Ok(()), |hints| write!(f, " by the hints {hints:?}"))
     }
 }
@@ -192,6 +195,8 @@ impl Names {
                 Stage::Returned | Stage::Dead => {
                     (this.allowed, this.looked_up, this.awaits) = (Set::default(), None, None);
                     this.attempts *= u8::from(this.attempt.has_remains());
+                    this.awaits_hold = None;
+                    state.set_hold(client, None);
                 }
                 _ => this.allowed = this.allowed.union(state.truth.outcomes(self.call(client))),
             }

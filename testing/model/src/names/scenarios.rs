@@ -125,7 +125,24 @@ pub fn unusual() -> Vec<Program> {
     ]
 }
 
-/// All of the above.
+/// Calls that hold their names after a wrong hint, and calls that meet those holds.
+pub fn with_holds() -> Vec<Program> {
+    let holding = |call, found, moved| Program { holds: true, ..hinted(call, Some(found), Some(moved)) };
+    vec![
+        holding(Exchange(b(P), b(Q)), H, F),
+        holding(Exchange(b(Q), b(P)), F, H),
+        holding(Exchange(a(P), b(P)), G, I),
+        holding(Rename(b(P), b(Q)), H, I),
+        holding(Exchange(b(P), a(R)), S, F),
+        Rename(b(Q), b(P)).into(),
+        hinted(Rename(c(P), b(P)), None, Some(I)),
+        Unlink(b(P)).into(),
+        Link(G, b(Q)).into(),
+        Chmod(P).into(),
+    ]
+}
+
+/// All of the above, except for the calls that hold names.
 pub fn every_program() -> Vec<Program> {
     [on_files(), on_directories(), on_a_popular_name(), unusual()].concat()
 }

@@ -221,6 +221,10 @@ pub(super) struct Client {
     pub(super) looked_up: Option<[Option<Id>; 2]>,
     /// The client and the part of an intent that has refused it. That intent must go before the next attempt.
     pub(super) awaits: Option<(u8, u8)>,
+    /// If it holds its names, the count of attempts that the holds rank by.
+    pub(super) hold: Option<u8>,
+    /// The client whose hold has refused it. That hold must go before the next attempt.
+    pub(super) awaits_hold: Option<u8>,
     /// What the reference could have returned at some moment of the call. No rule may look at this.
     pub(super) allowed: Set,
 }
@@ -290,6 +294,14 @@ impl State {
     pub(super) fn parts_on(&mut self, id: Id) -> impl Iterator<Item = &mut Part> {
         let all = self.clients.iter_mut().flat_map(|client| &mut client.attempt.parts);
         all.filter(move |part| part.inode == id)
+    }
+
+    /// Drops a client's holds, and lays new ones if there is a rank for them.
+    pub(super) fn set_hold(&mut self, client: usize, hold: Option<u8>) {
+        self.clients[client].hold = hold;
+        for other in &mut self.clients {
+            other.awaits_hold.take_if(|it| usize::from(*it) == client);
+        }
     }
 
     pub(super) fn require(&mut self, kept: bool, promise: Promise) {

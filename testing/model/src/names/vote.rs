@@ -3,7 +3,7 @@
 use super::state::{
     ATTRIBUTES, At, Ballot, CLIENTS, DIRECTORY, Edit, Intent, Part, Refusal, State, Turn, Waits,
 };
-use super::tree::{IDS, Id, Inode, NAMES, Outcome};
+use super::tree::{IDS, Id, Inode, NAMES, Name, Outcome};
 use super::{Call, Flaw, LEASE_IS_CURRENT, LINEARIZABLE, Names};
 use crate::search::Next;
 use crate::set::Set;
@@ -14,6 +14,8 @@ pub(super) enum Stop {
     Waits,
     /// The client must wait for this intent to go, and then try again.
     Outranked(At),
+    /// It must wait for this client's hold to go, and then try again.
+    Held(usize),
     Refused(Refusal),
 }
 
@@ -56,6 +58,7 @@ impl Names {
                 return Err(Stop::Waits);
             }
         }
+        self.give_way_to_holds(state, client, part)?;
         is_clear?;
         if state.is_held(part.inode, Edit::is_birth) {
             return Err(Stop::Waits);
@@ -109,6 +112,23 @@ impl Names {
             result = Err(Stop::Waits);
         }
         result
+    }
+
+    /// Rule 12.
+    fn give_way_to_holds(&self, state: &State, client: usize, part: &Part) -> Result<(), Stop> {
+        let is_set = |Name(id, name)| id == part.inode && part.edits().any(|edit| edit.name() == Some(name));
+        let is_in_the_way = |&other: &usize| {
+            let outranks = |hold| match self.has(Flaw::HoldRefusesAnyRank) {
+                true => other != client,
+                false => (hold, other) > self.rank(state, client),
+            };
+            state.clients[other].hold.is_some_and(outranks)
+                && self.call(other).names().into_iter().flatten().any(is_set)
+        };
+        match (0..CLIENTS).find(is_in_the_way) {
+            Some(_) if self.has(Flaw::VoteWaitsForHold) => Err(Stop::Waits),
+            holder => holder.map_or(Ok(()), |holder| Err(Stop::Held(holder))),
+        }
     }
 
     /// The client's number stands for its random one.
@@ -263,6 +283,7 @@ impl State {
         match stop {
             Stop::Refused(refusal) => return refusal,
             Stop::Outranked((other, part)) => self.clients[client].awaits = Some((other as u8, part as u8)),
+            Stop::Held(other) => self.clients[client].awaits_hold = Some(other as u8),
             Stop::Waits => unreachable!("a wait is not a step"),
         }
         Refusal::Conflict

@@ -130,7 +130,7 @@ impl Run {
     }
 
     /// Without faults, only a deadlock could make anybody wait so long for an intent that it aborts the transaction.
-    fn check_aftermath(&mut self) -> Verdict {
+    fn check_aborts(&mut self) -> Verdict {
         if self.plan.scenario == Scenario::Calm {
             let of_servers = (0..self.world.servers()).map(|node| self.world.server(node).stats().client);
             let mut all = Vec::from_iter(of_servers);
@@ -139,6 +139,11 @@ impl Run {
                 return Err("a transaction was aborted, although no fault has struck".into());
             }
         }
+        Ok(())
+    }
+
+    fn check_aftermath(&mut self) -> Verdict {
+        self.check_aborts()?;
         self.world.tally.add("world.contended_names", 1);
         self.check_progress()?;
         self.check_healing()?;
@@ -157,16 +162,21 @@ mod tests {
 
     const CLIENTS: usize = 40;
 
-    /// Has forty clients replace one name, and gives how that went and how many log entries the name's directory took.
-    fn rush(seed: u64, lockings: impl Fn(usize) -> Locking, elsewhere: usize) -> (Rush, u64) {
+    /// A run of forty clients, without faults.
+    fn crowd(seed: u64, lockings: impl Fn(usize) -> Locking) -> Run {
         let mut rng = Rng::with_seed(seed).fork();
         let (scenario, lockings) = (Scenario::Calm, (0..CLIENTS).map(lockings).collect());
         let (network_micros, disk_micros, cache_bytes) = (400, 1000, 64 << 20);
         let drawn = Plan::for_crowd_of_replacers(&mut rng);
         // With two sets, the first calls would also measure how the clients connect to the second.
         let plan = Plan { scenario, sets: 1, lockings, network_micros, disk_micros, cache_bytes, ..drawn };
+        Run::new(plan, rng, Detail::Silent)
+    }
+
+    /// Has forty clients replace one name, and gives how that went and how many log entries the name's directory took.
+    fn rush(seed: u64, lockings: impl Fn(usize) -> Locking, elsewhere: usize) -> (Rush, u64) {
         let mut outcome = Default::default();
-        let report = Run::new(plan, rng, Detail::Silent).follow_script(|run| {
+        let report = crowd(seed, lockings).follow_script(|run| {
             let (name, drafts) = run.prepare_drafts(elsewhere)?;
             let last_entry = |run: &mut Run| {
                 let node = run.tasks[0].node;
@@ -213,5 +223,72 @@ mod tests {
             );
             assert!(wait <= 2 * CLIENTS);
         }
+    }
+
+    /// The first `movers` clients rename the popular name onto a name of their own, in this way. Each does so four times, with
+    /// pauses. Until they have all finished, every other client makes a file and renames it over the popular name, again and
+    /// again. Fails if too many replaces end during any one rename.
+    fn move_among_replacers(run: &mut Run, elsewhere: usize, movers: usize, how: Rename) -> Verdict {
+        const PASSED_MAX: usize = 3 * CLIENTS;
+        let (name, drafts) = run.prepare_drafts(elsewhere)?;
+        let (mut replaces, mut moves_left, mut most) = (0, vec![4; movers], 0);
+        // For each client, whether it is in a rename, and how many replaces had ended when its present call or pause began.
+        let mut clients = [(false, 0); CLIENTS];
+        let is_busy = |run: &Run, id| run.history.is_running(CLIENTS + id);
+        while moves_left.iter().any(|left| *left > 0) || (0..CLIENTS).any(|id| is_busy(run, id)) {
+            for (id, (is_renaming, since)) in clients.iter_mut().enumerate() {
+                most = most.max(if *is_renaming { replaces - *since } else { 0 });
+                if most > PASSED_MAX {
+                    return Err(format!("over {PASSED_MAX} replaces have passed a rename of client {id}"));
+                }
+                let Call::Rename(own, ..) = drafts[id][0] else { unreachable!() };
+                if is_busy(run, id) {
+                    continue;
+                }
+                let has_renamed = std::mem::take(is_renaming);
+                if has_renamed {
+                    replaces += usize::from(id >= movers);
+                    moves_left.get_mut(id).into_iter().for_each(|left| *left -= 1);
+                    *since = replaces;
+                }
+                let call = match moves_left.get(id) {
+                    None if moves_left.iter().all(|left| *left == 0) => continue,
+                    None if has_renamed => Call::Create(own, run.workload.tag(), Kind::File),
+                    None => Call::Rename(own, name, Rename::Replace),
+                    Some(1..) if replaces - *since >= CLIENTS / 2 => Call::Rename(name, own, how),
+                    Some(_) => continue,
+                };
+                (*is_renaming, *since) = (matches!(call, Call::Rename(..)), replaces);
+                let (task, node) = (CLIENTS + id, run.tasks[id].node);
+                let caller = Caller { task, node, service: Service::PROMPT, referenced: false };
+                run.history.begin(&mut run.world, caller, call);
+            }
+            run.pass(Duration::from_micros(200))?;
+        }
+        println!("{how:?} by {movers}, {elsewhere} in 2 from elsewhere: {most} of {replaces} passed one");
+        run.check_aborts()
+    }
+
+    /// A mover is worst off if it must take the directory's lock between its lookup and its vote, or if the replacers must.
+    fn check_movers(how: Rename) {
+        use Locking::{Eager, Home, PerOp};
+        let cases = [(PerOp, Home, 0), (Home, Eager, 1), (Home, Home, 1)];
+        for (movers, (mover, replacer, elsewhere)) in
+            [1, 6].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+        {
+            let run = crowd(elsewhere as u64, |client| if client < movers { mover } else { replacer });
+            let report = run.follow_script(|run| move_among_replacers(run, elsewhere, movers, how));
+            assert_eq!(report.verdict, Ok(()), "{movers} {mover:?} among {replacer:?}");
+        }
+    }
+
+    #[test]
+    fn a_rename_away_gets_its_turn_among_replacers_that_never_stop() {
+        check_movers(Rename::Replace);
+    }
+
+    #[test]
+    fn an_exchange_gets_its_turn_among_replacers_that_never_stop() {
+        check_movers(Rename::Exchange);
     }
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, Decider, Intent, Kind, Role};
 use sixfold_fs::item::DirEntry;
 use sixfold_fs::ops::{
-    Ballot, Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, LockTerm, Prune, SetName, Turn,
-    Vote,
+    Ballot, Birth, CollectOrphan, Conditions, Decide, Edit, Forget, HasVoted, HoldName, LockTerm, Prune,
+    SetName, Turn, Vote,
 };
 use sixfold_fs::{Client, Conflict, Error, InodeState, Locking, Rename, Result};
 use sixfold_protocol::query::{Answer, Query};
@@ -149,6 +149,33 @@ fn a_queued_replace_gives_way_to_an_intent_on_its_target() {
     let rounds = hold(&mut world, dir, NAME, Some(moved), u64::MAX / 2);
     assert!(rounds < 20, "each has waited for the other, for {rounds} rounds");
     assert_eq!(finish(&mut world, replace), Ok(()));
+}
+
+/// Has client 0 lay a hold that outranks every call, and never drop it.
+fn abandon_hold(world: &mut Lockstep, name: Bytes) -> Result<Ballot> {
+    let vote = Vote::new(Intent { rank: u64::MAX / 2, ..intent(&world.clients[0], &[], HoldName(name)) });
+    world.call(0, async move |client, _| client.apply(ROOT, vote).await).0
+}
+
+/// Rule 12.
+#[test]
+fn an_abandoned_hold_delays_only_changes_of_its_name_and_is_cleared_away() {
+    let mut world = world();
+    abandon_hold(&mut world, NAME).unwrap();
+    let aborted =
+        |world: &Lockstep| world.clients.iter().map(|it| it.stats().transactions_aborted).sum::<u64>();
+    world.create("other".into());
+    assert!(has_name(&mut world) && aborted(&world) == 0);
+    let unlink = begin(&mut world, async |client, _| client.unlink(ROOT, NAME).await);
+    assert_eq!((finish(&mut world, unlink), aborted(&world)), (Ok(()), 1));
+}
+
+/// A vote that meets the limit on intents does not wait for holds, so they must not be able to fill a directory.
+#[test]
+fn a_directory_takes_only_so_many_holds() {
+    let mut world = world();
+    let refusal = (0..512).find_map(|_| abandon_hold(&mut world, NAME).err());
+    assert_eq!(refusal, Some(Error::Conflict(Conflict::Busy)));
 }
 
 /// Has an unlink commit, and its file deleted, before its client hears the file's vote.

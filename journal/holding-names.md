@@ -43,3 +43,5 @@ Where clients pass the directory's lock around, each step of a call waits for a 
 - Forty clients that all lock for each operation, with one mover, in two runs of three.
 - Twenty exchangers among twenty replacers, with either half locking for itself, in five runs of six. Exchanges commit one at a time, and the end of each hold has those who waited for it try again.
 - Seventy-eight eager threads that replace, with one mover, in one run of twelve. That call was a replace, and each move makes the queue start again.
+
+Seed 94038 of the runs about contended names still fails, and is such slowness. A replace among 38 clients that lock for each operation is outranked, loses its place in the queue, and is outdated once, which takes a second. It never comes to a hold.

@@ -20,6 +20,8 @@ use crate::{Channel, FRAME_BYTES_MAX, Fault};
 
 /// A peer that leaves more than this unread is dropped, so that it cannot use up our memory.
 pub(crate) const UNSENT_BYTES_MAX: usize = 2 * FRAME_BYTES_MAX;
+/// The same for a caller. Callers are many, a buffer takes its size again while it grows, and credit bounds their streams.
+const UNSENT_TO_CALLER_MAX: usize = FRAME_BYTES_MAX + FRAME_BYTES_MAX / 2;
 
 static FRAMES_RECEIVED: AtomicU64 = AtomicU64::new(0);
 
@@ -158,7 +160,8 @@ impl Pipe {
         let unsent = self.outbox.unsent_bytes();
         let shared = self.share.as_mut().map_or(Ok(()), |share| share.set_unsent(unsent + self.promised));
         // A reason would be of no use to a peer that does not read, and could not follow half a frame.
-        if shared.is_err() || unsent > UNSENT_BYTES_MAX { Err(Fault::Backlog) } else { Ok(()) }
+        let most = if self.share.is_some() { UNSENT_TO_CALLER_MAX } else { UNSENT_BYTES_MAX };
+        if shared.is_err() || unsent > most { Err(Fault::Backlog) } else { Ok(()) }
     }
 
     /// How much of all that was ever queued the socket has taken, and how much that is in all.

@@ -40,8 +40,8 @@ The floor needs 0.7 requests for an operation. We needed 1.7, and the appends of
 This reverses [an earlier choice](homes.md). When we first compared occasional writes at the home with those under a lock, renames jammed both builds and hid the difference.
 
 **Creates at the home have a price.** One server then leads the logs of all the files of a directory. In the simulator's overload, where a message costs a server a millisecond and 240 programs create files in one directory, some
-programs did not finish one file in two minutes. Letting the creator take the lock when the home is overloaded, or has been late, came too late to help. So the rule is the same as for writes: a client that creates
-often takes the locks. The programs in that test now finish 1 to 4 files, against 3 to 8 if every creator takes its lock.
+programs did not finish one file in two minutes. We had [met this before](lease-timing.md#overload). Letting the creator take the lock when the home is overloaded came too late by itself, since all 240 began at once.
+Letting a client that creates often take the locks was not enough either: in 3 seeds of 8 a program still finished nothing. With both rules the slowest program finishes 4 to 8 files, against 10 to 12 if every creator takes its lock.
 
 ## What gained nothing
 

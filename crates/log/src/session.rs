@@ -298,6 +298,11 @@ impl Sessions {
         self.short_since.get(usize::from(set.0)).is_none_or(|since| since[mode as usize].is_none())
     }
 
+    pub(crate) fn is_home_overloaded(&self, inode: InodeId) -> bool {
+        let home = inode.set().server(inode.group().homes()[0]);
+        self.sessions.get(usize::from(home.0)).is_some_and(|home| home.latency.is_overloaded())
+    }
+
     /// Whether too few of a set's servers answer for a write, although they have had time to connect.
     pub(crate) fn is_read_only(&self, set: SetId, now: Instant) -> bool {
         let since =

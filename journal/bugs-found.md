@@ -551,6 +551,11 @@ directory cannot tell. But the client's own resolve had found the intent still t
 Seeds 54178 and 77998: such a client met an intent, did not wait for it, and so aborted a live transaction. Seed 31323: another was cut off with four of six sessions open, and its call failed a second sooner than that of a
 client with all six. A first connection now gets the second that an open one gets, before its server counts as down.
 
+### An interrupted wait for a file lock left its place in the queue
+
+Seed 2790, with two servers down. A waiter had had no news for four seconds, and so gave its place up for the servers to revoke. It had also been interrupted, and returned that at once. When the set came back, the place was granted
+the lock, and another program was refused on behalf of a call that had returned 17 s before. Such a waiter now removes its place before it returns, and fails if it cannot.
+
 ### Two blocked reads kept out the resolve that they waited for
 
 Seed 714067, with no fault at all. A new file still had its intent, and two reads of 1 MiB waited at its home for the creator's resolve. A third reader kept recalling the home. A recalled holder runs

@@ -50,13 +50,16 @@ impl Client {
             });
             match left? {
                 Left::Adopted | Left::Merged => return Ok(true),
-                _ if interrupt.as_mut().output_mut().is_some() => return Ok(false),
                 Left::Removed => {}
-                // The servers would revoke the old record too, but only after some seconds.
+                // The servers would revoke the old record too, but only after some seconds. Until then it could be granted
+                // the lock, so even an interrupted call must not return before this.
                 Left::OutOfTouch => self
                     .apply(inode, RevokeFileLocks([lock.id()].into()))
                     .await
                     .map_err(Error::nothing_changed)?,
+            }
+            if interrupt.as_mut().output_mut().is_some() {
+                return Ok(false);
             }
         }
     }

@@ -37,7 +37,6 @@ combiner; [words](words.md) translates them.
 | [cold-reads](cold-reads.md) | Why a cold job and a cold tree were slow, contents that come with a lookup, and what stays over the budgets |
 | [crowded-machine](crowded-machine.md) | Why hot writes waited among 600 mounts, the servers' priority, and huge pages and other things that gained nothing |
 | [lease-timing](lease-timing.md) | The claims about homes and leases as tests, the ones that were false, and the figures |
-| [limping-servers](limping-servers.md) | Who judges a server that is slow or half cut off, and what the set then does without it |
 | [state-machine](state-machine.md) | Parting the file system from the log: opaque state, typed operations, and what they cost |
 
 ## Speed

@@ -4,7 +4,6 @@
 //! lease counts from when the client sent a ping, so it ends here before it ends at the server.
 
 mod credits;
-mod laggard;
 mod latency;
 mod liveness;
 mod window;
@@ -15,12 +14,12 @@ use std::time::Duration;
 use sixfold_protocol::entry::Batch;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{
-    Hello, InodeReply, InodeRequest, Lease, Mode, Participation, Reply, Request, Space, Surrender,
+    Hello, InodeReply, InodeRequest, Lease, Mode, Participation, Reply, Request, Space,
 };
 use sixfold_protocol::timing::{
-    CLOSE_AFTER, CUT_OFF_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HELD_UP, HOSTED_LEASE, LEASE_MAX,
-    OUTAGE_GRACE, PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER,
-    SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
+    CLOSE_AFTER, CUT_OFF_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE,
+    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, SUSPECT_MORE_AFTER, Timeout,
+    WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -29,7 +28,6 @@ use sixfold_protocol::{
 
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
-use self::laggard::Verdict;
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
 use self::window::Window;
@@ -59,10 +57,6 @@ pub(crate) struct Session {
     serial: u64,
     connected_at: Instant,
     lease_until: Instant,
-    /// The leases that were asked for before this time have been surrendered.
-    surrendered_before: Instant,
-    /// When the client released a lock that another waits for, until the server has been heard.
-    released_at: Option<Instant>,
     /// The deadline of all the read leases from the server's home.
     read_leases_until: Instant,
     /// From then on, a use of one of those leases asks for a renewal. Absent while one has been asked for.
@@ -77,8 +71,6 @@ pub(crate) struct Session {
     window: Window,
     participation: Participation,
     disk_hangs: bool,
-    /// The peer that the server finds much slower than the rest.
-    lagging: Option<ServerId>,
     /// Why the server last turned this client away.
     rejected: Option<String>,
     space: Option<Space>,
@@ -150,7 +142,6 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     /// By set, and for reading then writing: since when too few servers have been answering.
     short_since: Vec<[Option<Instant>; 2]>,
-    verdicts: Vec<Verdict>,
     /// From the first message since this client was last cut off, to the latest.
     in_touch: Range<Instant>,
     /// A server or a lease has come or gone since the last [`run`](Self::run).
@@ -174,7 +165,6 @@ impl Sessions {
         Self {
             sessions: (0..config.sets * SET_SIZE).map(|_| Session::default()).collect(),
             short_since: vec![[None; 2]; config.sets],
-            verdicts: vec![Verdict::default(); config.sets],
             config,
             in_touch: Range::default(),
             changed: false,
@@ -192,7 +182,6 @@ impl Sessions {
         if sets > self.short_since.len() {
             self.sessions.resize_with(sets * SET_SIZE, Session::default);
             self.short_since.resize(sets, [None; 2]);
-            self.verdicts.resize(sets, Verdict::default());
         }
     }
 
@@ -361,16 +350,6 @@ impl Sessions {
         set.servers().filter(|&server| !self[server].is_answering()).collect()
     }
 
-    /// The set's laggard, and since when it has been that.
-    pub(crate) fn laggard(&self, set: SetId) -> Option<(ServerId, Instant)> {
-        self.verdicts.get(usize::from(set.0))?.laggard()
-    }
-
-    /// Whether a server's home should get no calls, although it may be answering.
-    pub(crate) fn passes_over(&self, server: ServerId, now: Instant) -> bool {
-        self.verdicts[usize::from(server.set().0)].passes_over(server, now)
-    }
-
     /// How many of a set's servers answer, and have a disk that is not hung.
     pub(crate) fn working(&self, set: SetId) -> usize {
         self.answering(set).filter(|session| !session.disk_hangs).count()
@@ -521,9 +500,7 @@ impl Sessions {
             }
             Reply::Pong { lease, clock, ticket, disk_time, sync_age } => {
                 let was_leased = session.is_leased(now);
-                if lease.from >= session.surrendered_before {
-                    session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
-                }
+                session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
                 if session.their_time(now) < Some(clock) {
                     session.clocks = Some((clock, now));
@@ -538,10 +515,6 @@ impl Sessions {
             Reply::Space(space) => session.space = Some(space),
             Reply::Participation(participation) => {
                 session.participation = participation;
-                self.note_change(server.set(), now);
-            }
-            Reply::Lagging(peer) => {
-                session.lagging = peer;
                 self.note_change(server.set(), now);
             }
             Reply::Rejected(reason) => self.handle_rejected(server, reason, now),
@@ -569,7 +542,6 @@ impl Sessions {
 
     fn handle_heard(&mut self, server: ServerId, now: Instant) {
         self.in_touch = self.in_touch_since(now)..now;
-        self.get(server).released_at = None;
         if self.get(server).liveness.note_heard(now) {
             self.note_change(server.set(), now);
         }
@@ -625,7 +597,6 @@ impl Sessions {
         self.wake_at = Instant(u64::MAX);
         let last_heard_at = self.last_heard_at();
         for server in self.servers() {
-            self.check_release(server, now);
             self.check_connection_if_needed(server, now);
             let due = match (self[server].state, self[server].liveness.unanswered_since()) {
                 (State::Closed { retry_at }, _) => retry_at,
@@ -638,7 +609,6 @@ impl Sessions {
                 self.connect(server, now);
             } else if self.get(server).liveness.suspect() {
                 self.wake_at = self.wake_at.min(now + RECHECK_AFTER);
-                self.surrender_lease(server, now);
                 self.note_change(server.set(), now);
             } else {
                 self.act(Action::Disconnect(server));
@@ -650,42 +620,6 @@ impl Sessions {
     /// Whether a server or a lease has come or gone since this was last asked, so that waiting calls should look again.
     pub(crate) fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.changed)
-    }
-
-    /// Notes the release of a lock that another client waits for. A server that misses it keeps that client waiting, and
-    /// no call of this client's would find that out.
-    pub(crate) fn note_handoff(&mut self, set: SetId, now: Instant) {
-        if self.config.host.is_none() {
-            set.servers().for_each(|server| _ = self.get(server).released_at.get_or_insert(now));
-            self.wake_at = self.wake_at.min(now + HELD_UP);
-        }
-    }
-
-    fn check_release(&mut self, server: ServerId, now: Instant) {
-        let Some(at) = self[server].released_at.filter(|_| self[server].is_reachable()) else { return };
-        let wake_at = self.wake_at.min((at + HELD_UP).max(now + RECHECK_AFTER));
-        if now - at >= HELD_UP {
-            self.probe(server, at, now);
-        }
-        // A probe asks for a run at once, and this is one.
-        self.wake_at = wake_at;
-    }
-
-    /// Gives up the lease from a suspect server, and tells that server through its peers. Only this client may have lost
-    /// it, and its grants would keep out for 2 s any client that misses another server. A home keeps its lease, which is
-    /// short, and on which its read leases rest.
-    fn surrender_lease(&mut self, server: ServerId, now: Instant) {
-        if self.config.host.is_some() || !self[server].is_leased(now) {
-            return;
-        }
-        let session = self.get(server);
-        (session.lease_until, session.surrendered_before) = (now, now);
-        let surrender = Surrender { client: self.config.id, serial: self[server].serial, before: now };
-        for peer in server.set().servers().filter(|&peer| peer != server) {
-            self.send(peer, Request::Surrender(server, surrender));
-        }
-        // The pings that are on their way no longer bring a lease.
-        self.ping(server, now);
     }
 
     /// Has the transport check the connection to a silent server, if its set cannot write without it. Only the
@@ -769,13 +703,7 @@ impl Sessions {
 
     fn note_change(&mut self, set: SetId, now: Instant) {
         self.changed = true;
-        let reports = std::array::from_fn(|slot| {
-            Some(&self[set.server(slot)]).filter(|session| session.state == State::Open)?.lagging
-        });
-        self.verdicts[usize::from(set.0)].review(reports, now);
-        // A client inside the laggard gets no leases, so no grant is of use to it.
-        let is_in_laggard = self.laggard(set).is_some_and(|(laggard, _)| self.config.host == Some(laggard));
-        let answering = if is_in_laggard { 0 } else { SET_SIZE - self.down(set).len() };
+        let answering = SET_SIZE - self.down(set).len();
         for (since, quorum) in self.short_since[usize::from(set.0)].iter_mut().zip(QUORUMS) {
             *since = (answering < quorum).then(|| since.unwrap_or(now));
         }
@@ -826,22 +754,6 @@ mod tests {
         let mut sessions = open_sessions();
         let times: Vec<_> = (0..2000).filter(|&at| !probe(&mut sessions, at, None).is_empty()).collect();
         assert_eq!(times, [100, 200, 400, 800, 1600]);
-    }
-
-    /// The server may have revoked the grants since it sent that pong.
-    #[test]
-    fn a_late_pong_does_not_revive_a_surrendered_lease() {
-        let pong = |from| {
-            let (ticket, disk_time, sync_age) = Default::default();
-            Reply::Pong { lease: Lease { from, lasts: LEASE_MAX }, clock: START, ticket, disk_time, sync_age }
-        };
-        let (mut sessions, later) = (open_sessions(), START + Duration::from_millis(400));
-        sessions.handle_reply(WAITED_FOR, pong(START), START);
-        (0..400).for_each(|at| _ = probe(&mut sessions, at, Some(WAITED_FOR)));
-        for (from, is_leased) in [(START + HELD_UP, false), (later, true)] {
-            sessions.handle_reply(WAITED_FOR, pong(from), later);
-            assert_eq!(sessions[WAITED_FOR].is_leased(later), is_leased);
-        }
     }
 
     #[test]

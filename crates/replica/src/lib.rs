@@ -3,7 +3,7 @@
 //! A server keeps one copy of each inode's log. It grants the inode's lock (`locks`) to clients that have a session
 //! (`sessions`), accepts log entries from the lock's holder (`acceptor`), has them synced (`jobs`), and reads them
 //! back (`reads`). It votes only once its peers have shown that its store has lost nothing (`peering`), and background
-//! tasks copy what it has missed (`heal`) and time its peers (`laggards`). One owner, in `node`, routes requests to those parts. Start reading there.
+//! tasks copy what it has missed (`heal`). One owner, in `node`, routes requests to those parts. Start reading there.
 //!
 //! Every request must have passed a [`Validator`](sixfold_protocol::validate::Validator) before it gets here.
 
@@ -12,7 +12,6 @@ mod context;
 mod heal;
 mod invariants;
 mod jobs;
-mod laggards;
 mod locks;
 mod node;
 mod operator;
@@ -40,7 +39,6 @@ use sixfold_store::{Store, StoreError};
 use crate::heal::Healer;
 pub use crate::heal::{Abandoned, Collector, Peers, View};
 pub use crate::jobs::{Done, Job, JobQueue};
-use crate::laggards::Prober;
 use crate::node::Node;
 pub use crate::quota::{Footprint, Limits};
 pub use crate::sessions::OpenSessions;
@@ -72,8 +70,6 @@ pub struct Stats {
     pub recalls: u64,
     /// Grants taken from holders whose leases had run out.
     pub revocations: u64,
-    /// Times that this server began to report a peer as much slower than the rest.
-    pub lag_reports: u64,
     /// Log entries accepted under a grant.
     pub entries_accepted: u64,
     /// Log entries taken without a grant, on hearing that they were committed.
@@ -125,7 +121,6 @@ impl ReplicaServer {
         collector: Arc<dyn Collector>,
     ) -> Self {
         let node = Arc::new(Mutex::new(Node::new(config, store, clock)));
-        Prober::start(config.id, node.clone(), peers.clone());
         Self { healer: Healer::start(config.id, node.clone(), peers, collector), node, failure: None }
     }
 
@@ -182,11 +177,6 @@ impl ReplicaServer {
     /// Where the server's home keeps [`Health::short_of_grants`] up to date, from another thread.
     pub fn short_of_grants(&self) -> Arc<AtomicU64> {
         self.node.lock().short_of_grants()
-    }
-
-    /// Where the server's home counts the messages that it handles, so that the peers can tell a busy server from a faulty one.
-    pub fn home_messages(&self) -> Arc<AtomicU64> {
-        self.node.lock().home_messages()
     }
 
     /// What it has done so far.

@@ -21,14 +21,14 @@ macro_rules! context {
 mod local;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 
 use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::machine::{Action, LinkId};
-use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request, Surrender};
-use sixfold_protocol::query::{Answer, Health, Query, probe_padding};
+use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request};
+use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::{REPLICA_IDLE_TICK, REPLICA_TICK};
 use sixfold_protocol::{ClientId, Clock, InodeId, Instant, ServerId, Ticket, Version};
 use sixfold_store::{Store, StoreError};
@@ -38,7 +38,6 @@ use crate::acceptor::Acceptor;
 use crate::context::Outbox;
 use crate::heal::Backlog;
 use crate::jobs::{DiskJobs, Done, Job, Lister};
-use crate::laggards::Findings;
 use crate::locks::LockTable;
 use crate::parked::{Parked, Waiting};
 use crate::peering::Peering;
@@ -51,8 +50,6 @@ use crate::{Config, Result, Stats, operator, queries};
 
 const NOT_OPEN: &str = "the session is not open";
 const NO_HOME: &str = "a server's own clients use no home";
-/// Beyond this many, surrendered leases are not passed on, and run out by themselves.
-const SURRENDERS_MAX: usize = 1024;
 
 pub(crate) struct Node {
     clock: Arc<dyn Clock>,
@@ -70,12 +67,6 @@ pub(crate) struct Node {
     room: Room,
     backlog: Backlog,
     stalls: Stalls,
-    findings: Findings,
-    home_messages: Arc<AtomicU64>,
-    /// The surrendered leases that have yet to be passed on to their servers.
-    surrenders: Vec<(ServerId, Surrender)>,
-    /// Counts those, and the ones that are on their way.
-    surrenders_open: usize,
     stats: Stats,
     outbox: Outbox,
     /// An error of the store that a healing task has met.
@@ -101,10 +92,6 @@ impl Node {
             room: Room::default(),
             backlog: Backlog::new(limits.wanted_repairs, now),
             stalls: Stalls::default(),
-            findings: Findings::default(),
-            home_messages: Arc::default(),
-            surrenders: Vec::new(),
-            surrenders_open: 0,
             stats: Stats::default(),
             outbox: Outbox::default(),
             failure: None,
@@ -147,12 +134,6 @@ impl Node {
             Request::HeldAdvisoryLocks(held) => self.sessions.update_advisory_locks(link, held),
             Request::Inode(inode, request) => self.handle_inode_request(link, inode, request)?,
             Request::RenewReadLeases(_) => self.reject(link, NO_HOME.into()),
-            Request::Surrender(server, surrender) => {
-                if self.surrenders_open < SURRENDERS_MAX {
-                    self.surrenders_open += 1;
-                    self.surrenders.push((server, surrender));
-                }
-            }
             Request::Query(serial, query) => self.handle_query(link, serial, query)?,
         }
         Ok(())
@@ -227,20 +208,6 @@ impl Node {
                 answer
             }
             Query::Evict(client) => self.handle_evict(client),
-            Query::Surrender(surrender) => {
-                self.sessions.surrender(surrender, self.now);
-                Answer::Done
-            }
-            Query::Probe(_) => {
-                let (disk_time, sync_age) = (self.jobs.disk_time(self.now), self.jobs.sync_age(self.now));
-                Answer::Probed {
-                    home_messages: self.home_messages.load(Ordering::Relaxed),
-                    boot: self.peering.boot(),
-                    disk_time,
-                    sync_age,
-                    padding: probe_padding(),
-                }
-            }
         };
         self.reads.answer(&mut context!(self), link, serial, answer, shown);
         Ok(())
@@ -364,43 +331,17 @@ impl Node {
         if self.sessions.open_if_ready(link, self.now) {
             self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
             self.outbox.reply(link, Reply::Participation(self.peering.participation()));
-            if self.findings.reported.is_some() {
-                self.outbox.reply(link, Reply::Lagging(self.findings.reported));
-            }
             self.outbox.reply(link, Reply::Welcome);
         }
     }
 
-    fn handle_ping(&mut self, link: LinkId, mut lease: Lease) {
-        if let Some(host) = self.sessions.host(link) {
-            lease.lasts = self.findings.lease_for(host, lease.lasts);
-        }
+    fn handle_ping(&mut self, link: LinkId, lease: Lease) {
         if !self.sessions.renew(link, lease, self.now) {
             return self.reject(link, NOT_OPEN.into());
         }
         let (clock, ticket) = (self.now, self.locks.ticket_clock(self.now));
         let (disk_time, sync_age) = (self.jobs.disk_time(clock), self.jobs.sync_age(clock));
         self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age });
-    }
-
-    fn handle_findings(&mut self, findings: Findings) {
-        let (before, Findings { reported, laggard, .. }) =
-            (std::mem::replace(&mut self.findings, findings), findings);
-        if reported != before.reported {
-            self.stats.lag_reports += u64::from(reported.is_some());
-            for link in self.sessions.open_links() {
-                self.outbox.reply(link, Reply::Lagging(reported));
-            }
-        }
-        match (before.laggard, laggard) {
-            (before, Some(server)) if before != laggard => {
-                tracing::warn!(%server, "a server is much slower than its peers, which take over its home's work")
-            }
-            (Some(server), None) => {
-                tracing::info!(%server, "a server keeps up again, and gets its work back")
-            }
-            _ => {}
-        }
     }
 
     /// Ends the session instead, and returns false, if its credential would pass a limit.
@@ -508,10 +449,6 @@ impl Node {
 
     pub(crate) fn short_of_grants(&self) -> Arc<AtomicU64> {
         self.backlog.short_of_grants().clone()
-    }
-
-    pub(crate) fn home_messages(&self) -> Arc<AtomicU64> {
-        self.home_messages.clone()
     }
 
     pub(crate) fn stats(&self) -> Stats {

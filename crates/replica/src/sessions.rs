@@ -3,8 +3,8 @@
 //! The guarantee is that a lease ends here only after it has ended for its client, across a restart too.
 //!
 //! A broken connection therefore frees nothing: the client may not know of the break, and may still trust its cache.
-//! The session's grants go when its lease has run out, or when a client other than a home shows that it does know: by a
-//! new session, or by surrendering the lease through another server.
+//! The session's grants go when its lease has run out, or when a client other than a home shows by a new session that
+//! it does know.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use sixfold_protocol::access::CredentialPrefix;
 use sixfold_protocol::activity::{Caller, Usage};
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease, Surrender};
+use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
 use sixfold_protocol::timing::{ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, SILENCE_MAX, outlasting};
@@ -48,8 +48,6 @@ struct Session {
     hello: Hello,
     state: State,
     pinged_at: Instant,
-    /// When the client asked for its latest lease, by its own clock.
-    lease_from: Instant,
     /// By then every lease that the session has been given is over.
     expires_at: Instant,
     /// The inodes that the client has open. A hash table would keep its largest size after they were closed.
@@ -115,7 +113,6 @@ impl Sessions {
             hello,
             state,
             pinged_at,
-            lease_from: Instant(0),
             expires_at,
             referenced,
             awaited,
@@ -148,17 +145,9 @@ impl Sessions {
         else {
             return false;
         };
-        (session.pinged_at, session.lease_from) = (now, lease.from);
+        session.pinged_at = now;
         session.expires_at = session.expires_at.max(now + outlasting(lease.lasts));
         true
-    }
-
-    /// Ends a lease that its client no longer trusts, unless the client has asked for another since.
-    pub(crate) fn surrender(&mut self, Surrender { client, serial, before }: Surrender, now: Instant) {
-        let is_meant = |session: &&mut Session| {
-            (session.hello.client, session.hello.serial) == (client, serial) && session.lease_from < before
-        };
-        self.by_link.values_mut().filter(is_meant).for_each(|session| session.expires_at = now);
     }
 
     /// Whether the client can no longer trust any grant of this session.

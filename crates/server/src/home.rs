@@ -1,7 +1,7 @@
 //! The client inside a server that runs the operations forwarded to it.
 //!
 //! The home is a machine of its own, with its own connections, and all that it shares with its server is the list of
-//! open sessions and two counts. So it can have a thread to itself, and a hot file does not wait even
+//! open sessions and one count for `sixfold heal`. So it can have a thread to itself, and a hot file does not wait even
 //! for its home's server: its log entries need only the five quickest.
 
 use std::collections::hash_map::Entry;
@@ -25,7 +25,6 @@ pub struct Home {
     client: Client,
     sessions: OpenSessions,
     short_of_grants: Arc<AtomicU64>,
-    messages: Arc<AtomicU64>,
     refusals: Vec<Action>,
     /// The credential and the weight of each forwarded request that has not been answered. A caller may repeat a
     /// serial, so each has a list.
@@ -49,7 +48,6 @@ impl Home {
             client,
             sessions: replica.open_sessions(),
             short_of_grants: replica.short_of_grants(),
-            messages: replica.home_messages(),
             refusals,
             unanswered,
             forward_bytes,
@@ -107,7 +105,6 @@ impl Home {
 
 impl Machine<Sixfold> for Home {
     fn handle(&mut self, event: Event) {
-        self.messages.fetch_add(1, Ordering::Relaxed);
         match event {
             Event::Request(link, Request::Inode(inode, InodeRequest::Forward(forward))) => {
                 self.handle_forward(link, inode, *forward)

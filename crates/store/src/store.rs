@@ -342,11 +342,9 @@ impl Store {
         Space { total_bytes, free_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming() }
     }
 
-    /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.
+    /// Whether anything at all may be logged: not if the reserve is nearly gone, or checkpoints lag far behind.
     pub fn has_room(&self) -> bool {
-        // Bulk fragments wait for the disk in memory, and a hung disk would let them pile up without end.
-        let backlog = self.wal.bytes().max(self.extent_store.unwritten_bytes());
-        self.unclaimed().is_above_floor() && backlog < self.options.wal_bytes_max()
+        self.unclaimed().is_above_floor() && self.wal.bytes() < self.options.wal_bytes_max()
     }
 
     /// The settings with which the store was opened.

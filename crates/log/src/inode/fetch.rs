@@ -233,7 +233,6 @@ impl Fetches {
         cx: &mut Context,
         cache: &mut Cache<S>,
         is_settled: bool,
-        has_lock: bool,
     ) -> Result<(), Failed> {
         for mut fetch in std::mem::take(&mut self.under_way) {
             if fetch.fill(cache) {
@@ -245,18 +244,14 @@ impl Fetches {
             };
             let is_slow = fetch.hedge_at.is_some_and(|at| cx.now >= at)
                 && cx.is_overdue(HEDGE_AFTER, self.inode, sent_at);
-            // The laggard is not worth waiting for if the call can ask for a later version, or ask the home.
-            let is_last_resort = has_lock && fetch.at == cache.version;
-            if is_slow || !fetch.awaits(cx, self.inode, is_last_resort) {
+            if is_slow || !fetch.awaits(cx, self.inode) {
                 for slot in 0..SET_SIZE {
                     if matches!(fetch.asked[slot], Asked::Not) {
                         fetch.ask(cx, self.inode, slot);
                     }
                 }
             }
-            if fetch.awaits(cx, self.inode, is_last_resort)
-                || fetch.awaits_credit(cx, self.inode, is_last_resort)
-            {
+            if fetch.awaits(cx, self.inode) || fetch.awaits_credit(cx, self.inode) {
                 self.under_way.push(fetch);
             } else if fetch.at == cache.version && is_settled {
                 return Err(Failed);
@@ -320,9 +315,8 @@ impl Fetch {
         }
         slots.sort_by_key(|&slot| {
             let session = cx.session(inode, slot);
-            let is_behind = source.grants.is_some_and(|grants| !grants.is_in_sync(slot));
-            let is_full = class.is_some_and(|class| !session.credit().has_room(class));
-            (!session.is_answering(), is_behind, is_full, cx.lags(inode, slot))
+            let lags = source.grants.is_some_and(|grants| !grants.is_in_sync(slot));
+            (!session.is_answering(), lags, class.is_some_and(|class| !session.credit().has_room(class)))
         });
         let servers = if class.is_none() { 1 } else { DATA_FRAGMENTS };
         slots[..servers].iter().for_each(|&slot| self.ask(cx, inode, slot));
@@ -353,13 +347,12 @@ impl Fetch {
         }
     }
 
-    fn awaits(&self, cx: &Context, inode: InodeId, counts_laggard: bool) -> bool {
-        (0..SET_SIZE).filter(|&slot| counts_laggard || !cx.lags(inode, slot)).any(|slot| matches!(self.asked[slot], Asked::InSession(session) if cx.may_answer(inode, slot, session)))
+    fn awaits(&self, cx: &Context, inode: InodeId) -> bool {
+        (0..SET_SIZE).any(|slot| matches!(self.asked[slot], Asked::InSession(session) if cx.may_answer(inode, slot, session)))
     }
 
-    fn awaits_credit(&self, cx: &Context, inode: InodeId, counts_laggard: bool) -> bool {
+    fn awaits_credit(&self, cx: &Context, inode: InodeId) -> bool {
         (0..SET_SIZE)
-            .filter(|&slot| counts_laggard || !cx.lags(inode, slot))
             .any(|slot| matches!(self.asked[slot], Asked::Not) && cx.session(inode, slot).is_answering())
     }
 

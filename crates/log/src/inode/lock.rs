@@ -9,7 +9,7 @@
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{self, Grant, InodeReply, Mode, Needed};
 use sixfold_protocol::metadata::{Life, Metadata};
-use sixfold_protocol::timing::{GRANTS_GRACE, HOSTED_LEASE, TICKET_LEAD_MAX};
+use sixfold_protocol::timing::{GRANTS_GRACE, TICKET_LEAD_MAX};
 use sixfold_protocol::{InodeId, Instant, READ_QUORUM, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
 use super::fetch::Offers;
@@ -51,8 +51,8 @@ struct Asking {
     /// The metadata at each version that a grant has shown.
     metadata: Vec<(Version, Metadata)>,
     offers: Offers,
-    /// Since when there have been enough grants, but grants that disagree or that include the laggard's.
-    enough_since: Option<Instant>,
+    /// Since when there have been enough grants, but grants that disagree.
+    disagreeing_since: Option<Instant>,
 }
 
 /// What [`Lock::advance`] has brought about.
@@ -261,13 +261,6 @@ impl Lock {
         (count(&members) >= WRITE_QUORUM).then_some(Quorum { term: grants.term(), members })
     }
 
-    /// Whether the next log entry would have five members besides the laggard.
-    pub(super) fn may_write_without_laggard(&self, cx: &Context) -> bool {
-        let members = self.writing().map(|grants| grants.members(cx)).unwrap_or_default();
-        (0..SET_SIZE).filter(|&slot| members[slot].is_some() && !cx.lags(self.inode, slot)).count()
-            >= WRITE_QUORUM
-    }
-
     pub(super) fn fix_cutoff<S: StateMachine>(&mut self, cx: &mut Context, queue: &Queue<S>) {
         self.term.iter_mut().for_each(|term| term.handoff.fix_cutoff(cx, term.grants.is_recalled(), queue));
     }
@@ -299,10 +292,7 @@ impl Lock {
     }
 
     pub(super) fn release(&mut self, cx: &mut Context, confirm: bool) {
-        if let Some(term) = self.term.take() {
-            if term.grants.is_recalled() {
-                cx.sessions.note_handoff(self.inode.set(), cx.now);
-            }
+        if self.term.take().is_some() {
             let (lessor, out) = &mut cx.lessor();
             lessor.release(out, self.inode, confirm);
         }
@@ -399,24 +389,8 @@ impl Asking {
         grants: &Grants,
         needs_recovery: bool,
     ) -> Option<Progress> {
-        let is_awaited = |slot| {
-            let has_granted = grants.answering(cx).any(|(other, _)| other == slot);
-            cx.session(inode, slot).is_answering() && !has_granted && !cx.lags(inode, slot)
-        };
-        let mut is_worth_waiting = |grace| {
-            (0..SET_SIZE).any(is_awaited)
-                && !cx.is_overdue(grace, inode, *self.enough_since.get_or_insert(cx.now))
-        };
-        // A log entry can commit only on the servers whose grants it names. With five, it would wait for each of them.
-        // The sixth may have to wait for the lease of the laggard's own home to end.
-        let needs_laggard =
-            grants.mode() == Mode::Exclusive && grants.held().any(|(slot, _)| cx.lags(inode, slot));
-        if needs_laggard && is_worth_waiting(HOSTED_LEASE) {
-            return None;
-        }
         let states: Vec<ReplicaState> = grants.leased(cx).map(|(_, held)| held.state).collect();
-        let agreed =
-            tombstone(&self.metadata, &states).or_else(|| agreed(&states)).filter(|_| !needs_recovery);
+        let agreed = self.tombstone(&states).or_else(|| agreed(&states)).filter(|_| !needs_recovery);
         if let Some(Agreed { version, committed: is_committed }) = agreed
             && let Some(index) = self.metadata.iter().position(|(other, _)| *other == version)
         {
@@ -426,13 +400,15 @@ impl Asking {
             let offers = std::mem::take(&mut self.offers);
             return Some(Progress::Agreed { version, metadata, offers, is_committed, servers_know });
         }
-        (!is_worth_waiting(GRANTS_GRACE)).then_some(Progress::Disagreed(grants.mode()))
+        let all_in = grants.answering(cx).count() == SET_SIZE - cx.sessions.down(inode.set()).len();
+        (all_in || cx.is_overdue(GRANTS_GRACE, inode, *self.disagreeing_since.get_or_insert(cx.now)))
+            .then_some(Progress::Disagreed(grants.mode()))
     }
-}
 
-/// Deletion is final, so one server that has seen it committed is proof enough.
-fn tombstone(metadata: &[(Version, Metadata)], states: &[ReplicaState]) -> Option<Agreed> {
-    let deletions = metadata.iter().filter(|(_, metadata)| metadata.life == Life::Gone);
-    let mut agreed = deletions.map(|&(version, _)| Agreed { version, committed: true });
-    agreed.find(|agreed| states.iter().any(|state| state.committed == agreed.version))
+    /// Deletion is final, so one server that has seen it committed is proof enough.
+    fn tombstone(&self, states: &[ReplicaState]) -> Option<Agreed> {
+        let deletions = self.metadata.iter().filter(|(_, metadata)| metadata.life == Life::Gone);
+        let mut agreed = deletions.map(|&(version, _)| Agreed { version, committed: true });
+        agreed.find(|agreed| states.iter().any(|state| state.committed == agreed.version))
+    }
 }

@@ -70,8 +70,7 @@ impl Recovery {
         };
         let is_awaited = |(slot, _): (usize, _)| self.members[slot].is_some() && promises[slot].is_none();
         let expects_more = !is_stalled && grants.answering(cx).any(is_awaited);
-        let expects_soon = grants.answering(cx).any(|grant| is_awaited(grant) && !cx.lags(inode, grant.0));
-        if expects_more && expects_soon && cx.now - self.sent_at < PROMISES_GRACE {
+        if expects_more && cx.now - self.sent_at < PROMISES_GRACE {
             return Progress::Waiting;
         }
         match decide(inode, promises) {

@@ -10,7 +10,6 @@ use parking_lot::{Mutex, MutexGuard};
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory;
 use sixfold_protocol::item::{Key, Page};
-use sixfold_protocol::message::Surrender;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
@@ -20,7 +19,6 @@ use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneB
 use super::Node;
 use crate::acceptor::Buffer;
 use crate::heal::Backlog;
-use crate::laggards::Findings;
 use crate::peering::Peering;
 use crate::{Result, Stats, invariants, queries};
 
@@ -169,28 +167,6 @@ impl<'a> Local<'a> {
 
     pub(crate) fn set_salvage(&mut self, salvage: Option<(Step, Plan)>) {
         self.0.peering.set_salvage(salvage);
-    }
-
-    // Laggards.
-
-    /// A count that goes up whenever a client takes a lock or writes.
-    pub(crate) fn count_work(&self) -> u64 {
-        self.0.stats.grants + self.0.stats.entries_accepted
-    }
-
-    pub(crate) fn note_findings(&mut self, findings: Findings) {
-        self.0.handle_findings(findings);
-    }
-
-    // Surrendered leases.
-
-    /// A lease that a client has surrendered, and the peer to tell. Call [`note_passed_on`](Self::note_passed_on) afterwards.
-    pub(crate) fn poll_surrender(&mut self) -> Option<(ServerId, Surrender)> {
-        self.0.surrenders.pop()
-    }
-
-    pub(crate) fn note_passed_on(&mut self) {
-        self.0.surrenders_open -= 1;
     }
 
     // Watching unsettled inodes.

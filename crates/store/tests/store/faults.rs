@@ -215,21 +215,6 @@ fn the_wal_goes_on_while_a_checkpoint_is_slow_until_it_lags_too_far() {
 }
 
 #[test]
-fn a_hung_disk_lets_only_so_many_bulk_fragments_pile_up() {
-    let mut store =
-        Store::open_or_format(MemoryDisk::new(), IDENTITY, Options::tiny(), sixfold_store::Format::New)
-            .unwrap();
-    let mut seq = 0;
-    while store.has_room() {
-        seq += 1;
-        store.log(FILE, WalRecord::Learn(write(seq, 0..100))).unwrap();
-        assert!(seq < 20);
-    }
-    run_jobs(&mut store);
-    assert!(store.has_room());
-}
-
-#[test]
 fn a_failed_sync_is_never_taken_for_committed() {
     for stripes in [0..1, 0..100] {
         let (disk, mut store, _) = new();

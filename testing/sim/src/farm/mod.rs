@@ -3,7 +3,6 @@
 //! Each test prints its figures, which `journal/lease-timing.md` records.
 
 mod failover;
-mod limping;
 mod lock_moves;
 mod recalls;
 mod streams;

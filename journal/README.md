@@ -98,6 +98,7 @@ combiner; [words](words.md) translates them.
 |---|---|
 | [bugs-found](bugs-found.md) | Every bug that they caught |
 | [stalls](stalls.md) | Calls that took over a second, and answers that came before the sync |
+| [limping-servers](limping-servers.md) | Doing without a server that is slow but answers, and why that is not yet safe under overload |
 | [model-check](model-check.md) | Every state of small models |
 | [read-leases-model](read-leases-model.md) | Read leases, with time as only an order, and fifteen ways to a stale answer |
 | [simulator](simulator.md) | The real code in a world of faults, and bugs planted to test the test |

@@ -87,6 +87,25 @@ On a smaller and noisy machine, huge pages for the program's text took a fifth o
 
 The five crates of the core, `log`, `fs`, `replica`, `server` and `fuse`, grew from 15,898 lines to 17,715, with the fixes for faults that came in the same period.
 
+### With the later work
+
+The same comparison again, with 9d038a8 beside each old commit. That is after [cold reads](cold-reads.md), [priorities](crowded-machine.md) and [one transaction protocol](transactions.md).
+
+| | 44b5a01 | 9d038a8 | 79eb0a9 | 9d038a8 | Aim |
+|---|---|---|---|---|---|
+| `peak` at 10,000 a second: hot write p99, ms | 122-141 | 89-119 | | | Met |
+| A warm `stat`, µs | 129-137 | 399-434 | 803-938 | 449-492 | **Missed:** 0.4 of 79eb0a9 |
+| A missing name, µs | 70-75 | 373-408 | 745-877 | 424-467 | **Missed:** the same |
+| Reading a tree, cold, s | 2.4-2.6 | 2.0-2.3 | 2.7-3.7 | 1.8-2.7 | Met |
+| the same, warm | 1.4-1.6 | 1.6-1.7 | 2.8-3.2 | 1.5-1.9 | **Missed** by a tenth |
+| `lone` with open and close, ms | 0.69-0.81 | 1.18-1.26 | 1.28-1.40 | 1.29-1.51 | **Missed:** as 44b5a01 |
+| `manifest`, writes a second | 16,400-17,900 | 12,900-13,500 | 10,600-11,600 | 11,900-12,700 | |
+| A job's start, cold, s | 2.3-2.7 | 2.7-2.8 | 2.9-3.8 | 2.9-3.0 | |
+| `rename`, a second | 5,700-6,600 | 3,700-3,900 | 3,300-3,700 | 3,100-3,500 | |
+| `rm -r`, s | 2.3-2.6 | 4.8-5.4 | 3.4-3.6 | 5.4-5.7 | **Slower than 79eb0a9** |
+
+With [fewer packets](packets.md#what-it-gave), which also reversed the choice for occasional writes, 20,000 a second are all served.
+
 ## On separate machines
 
 Twelve servers of 4 cores and 30 client machines of 8, with 20 mounts each, encrypted and from cold, at 1e8effd. They are virtual machines whose network is a tunnel with a

@@ -43,6 +43,27 @@ This reverses [an earlier choice](homes.md). When we first compared occasional w
 programs did not finish one file in two minutes. We had [met this before](lease-timing.md#overload). Letting the creator take the lock when the home is overloaded came too late by itself, since all 240 began at once.
 Letting a client that creates often take the locks was not enough either: in 3 seeds of 8 a program still finished nothing. With both rules the slowest program finishes 4 to 8 files, against 10 to 12 if every creator takes its lock.
 
+## What it gave
+
+On servers of 4 cores, 14 s from cold, the share of library stats that were served rose from 70% to 96%, and that of renames from 59% to 87%. Those are single runs on two clusters, and neither counts.
+
+With 8 cores for each server, the load is served. These runs of 666068e were on one cluster, encrypted and from cold, with the floor before, between and after them. Every answer was right, and 99% of every kind was served.
+We have no run of older code on such servers, so how much is due to the cores is not known. The idle round trip was 3 ms. [results/packets](../results/packets) has the reports.
+
+| p99, ms | Floor, three runs of 20 s | 60 s | 60 s | 300 s | Aim |
+|---|---|---|---|---|---|
+| Hot writes and appends | 91, 13, 10 | 234 | 116 | 142 | **Missed:** twice the floor. The last two are 11 and 14 times the floor next to them |
+| the same, p50 | 8.5, 4.6, 4.3 | 25 | 18 | 18 | |
+| A write to a client's own file | 47, 11, 8 | 121 | 61 | 60 | **Missed:** twice |
+| A library `stat` | 18, 5, 4 | 1,091 | 315 | 197 | **Missed:** twice |
+| A rename | 70, 16, 13 | 617 | 275 | 394 | **Missed:** three times |
+| The longest small call, with its wait behind its own program | 570, 123, 165 | 3,188 | 1,393 | 1,938 | **Missed:** 1 s |
+
+The machines were at their noisiest during the first floor and the first run. In the long run, checkpoints and compactions left no mark: the mean of each second's p99 stayed between 88 and 166 ms in every half minute.
+The three servers that we looked at peaked at 1.1 to 1.4 GB. A build that also [handles laggards](limping-servers.md#on-separate-machines) served 96% of 180,000 a second, and 72% of its renames.
+
+On one machine with 600 mounts, 20,000 a second are now all served, where 9d038a8 served 90%, in three runs of each. The hot write p99 is then 0.7 to 1.2 s, with 31 of 32 cores busy. At 10,000 it is 44 to 49 ms, against 59 to 99.
+
 ## What gained nothing
 
 Each is one run of 14 s on servers of 4 cores. Runs of the same build differed by more than any of these.

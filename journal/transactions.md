@@ -67,7 +67,23 @@ under `tar -x` a create costs two. A resolve cannot be left out: an intent that 
 
 ## What it gave
 
-On a quiet machine of 32 cores, with the commits in turn and three runs of each. The two older commits were timed on different days, each beside the new code.
+On machines of 32 cores that ran nothing else, with two commits in turn and three runs of each. Each pair of columns had its own machine, and the second machine's host was busy.
+
+| | 44b5a01 | 9d038a8 | 79eb0a9 | 666068e | Aim |
+|---|---|---|---|---|---|
+| `rename`, a second | 5,700-6,600 | 3,700-3,900 | 1,600-2,500 | 2,200-3,000 | **Missed:** 8,000 |
+| its p99, ms | 13-19 | 17-23 | 25-39 | 21-29 | **Missed:** 15 |
+| Replaces of one name from other directories, a second | | | 131-148 | 598-846 | **Missed** here: 1,000. A quieter machine gave 852 to 1,240 |
+| from its own directory | | | 129-157 | 714-836 | **Missed** likewise |
+| its readers' p99, ms | | | 77-142 | 730-1,493 | **Missed:** 20 |
+| `tar -x`, s | 7.0-7.6 | 10.1-10.7 | 15.3-16.8 | 14.9-15.5 | **Missed:** 1.3 times as fast as 44b5a01 |
+| `rm -r`, s | 2.3-2.6 | 4.8-5.4 | 4.9-5.0 | 7.3-8.0 | **Missed,** and slower than both |
+
+**The readers of a popular name are worse off than before,** while its writers get five times as much done. Each reader is offered 100 reads a second, and falls behind once a read takes over 10 ms, so its p99 grows with the length of the run.
+The `open` no longer waits for any intent. But the `fstat` after it shows the link count, and so must wait for the replace that has already laid its intent on the file, which takes a round of the queue.
+Asking the directory whether that replace has committed would avoid the wait, and has not been tried.
+
+**On separate machines no program falls behind for a popular name.** At 90,000 operations a second [all renames and publishes are served](packets.md#what-it-gave), where 12% were. What limits names is the number of their requests.
 
 ### What a home that ran the transaction could gain
 

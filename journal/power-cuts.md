@@ -76,3 +76,17 @@ No call failed in the second run, whose cuts lasted about a second. Two runs wit
 at all, one cut took the disks back to the run before, and nearly every check failed. With only the heap's syncs left out, cells failed their
 checksums after one cut, reads of large files gave `EIO`, and the final reading failed. The third run above was meant to be that one, but the
 library looked for the wrong file name and left every sync in place.
+
+## Under renames, with the one transaction protocol
+
+Somebody who had written none of the code recorded calls on 30 mounts, beside `bench rename` on 200 or 300, with 12 servers and 10 client machines. Nothing that had been acknowledged was lost, no answer was stale, torn or doubled, and `fsck` was clean.
+With syncs stubbed out on one set, the same checker reported 852 lost appends.
+
+| | 1c470c6 | 4b8e2bb |
+|---|---|---|
+| Recorded calls, and acknowledged changes | 1,047,819 and 240,038 | 429,777 and 97,014 |
+| Power cuts of one server, a client machine, a set, and both sets | 4, 1, 2, 3 | 2, 1, 1, 1 |
+| The slowest call with one server cut, partitioned or paused | 0.8 s | under 0.7 s |
+| Renames a second under the single-server faults | 4,793 | 4,111 |
+
+So neither run quite reached the 5,000 renames a second that we had aimed for. The second had other machines and more mounts. In it, five calls that began 2 to 4 s after a whole set's restart took from 1 to 3.2 s, and we do not know why.

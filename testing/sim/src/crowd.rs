@@ -4,6 +4,8 @@
 //! tests are about what queues do. They have too many calls at once for the search in `check`, so each
 //! program checks its own answers.
 
+mod known_faults;
+
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 

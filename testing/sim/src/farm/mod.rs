@@ -3,6 +3,7 @@
 //! Each test prints its figures, which `journal/lease-timing.md` records.
 
 mod failover;
+mod known_faults;
 mod lock_moves;
 mod recalls;
 mod streams;

@@ -1,5 +1,7 @@
 //! A mount that reads streams as fast as its link allows, and the small calls beside them.
 
+mod bad_disks;
+
 use super::*;
 
 const MIB: usize = 1 << 20;

@@ -3,6 +3,9 @@
 //! The other runs spread their calls over a dozen names, so a name's queue is seldom two long. In the first run here, bursts of
 //! every kind of call meet on two names. In the second, up to 40 clients replace one name as fast as they can.
 
+#[cfg(test)]
+mod staged;
+
 use std::time::Duration;
 
 use sixfold_fs::Rename;

@@ -1,0 +1,555 @@
+//! Faults that the journal admits, and three that new seeds have found. Each test asserts the promise.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rayon::prelude::*;
+use sixfold_fs::identity::{Identity, Privileges};
+use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
+use sixfold_fs::ops::SetAttrs;
+use sixfold_fs::{Client, Locking, Rename, Result};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::message::Participation;
+use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
+
+use super::{Farm, LINE, MILLISECOND, Program, SECOND, create, home_of};
+use crate::Verdict;
+use crate::dice::Dice;
+use crate::world::{Bait, NodeId, Stop, Trap};
+
+static MEGABYTE: [u8; 1_000_000] = [7; _];
+
+/// The slowest call so far, its name, and the number of calls.
+#[derive(Clone, Default)]
+struct Slowest(Arc<Mutex<(Duration, &'static str, usize)>>);
+
+impl Slowest {
+    async fn of<T>(
+        &self,
+        name: &'static str,
+        client: &Client,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (began, result) = (client.now(), call.await);
+        let (took, mut slowest) = (client.now() - began, self.0.lock().unwrap());
+        slowest.2 += 1;
+        if took > slowest.0 {
+            (slowest.0, slowest.1) = (took, name);
+        }
+        result
+    }
+
+    fn check(&self) -> Verdict {
+        let (took, name, calls) = *self.0.lock().unwrap();
+        let figures = format!("the slowest of {calls} calls ({name}) took {took:.2?}");
+        println!("{figures}");
+        if took < SECOND { Ok(()) } else { Err(figures) }
+    }
+}
+
+/// Runs so many cases, which are mostly seeds, and panics if any fails.
+fn on_cases(count: u64, run: impl Fn(u64) -> Verdict + Sync) {
+    let failure = |case| Some(format!("case {case}: {}", run(case).err()?));
+    let failures: Vec<_> = (0..count).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} of {count} failed: {failures:#?}", failures.len());
+}
+
+fn both_ways(pairs: impl Iterator<Item = (NodeId, NodeId)>) -> Vec<(NodeId, NodeId)> {
+    pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect()
+}
+
+/// Six mounts that write and read six shared files, and publish files by rename. The load is light.
+struct Scene {
+    farm: Farm,
+    mounts: Vec<NodeId>,
+    /// The home of the first shared file.
+    victim: NodeId,
+    programs: Vec<Program>,
+    slowest: Slowest,
+}
+
+impl Scene {
+    fn new(seed: u64) -> Self {
+        let mut farm = Farm::new(seed);
+        let shared: Arc<[(InodeId, InodeId)]> = farm.make(async |client| {
+            let mut shared = Vec::new();
+            for name in 0..6 {
+                let dir = create(&client, InodeId::ROOT, name.to_string(), Kind::Directory).await?;
+                shared.push((dir, create(&client, dir, "shared", Kind::File).await?));
+            }
+            Ok(shared.into())
+        });
+        let (mounts, victim) = (farm.mounts(SET_SIZE), home_of(shared[0].0));
+        let mut scene = Self { farm, mounts, victim, programs: Vec::new(), slowest: Slowest::default() };
+        for node in scene.mounts.clone() {
+            scene.add(node, 30, &shared, async |client, slowest, [(_, file), _], mut rng| {
+                let data = Bytes::from_static(&MEGABYTE[..rng.scale(100..1_000_000) as usize]);
+                slowest.of("write", &client, client.write(file, rng.u64(..100_000), data)).await
+            });
+            scene.add(node, 30, &shared, async |client, slowest, [(_, file), _], mut rng| {
+                slowest.of("read", &client, client.read(file, rng.u64(..100_000), 4096)).await.map(drop)
+            });
+            scene.add(node, 50, &shared, async |client, slowest, [(from, _), (to, _)], mut rng| {
+                let name = Bytes::from(rng.u64(..).to_string());
+                slowest.of("create", &client, create(&client, from, name.clone(), Kind::File)).await?;
+                slowest
+                    .of("rename", &client, client.rename(from, name, to, "latest".into(), Rename::Replace))
+                    .await
+            });
+            scene.add(node, 200, &shared, async |client, slowest, [(dir, _), _], mut rng| {
+                let name = rng.u64(..).to_string();
+                let dir = slowest.of("mkdir", &client, create(&client, dir, name, Kind::Directory)).await?;
+                for name in 0..4 {
+                    let file = slowest
+                        .of("create", &client, create(&client, dir, name.to_string(), Kind::File))
+                        .await?;
+                    slowest.of("write", &client, client.write(file, 0, LINE)).await?;
+                }
+                Ok(())
+            });
+        }
+        scene.farm.pass(SECOND);
+        scene.farm.pass_some_of(SECOND / 2);
+        scene
+    }
+
+    /// Has a mount repeat a routine, each time with two of the `shared` directories and their files.
+    fn add<F: Future<Output = Result<()>> + Send>(
+        &mut self,
+        node: NodeId,
+        pause_millis: u32,
+        shared: &Arc<[(InodeId, InodeId)]>,
+        routine: impl Fn(Client, Slowest, [(InodeId, InodeId); 2], Rng) -> F + Send + 'static,
+    ) {
+        let (slowest, shared, rng) = (self.slowest.clone(), shared.clone(), Mutex::new(self.farm.rng.fork()));
+        self.programs.push(self.farm.repeat(node, pause_millis * MILLISECOND, move |client| {
+            let mut rng = rng.lock().unwrap().fork();
+            routine(client, slowest.clone(), [rng.pick(&shared), rng.pick(&shared)], rng)
+        }));
+    }
+
+    fn cut(&mut self, pairs: Vec<(NodeId, NodeId)>, is_cut: bool) {
+        if is_cut { self.farm.world.network.block(&pairs) } else { self.farm.world.network.unblock(&pairs) }
+    }
+
+    fn verdict(&self) -> Verdict {
+        match self.programs.iter().flat_map(|program| program.0.try_iter()).find_map(Result::err) {
+            Some(error) => Err(format!("a call failed: {error}")),
+            None => self.slowest.check(),
+        }
+    }
+}
+
+/// Has a `fault` last 8 s. Five servers and every mount are healthy throughout, so no call may take a second.
+fn stalls_nothing(fault: impl Fn(&mut Scene, bool) + Sync) {
+    on_cases(3, |seed| {
+        let mut scene = Scene::new(seed);
+        fault(&mut scene, true);
+        scene.farm.pass(8 * SECOND);
+        fault(&mut scene, false);
+        scene.farm.pass(2 * SECOND);
+        scene.verdict()
+    });
+}
+
+/// This passes. It shows that the load alone is not at fault.
+#[test]
+fn control_one_server_that_is_paused_stalls_nothing() {
+    stalls_nothing(|scene, is_on| match is_on {
+        true => scene.farm.world.pause(scene.victim),
+        false => scene.farm.world.resume(scene.victim),
+    });
+}
+
+/// The hung server's grant is among the first five, because another is a few milliseconds late.
+#[test]
+#[ignore = "known issue: known-B5"]
+fn one_server_whose_disk_hangs_stalls_nothing() {
+    on_cases(5, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, writer) = (farm.make_file(), farm.mounts(1)[0]);
+        let [.., hung, late] = file.group().homes();
+        farm.world.drive(hung).slow_down(100 * SECOND);
+        farm.world.network.block(&[(late, writer)]);
+        let write = farm
+            .begin(writer, async move |client| client.write(file, 0, Bytes::from_static(&MEGABYTE)).await);
+        farm.pass(5 * MILLISECOND);
+        farm.world.network.unblock(&[(late, writer)]);
+        farm.pass(10 * SECOND);
+        let took = super::slowest([&write]);
+        if took < SECOND { Ok(()) } else { Err(format!("a write took {took:.2?}")) }
+    });
+}
+
+#[test]
+#[ignore = "known issue: known-B5"]
+fn one_server_that_is_starved_of_processor_time_stalls_nothing() {
+    stalls_nothing(|scene, is_on| scene.farm.world.slow_down(scene.victim, u32::from(is_on) * MILLISECOND));
+}
+
+#[test]
+#[ignore = "known issue: known-B5"]
+fn one_server_that_can_send_but_not_hear_stalls_nothing() {
+    stalls_nothing(|scene, is_on| {
+        let others = (0..SET_SIZE).filter(|peer| *peer != scene.victim).chain(scene.mounts.clone());
+        scene.cut(others.map(|other| (other, scene.victim)).collect(), is_on)
+    });
+}
+
+/// The holder's release misses one of the five servers that the waiter reaches.
+#[test]
+#[ignore = "known issue: known-B5"]
+fn a_lock_moves_within_a_second_between_mounts_that_miss_different_servers() {
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        let write = async move |client: Client| client.write(file, 0, Bytes::from_static(&MEGABYTE)).await;
+        farm.call(mounts[0], write);
+        farm.pass_some_of(SECOND);
+        farm.world.network.block(&both_ways(mounts.iter().copied().zip(0..)));
+        let took = farm.call(mounts[1], write).1;
+        if took < SECOND { Ok(()) } else { Err(format!("a write took {took:.2?}")) }
+    });
+}
+
+impl Farm {
+    /// Like `call`, but the call may fail.
+    fn attempt<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> std::result::Result<T, String> {
+        let (result, took) = self.call(node, |client| {
+            let call = call(client);
+            async move { Ok(call.await) }
+        });
+        result.map_err(|error| format!("after {took:.0?}: {error}"))
+    }
+}
+
+/// The power fails while a write of 100 kB has reached three disks. Five servers come back, with all that they had synced.
+/// All five agree on the last acknowledged version, and the write in flight was never acknowledged.
+#[test]
+#[ignore = "known issue: known-B2"]
+fn five_servers_that_are_back_after_a_power_cut_can_read_a_file_that_was_being_written() {
+    on_cases(SET_SIZE as u64, |dead| {
+        let mut farm = Farm::new(0);
+        let (file, writer) = (farm.make_file(), farm.mounts(1)[0]);
+        farm.call(writer, async move |client| client.write(file, 0, Bytes::from_static(&MEGABYTE)).await);
+        farm.call(writer, async move |client| client.append(file, LINE).await);
+        farm.pass(2 * SECOND);
+        farm.world.trap = Some(Trap { bait: Bait::LogEntry, spared: 3 });
+        farm.begin(writer, async move |client| {
+            client.append(file, Bytes::from_static(&MEGABYTE[..100_000])).await
+        });
+        farm.pass(20 * MILLISECOND);
+        (0..SET_SIZE).chain([writer]).for_each(|node| farm.world.stop(node, Stop::PowerCut));
+        (0..SET_SIZE).filter(|server| *server != dead as usize).for_each(|server| farm.world.start(server));
+        farm.pass(60 * SECOND);
+        let reader = farm.mounts(1)[0];
+        farm.attempt(reader, async move |client| client.read(file, 0, 100).await).map(drop)
+    });
+}
+
+/// `replacers` mounts keep renaming new files over one name, and `exchangers` keep exchanging it with names of their own.
+fn contend(replacers: (usize, Locking), exchangers: (usize, Locking)) {
+    on_cases(4, |seed| {
+        let mut farm = Farm::new(seed);
+        let dir = farm.make(async move |client| {
+            let dir = create(&client, InodeId::ROOT, "dir", Kind::Directory).await?;
+            for name in (0..exchangers.0).map(|it| it.to_string()).chain(["latest".into()]) {
+                create(&client, dir, name, Kind::File).await?;
+            }
+            Ok(dir)
+        });
+        let (slowest, mut programs) = (Slowest::default(), Vec::new());
+        for index in 0..exchangers.0 + replacers.0 {
+            let exchanges = index < exchangers.0;
+            let node = farm.world.add_node(None, if exchanges { exchangers.1 } else { replacers.1 });
+            let slowest = slowest.clone();
+            programs.push(farm.repeat(node, MILLISECOND, move |client| {
+                let (slowest, own) = (slowest.clone(), Bytes::from(index.to_string()));
+                async move {
+                    let (name, how) =
+                        if exchanges { ("exchange", Rename::Exchange) } else { ("replace", Rename::Replace) };
+                    if !exchanges {
+                        slowest.of("create", &client, create(&client, dir, own.clone(), Kind::File)).await?;
+                    }
+                    slowest.of(name, &client, client.rename(dir, own, dir, "latest".into(), how)).await
+                }
+            }));
+        }
+        farm.pass(5 * SECOND);
+        // This ends the programs. The calls that are under way still count.
+        assert!(programs.into_iter().all(|program| program.times().count() > 0), "a program has starved");
+        farm.pass(20 * SECOND);
+        slowest.check()
+    });
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn twenty_exchangers_among_twenty_replacers_wait_under_a_second() {
+    contend((20, Locking::Home), (20, Locking::Home));
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn twenty_eager_exchangers_among_twenty_replacers_wait_under_a_second() {
+    contend((20, Locking::Home), (20, Locking::Eager));
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn twenty_exchangers_among_twenty_eager_replacers_wait_under_a_second() {
+    contend((20, Locking::Eager), (20, Locking::Home));
+}
+
+#[test]
+#[ignore = "known issue: known-B8"]
+fn forty_replacers_that_lock_for_each_operation_wait_under_a_second() {
+    contend((39, Locking::PerOp), (1, Locking::PerOp));
+}
+
+/// While a disk is being replaced, a writer tells three servers that an entry of an inode of its own is committed. Long afterwards
+/// a second disk is replaced. That must cost no other file anything.
+#[test]
+#[ignore = "known issue: known-B7"]
+fn disks_can_be_replaced_beside_one_ruined_inode() {
+    let mut farm = Farm::new(0);
+    let (file, ruined) = (farm.make_file(), InodeId::new(1 << 41, SetId(0), false));
+    let attrs = Attrs { links: 1, ..Attrs::new(Kind::File, 0o777, WallTime(0)) };
+    let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
+    let mut losses = Vec::new();
+    for server in [5, 4] {
+        farm.world.stop(server, Stop::PowerCut);
+        farm.world.drive(server).disk.restore(&Default::default());
+        farm.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined, 1, 0..3, &state));
+        farm.pass(SECOND);
+        farm.world.start(server);
+        farm.pass(300 * SECOND);
+        losses.push(Vec::from_iter((0..SET_SIZE).map(|server| farm.world.server(server).health().loss)));
+    }
+    let writer = farm.mounts(1)[0];
+    let appended = farm.attempt(writer, async move |client| client.append(file, LINE).await);
+    assert!(
+        losses.concat().iter().all(Option::is_none) && appended.is_ok(),
+        "five minutes after each, the losses are {losses:?}, and an append to another file gives {appended:?}"
+    );
+}
+
+/// Has a mount begin a call, and stops it before it sends its request number `request`. Gives `None` if the call needs fewer.
+fn stop_in<F: Future<Output = Result<()>> + Send + 'static>(
+    farm: &mut Farm,
+    node: NodeId,
+    request: u64,
+    call: impl FnOnce(Client) -> F,
+) -> Option<Program> {
+    farm.world.trap = Some(Trap { bait: Bait::Forward, spared: request as u32 });
+    let program = farm.begin(node, call);
+    farm.pass(10 * MILLISECOND);
+    farm.world.trap.take().is_none().then_some(program)
+}
+
+fn outcome(farm: &mut Farm, program: Program) -> Verdict {
+    farm.pass(3 * SECOND);
+    program.0.try_recv().expect("the call has ended").map(drop).map_err(|error| format!("it gave {error:?}"))
+}
+
+/// A user renames a file of their own to a free name in a sticky directory. Meanwhile root clears the sticky bit, and only then makes a
+/// file of that name. The rename is allowed at every moment. Seed 5010718 found this.
+#[test]
+#[ignore = "known issue: names-8"]
+fn a_directory_that_is_no_longer_sticky_refuses_no_rename() {
+    on_cases(8, |request| {
+        let mut farm = Farm::new(0);
+        let set_mode = |dir, mode| {
+            async move |client: Client| {
+                client.set_attrs(dir, SetAttrs { mode: Some(mode), ..SetAttrs::default() }).await
+            }
+        };
+        let (dir, file) = farm.make(async |client| {
+            let dir = create(&client, InodeId::ROOT, "dir", Kind::Directory).await?;
+            Ok((dir, create(&client, dir, "own", Kind::File).await?))
+        });
+        let [user, root] = farm.mounts(2)[..] else { unreachable!() };
+        farm.call(root, async move |client| {
+            client.set_attrs(file, SetAttrs { uid: Some(7), ..SetAttrs::default() }).await
+        });
+        farm.call(root, set_mode(dir, 0o1777));
+        let rename = async move |client: Client| {
+            let user = Identity { uid: 7, gid: 7, privileges: Privileges::Known(Default::default()) };
+            client.acting_as(user).rename(dir, "own".into(), dir, "new".into(), Rename::Replace).await
+        };
+        let Some(rename) = stop_in(&mut farm, user, request, rename) else { return Ok(()) };
+        farm.call(root, set_mode(dir, 0o777));
+        _ = farm.attempt(root, async move |client| create(&client, dir, "new", Kind::File).await);
+        farm.world.resume(user);
+        outcome(&mut farm, rename)
+    });
+}
+
+/// The name leads to an empty directory at every moment. The directory has a file only while it has another name.
+#[test]
+#[ignore = "known issue: known-B9"]
+fn the_rmdir_of_a_name_that_always_leads_to_an_empty_directory_succeeds() {
+    on_cases(4, |request| {
+        let mut farm = Farm::new(0);
+        let (top, dir) = farm.make(async |client| {
+            let top = create(&client, InodeId::ROOT, "top", Kind::Directory).await?;
+            create(&client, top, "b", Kind::Directory).await?;
+            loop {
+                let dir = create(&client, top, "a", Kind::Directory).await?;
+                if home_of(dir) != home_of(top) {
+                    return Ok((top, dir));
+                }
+                client.rename(top, "a".into(), top, format!("{dir}").into(), Rename::Replace).await?;
+            }
+        });
+        let [remover, other] = farm.mounts(2)[..] else { unreachable!() };
+        let exchange = async move |client: Client| {
+            client.rename(top, "a".into(), top, "b".into(), Rename::Exchange).await
+        };
+        (0..2).for_each(|_| _ = farm.call(other, exchange));
+        farm.pass(300 * MILLISECOND);
+        let rmdir = async move |client: Client| client.rmdir(top, "a".into()).await;
+        let Some(rmdir) = stop_in(&mut farm, remover, request, rmdir) else { return Ok(()) };
+        if farm.attempt(other, exchange).is_ok()
+            && farm.attempt(other, async move |client| create(&client, dir, "file", Kind::File).await).is_ok()
+        {
+            // One of the remover's requests is some milliseconds late.
+            let slow_link = [(remover, home_of(top))];
+            farm.world.network.block(&slow_link);
+            farm.world.resume(remover);
+            farm.pass(10 * MILLISECOND);
+            farm.call(other, async move |client| client.unlink(dir, "file".into()).await);
+            _ = farm.attempt(other, exchange);
+            farm.world.network.unblock(&slow_link);
+        }
+        farm.world.resume(remover);
+        outcome(&mut farm, rmdir)
+    });
+}
+
+/// A machine may be silent for 6 s before it loses its open files.
+#[test]
+#[ignore = "known issue: known-B10"]
+fn a_file_that_has_just_been_opened_outlives_its_name_and_a_pause_of_five_seconds() {
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        farm.call(mounts[0], async move |client| client.append(file, LINE).await);
+        farm.pass_some_of(SECOND);
+        let _open = farm.client(mounts[0]).open(file);
+        farm.call(mounts[0], async move |client| client.stat(file).await);
+        farm.world.pause(mounts[0]);
+        farm.call(mounts[1], async |client| client.unlink(InodeId::ROOT, "file".into()).await);
+        farm.pass(5 * SECOND + SECOND / 4);
+        farm.world.resume(mounts[0]);
+        farm.attempt(mounts[0], async move |client| client.read(file, 0, LINE.len()).await).map(drop)
+    });
+}
+
+/// A reader begins a recovery on four servers, as one does whose other two connections are a moment late. One of the four begins a
+/// repair just before it is asked for its promise. Then nothing is amiss any more. Seed 5016566 met this with no fault at all.
+#[test]
+#[ignore = "known issue: known-A2"]
+fn a_recovery_does_not_wait_for_the_promise_of_a_server_that_was_repairing() {
+    on_cases(5, |seed| {
+        let mut farm = Farm::new(seed);
+        let file = farm.make_file();
+        let [writer, reader] = [(); 2].map(|()| farm.world.add_node(None, Locking::Eager));
+        let append = async move |client: Client| client.append(file, LINE).await;
+        let [.., laggard, late, later] = file.group().homes();
+        let to_peers = both_ways((0..SET_SIZE).filter(|it| *it != laggard).map(|peer| (laggard, peer)));
+        let to_late = both_ways([(reader, late), (reader, later)].into_iter());
+        farm.call(writer, append);
+        farm.world.network.block(&[(writer, laggard)]);
+        farm.pass(4 * SECOND);
+        farm.world.network.block(&to_peers);
+        farm.call(writer, append);
+        farm.world.network.unblock(&[(writer, laggard)]);
+        farm.pass(SECOND);
+        farm.call(writer, append);
+
+        let stop_at = |farm: &mut Farm, bait| {
+            farm.world.trap = Some(Trap { bait, spared: 0 });
+            let limit = farm.world.now() + 2 * SECOND;
+            while farm.world.trap.is_some() {
+                assert!(farm.world.step(limit), "the test is wrong: no {bait:?} was sent");
+            }
+        };
+        farm.world.network.block(&to_late);
+        farm.begin(reader, async move |client| client.stat(file).await);
+        stop_at(&mut farm, Bait::RequestPromise);
+        farm.world.network.unblock(&[to_peers, to_late].concat());
+        stop_at(&mut farm, Bait::Copy);
+        [reader, laggard].into_iter().for_each(|node| farm.world.resume(node));
+        farm.pass(50 * MILLISECOND);
+        let took = farm.call(writer, append).1;
+        if took < SECOND { Ok(()) } else { Err(format!("another mount's append took {took:.2?}")) }
+    });
+}
+
+/// A mount that fills a directory locks its next inode id ahead. If the first grants include that of a store which is being rebuilt, it
+/// recovers that blank inode. The servers then delete it, and erase their tombstones one by one. The mount's next create takes the id,
+/// and the last tombstone deletes the new file. Seed 5020390 found this.
+#[test]
+#[ignore = "known issue: known-A1"]
+fn a_file_that_was_created_and_written_is_not_deleted_by_an_older_tombstone() {
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let mount = farm.world.add_node(None, Locking::Eager);
+        let make = |name: &'static str| {
+            async move |client: Client| create(&client, InodeId::ROOT, name, Kind::File).await
+        };
+        farm.call(mount, make("first"));
+        farm.pass(SECOND);
+
+        // One disk is replaced. Its rebuild, which would take days, is made to last by a cut. Meanwhile the mount misses two
+        // other servers for a moment.
+        farm.world.stop(5, Stop::PowerCut);
+        farm.world.drive(5).disk.restore(&Default::default());
+        farm.world.start(5);
+        while farm.world.server(5).health().participation != Participation::Voting {
+            farm.pass(MILLISECOND / 10);
+        }
+        let (rebuild, hiccup) =
+            (both_ways((0..5).map(|peer| (5, peer))), both_ways([(3, mount), (4, mount)].into_iter()));
+        farm.world.network.block(&rebuild);
+        farm.pass(SECOND / 2);
+        farm.world.network.block(&hiccup);
+        let second = farm.begin(mount, make("second"));
+        farm.pass(1500 * MILLISECOND);
+        farm.world.network.unblock(&[rebuild, hiccup].concat());
+        outcome(&mut farm, second)?;
+
+        // Nothing has been deleted by any program. If there are tombstones all the same, one server is the last to have any.
+        let limit = farm.world.now() + 30 * SECOND;
+        let with_tombstones = |farm: &Farm| {
+            Vec::from_iter(
+                (0..SET_SIZE).filter(|it| farm.world.server(*it).stats().replica.store.held.tombstones > 0),
+            )
+        };
+        let mut most = 0;
+        while farm.world.now() < limit {
+            let now = with_tombstones(&farm).len();
+            most = most.max(now);
+            if most > 1 && now <= 1 {
+                break;
+            }
+            farm.pass(MILLISECOND / 10);
+        }
+        let Some(&last) = with_tombstones(&farm).first() else { return Ok(()) };
+        farm.world.pause(last);
+        let file = farm.call(mount, make("third")).0;
+        farm.call(mount, async move |client| client.append(file, LINE).await);
+        farm.pass(SECOND);
+        farm.world.resume(last);
+        farm.pass(30 * SECOND);
+        let reader = farm.mounts(1)[0];
+        farm.attempt(reader, async move |client| client.read(file, 0, LINE.len()).await).map(drop)
+    });
+}

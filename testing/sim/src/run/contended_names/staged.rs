@@ -1,0 +1,222 @@
+//! Calls on names that meet a crowd, a pause or a short outage at just the wrong moment.
+
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sixfold_fs::identity::{Identity, KnownPrivileges, Privileges};
+use sixfold_fs::inode::Kind;
+use sixfold_fs::ops::{SetAttrs, SetTime};
+use sixfold_fs::{Client, Error, Locking, NewInode, Rename};
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use crate::fault::some_of_set;
+use crate::plan::{Plan, Scenario};
+use crate::trace::{Detail, Trace};
+use crate::world::{NodeId, Stop, World};
+
+const ROOT: InodeId = InodeId::ROOT;
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Scene(World);
+
+impl Scene {
+    /// One set, whose messages take up to a millisecond and whose syncs take up to two.
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed).fork();
+        let (scenario, cache_bytes, drawn) = (Scenario::Calm, 64 << 20, Plan::draw(&mut rng));
+        let plan = Plan { scenario, sets: 1, cache_bytes, network_micros: 1000, disk_micros: 2000, ..drawn };
+        let mut scene = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
+        scene.pass(8 * SECOND);
+        scene
+    }
+
+    fn mount(&mut self) -> NodeId {
+        self.0.add_node(None, Locking::Home)
+    }
+
+    fn pass(&mut self, time: Duration) {
+        let end = self.0.now() + time;
+        while self.0.step(end) {}
+    }
+
+    fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> Receiver<T> {
+        let client = self.0.client(node).expect("the client is running");
+        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
+        client.spawn(async move { _ = answer.send(call.await) });
+        answered
+    }
+
+    /// The answer, if it comes in time.
+    fn wait<T>(&mut self, answered: Receiver<T>, time: Duration) -> Option<T> {
+        let end = self.0.now() + time;
+        loop {
+            match answered.try_recv() {
+                Err(_) if self.0.step(end) => {}
+                answer => return answer.ok(),
+            }
+        }
+    }
+
+    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> T {
+        let answered = self.start(node, call);
+        self.wait(answered, 60 * SECOND).expect("the call ends")
+    }
+
+    fn create(&mut self, node: NodeId, dir: InodeId, name: &'static str, new: NewInode) -> InodeId {
+        self.call(node, async move |client| client.create(dir, name.into(), new).await).unwrap().0
+    }
+
+    /// The directory `busy`, which is never empty, and in which twenty machines keep making and removing names.
+    fn with_busy_directory(kind: Kind) -> (Self, NodeId, InodeId) {
+        let mut scene = Self::new(0);
+        let caller = scene.mount();
+        let dir = scene.create(caller, ROOT, "busy", new(Kind::Directory));
+        scene.create(caller, dir, "kept", new(Kind::File));
+        for _ in 0..20 {
+            let node = scene.mount();
+            scene.start(node, async move |client| {
+                for count in 0u64.. {
+                    let name = Bytes::from(format!("{node}-{count}"));
+                    client.create(dir, name.clone(), new(kind)).await.unwrap();
+                    match kind {
+                        Kind::Directory => client.rmdir(dir, name).await.unwrap(),
+                        _ => client.unlink(dir, name).await.unwrap(),
+                    }
+                }
+            });
+        }
+        scene.pass(SECOND);
+        (scene, caller, dir)
+    }
+}
+
+fn new(kind: Kind) -> NewInode {
+    NewInode { kind, mode: 0o777, uid: 0, gid: 0, device: 0, target: "".into() }
+}
+
+/// Rule 11. No client is paused. Two servers crash during the two moves, and are started again half a second later.
+#[test]
+#[ignore = "known issue: names-1"]
+fn crossing_directory_moves_make_no_loop_when_two_servers_restart() {
+    let both_succeed = |&seed: &u64| {
+        let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(seed));
+        let [one, other, maker] = [(); 3].map(|()| scene.mount());
+        let top = (0..4).fold(ROOT, |dir, _| scene.create(maker, dir, "d", new(Kind::Directory)));
+        let [a, b] = ["a", "b"].map(|name| scene.create(maker, top, name, new(Kind::Directory)));
+        let moves = [(one, "a", b), (other, "b", a)].map(|(node, name, into)| {
+            scene.call(node, async move |client| client.stat(top).await).unwrap();
+            (node, name, into)
+        });
+        let moves = moves.map(|(node, name, into)| {
+            let answered = scene.start(node, async move |client| {
+                client.rename(top, name.into(), into, name.into(), Rename::Replace).await
+            });
+            scene.pass(Duration::from_micros(rng.u64(..15_000)));
+            answered
+        });
+        let lost = some_of_set(rng.usize(..SET_SIZE), 2, &mut rng);
+        lost.iter().for_each(|server| scene.0.stop(*server, Stop::Crash));
+        scene.pass(SECOND / 2);
+        lost.iter().for_each(|server| scene.0.start(*server));
+        moves.map(|answered| scene.wait(answered, 60 * SECOND).expect("the call ends")) == [Ok(()), Ok(())]
+    };
+    let loops = Vec::from_iter((0..100).filter(both_succeed));
+    assert!(loops.is_empty(), "each directory has been moved into the other, under the seeds {loops:?}");
+}
+
+#[test]
+#[ignore = "known issue: names-4"]
+fn an_rmdir_of_a_busy_directory_is_refused_within_a_second() {
+    let (mut scene, caller, _) = Scene::with_busy_directory(Kind::File);
+    let rmdir = scene.start(caller, async |client| client.rmdir(ROOT, "busy".into()).await);
+    assert_eq!(scene.wait(rmdir, 10 * SECOND), Some(Err(Error::NotEmpty)), "even after ten");
+}
+
+#[test]
+#[ignore = "known issue: names-4"]
+fn an_rmdir_of_a_busy_directory_does_not_keep_others_from_finding_it() {
+    let (mut scene, caller, dir) = Scene::with_busy_directory(Kind::Directory);
+    scene.start(caller, async |client| client.rmdir(ROOT, "busy".into()).await);
+    scene.pass(SECOND / 2);
+    let other = scene.mount();
+    let lookup = scene.start(other, async |client| client.entry(ROOT, &"busy".into()).await);
+    let found = scene.wait(lookup, 10 * SECOND).map(|entry| entry.unwrap().unwrap().inode);
+    assert_eq!(found, Some(dir), "a lookup has had no answer for ten seconds");
+}
+
+#[test]
+#[ignore = "known issue: names-4"]
+fn the_times_of_a_busy_directory_can_be_set() {
+    let (mut scene, caller, dir) = Scene::with_busy_directory(Kind::Directory);
+    let now = SetAttrs { atime: Some(SetTime::Now), mtime: Some(SetTime::Now), ..SetAttrs::default() };
+    let touch = scene.start(caller, async move |client| client.set_attrs(dir, now).await.map(drop));
+    assert_eq!(scene.wait(touch, 10 * SECOND), Some(Ok(())), "there has been no answer for ten seconds");
+}
+
+#[test]
+#[ignore = "known issue: names-4"]
+fn a_stat_of_a_busy_directory_takes_under_a_second() {
+    let (mut scene, caller, dir) = Scene::with_busy_directory(Kind::Directory);
+    for count in 1..=20 {
+        let stat = scene.start(caller, async move |client| client.stat(dir).await.unwrap());
+        assert!(scene.wait(stat, SECOND).is_some(), "stat number {count} has had no answer");
+    }
+}
+
+/// The machine is never silent. It is the servers that do not listen, as when their host is suspended.
+#[test]
+#[ignore = "known issue: names-7"]
+fn an_open_file_without_a_name_outlives_a_pause_of_all_servers() {
+    let is_lost = |&seed: &u64| {
+        let mut scene = Scene::new(seed);
+        let node = scene.mount();
+        let file = scene.create(node, ROOT, "file", new(Kind::File));
+        let _open = scene.0.client(node).map(|client| client.open(file));
+        scene.call(node, async |client| client.unlink(ROOT, "file".into()).await).unwrap();
+        scene.call(node, async move |client| client.write(file, 0, "saved".into()).await).unwrap();
+        scene.pass(10 * SECOND + Duration::from_millis(137 * seed));
+        (0..SET_SIZE).for_each(|server| scene.0.pause(server));
+        scene.pass(7 * SECOND);
+        (0..SET_SIZE).for_each(|server| scene.0.resume(server));
+        scene.pass(10 * SECOND);
+        scene.call(node, async move |client| client.read(file, 0, 5).await) != Ok("saved".into())
+    };
+    let lost = Vec::from_iter((0..100).filter(is_lost));
+    assert!(lost.is_empty(), "the open file has been deleted under the seeds {lost:?}");
+}
+
+/// First the user owns the file, and then the directory is no longer sticky. So the unlink is allowed at every moment.
+#[test]
+#[ignore = "known issue: names-8"]
+fn a_directory_that_is_no_longer_sticky_refuses_nobody() {
+    let mut scene = Scene::new(0);
+    let (user, root) = (scene.mount(), scene.mount());
+    let dir = scene.create(root, ROOT, "dir", NewInode { mode: 0o1777, ..new(Kind::Directory) });
+    scene.create(root, dir, "x", NewInode { uid: 1000, ..new(Kind::File) });
+    scene.create(root, dir, "y", new(Kind::File));
+    scene.call(user, async move |client| client.lookup(dir, "x".into()).await).unwrap();
+
+    let known = KnownPrivileges { groups: Vec::new(), capabilities: 0, namespace: None };
+    let identity = Identity { uid: 1000, gid: 1000, privileges: Privileges::Known(known.into()) };
+    let unlink =
+        scene.start(user, async move |client| client.acting_as(identity).unlink(dir, "x".into()).await);
+    scene.pass(Duration::from_micros(100));
+    scene.0.pause(user);
+    scene.pass(SECOND / 10);
+    scene.call(root, async move |client| {
+        client.set_attrs(dir, SetAttrs { mode: Some(0o777), ..SetAttrs::default() }).await.unwrap();
+        client.rename(dir, "y".into(), dir, "x".into(), Rename::Replace).await.unwrap();
+    });
+    scene.0.resume(user);
+    assert_eq!(scene.wait(unlink, 10 * SECOND), Some(Ok(())));
+}

@@ -1,0 +1,192 @@
+//! Garbage collection and deleted inodes, with a disk that is old or hangs.
+
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::ops::Hold;
+use sixfold_fs::{Client, Error, Locking, NewInode, Rename};
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use super::KEPT_OUT_MAX;
+use crate::plan::{Plan, Scenario};
+use crate::trace::{Detail, Trace};
+use crate::world::{Damage, NodeId, Stop, World};
+
+const ROOT: InodeId = InodeId::ROOT;
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Scene(World);
+
+impl Scene {
+    /// One set, whose messages take up to a millisecond, and whose syncs take up to two.
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed).fork();
+        let (scenario, cache_bytes, drawn) = (Scenario::Calm, 64 << 20, Plan::draw(&mut rng));
+        let plan = Plan { scenario, sets: 1, cache_bytes, network_micros: 1000, disk_micros: 2000, ..drawn };
+        let plan = Plan { lockings: Vec::new(), ..plan };
+        let mut scene = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
+        scene.pass(8 * SECOND);
+        scene
+    }
+
+    fn mount(&mut self) -> NodeId {
+        self.0.add_node(None, Locking::Home)
+    }
+
+    fn pass(&mut self, time: Duration) {
+        let end = self.0.now() + time;
+        while self.0.step(end) {}
+    }
+
+    fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> Receiver<T> {
+        let client = self.0.client(node).expect("the client is running");
+        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
+        client.spawn(async move { _ = answer.send(call.await) });
+        answered
+    }
+
+    fn wait<T>(&mut self, answered: Receiver<T>) -> T {
+        let end = self.0.now() + 200 * SECOND;
+        loop {
+            match answered.try_recv() {
+                Ok(answer) => return answer,
+                Err(_) => assert!(self.0.step(end), "a call hangs"),
+            }
+        }
+    }
+
+    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> T {
+        let answered = self.start(node, call);
+        self.wait(answered)
+    }
+
+    fn create(&mut self, node: NodeId, dir: InodeId, name: &'static str, kind: Kind) -> InodeId {
+        self.call(node, async move |client| client.create(dir, name.into(), new(kind)).await).unwrap().0
+    }
+
+    /// Two servers stop during a `mkdir`, and server 0 is backed up before they return. Server 1 is backed up once the
+    /// directory has been used. Gives the directory long after its removal, unless the `mkdir` came to nothing.
+    fn with_removed_directory(seed: u64) -> Option<(Self, NodeId, InodeId)> {
+        let (mut scene, mut rng) = (Self::new(seed), Rng::with_seed(seed));
+        let [maker, other] = [(); 2].map(|()| scene.mount());
+        let top = scene.create(maker, ROOT, "top", Kind::Directory);
+        scene.create(other, ROOT, "saved", Kind::File);
+        let mkdir =
+            scene.start(maker, async move |it| it.create(top, "job".into(), new(Kind::Directory)).await);
+        scene.pass(Duration::from_micros(rng.u64(..8_000)));
+        [4, 5].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
+        _ = scene.wait(mkdir);
+        _ = scene.call(other, async move |client| client.lookup(top, "job".into()).await);
+        scene.pass(SECOND);
+        scene.0.drive(0).back_up();
+        [4, 5].into_iter().for_each(|server| scene.0.start(server));
+        scene.pass(15 * SECOND);
+
+        let (job, _) = scene.call(other, async move |client| client.lookup(top, "job".into()).await).ok()?;
+        // As after two more crashes of its writers.
+        for _ in 0..2 {
+            scene.call(other, async move |client| client.apply(job, Hold { recover: true }).await).unwrap();
+        }
+        scene.pass(2 * SECOND);
+        scene.0.drive(1).back_up();
+        scene.call(other, async move |client| client.rmdir(top, "job".into()).await).unwrap();
+        scene.pass(30 * SECOND);
+        assert_eq!(scene.call(other, async move |client| client.stat(job).await), Err(Error::Gone(job)));
+        Some((scene, other, job))
+    }
+
+    /// Has one server go back to its backup, and says whether the set has healed a minute later.
+    fn restore(&mut self, server: NodeId) -> bool {
+        self.0.damage(server, Damage::Rollback);
+        self.0.stop(server, Stop::Crash);
+        self.0.start(server);
+        self.pass(60 * SECOND);
+        (0..SET_SIZE).all(|server| self.0.server(server).health().is_in_sync())
+    }
+}
+
+fn new(kind: Kind) -> NewInode {
+    NewInode { kind, mode: 0o777, uid: 0, gid: 0, device: 0, target: "".into() }
+}
+
+#[test]
+#[ignore = "known issue: degraded-1"]
+fn one_old_disk_does_not_bring_a_removed_directory_back() {
+    let takes_a_file = |&seed: &u64| {
+        let Some((mut scene, node, job)) = Scene::with_removed_directory(seed) else { return false };
+        assert!(scene.restore(0));
+        // What `mv /saved .` does in a shell that has stayed in the removed directory.
+        let saved = || "saved".into();
+        scene
+            .call(node, async move |it| it.rename(ROOT, saved(), job, saved(), Rename::Replace).await)
+            .is_ok()
+    };
+    let seeds = Vec::from_iter((0..20).filter(takes_a_file));
+    assert!(seeds.is_empty(), "a file has been moved into a removed directory under the seeds {seeds:?}");
+}
+
+#[test]
+#[ignore = "known issue: degraded-1"]
+fn a_second_old_disk_heals_after_the_first_has() {
+    let never_heals = |&seed: &u64| {
+        let Some((mut scene, ..)) = Scene::with_removed_directory(seed) else { return false };
+        assert!(scene.restore(0));
+        !scene.restore(1)
+    };
+    let seeds = Vec::from_iter((0..20).filter(never_heals));
+    assert!(seeds.is_empty(), "server 1 has not healed under the seeds {seeds:?}");
+}
+
+/// How long a dead machine keeps a lock that it took after one disk had hung. The file had been left alone for a
+/// while. Meanwhile another machine deletes a file every second, if `deletes`.
+fn time_kept_out(seed: u64, deletes: bool) -> Duration {
+    let mut scene = Scene::new(seed);
+    let [mortal, survivor] = [(); 2].map(|()| scene.mount());
+    let file = scene.create(survivor, ROOT, "file", Kind::File);
+    let names = || (0..60).map(|count| Bytes::from(format!("{count}")));
+    for name in names() {
+        scene.call(survivor, async move |client| client.create(ROOT, name, new(Kind::File)).await).unwrap();
+        scene.pass(SECOND / 10);
+    }
+    scene.pass(10 * SECOND);
+    scene.0.drive(seed as usize % SET_SIZE).slow_down(1000 * SECOND);
+    scene.start(survivor, async move |client| {
+        for name in names().filter(|_| deletes) {
+            client.unlink(ROOT, name).await.unwrap();
+            client.sleep(SECOND).await;
+        }
+    });
+    let lock = async move |client: Client| {
+        let owner = FileLockOwner { client: client.id(), token: 1, flock: true };
+        let lock = FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 };
+        (
+            client.open(file),
+            client.wait_for_file_lock(file, lock, std::future::pending::<()>()).await.unwrap(),
+        )
+    };
+    let _held = scene.call(mortal, lock);
+    scene.pass(5 * SECOND + SECOND * seed as u32);
+    scene.0.stop(mortal, Stop::PowerCut);
+    let died_at = scene.0.now();
+    scene.call(survivor, lock);
+    scene.0.now() - died_at
+}
+
+#[test]
+#[ignore = "known issue: degraded-2"]
+fn a_dead_machine_loses_its_lock_in_time_while_one_disk_hangs() {
+    let times = [false, true].map(|deletes| Vec::from_iter((0..6).map(|seed| time_kept_out(seed, deletes))));
+    let in_time = times.iter().flatten().all(|time| *time <= KEPT_OUT_MAX);
+    assert!(in_time, "alone, and beside deletions: {times:.1?}");
+}

@@ -109,3 +109,10 @@ combiner; [words](words.md) translates them.
 | [hostile-peers](hostile-peers.md) | One message that killed six servers: checking all input in one place, quotas, and an attacker for the simulator |
 | [peers-keys](peers-keys.md) | Colliding keys, a guessed grant, a false count and a flooded log; and the wait after a long outage |
 | [fuzzing](fuzzing.md) | The decoder, the servers and the log reader |
+
+## Bugs
+
+One entry for each bug that a review of 4a7cdd4 found, or that came to light while those were fixed.
+
+| | |
+|---|---|

@@ -22,7 +22,7 @@ pub(crate) type Migration = fn(&dyn Disk, Identity) -> Result<()>;
 /// The first version that can be read.
 pub(crate) const OLDEST_FORMAT: u32 = 7;
 /// One migration for each version after [`OLDEST_FORMAT`], in order.
-pub(crate) const MIGRATIONS: &[Migration] = &[];
+pub(crate) const MIGRATIONS: &[Migration] = &[|_, _| Ok(())];
 /// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.
 pub const FORMAT: u32 = OLDEST_FORMAT + MIGRATIONS.len() as u32;
 

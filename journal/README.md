@@ -116,3 +116,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 
 | | |
 |---|---|
+| [bug-crossing-moves](bug-crossing-moves.md) | Two directory moves both succeeded, and cut both trees off from the root |

@@ -47,6 +47,13 @@ fn every_pair_of_changes_and_every_three_moves_are_atomic_and_end() {
 }
 
 #[test]
+fn moves_make_no_loop_although_their_walks_reach_only_four_servers() {
+    let moves = Vec::from_iter(every_directory_move().into_iter().map(with_four_servers));
+    hold("two moves, timeouts", &combinations(&moves, 2, Timeouts));
+    hold("three moves", &combinations(&moves, 3, Faults::None));
+}
+
+#[test]
 fn three_calls_that_contend_are_atomic_and_end() {
     hold("on files", &combinations(&on_files(), 3, Faults::None));
     hold("on directories", &combinations(&on_directories(), 3, Faults::None));
@@ -174,6 +181,7 @@ fn every_rule_about_directory_moves_is_needed() {
     ] {
         breaks(flaw, without_faults(calls.iter().copied()), promise);
     }
+    breaks(WalkReadsPast, without_faults([P_INTO_S, R_INTO_P].map(with_four_servers)), NO_LOOP);
 }
 
 #[test]

@@ -72,13 +72,21 @@ impl Request {
         let Self { op, identity, lock_tokens, verdicts, earlier: _, blocker: _ } = self;
         if op.properties().is_write {
             sender.needs(Role::Client)?;
-            ensure(verdicts.is_empty(), "a write supposes the verdicts of transactions")?;
         }
+        ensure(verdicts.is_empty() || self.may_pass_intents(), "a change rests on supposed verdicts")?;
         count("the number of supposed transactions", verdicts.len(), NAMED_MAX)?;
         count("the number of owners of file locks", lock_tokens.len(), NAMED_MAX)?;
         lock_tokens.iter().try_for_each(|token| validate::own_lock(sender, token))?;
         validate::identity(identity)?;
         op.validate(sender)
+    }
+
+    /// Whether the operation may be answered past an intent that nobody is able to resolve.
+    ///
+    /// Such an answer is true for the moment, but the intent's transaction may commit just afterwards. So no change may rest
+    /// on it. A vote checks again all that its client has read, except for the ancestors of a moved directory (rule 11).
+    pub(crate) fn may_pass_intents(&self) -> bool {
+        !self.op.properties().is_write && !matches!(self.op, Op::Parent(_))
     }
 
     fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
@@ -110,8 +118,7 @@ impl Request {
     /// Whether to go on waiting for an intent. If not, the caller is told of it, and clears it away.
     fn is_worth_waiting(&self, object: &Object<InodeState>, intent: &Intent, since: Instant) -> bool {
         let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).chain([object.id().set()]);
-        // A read can get past an intent that nobody is able to resolve.
-        let may_wait = self.op.properties().is_write || sets().all(|set| object.is_writable(set));
+        let may_wait = !self.may_pass_intents() || sets().all(|set| object.is_writable(set));
         may_wait && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
     }
 }

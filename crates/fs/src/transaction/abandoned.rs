@@ -46,7 +46,7 @@ pub(crate) async fn get_past(
     intent: Intent,
     request: &Request,
 ) -> Result<Option<Output>> {
-    if request.op.properties().is_write {
+    if !request.may_pass_intents() {
         return resolve_abandoned(client, inode, &intent).await.map(|()| None);
     }
     let is_writable = |inode: InodeId| client.is_writable(inode.set());

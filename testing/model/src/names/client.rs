@@ -284,7 +284,7 @@ impl Names {
         let is_inside = at == moved.inode || path.has(at as u8);
         let parent = if at == Id::Root || is_inside { Ok(at) } else { self.read_parent(state, client, walk) };
         if matches!(parent, Err(Stop::Waits)) {
-            return;
+            return self.walk_with_four(state, client, walk, next);
         }
         self.step(
             next,
@@ -303,12 +303,24 @@ impl Names {
                     state.clients[client].stage =
                         Stage::Walking(Walk { at, path: Set::default(), last_path: Some(path), ..walk });
                 }
-                Ok(parent) => {
-                    state.clients[client].stage =
-                        Stage::Walking(Walk { at: parent, path: path.with(at as u8), ..walk })
-                }
+                Ok(parent) => state.clients[client].stage = step_up(walk, parent),
             },
         );
+    }
+
+    /// The walk has met an intent that it cannot resolve. The call fails, and has changed nothing.
+    fn walk_with_four(&self, state: &State, client: usize, walk: Walk, next: &mut Next<State>) {
+        if !self.programs[client].walks_with_four {
+            return;
+        }
+        self.step(next, format_args!("client {client} cannot resolve an intent on {:?}", walk.at), |state| {
+            if self.has(Flaw::WalkReadsPast) {
+                let supposed = state.view_with(walk.at, |other, _| state.clients[other].attempt.is_committed);
+                state.clients[client].stage = step_up(walk, supposed.parent);
+            } else {
+                end_attempt(state, client, false, Stage::Returned);
+            }
+        });
     }
 
     fn read_parent(&self, state: &State, client: usize, Walk { at, path, .. }: Walk) -> Result<Id, Stop> {
@@ -408,6 +420,10 @@ impl Names {
         state.require(state.clients[client].allowed.has(error as u8), LINEARIZABLE);
         state.clients[client].stage = Stage::Returned;
     }
+}
+
+fn step_up(walk: Walk, parent: Id) -> Stage {
+    Stage::Walking(Walk { at: parent, path: walk.path.with(walk.at as u8), ..walk })
 }
 
 fn succeed(state: &mut State, client: usize) {

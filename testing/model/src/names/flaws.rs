@@ -64,7 +64,9 @@ pub enum Flaw {
     WalkPassesMoves,
     /// Rule 11: the walk reads the parent of a directory that has voted for its own removal.
     WalkPassesRemovals,
-    /// Rule 11: the walk waits for such an intent whatever the ranks.
+    /// Rule 11: a walk with four servers asks the deciders and goes on, as other reads do.
+    WalkReadsPast,
+    /// Rule 11: the walk waits for a move or a removal whatever the ranks.
     WalkAlwaysWaits,
     /// Rule 11: a mover fails the first time that it finds itself among its ancestors.
     OnePathIsEnough,

@@ -64,11 +64,13 @@ pub struct Program {
     pub decides_alone: bool,
     /// It holds its names once an attempt has been outdated, without waiting for a second.
     pub holds: bool,
+    /// During its walk to the root it may reach only four servers, and so be unable to resolve an intent.
+    pub walks_with_four: bool,
 }
 
 impl From<Call> for Program {
     fn from(call: Call) -> Self {
-        Self { call, hints: None, decides_alone: false, holds: false }
+        Self { call, hints: None, decides_alone: false, holds: false, walks_with_four: false }
     }
 }
 
@@ -76,6 +78,7 @@ impl fmt::Debug for Program {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:?}{}", self.call, if self.decides_alone { " with one decider" } else { "" })?;
         write!(f, "{}", if self.holds { " with holds" } else { "" })?;
+        write!(f, "{}", if self.walks_with_four { " with four servers" } else { "" })?;
         self.hints.map_or(Ok(()), |hints| write!(f, " by the hints {hints:?}"))
     }
 }

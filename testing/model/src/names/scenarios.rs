@@ -169,6 +169,11 @@ pub fn every_directory_move() -> Vec<Program> {
     [(a(Root), P), (b(Root), Q), (c(Root), R), (a(R), S)].into_iter().flat_map(moves).collect()
 }
 
+/// The same program, whose walk to the root may reach only four servers.
+pub fn with_four_servers(program: impl Into<Program>) -> Program {
+    Program { walks_with_four: true, ..program.into() }
+}
+
 /// A create or a `mkdir`, and `others` more calls that use the new inode, perhaps before its birth is resolved.
 pub fn on_a_new_inode(others: usize, faults: Faults) -> Vec<Names> {
     let on_file = [Link(File0, d(P)), Unlink(c(Q)), Unlink(d(P)), Rename(c(Q), b(P)), Rename(b(P), c(Q))];

@@ -106,7 +106,6 @@ fn new(kind: Kind) -> NewInode {
 
 /// Rule 11. No client is paused. Two servers crash during the two moves, and are started again half a second later.
 #[test]
-#[ignore = "known issue: names-1"]
 fn crossing_directory_moves_make_no_loop_when_two_servers_restart() {
     let both_succeed = |&seed: &u64| {
         let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(seed));

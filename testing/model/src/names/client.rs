@@ -284,7 +284,7 @@ impl Names {
         let is_inside = at == moved.inode || path.has(at as u8);
         let parent = if at == Id::Root || is_inside { Ok(at) } else { self.read_parent(state, client, walk) };
         if matches!(parent, Err(Stop::Waits)) {
-            return self.walk_with_four(state, client, walk, next);
+            return self.walk_with_four(client, walk, next);
         }
         self.step(
             next,
@@ -309,7 +309,7 @@ impl Names {
     }
 
     /// The walk has met an intent that it cannot resolve. The call fails, and has changed nothing.
-    fn walk_with_four(&self, state: &State, client: usize, walk: Walk, next: &mut Next<State>) {
+    fn walk_with_four(&self, client: usize, walk: Walk, next: &mut Next<State>) {
         if !self.programs[client].walks_with_four {
             return;
         }

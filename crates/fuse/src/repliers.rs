@@ -60,7 +60,7 @@ struct State {
 }
 
 impl Repliers {
-    /// `cores` is how many cores this process may use. No thread starts until it is needed.
+    /// `cores` is how many cores this process may use.
     pub(crate) fn new(cores: usize) -> Self {
         let (threads_max, shared) = (THREADS_MAX.min(cores / CORES_PER_THREAD), Arc::<Shared>::default());
         let own = shared.clone();

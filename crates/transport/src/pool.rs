@@ -28,11 +28,13 @@ struct Queue<J> {
 }
 
 impl<J: Send + 'static> Pool<J> {
-    /// A pool with no threads yet, whose threads will be called `name`.
+    /// A pool whose threads are called `name`. The first starts now, so that jobs get done even if no other can start.
     pub fn new(name: &'static str, threads_max: usize, work: impl Fn(J) + Send + Sync + 'static) -> Self {
         let queue = Mutex::new(Queue { jobs: VecDeque::new(), idle_threads: 0, closed: false });
         let shared = Arc::new(Shared { queue, changed: Condvar::new(), work: Box::new(work) });
-        Self { name, threads: Vec::new(), threads_max, shared }
+        let mut pool = Self { name, threads: Vec::new(), threads_max, shared };
+        pool.grow();
+        pool
     }
 
     /// Hands a job over, without waiting for it.
@@ -43,7 +45,13 @@ impl<J: Send + 'static> Pool<J> {
         drop(queue);
         if has_taker {
             self.shared.changed.notify_one();
-        } else if self.threads.len() < self.threads_max {
+        } else {
+            self.grow();
+        }
+    }
+
+    fn grow(&mut self) {
+        if self.threads.len() < self.threads_max {
             let shared = Arc::clone(&self.shared);
             match thread::Builder::new().name(self.name.into()).spawn(move || shared.serve()) {
                 Ok(thread) => self.threads.push(thread),
@@ -88,6 +96,12 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    /// By the time of the first job, the machine may have no thread to give.
+    #[test]
+    fn a_pool_has_a_thread_before_its_first_job() {
+        assert_eq!([0, 4].map(|threads_max| Pool::new("test", threads_max, |()| {}).threads.len()), [0, 1]);
+    }
 
     #[test]
     fn a_job_does_not_wait_for_a_stuck_one() {

@@ -117,3 +117,7 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | | |
 |---|---|
 | [bug-crossing-moves](bug-crossing-moves.md) | Two directory moves both succeeded, and cut both trees off from the root |
+| [bug-old-mount-unmounts-new](bug-old-mount-unmounts-new.md) | Stopping an old mount's process unmounted its successor |
+| [bug-stale-size-at-open](bug-stale-size-at-open.md) | A write-only `open` gave the kernel an old size, and an overlay's copy was cut short |
+| [bug-killed-mount-never-ends](bug-killed-mount-never-ends.md) | A killed mount waited for itself, and its callers could not be killed |
+| [bug-thread-shortage](bug-thread-shortage.md) | A brief shortage of threads hung large reads for good |

@@ -4,32 +4,31 @@
 //! volume's files for missing, and write to the local disk. So root puts a new mount in place before the dead one goes.
 
 use std::path::Path;
-use std::process::Command;
 use std::{io, thread};
 
 use rustix::fs::CWD;
 use rustix::io::Errno;
 use rustix::mount::{
-    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount, open_tree,
-    unmount,
+    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_change, move_mount, open_tree,
 };
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::MountError;
+use crate::mount_point::Top;
 
 /// Whether the process that served the mount at `at` is gone.
 pub fn is_dead_mount(at: &Path) -> bool {
-    // The kernel may answer a stat from its cache, but never a statfs.
-    matches!(rustix::fs::statfs(at), Err(Errno::NOTCONN | Errno::CONNABORTED))
+    dead_mount_at(at).is_some()
+}
+
+fn dead_mount_at(at: &Path) -> Option<Top<'_>> {
+    Top::at(at).ok().filter(Top::is_dead)
 }
 
 /// Removes every dead mount at `at`.
 pub fn clear_dead_mount(at: &Path) -> Result<(), MountError> {
-    while is_dead_mount(at) {
-        let as_user = || Command::new("fusermount3").arg("-uz").arg(at).status().is_ok_and(|it| it.success());
-        if unmount(at, UnmountFlags::DETACH).is_err() && !as_user() {
-            return Err(MountError::DeadMount { at: at.into() });
-        }
+    while let Some(dead) = dead_mount_at(at) {
+        dead.detach().map_err(|_| MountError::DeadMount { at: at.into() })?;
     }
     Ok(())
 }
@@ -50,11 +49,13 @@ pub(crate) fn replace<T: Send>(at: &Path, mount: impl FnOnce() -> io::Result<T> 
     };
     let (mounted, copy) =
         thread::scope(|scope| scope.spawn(mount_apart).join().expect("mounting does not panic"))?;
+    // Another process may have replaced the dead mount meanwhile.
+    let dead = dead_mount_at(at).ok_or(Errno::BUSY)?;
     let attach = |how| move_mount(&copy, "", CWD, at, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | how);
     match attach(MoveMountFlags::MOVE_MOUNT_BENEATH) {
         // Before Linux 6.5 a mount can only go on top, and the dead one stays under it.
         Err(Errno::INVAL) => attach(MoveMountFlags::empty())?,
-        beneath => beneath.and_then(|()| unmount(at, UnmountFlags::DETACH))?,
+        beneath => beneath.map_err(io::Error::from).and_then(|()| dead.detach())?,
     }
     Ok(mounted)
 }

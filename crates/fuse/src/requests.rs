@@ -5,7 +5,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use fuser::*;
@@ -34,10 +34,12 @@ pub(crate) struct Mount {
     locks: Arc<FileLocks>,
     tree: Arc<KernelTree>,
     attrs: Arc<KernelAttrs>,
+    /// Is dropped with the session.
+    _serving: mpsc::Sender<()>,
 }
 
 impl Mount {
-    pub(crate) fn new(connection: Connection, meter: Meter) -> Self {
+    pub(crate) fn new(connection: Connection, meter: Meter, serving: mpsc::Sender<()>) -> Self {
         let client = || connection.client().clone();
         let (tree, handles) = (Arc::new(KernelTree::new(client())), Arc::new(Handles::new(client())));
         let attrs = Arc::new(KernelAttrs::new(client(), tree.clone(), handles.clone()));
@@ -51,6 +53,7 @@ impl Mount {
             serve: Dispatcher::new(connection, tree.clone(), handles, meter),
             tree,
             attrs,
+            _serving: serving,
         }
     }
 

@@ -5,9 +5,7 @@
 //! before it replies, the mount makes sure that the kernel's copy of the size (`sizes`), the permissions
 //! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
-use std::io;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -33,6 +31,7 @@ use super::syscall::Syscall;
 use crate::attrs::file_attr;
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
+use crate::mount_point::MountPoint;
 use crate::ops::Place;
 
 const WAIT_STEPS: u32 = 8;
@@ -66,16 +65,14 @@ impl KernelAttrs {
     /// Supplies what exists only once the volume is mounted. This must come before the first request is read.
     pub(crate) fn attach(
         &self,
-        mount_point: PathBuf,
+        mount_point: &MountPoint,
         device: OwnedFd,
         notifier: Notifier,
         connection: Connection,
-    ) -> io::Result<()> {
-        let refresher = Refresher::new(mount_point, connection.clone())?;
-        self.tree.attach(refresher.device());
-        _ = self.refresher.set(refresher);
+    ) {
+        self.tree.attach(mount_point.device);
+        _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
         self.sizes.attach(SizeNotifier::new(device.into(), notifier, connection));
-        Ok(())
     }
 
     pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
@@ -197,13 +194,6 @@ impl KernelAttrs {
         let call =
             (self.client.is_changing(inode) && !is_for_open_file).then(|| Syscall::at_once(thread)).flatten();
         let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
-        if open_mode == Some(libc::O_WRONLY) {
-            let mut attrs = self.client.permissions(inode).await?;
-            attrs.size = self.sizes.latest(node).unwrap_or(attrs.size);
-            let attr = FileAttr { ino: INodeNo(inode.0), ..self.node_attr(node, inode, attrs, began).await };
-            self.ensure_permissions(node, inode, &attr, ReplyKind::Getattr, thread).await;
-            return Ok(attr);
-        }
         let mut guard = self.sizes.lock_shared(node).await;
         let mut attrs = if inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs()) {
             self.client.permissions(inode).await?

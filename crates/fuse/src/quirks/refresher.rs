@@ -24,7 +24,7 @@ use sixfold_protocol::hash::HashSet;
 use sixfold_protocol::timing::THREAD_POLL;
 use sixfold_transport::Pool;
 
-use super::submounts::Device;
+use crate::mount_point::{Device, MountPoint};
 
 const THREADS_MAX: usize = 64;
 /// Each try fails only if yet another reply or write overtakes the try.
@@ -65,11 +65,9 @@ struct Job {
 }
 
 impl Refresher {
-    /// `mount_point` must be absolute, and the volume mounted there.
-    pub(super) fn new(mount_point: PathBuf, connection: Connection) -> io::Result<Self> {
-        // With an empty mask the kernel sends no request, which nobody would answer yet.
-        let top = statx(CWD, &mount_point, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-        let shared = Arc::new(Shared { mount_point, device: device(&top), threads: Mutex::default() });
+    pub(super) fn new(MountPoint { path, device, .. }: &MountPoint, connection: Connection) -> Self {
+        let shared =
+            Arc::new(Shared { mount_point: path.clone(), device: *device, threads: Mutex::default() });
         let own = shared.clone();
         let pool = Pool::new("refresher", THREADS_MAX, move |job: Job| {
             if job.done.is_canceled() {
@@ -87,7 +85,7 @@ impl Refresher {
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = job.done.send(taken.ok()) });
         });
-        Ok(Self { pool: Mutex::new(pool), shared })
+        Self { pool: Mutex::new(pool), shared }
     }
 
     /// Gives the permissions that the kernel has afterwards.
@@ -101,10 +99,6 @@ impl Refresher {
         let (done, finished) = oneshot::channel();
         self.pool.lock().submit(Job { inode, node, path, goal, done });
         finished.await.ok()?
-    }
-
-    pub(super) fn device(&self) -> Device {
-        self.shared.device
     }
 
     pub(super) fn has_thread(&self, thread: u32) -> bool {

@@ -5,8 +5,7 @@
 use std::collections::HashSet;
 use std::fs;
 
-/// A file system's major and minor device numbers.
-pub(super) type Device = (u32, u32);
+use crate::mount_point::Device;
 
 pub(super) fn exist_on((major, minor): Device) -> bool {
     let (device, mut namespaces) = (format!("{major}:{minor}"), HashSet::new());

@@ -14,9 +14,10 @@ use sixfold_protocol::timing::THREAD_POLL;
 use super::history::{Context, Lookup, RequestHistory, Risk};
 use super::link_count::LinkCount;
 use super::nodes::{Found, Nodes};
-use super::submounts::{self, Device};
+use super::submounts;
 use super::syscall::Syscall;
 use crate::failure::Result;
+use crate::mount_point::Device;
 use crate::ops::Place;
 
 /// A model of the kernel's tree of nodes. It must be told of every request that changes that tree.

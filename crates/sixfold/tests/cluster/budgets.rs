@@ -117,5 +117,5 @@ fn looks_and_writes_keep_to_their_budgets() {
     let reopen = |_| _ = File::options().read(true).write(true).open(path(1, 0, "3")).unwrap();
     assert_eq!(cost(cluster, others_turn, reopen), ONE_REQUEST, "hot open");
     let reopen = |_| _ = File::options().append(true).open(path(1, 0, "3")).unwrap();
-    assert_eq!(cost(cluster, others_turn, reopen), FREE, "hot open for writing");
+    assert_eq!(cost(cluster, others_turn, reopen), ONE_REQUEST, "hot open for writing");
 }

@@ -13,6 +13,7 @@ mod fsck;
 mod hostile;
 mod hostile_readers;
 mod interruptions;
+mod lifetime;
 mod monitoring;
 mod mount_options;
 mod posix;

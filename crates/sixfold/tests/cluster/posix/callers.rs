@@ -222,3 +222,18 @@ fn overlayfs_reads_for_a_root_that_has_no_capabilities() {
     );
     assert_eq!(shell(&cluster.dir, &script), "text\n");
 }
+
+/// The overlay copies as many bytes as its own `stat` shows, which it makes in the middle of the `open`.
+#[test]
+fn overlayfs_copies_up_all_that_another_machine_has_just_appended() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let script = "mkdir mnt/0/lower local; unshare --mount sh -ec '
+        mount -t tmpfs tmpfs local; mkdir local/upper local/work local/merged
+        printf old. >mnt/0/lower/list; printf newer. >>mnt/1/lower/list
+        mount -t overlay overlay -o lowerdir=mnt/0/lower,upperdir=local/upper,workdir=local/work local/merged
+        printf mine. >>local/merged/list; cat local/merged/list'";
+    assert_eq!(shell(&cluster.dir, script), "old.newer.mine.");
+}

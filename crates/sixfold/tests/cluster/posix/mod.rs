@@ -60,7 +60,7 @@ fn together<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
 }
 
 /// Only root can act as another user. For anyone else, says that the test has been skipped.
-fn may_switch_user() -> bool {
+pub(crate) fn may_switch_user() -> bool {
     let is_root = rustix::process::geteuid().is_root();
     if !is_root {
         eprintln!("skipped: this test needs root");

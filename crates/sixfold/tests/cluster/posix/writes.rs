@@ -1,7 +1,7 @@
 //! Where a write lands, and the space that it takes.
 
 use std::fs::{self, File};
-use std::io::IoSlice;
+use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
@@ -36,6 +36,16 @@ fn the_flags_of_a_write_decide_whether_it_appends() {
     other.write_all_at(b"gg", 9).unwrap();
     if write(&appending, "H", 9, NO_APPEND) != Err(Errno::OPNOTSUPP) {
         assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "aBaacFDeeHg");
+    }
+}
+
+#[test]
+fn an_append_just_after_an_open_ends_at_the_true_position() {
+    let cluster = Cluster::up("--sets 1");
+    for round in 0..10 {
+        let mut log = File::options().create(true).append(true).open(cluster.path(round % 2, "log")).unwrap();
+        log.write_all(b"line").unwrap();
+        assert_eq!(log.stream_position().unwrap(), 4 * (round as u64 + 1));
     }
 }
 

@@ -1,0 +1,18 @@
+# A killed mount never ended
+
+**How it showed.** Programs mapped and `fstat`ed a file that another machine was growing, and their mount got SIGKILL or SIGTERM. One time in four
+the process stayed, and neither it nor its callers could be killed.
+
+**Cause.** A notification to the kernel waits, uninterruptibly, for any page that is being read. With the rest of the mount dead, nobody answered that read.
+The waiting thread kept `/dev/fuse` open, so the kernel never failed the read. It kept the fd keeper's pipe open too.
+
+**Fix.** A descriptor table of its own would not help that thread, because the call that it is in holds the device. So the connection has to be aborted from
+outside. The fd keeper now gets a parent-death signal, from a thread that does nothing but wait for it. After its three seconds it writes to the connection's
+`abort` file, which the mount opened at its start. This frees any thread, whatever it waits for.
+
+Root gets that file from a detached instance of `fusectl` if need be. Other users need `/sys/fs/fuse/connections`, and the mount warns if it is missing. There, or
+if the keeper is killed together with the mount, the hang is still possible, and `umount -f` ends it.
+
+**Cost.** One idle thread.
+
+**Test.** `lifetime::a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read`.

@@ -121,3 +121,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-stale-size-at-open](bug-stale-size-at-open.md) | A write-only `open` gave the kernel an old size, and an overlay's copy was cut short |
 | [bug-killed-mount-never-ends](bug-killed-mount-never-ends.md) | A killed mount waited for itself, and its callers could not be killed |
 | [bug-thread-shortage](bug-thread-shortage.md) | A brief shortage of threads hung large reads for good |
+| [bug-tombstone-before-birth](bug-tombstone-before-birth.md) | A recovery of blank logs left a tombstone that deleted a later file |
+| [bug-old-disk-revives-an-inode](bug-old-disk-revives-an-inode.md) | One old disk brought a removed directory back |
+| [bug-old-disks-in-turn](bug-old-disks-in-turn.md) | Four old disks in turn brought deleted inodes back |

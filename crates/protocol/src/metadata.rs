@@ -43,6 +43,11 @@ impl Metadata {
         }
     }
 
+    /// The metadata of an object that has been deleted.
+    pub fn deleted() -> Self {
+        Self { life: Life::Gone, ..Self::default() }
+    }
+
     /// Roughly the memory that it takes.
     pub fn weight(&self) -> usize {
         size_of::<Self>() + self.state.len()

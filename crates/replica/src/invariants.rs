@@ -11,9 +11,9 @@ use crate::Result;
 
 /// Appends a record to the write-ahead log. Every change to a copy comes through here.
 pub(crate) fn append_checked(store: &mut Store, inode: InodeId, record: WalRecord) -> Result<()> {
-    // The counter of inode numbers goes back with the stores that a salvage keeps, so a new inode may need this id.
+    // A copy that shows as absent must act so. A recovery may write to it, and after a salvage a new inode may need its id.
     if store.replica(inode)?.is_written_off() && !matches!(record, WalRecord::Restore | WalRecord::Erase) {
-        tracing::warn!(%inode, "erasing a copy that a salvage has put in quarantine, because its id is in use again");
+        tracing::warn!(%inode, "erasing a copy that has been written off, because its id is in use again");
         store.log(inode, WalRecord::Erase)?;
     }
     let copy = store.replica(inode)?;

@@ -6,6 +6,7 @@
 //! - [`leases`]: a cache is current while its lock is trusted, whichever servers restart.
 //! - [`read_leases`]: so is a mount's copy under a lease from the inode's home, which holds the lock.
 //! - [`entries`]: committed entries survive any recovery, and a lost disk.
+//! - [`lives`]: a deleted inode stays deleted, and a living one alive, whichever disks go back in turn.
 //! - [`forward`]: a write operation that is sent to several homes happens at most once.
 //! - [`names`]: calls on names are atomic, keep the tree a tree, and end.
 //!
@@ -15,6 +16,7 @@
 pub mod entries;
 pub mod forward;
 pub mod leases;
+pub mod lives;
 pub mod names;
 pub mod queue;
 pub mod read_leases;

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use sixfold_model::entries::LogEntries;
 use sixfold_model::forward::Forward;
+use sixfold_model::lives::Lives;
 use sixfold_model::names::scenarios::{
     combinations, every_program, on_a_new_inode, on_a_popular_name, on_directories, on_files, search_each,
     with_reads,
@@ -29,6 +30,7 @@ fn search_all() -> Result<(), Counterexample> {
     run(Forward { homes: 4, flaw: None })?;
     run(ReadLeases { mounts: 1, in_flight: 4, faults: None, flaw: None })?;
     run(ReadLeases { mounts: 2, in_flight: 2, faults: Some(1), flaw: None })?;
+    run(Lives { recoveries: 5, flaw: None })?;
     search_names()?;
     let rollback = LogEntries { rollback: true, ..LogEntries::default() };
     run(LogEntries { writes: 3, recoveries: 1, ..LogEntries::default() })?;

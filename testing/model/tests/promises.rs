@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use sixfold_model::entries::{self, LogEntries};
 use sixfold_model::forward::{self, Forward};
 use sixfold_model::leases::{self, Leases};
+use sixfold_model::lives::{self, Lives};
 use sixfold_model::queue::{self, Queue};
 use sixfold_model::read_leases::{self, ReadLeases};
 use sixfold_model::search::{Model, NO_DEADLOCK, Promise, search};
@@ -67,6 +68,27 @@ fn every_rule_about_entries_is_needed() {
         (PromiseUnderLateGrants, LOST_DISK, READS_STAND),
     ] {
         breaks(LogEntries { flaw: Some(flaw), ..bounds }, promise);
+    }
+}
+
+#[test]
+fn old_disks_neither_revive_nor_delete_an_inode() {
+    holds(Lives { recoveries: 2, flaw: None });
+}
+
+#[test]
+fn every_rule_about_deleted_inodes_is_needed() {
+    use lives::Flaw::*;
+    use lives::{CAN_BE_READ, STAYS_ALIVE, STAYS_DELETED};
+    for (flaw, promise) in [
+        (RecoverBlankLogs, STAYS_ALIVE),
+        (RetryBirth, STAYS_ALIVE),
+        (AdoptLoneBirth, STAYS_DELETED),
+        (KeepPreparedCopy, STAYS_DELETED),
+        (TrustOnePeer, STAYS_DELETED),
+        (QuarantineAsPartial, CAN_BE_READ),
+    ] {
+        breaks(Lives { recoveries: 2, flaw: Some(flaw) }, promise);
     }
 }
 

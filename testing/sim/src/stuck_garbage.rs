@@ -3,6 +3,7 @@
 //! Garbage collection tries such an inode again and again. No fault in the seeds lasts long enough to show what the tries
 //! add up to.
 
+mod backups;
 mod degraded;
 
 use std::ops::Range;

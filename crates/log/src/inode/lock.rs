@@ -390,7 +390,10 @@ impl Asking {
         needs_recovery: bool,
     ) -> Option<Progress> {
         let states: Vec<ReplicaState> = grants.leased(cx).map(|(_, held)| held.state).collect();
-        let agreed = self.tombstone(&states).or_else(|| agreed(&states)).filter(|_| !needs_recovery);
+        // Blank logs have nothing to recover. A recovery would delete the inode, whose birth may be yet to come.
+        let is_blank = states.iter().all(|state| state.partial || *state == ReplicaState::default());
+        let agreed =
+            self.tombstone(&states).or_else(|| agreed(&states)).filter(|_| !needs_recovery || is_blank);
         if let Some(Agreed { version, committed: is_committed }) = agreed
             && let Some(index) = self.metadata.iter().position(|(other, _)| *other == version)
         {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use sixfold_protocol::entry::{Batch, LogEntry, Redundancy};
 use sixfold_protocol::message::Promise;
+use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::{Fragments, Stripes};
 use sixfold_protocol::{FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, Version, WRITE_QUORUM, code};
 
@@ -32,6 +33,13 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// Deletes an inode whose birth is not kept. Its log may be all that a stale copy has started again, and other stale
+    /// copies may have higher versions. Only a deletion outranks those.
+    fn stillbirth(drops: bool) -> Self {
+        let batch = Batch { metadata: Metadata::deleted(), ..Batch::default() };
+        Self { base: Version::ZERO, prev: Version::ZERO, tip: Version::ZERO, batch, adopted: false, drops }
+    }
+
     /// How many of the servers that answered have the version that the recovery entry builds on.
     pub(crate) fn acceptors(&self, promises: &Promises) -> usize {
         let ready = |promise: &&Promise| {
@@ -48,6 +56,7 @@ pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
     let newest =
         answers().max_by_key(|promise| promise.committed).filter(|_| answers().count() >= READ_QUORUM)?;
     let base = newest.committed;
+    let is_unborn = base == Version::ZERO && Metadata::initial(inode).life == Life::Unborn;
 
     // An earlier recovery may have decided already. If so, any four servers include one with its entry, and no
     // later recovery entry can differ from that one.
@@ -56,6 +65,15 @@ pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
     if let Some(entry) = recovery_entry
         && let Redundancy::Whole(stripes) = &entry.redundancy
     {
+        // A birth may also be a stale copy's, of an inode that the others have since deleted and forgotten. It was not
+        // decided if four servers lack it. If it is alone among four, only another server can tell.
+        if is_unborn && entry.change.metadata.life != Life::Gone {
+            match answers().filter(|promise| lacks_birth(promise)).count() {
+                READ_QUORUM.. => return Some(Verdict::stillbirth(true)),
+                lacking if lacking + 1 == answers().count() => return None,
+                _ => {}
+            }
+        }
         let batch = entry.change.with_runs(stripes.clone());
         return Some(Verdict {
             base,
@@ -80,10 +98,18 @@ pub fn decide(inode: InodeId, promises: &Promises) -> Option<Verdict> {
             None if copies.clone().any(|copies| copies.may_be_committed(promises)) => return None,
             None => {
                 let drops = !successors.is_empty();
+                if is_unborn && tip == base {
+                    return Some(Verdict::stillbirth(drops));
+                }
                 return Some(Verdict { base, prev: base, tip, batch, adopted: false, drops });
             }
         }
     }
+}
+
+/// Whether a server that has committed nothing has also prepared nothing but a deletion.
+fn lacks_birth(promise: &Promise) -> bool {
+    promise.prepared.iter().all(|entry| entry.change.metadata.life == Life::Gone)
 }
 
 /// By slot, the shares of one log entry.
@@ -148,7 +174,6 @@ impl<'a> Copies<'a> {
 mod tests {
     use std::sync::Arc;
 
-    use sixfold_protocol::metadata::Metadata;
     use sixfold_protocol::{BootId, GrantId, STRIPE};
 
     use super::*;
@@ -181,6 +206,29 @@ mod tests {
                 "{holders:06b}"
             );
         }
+    }
+
+    /// The verdict if one server has prepared a recovery entry that keeps a birth, and `blank` others have nothing.
+    fn life_after_a_lone_birth(blank: usize) -> Option<Life> {
+        let metadata = Metadata { life: Life::Alive, ..Metadata::default() };
+        let birth = Arc::new(LogEntry {
+            version: Version { epoch: 1, seq: 2, ..Version::ZERO },
+            prev: Version::ZERO,
+            members: [None; SET_SIZE],
+            change: Batch { metadata, ..Batch::default() }.with_runs(Fragments::default()),
+            redundancy: Redundancy::Whole(Stripes::default()),
+        });
+        let promises: Promises = std::array::from_fn(|slot| {
+            let (committed, metadata, buffered) = Default::default();
+            let prepared = Vec::from_iter((slot == 0).then(|| birth.clone()));
+            (slot <= blank).then_some(Promise { boot: BootId(1), committed, metadata, prepared, buffered })
+        });
+        decide(InodeId(1 << 20), &promises).map(|verdict| verdict.batch.metadata.life)
+    }
+
+    #[test]
+    fn a_birth_is_never_adopted_from_one_server_among_blank_ones() {
+        assert_eq!([3, 4, 5].map(life_after_a_lone_birth), [None, Some(Life::Gone), Some(Life::Gone)]);
     }
 
     #[test]

@@ -174,7 +174,8 @@ impl Healer {
                 Ok(!replica.replica_state.partial && target.is_none_or(has))
             })
         };
-        if target.is_some() && reached()? {
+        // An old store that is ahead of its peers may have a stale copy, of which only a repair can rid it.
+        if target.is_some() && !self.local().is_unconfirmed(inode) && reached()? {
             return Ok(());
         }
         for _ in 0..SETTLE_POLLS {

@@ -6,9 +6,10 @@
 //! Repair restores it if the peers turn out to have the inode after all, and so does a salvage. It is erased only
 //! after a day, or when the disk is full, and only while all five peers are there and intact.
 //!
-//! Such a copy shows as partial, since nobody has confirmed the deletion. A salvage can find a deleted inode on four old
-//! stores, and four partial copies would leave too few servers to tell a client that the inode is gone. So a salvage
-//! **writes off** the copy: it stays on the disk just as long, but shows as absent, and only another salvage restores it.
+//! On an intact store such a copy shows as partial, since nobody has confirmed the deletion. But any number of stores can
+//! go back in turn, and a salvage can find a deleted inode on four. So many partial copies would leave too few servers to
+//! tell a client, or the next old store, that the inode is gone. So a salvage, and a store that is known to have lost data,
+//! **write off** the copy: it stays on the disk just as long, but shows as absent, and only a salvage restores it.
 
 use sixfold_protocol::InodeId;
 use sixfold_protocol::query::INSPECT_MAX;
@@ -31,8 +32,9 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     if has_no_trace(&replica.replica_state) || replica.quarantined.is_some() || replica.is_tombstone() {
         return Ok(true);
     }
+    let has_lost_data = local.peering().loss().is_some();
     let count = local.stats().quarantines + 1;
-    if local.peering().salvage().is_some() || count > QUARANTINES_MAX && local.peering().loss().is_none() {
+    if local.peering().salvage().is_some() || count > QUARANTINES_MAX && !has_lost_data {
         return Ok(false);
     }
     if count <= QUARANTINES_MAX || count.is_multiple_of(QUARANTINES_MAX) {
@@ -41,7 +43,7 @@ pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<boo
     let now = local.now();
     local.stats().quarantines = count;
     local.backlog().note_quarantine(now);
-    local.restate(inode, WalRecord::Quarantine)?;
+    local.restate(inode, if has_lost_data { WalRecord::WriteOff } else { WalRecord::Quarantine })?;
     Ok(true)
 }
 

@@ -41,9 +41,22 @@ pub(super) fn has_no_trace(replica_state: &ReplicaState) -> bool {
     replica_state.last == Version::ZERO && !replica_state.partial
 }
 
-/// Whether so many peers have no trace of an inode that it was either never committed, or has been deleted.
+/// Whether a peer has no trace of an inode, or only a recovery entry that deletes it.
+fn lacks_inode((_, view): &&View) -> bool {
+    let ReplicaState { committed, partial, .. } = view.replica_state;
+    let deletes = view.recovery_entry_metadata.as_ref().is_some_and(|metadata| metadata.life == Life::Gone);
+    has_no_trace(&view.replica_state) || !partial && committed == Version::ZERO && deletes
+}
+
+/// Whether so many peers lack an inode that it was either never committed, or has been deleted.
 pub(super) fn is_forgotten(views: &[View]) -> bool {
-    views.iter().filter(|(_, view)| has_no_trace(&view.replica_state)).count() > LACKING_MAX
+    views.iter().filter(lacks_inode).count() > LACKING_MAX
+}
+
+/// Whether enough peers have an inode for an old store to keep its own copy. One is not enough, because that one may have
+/// been away since before the deletion. Old stores that took its word in turn would add up to a quorum.
+fn is_remembered(views: &[View]) -> bool {
+    whole(views).filter(|view| !lacks_inode(view)).count() > 1
 }
 
 /// Whether few enough of these copies lack a version for it to have been committed before they were read. A writer
@@ -150,11 +163,16 @@ impl Healer {
         if metadata.life == Life::Gone {
             return self.with_local(|local| adopt_tombstone(local, inode, target, metadata, committed));
         }
+        // What an old store has only prepared may have been committed since, and deleted.
+        let may_be_stale = ours.last != Version::ZERO && self.local().is_unconfirmed(inode);
         if *is_forgotten {
-            let once_committed = ours.committed != Version::ZERO || ours.partial || heard_of;
+            let once_committed = ours.committed != Version::ZERO || ours.partial || heard_of || may_be_stale;
             return self
                 .with_local(|local| set_forgotten_aside(local, inode, once_committed, target))?
                 .ok_or(RetryReason::Disputed);
+        }
+        if may_be_stale && !is_salvage && !is_remembered(views) {
+            return Err(RetryReason::TooFewSources);
         }
         if target != Version::ZERO {
             self.with_local(|local| restore(local, inode))?;
@@ -339,6 +357,11 @@ fn adopt_tombstone(
     committed: bool,
 ) -> crate::Result<Found> {
     restore(local, inode)?;
+    // A recovery that finds only blank logs numbers its deletion from the start, so a stale copy may have a higher version.
+    let copy = local.copy(inode)?;
+    if copy.replica_state.committed > version && !copy.is_tombstone() {
+        local.restate(inode, WalRecord::Discard)?;
+    }
     let ours = local.copy(inode)?.replica_state;
     let lacks = if committed {
         !has_no_trace(&ours) && (ours.partial || ours.committed < version)

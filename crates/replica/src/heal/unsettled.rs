@@ -187,7 +187,7 @@ impl Healer {
         // Only a whole copy can be caught up with. A store that has lost data may be alone in having heard of a commit.
         if ours.partial || whole(views).any(is_ahead) {
             self.catch_up(inode, views);
-        } else if ours.committed != Version::ZERO && is_forgotten(views) {
+        } else if abandoned.now.voter.is_none() || ours.committed != Version::ZERO && is_forgotten(views) {
             self.local().backlog().want(inode, false);
         } else if views.len() + 1 >= WRITE_QUORUM {
             let done = collector.finish(abandoned, views).await;

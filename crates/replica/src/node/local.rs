@@ -134,6 +134,11 @@ impl<'a> Local<'a> {
         &self.0.peering
     }
 
+    /// Whether the store has lost data, and has yet to compare this inode with its peers.
+    pub(crate) fn is_unconfirmed(&self, inode: InodeId) -> bool {
+        self.peering().loss().is_some() && !self.peering().votes_on(inode)
+    }
+
     /// A peer that is due a greeting. Call [`note_greeted`](Self::note_greeted) when it has answered, or failed to.
     pub(crate) fn poll_greeting(&mut self) -> Option<ServerId> {
         let now = self.now();

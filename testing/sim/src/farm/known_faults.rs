@@ -5,16 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rayon::prelude::*;
 use sixfold_fs::identity::{Identity, Privileges};
-use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
+use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Locking, Rename, Result};
-use sixfold_protocol::access::Role;
-use sixfold_protocol::message::Participation;
-use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
+use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, LINE, MILLISECOND, Program, SECOND, create, home_of};
+use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases, outcome};
 use crate::Verdict;
 use crate::dice::Dice;
 use crate::world::{Bait, NodeId, Stop, Trap};
@@ -47,17 +44,6 @@ impl Slowest {
         println!("{figures}");
         if took < SECOND { Ok(()) } else { Err(figures) }
     }
-}
-
-/// Runs so many cases, which are mostly seeds, and panics if any fails.
-fn on_cases(count: u64, run: impl Fn(u64) -> Verdict + Sync) {
-    let failure = |case| Some(format!("case {case}: {}", run(case).err()?));
-    let failures: Vec<_> = (0..count).into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{} of {count} failed: {failures:#?}", failures.len());
-}
-
-fn both_ways(pairs: impl Iterator<Item = (NodeId, NodeId)>) -> Vec<(NodeId, NodeId)> {
-    pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect()
 }
 
 /// Six mounts that write and read six shared files, and publish files by rename. The load is light.
@@ -214,21 +200,6 @@ fn a_lock_moves_within_a_second_between_mounts_that_miss_different_servers() {
     });
 }
 
-impl Farm {
-    /// Like `call`, but the call may fail.
-    fn attempt<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> std::result::Result<T, String> {
-        let (result, took) = self.call(node, |client| {
-            let call = call(client);
-            async move { Ok(call.await) }
-        });
-        result.map_err(|error| format!("after {took:.0?}: {error}"))
-    }
-}
-
 /// The power fails while a write of 100 kB has reached three disks. Five servers come back, with all that they had synced.
 /// All five agree on the last acknowledged version, and the write in flight was never acknowledged.
 #[test]
@@ -313,33 +284,6 @@ fn forty_replacers_that_lock_for_each_operation_wait_under_a_second() {
     contend((39, Locking::PerOp), (1, Locking::PerOp));
 }
 
-/// While a disk is being replaced, a writer tells three servers that an entry of an inode of its own is committed. Long afterwards
-/// a second disk is replaced. That must cost no other file anything.
-#[test]
-#[ignore = "known issue: known-B7"]
-fn disks_can_be_replaced_beside_one_ruined_inode() {
-    let mut farm = Farm::new(0);
-    let (file, ruined) = (farm.make_file(), InodeId::new(1 << 41, SetId(0), false));
-    let attrs = Attrs { links: 1, ..Attrs::new(Kind::File, 0o777, WallTime(0)) };
-    let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
-    let mut losses = Vec::new();
-    for server in [5, 4] {
-        farm.world.stop(server, Stop::PowerCut);
-        farm.world.drive(server).disk.restore(&Default::default());
-        farm.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined, 1, 0..3, &state));
-        farm.pass(SECOND);
-        farm.world.start(server);
-        farm.pass(300 * SECOND);
-        losses.push(Vec::from_iter((0..SET_SIZE).map(|server| farm.world.server(server).health().loss)));
-    }
-    let writer = farm.mounts(1)[0];
-    let appended = farm.attempt(writer, async move |client| client.append(file, LINE).await);
-    assert!(
-        losses.concat().iter().all(Option::is_none) && appended.is_ok(),
-        "five minutes after each, the losses are {losses:?}, and an append to another file gives {appended:?}"
-    );
-}
-
 /// Has a mount begin a call, and stops it before it sends its request number `request`. Gives `None` if the call needs fewer.
 fn stop_in<F: Future<Output = Result<()>> + Send + 'static>(
     farm: &mut Farm,
@@ -351,11 +295,6 @@ fn stop_in<F: Future<Output = Result<()>> + Send + 'static>(
     let program = farm.begin(node, call);
     farm.pass(10 * MILLISECOND);
     farm.world.trap.take().is_none().then_some(program)
-}
-
-fn outcome(farm: &mut Farm, program: Program) -> Verdict {
-    farm.pass(3 * SECOND);
-    program.0.try_recv().expect("the call has ended").map(drop).map_err(|error| format!("it gave {error:?}"))
 }
 
 /// A user renames a file of their own to a free name in a sticky directory. Meanwhile root clears the sticky bit, and only then makes a
@@ -490,66 +429,5 @@ fn a_recovery_does_not_wait_for_the_promise_of_a_server_that_was_repairing() {
         farm.pass(50 * MILLISECOND);
         let took = farm.call(writer, append).1;
         if took < SECOND { Ok(()) } else { Err(format!("another mount's append took {took:.2?}")) }
-    });
-}
-
-/// A mount that fills a directory locks its next inode id ahead. If the first grants include that of a store which is being rebuilt, it
-/// recovers that blank inode. The servers then delete it, and erase their tombstones one by one. The mount's next create takes the id,
-/// and the last tombstone deletes the new file. Seed 5020390 found this.
-#[test]
-#[ignore = "known issue: known-A1"]
-fn a_file_that_was_created_and_written_is_not_deleted_by_an_older_tombstone() {
-    on_cases(10, |seed| {
-        let mut farm = Farm::new(seed);
-        let mount = farm.world.add_node(None, Locking::Eager);
-        let make = |name: &'static str| {
-            async move |client: Client| create(&client, InodeId::ROOT, name, Kind::File).await
-        };
-        farm.call(mount, make("first"));
-        farm.pass(SECOND);
-
-        // One disk is replaced. Its rebuild, which would take days, is made to last by a cut. Meanwhile the mount misses two
-        // other servers for a moment.
-        farm.world.stop(5, Stop::PowerCut);
-        farm.world.drive(5).disk.restore(&Default::default());
-        farm.world.start(5);
-        while farm.world.server(5).health().participation != Participation::Voting {
-            farm.pass(MILLISECOND / 10);
-        }
-        let (rebuild, hiccup) =
-            (both_ways((0..5).map(|peer| (5, peer))), both_ways([(3, mount), (4, mount)].into_iter()));
-        farm.world.network.block(&rebuild);
-        farm.pass(SECOND / 2);
-        farm.world.network.block(&hiccup);
-        let second = farm.begin(mount, make("second"));
-        farm.pass(1500 * MILLISECOND);
-        farm.world.network.unblock(&[rebuild, hiccup].concat());
-        outcome(&mut farm, second)?;
-
-        // Nothing has been deleted by any program. If there are tombstones all the same, one server is the last to have any.
-        let limit = farm.world.now() + 30 * SECOND;
-        let with_tombstones = |farm: &Farm| {
-            Vec::from_iter(
-                (0..SET_SIZE).filter(|it| farm.world.server(*it).stats().replica.store.held.tombstones > 0),
-            )
-        };
-        let mut most = 0;
-        while farm.world.now() < limit {
-            let now = with_tombstones(&farm).len();
-            most = most.max(now);
-            if most > 1 && now <= 1 {
-                break;
-            }
-            farm.pass(MILLISECOND / 10);
-        }
-        let Some(&last) = with_tombstones(&farm).first() else { return Ok(()) };
-        farm.world.pause(last);
-        let file = farm.call(mount, make("third")).0;
-        farm.call(mount, async move |client| client.append(file, LINE).await);
-        farm.pass(SECOND);
-        farm.world.resume(last);
-        farm.pass(30 * SECOND);
-        let reader = farm.mounts(1)[0];
-        farm.attempt(reader, async move |client| client.read(file, 0, LINE.len()).await).map(drop)
     });
 }

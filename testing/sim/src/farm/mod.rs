@@ -5,6 +5,7 @@
 mod failover;
 mod known_faults;
 mod lock_moves;
+mod rebuilds;
 mod recalls;
 mod streams;
 
@@ -13,12 +14,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rayon::prelude::*;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Locking, NewInode, Result};
 use sixfold_log::Stats;
 use sixfold_protocol::timing::LEASE_MAX;
 use sixfold_protocol::{InodeId, SET_SIZE};
 
+use crate::Verdict;
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
 use crate::world::{NodeId, Stop, World};
@@ -47,6 +50,22 @@ impl Program {
 
 fn slowest<'a>(programs: impl IntoIterator<Item = &'a Program>) -> Duration {
     programs.into_iter().map(|program| program.times().max().expect("a program hangs")).max().unwrap()
+}
+
+/// Runs so many cases, which are mostly seeds, and panics if any fails.
+fn on_cases(count: u64, run: impl Fn(u64) -> Verdict + Sync) {
+    let failure = |case| Some(format!("case {case}: {}", run(case).err()?));
+    let failures: Vec<_> = (0..count).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} of {count} failed: {failures:#?}", failures.len());
+}
+
+fn both_ways(pairs: impl Iterator<Item = (NodeId, NodeId)>) -> Vec<(NodeId, NodeId)> {
+    pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect()
+}
+
+fn outcome(farm: &mut Farm, program: Program) -> Verdict {
+    farm.pass(3 * SECOND);
+    program.0.try_recv().expect("the call has ended").map(drop).map_err(|error| format!("it gave {error:?}"))
 }
 
 fn home_of(inode: InodeId) -> NodeId {
@@ -141,6 +160,19 @@ impl Farm {
                 Err(_) => assert!(self.world.step(began + 200 * SECOND), "a call hangs"),
             }
         }
+    }
+
+    /// Like `call`, but the call may fail.
+    fn attempt<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(Client) -> F,
+    ) -> std::result::Result<T, String> {
+        let (result, took) = self.call(node, |client| {
+            let call = call(client);
+            async move { Ok(call.await) }
+        });
+        result.map_err(|error| format!("after {took:.0?}: {error}"))
     }
 
     /// Has a mount repeat a routine with this `pause` after each, beginning at a random moment of the first pause.

@@ -15,14 +15,14 @@ use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
 use crate::world::{Damage, NodeId, Stop, World};
 
-const ROOT: InodeId = InodeId::ROOT;
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const ROOT: InodeId = InodeId::ROOT;
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-struct Scene(World);
+pub(super) struct Scene(pub(super) World);
 
 impl Scene {
     /// One set, whose messages take up to a millisecond, and whose syncs take up to two.
-    fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
         let (scenario, cache_bytes, drawn) = (Scenario::Calm, 64 << 20, Plan::draw(&mut rng));
         let plan = Plan { scenario, sets: 1, cache_bytes, network_micros: 1000, disk_micros: 2000, ..drawn };
@@ -32,16 +32,16 @@ impl Scene {
         scene
     }
 
-    fn mount(&mut self) -> NodeId {
+    pub(super) fn mount(&mut self) -> NodeId {
         self.0.add_node(None, Locking::Home)
     }
 
-    fn pass(&mut self, time: Duration) {
+    pub(super) fn pass(&mut self, time: Duration) {
         let end = self.0.now() + time;
         while self.0.step(end) {}
     }
 
-    fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    pub(super) fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &mut self,
         node: NodeId,
         call: impl FnOnce(Client) -> F,
@@ -62,7 +62,7 @@ impl Scene {
         }
     }
 
-    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    pub(super) fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &mut self,
         node: NodeId,
         call: impl FnOnce(Client) -> F,
@@ -71,7 +71,7 @@ impl Scene {
         self.wait(answered)
     }
 
-    fn create(&mut self, node: NodeId, dir: InodeId, name: &'static str, kind: Kind) -> InodeId {
+    pub(super) fn create(&mut self, node: NodeId, dir: InodeId, name: &'static str, kind: Kind) -> InodeId {
         self.call(node, async move |client| client.create(dir, name.into(), new(kind)).await).unwrap().0
     }
 
@@ -106,26 +106,34 @@ impl Scene {
         Some((scene, other, job))
     }
 
-    /// Has one server go back to its backup, and says whether the set has healed a minute later.
-    fn restore(&mut self, server: NodeId) -> bool {
+    /// Has one server go back to its backup, and says whether it heals within a minute.
+    pub(super) fn restore(&mut self, server: NodeId) -> bool {
         self.0.damage(server, Damage::Rollback);
         self.0.stop(server, Stop::Crash);
         self.0.start(server);
+        (0..600).any(|_| {
+            self.pass(SECOND / 10);
+            self.0.server(server).health().is_in_sync()
+        })
+    }
+
+    /// Like `restore`, but it gives garbage collection a minute, after which the whole set must be in sync.
+    fn restore_and_settle(&mut self, server: NodeId) -> bool {
+        self.restore(server);
         self.pass(60 * SECOND);
         (0..SET_SIZE).all(|server| self.0.server(server).health().is_in_sync())
     }
 }
 
-fn new(kind: Kind) -> NewInode {
+pub(super) fn new(kind: Kind) -> NewInode {
     NewInode { kind, mode: 0o777, uid: 0, gid: 0, device: 0, target: "".into() }
 }
 
 #[test]
-#[ignore = "known issue: degraded-1"]
 fn one_old_disk_does_not_bring_a_removed_directory_back() {
     let takes_a_file = |&seed: &u64| {
         let Some((mut scene, node, job)) = Scene::with_removed_directory(seed) else { return false };
-        assert!(scene.restore(0));
+        assert!(scene.restore_and_settle(0));
         // What `mv /saved .` does in a shell that has stayed in the removed directory.
         let saved = || "saved".into();
         scene
@@ -137,12 +145,11 @@ fn one_old_disk_does_not_bring_a_removed_directory_back() {
 }
 
 #[test]
-#[ignore = "known issue: degraded-1"]
 fn a_second_old_disk_heals_after_the_first_has() {
     let never_heals = |&seed: &u64| {
         let Some((mut scene, ..)) = Scene::with_removed_directory(seed) else { return false };
-        assert!(scene.restore(0));
-        !scene.restore(1)
+        assert!(scene.restore_and_settle(0));
+        !scene.restore_and_settle(1)
     };
     let seeds = Vec::from_iter((0..20).filter(never_heals));
     assert!(seeds.is_empty(), "server 1 has not healed under the seeds {seeds:?}");

@@ -1,0 +1,97 @@
+//! What else goes on in a set while a replaced disk is rebuilt.
+
+use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
+use sixfold_fs::{Client, Locking};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::message::Participation;
+use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
+
+use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases, outcome};
+use crate::world::Stop;
+
+/// A mount that fills a directory locks its next inode id ahead. If the first grants include that of a store which is being rebuilt, it
+/// must not recover that blank inode. The servers would delete it, and erase their tombstones one by one. The mount's next create would
+/// take the id, and the last tombstone would delete the new file. Seed 5020390 found this.
+#[test]
+fn a_file_that_was_created_and_written_is_not_deleted_by_an_older_tombstone() {
+    on_cases(10, |seed| {
+        let mut farm = Farm::new(seed);
+        let mount = farm.world.add_node(None, Locking::Eager);
+        let make = |name: &'static str| {
+            async move |client: Client| create(&client, InodeId::ROOT, name, Kind::File).await
+        };
+        farm.call(mount, make("first"));
+        farm.pass(SECOND);
+
+        // One disk is replaced. Its rebuild, which would take days, is made to last by a cut. Meanwhile the mount misses two
+        // other servers for a moment.
+        farm.world.stop(5, Stop::PowerCut);
+        farm.world.drive(5).disk.restore(&Default::default());
+        farm.world.start(5);
+        while farm.world.server(5).health().participation != Participation::Voting {
+            farm.pass(MILLISECOND / 10);
+        }
+        let (rebuild, hiccup) =
+            (both_ways((0..5).map(|peer| (5, peer))), both_ways([(3, mount), (4, mount)].into_iter()));
+        farm.world.network.block(&rebuild);
+        farm.pass(SECOND / 2);
+        farm.world.network.block(&hiccup);
+        let second = farm.begin(mount, make("second"));
+        farm.pass(1500 * MILLISECOND);
+        farm.world.network.unblock(&[rebuild, hiccup].concat());
+        outcome(&mut farm, second)?;
+
+        // Nothing has been deleted by any program. If there are tombstones all the same, one server is the last to have any.
+        let limit = farm.world.now() + 30 * SECOND;
+        let with_tombstones = |farm: &Farm| {
+            Vec::from_iter(
+                (0..SET_SIZE).filter(|it| farm.world.server(*it).stats().replica.store.held.tombstones > 0),
+            )
+        };
+        let mut most = 0;
+        while farm.world.now() < limit {
+            let now = with_tombstones(&farm).len();
+            most = most.max(now);
+            if most > 1 && now <= 1 {
+                break;
+            }
+            farm.pass(MILLISECOND / 10);
+        }
+        let Some(&last) = with_tombstones(&farm).first() else { return Ok(()) };
+        farm.world.pause(last);
+        let file = farm.call(mount, make("third")).0;
+        farm.call(mount, async move |client| client.append(file, LINE).await);
+        farm.pass(SECOND);
+        farm.world.resume(last);
+        farm.pass(30 * SECOND);
+        let reader = farm.mounts(1)[0];
+        farm.attempt(reader, async move |client| client.read(file, 0, LINE.len()).await).map(drop)
+    });
+}
+
+/// While a disk is being replaced, a writer tells three servers that an entry of an inode of its own is committed. Long afterwards
+/// a second disk is replaced. That must cost no other file anything.
+#[test]
+#[ignore = "known issue: known-B7"]
+fn disks_can_be_replaced_beside_one_ruined_inode() {
+    let mut farm = Farm::new(0);
+    let (file, ruined) = (farm.make_file(), InodeId::new(1 << 41, SetId(0), false));
+    let attrs = Attrs { links: 1, ..Attrs::new(Kind::File, 0o777, WallTime(0)) };
+    let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
+    let mut losses = Vec::new();
+    for server in [5, 4] {
+        farm.world.stop(server, Stop::PowerCut);
+        farm.world.drive(server).disk.restore(&Default::default());
+        farm.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined, 1, 0..3, &state));
+        farm.pass(SECOND);
+        farm.world.start(server);
+        farm.pass(300 * SECOND);
+        losses.push(Vec::from_iter((0..SET_SIZE).map(|server| farm.world.server(server).health().loss)));
+    }
+    let writer = farm.mounts(1)[0];
+    let appended = farm.attempt(writer, async move |client| client.append(file, LINE).await);
+    assert!(
+        losses.concat().iter().all(Option::is_none) && appended.is_ok(),
+        "five minutes after each, the losses are {losses:?}, and an append to another file gives {appended:?}"
+    );
+}

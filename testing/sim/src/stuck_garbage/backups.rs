@@ -1,0 +1,147 @@
+//! Deleted inodes stay deleted, and the others stay alive, while disks go back to their backups one after another.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rayon::prelude::*;
+use sixfold_fs::inode::Kind;
+use sixfold_fs::{Client, Error, Locking, Rename};
+use sixfold_protocol::{InodeId, SET_SIZE};
+
+use super::degraded::{ROOT, SECOND, Scene, new};
+use crate::Verdict;
+use crate::check::Census;
+use crate::dice::Dice;
+use crate::fault::{Fault, some_of_set};
+use crate::world::{NodeId, Stop};
+
+const FAULTS: [Fault; 8] = [
+    Fault::TwoDown,
+    Fault::TwoDown,
+    Fault::ThreeDown,
+    Fault::Crash,
+    Fault::Pause,
+    Fault::SetPowerCut,
+    Fault::Partition,
+    Fault::PatchyNetwork,
+];
+
+/// Makes and removes a few names. Any call may fail.
+async fn churn(client: Client, dirs: [InodeId; 3], mut rng: Rng) {
+    for _ in 0..6 {
+        let mut place = || (rng.pick(&dirs), Bytes::from(vec![b'a' + rng.u8(..5)]));
+        let ((dir, name), (new_dir, new_name)) = (place(), place());
+        match rng.u8(..8) {
+            0..3 => _ = client.create(dir, name, new(Kind::File)).await,
+            3 => _ = client.create(dir, name, new(Kind::Directory)).await,
+            4 | 5 => _ = client.unlink(dir, name).await,
+            6 => _ = client.rmdir(dir, name).await,
+            _ => _ = client.rename(dir, name, new_dir, new_name, Rename::Replace).await,
+        }
+    }
+}
+
+async fn empty(client: Client, dirs: [InodeId; 3]) -> sixfold_fs::Result<()> {
+    for dir in dirs {
+        for line in client.list(dir, 0).await? {
+            match line.entry.inode.is_directory() {
+                true => client.rmdir(dir, line.name).await?,
+                false => client.unlink(dir, line.name).await?,
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Scene {
+    /// Strikes in the middle of creates and deletions, and takes backups during the faults and after them.
+    fn back_up_amid_faults(&mut self, workers: &[NodeId], dirs: [InodeId; 3], rng: &mut Rng) {
+        for &node in workers.iter().cycle().take(3 * workers.len()) {
+            let rng = rng.fork();
+            self.start(node, move |client| churn(client, dirs, rng));
+        }
+        self.pass(rng.micros(100..60_000));
+        let mut remedies = Vec::new();
+        for _ in 0..rng.usize(1..=2) {
+            let node = if rng.bool() { rng.pick(workers) } else { rng.usize(..SET_SIZE) };
+            remedies.extend(rng.pick(&FAULTS).strike(node, &mut self.0, rng));
+        }
+        for round in 0..6 {
+            if round == 3 {
+                remedies.drain(..).for_each(|remedy| remedy.apply(&mut self.0));
+            }
+            self.pass(if rng.bool() { rng.millis(1..300) } else { rng.millis(300..4000) });
+            (0..SET_SIZE).filter(|_| rng.one_in(4)).for_each(|server| self.0.drive(server).back_up());
+        }
+    }
+
+    /// Waits until all copies are equal, and the tree is sound.
+    fn check_tree(&mut self) -> Verdict {
+        let (node, mut verdict) = (self.0.add_node(None, Locking::PerOp), Ok(()));
+        for _ in 0..8 {
+            self.pass(15 * SECOND);
+            let inodes = Vec::from_iter(self.0.inodes.iter().copied());
+            let census =
+                self.call(node, async move |client| Census::take(&client, 1, &inodes, None, false).await);
+            verdict = census.and_then(|census| census.check(&BTreeSet::new()));
+            if verdict.is_ok() {
+                break;
+            }
+        }
+        verdict
+    }
+}
+
+fn restore_random_backups(seed: u64) -> Verdict {
+    let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(!seed).fork());
+    let admin = scene.mount();
+    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, Kind::Directory));
+    (0..SET_SIZE).for_each(|server| scene.0.drive(server).back_up());
+    let workers =
+        [Locking::Home, Locking::Home, Locking::Eager].map(|locking| scene.0.add_node(None, locking));
+    for _ in 0..rng.usize(1..3) {
+        scene.back_up_amid_faults(&workers, dirs, &mut rng);
+    }
+    scene.pass(30 * SECOND);
+    scene.check_tree()?;
+
+    // One server may miss the deletions, or only the restores.
+    let mut servers = some_of_set(0, SET_SIZE, &mut rng);
+    let (away, misses_deletions) = (rng.bool().then(|| servers.remove(rng.usize(..SET_SIZE))), rng.bool());
+    away.into_iter().filter(|_| misses_deletions).for_each(|server| scene.0.stop(server, Stop::Crash));
+    scene.call(admin, move |client| empty(client, dirs)).map_err(|error| format!("deleting: {error}"))?;
+    scene.pass(rng.millis(2000..20_000));
+    away.into_iter().filter(|_| !misses_deletions).for_each(|server| scene.0.stop(server, Stop::Crash));
+    for server in servers {
+        if !scene.restore(server) {
+            return Err(format!("server {server} has not healed: {:?}", scene.0.server(server).health()));
+        }
+    }
+    away.into_iter().for_each(|server| scene.0.start(server));
+    scene.check_tree()
+}
+
+#[test]
+fn backups_from_any_moment_leave_the_tree_sound_when_restored_in_turn() {
+    let failure = |seed| Some((seed, restore_random_backups(seed).err()?));
+    let failures: Vec<_> = (0..40).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn a_directory_stays_removed_while_all_six_disks_go_back_in_turn() {
+    let mut scene = Scene::new(0);
+    let node = scene.mount();
+    let job = scene.create(node, ROOT, "job", Kind::Directory);
+    scene.pass(5 * SECOND);
+    (0..SET_SIZE).for_each(|server| scene.0.drive(server).back_up());
+    scene.call(node, async |client| client.rmdir(ROOT, "job".into()).await).unwrap();
+    scene.pass(30 * SECOND);
+    for server in 0..SET_SIZE {
+        assert!(scene.restore(server), "server {server} has not healed");
+        let stat = scene.call(node, async move |client| client.stat(job).await);
+        assert_eq!(stat, Err(Error::Gone(job)), "after server {server}");
+    }
+    scene.check_tree().unwrap();
+}

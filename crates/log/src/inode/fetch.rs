@@ -29,6 +29,9 @@ use crate::slow::Wait;
 use crate::{COPY_BYTES, Data, StateMachine};
 
 const FETCH_STRIPES: u64 = 256;
+/// With this many of an inode's fetches under way, no further want is looked at. Every batch repeats the wants of all
+/// waiting calls, so none is lost, and the work for each must not grow with their number.
+const UNDER_WAY_MAX: usize = 128;
 /// How far ahead of a sequential reader the cache is filled, at most.
 const READ_AHEAD_MAX: u64 = 8 << 20;
 
@@ -100,6 +103,9 @@ impl Fetches {
 
     /// Starts to fetch whatever part of `want` is not on its way already.
     pub(super) fn fetch(&mut self, cx: &mut Context, source: Source, want: Want) {
+        if self.under_way.len() >= UNDER_WAY_MAX {
+            return;
+        }
         let Want::Fragments(stripes) = want else {
             if self.under_way.iter().all(|fetch| fetch.want != want) {
                 self.start(cx, source, want);
@@ -107,7 +113,9 @@ impl Fetches {
             return;
         };
         let coming = self.under_way.iter().filter_map(|fetch| match &fetch.want {
-            Want::Fragments(stripes) => Some(stripes.clone()),
+            Want::Fragments(other) if other.start < stripes.end && stripes.start < other.end => {
+                Some(other.clone())
+            }
             _ => None,
         });
         for gap in coming.collect::<RangeSet<u64>>().gaps(&stripes) {

@@ -36,10 +36,9 @@ fn burst_of_reads(cluster: &Cluster, servers: Range<u16>) -> (Peer, JoinHandle<(
     (reader, writer)
 }
 
-/// For each waiting read, a home goes through all the fetches that are under way. Once 256 more batches of requests have
-/// come, the thread that serves all clients' connections waits for that home too.
+/// A home that went through all its fetches for each waiting read would be busy for a minute. As more requests came, the
+/// thread that serves all clients' connections would wait for that home too.
 #[test]
-#[ignore = "known issue: security-1"]
 fn one_burst_of_forwarded_reads_freezes_no_server() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (reader, writer) = burst_of_reads(&cluster, 1..4);

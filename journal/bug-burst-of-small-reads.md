@@ -1,0 +1,14 @@
+# A burst of small reads froze servers
+
+**How it showed.** 15,000 reads of one byte each, far apart in a sparse file, kept a server from answering anybody for 19 to 66 s. A
+read-only credential could send them, and so could an ordinary user with enough threads.
+
+**Cause.** Each batch repeats the wants of all waiting calls, and each want was compared with a set that was built from all fetches under way. So
+every batch took quadratic time, under the home's mutex.
+
+**Fix.** An inode has about 128 fetches under way at most, and further wants are dropped at once. They come again with the next batch, oldest first.
+Only fetches that overlap a want go into its set.
+
+**Cost.** An inode's 129th concurrent fetch starts a round trip later.
+
+**Test.** `one_burst_of_forwarded_reads_freezes_no_server`.

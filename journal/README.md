@@ -124,3 +124,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-tombstone-before-birth](bug-tombstone-before-birth.md) | A recovery of blank logs left a tombstone that deleted a later file |
 | [bug-old-disk-revives-an-inode](bug-old-disk-revives-an-inode.md) | One old disk brought a removed directory back |
 | [bug-old-disks-in-turn](bug-old-disks-in-turn.md) | Four old disks in turn brought deleted inodes back |
+| [bug-dev-folder-of-another-user](bug-dev-folder-of-another-user.md) | Root's `dev up` followed links that any user had left in its folder |
+| [bug-burst-of-small-reads](bug-burst-of-small-reads.md) | Thousands of small reads of one file froze its home's server for a minute |

@@ -2,7 +2,8 @@
 //! that it can be another build's.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
@@ -50,7 +51,8 @@ impl OwnCluster {
         let program = args.program.map_or_else(std::env::current_exe, fs::canonicalize);
         let program = program.context("cannot find the program")?;
         let dir = args.dir.join(format!("sixfold-bench-{:08x}", random() as u32));
-        fs::create_dir_all(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
+        let made = DirBuilder::new().recursive(true).mode(0o755).create(&dir);
+        made.with_context(|| format!("cannot make the folder {}", dir.display()))?;
         // With a loopback address of its own, the cluster cannot collide with another one.
         let [second, third, ..] = random().to_le_bytes();
         let mut shape = vec![

@@ -10,15 +10,16 @@
 //! client/I/{pid,log}        the process that mounts mnt/I
 //! ```
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use rustix::process::{getegid, geteuid};
+use rustix::fs::Mode;
+use rustix::process::{getegid, geteuid, umask};
 use sixfold_cluster::{Access, Connection, Options, Volume, replace_file};
 use sixfold_fs::Locking;
 use sixfold_fs::inode::Attrs;
@@ -29,6 +30,7 @@ use sixfold_protocol::{InodeId, SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::random;
 
 use super::node::{self, Node};
+use super::trust;
 use crate::setup::AdminDir;
 use crate::survey::Survey;
 
@@ -70,20 +72,27 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// The cluster in `dir`, which need not exist yet.
     pub(crate) fn create(dir: &Path) -> Result<Self> {
-        fs::create_dir_all(dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
+        check_folder(dir)?;
+        let made = DirBuilder::new().recursive(true).mode(0o755).create(dir);
+        made.with_context(|| format!("cannot make the folder {}", dir.display()))?;
         Self::open(dir)
     }
 
     pub(crate) fn open(dir: &Path) -> Result<Self> {
-        let dir = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
-        let lock = File::open(&dir).and_then(|folder| folder.lock().map(|()| folder));
-        let cluster = Self { _lock: lock.with_context(|| format!("cannot lock {}", dir.display()))?, dir };
-        let is_foreign = cluster.volume_file().metadata().is_ok_and(|file| file.uid() != geteuid().as_raw());
-        ensure!(
-            !is_foreign || geteuid().is_root(),
-            "the cluster in {} is another user's; give yours a folder of its own with --dir",
-            cluster.dir.display()
-        );
+        // The folders that a cluster makes for itself must pass the same check.
+        umask(umask(Mode::empty()) | Mode::WGRP | Mode::WOTH);
+        // Resolving the path first means that it exists when it is checked, so nobody can make it afterwards.
+        let real = dir.canonicalize().with_context(|| format!("there is no cluster in {}", dir.display()))?;
+        [dir, &real].into_iter().try_for_each(check_folder)?;
+        let lock = File::open(&real).and_then(|folder| folder.lock().map(|()| folder));
+        let _lock = lock.with_context(|| format!("cannot lock {}", real.display()))?;
+        let cluster = Self { dir: real, _lock };
+        for node in cluster.servers().into_iter().chain(cluster.clients()) {
+            check_folder(node.folder())?;
+        }
+        for name in ["credentials", "server", "client", "mnt"] {
+            check_folder(&cluster.dir.join(name))?;
+        }
         Ok(cluster)
     }
 
@@ -274,6 +283,10 @@ impl Shape {
             None => Volume::new(VolumeId(random()), &addresses)?,
         })
     }
+}
+
+fn check_folder(folder: &Path) -> Result<()> {
+    trust::check(folder).context("the cluster needs a folder that only you control; name one with --dir")
 }
 
 fn first_address(volume: Option<&Volume>) -> SocketAddr {

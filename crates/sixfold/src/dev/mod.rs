@@ -2,6 +2,7 @@
 
 mod cluster;
 mod node;
+mod trust;
 
 use std::path::PathBuf;
 

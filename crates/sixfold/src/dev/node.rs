@@ -78,6 +78,10 @@ impl Node {
         Self { name, folder, subject }
     }
 
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     pub(super) fn subject(&self) -> &Path {
         &self.subject
     }

@@ -5,6 +5,7 @@ mod budgets;
 mod changes;
 mod commands;
 mod credentials;
+mod dev_folders;
 mod disks;
 mod errors;
 mod faults;

@@ -1,6 +1,7 @@
 //! A real cluster for each test, driven through the same commands that a person would type.
 
 use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::{Condvar, LazyLock, Mutex};
@@ -88,6 +89,10 @@ impl Cluster {
         let host = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
         let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{host}"));
         fs::create_dir_all(&dir).unwrap();
+        // Whatever the umask is, a cluster refuses a folder that others may write to.
+        for folder in dir.ancestors().take(2) {
+            fs::set_permissions(folder, PermissionsExt::from_mode(0o755)).unwrap();
+        }
         Self { dir, host, _seat: Seat::take() }
     }
 

@@ -1,0 +1,55 @@
+//! `sixfold dev` obeys no folder that another user could have prepared.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+use std::path::Path;
+
+use crate::support::{BASE_PORT, Cluster, sixfold};
+
+const NOBODY: Option<u32> = Some(65534);
+
+/// Demands a refusal with this complaint. A cluster that does start is stopped again.
+#[track_caller]
+fn assert_refused(place: &Cluster, dir: &Path, complaint: &str) {
+    let line = format!("dev up --sets 1 --mounts 0 --host {} --base-port {BASE_PORT} --dir {{}}", place.host);
+    let ran = sixfold(&line, &[dir]);
+    sixfold("dev down --dir {}", &[dir]);
+    ran.failed_with(&[complaint, "--dir"]);
+}
+
+#[test]
+fn a_folder_that_others_may_write_to_is_refused_and_so_is_one_beneath_it() {
+    let place = Cluster::planned();
+    let open = place.dir.join("open");
+    fs::create_dir(&open).unwrap();
+    for (mode, dir) in [(0o777, open.join("beneath")), (0o777, open.clone()), (0o1777, open.clone())] {
+        fs::set_permissions(&open, Permissions::from_mode(mode)).unwrap();
+        assert_refused(&place, &dir, "other users may write to");
+    }
+    assert_eq!(fs::read_dir(&open).unwrap().count(), 0);
+}
+
+#[test]
+fn root_refuses_another_users_folder_or_link_anywhere_on_the_way() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let place = Cluster::planned();
+    let path = |name| place.dir.join(name);
+    for folder in ["theirs/server/0", "theirs/ours", "ours", "inner/server/0"] {
+        fs::create_dir_all(path(folder)).unwrap();
+    }
+    fs::write(path("secret"), "kept").unwrap();
+    symlink(path("secret"), path("theirs/server/0/pid")).unwrap();
+    symlink(path("secret"), path("inner/server/0/pid")).unwrap();
+    symlink("ours", path("their link")).unwrap();
+    symlink("theirs/ours", path("our link")).unwrap();
+    for theirs in ["theirs", "their link", "inner/server/0"] {
+        lchown(path(theirs), NOBODY, NOBODY).unwrap();
+    }
+    for dir in ["theirs", "theirs/ours", "their link", "their link/new", "our link", "inner"] {
+        assert_refused(&place, &path(dir), "is another user's");
+    }
+    assert_eq!(fs::read_to_string(path("secret")).unwrap(), "kept");
+    assert_eq!(fs::read_dir(path("ours")).unwrap().count(), 0);
+}

@@ -126,3 +126,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-old-disks-in-turn](bug-old-disks-in-turn.md) | Four old disks in turn brought deleted inodes back |
 | [bug-dev-folder-of-another-user](bug-dev-folder-of-another-user.md) | Root's `dev up` followed links that any user had left in its folder |
 | [bug-burst-of-small-reads](bug-burst-of-small-reads.md) | Thousands of small reads of one file froze its home's server for a minute |
+| [bug-revocation-undone](bug-revocation-undone.md) | A revoked admin credential took the volume over when a disk was replaced |
+| [bug-server-revoked-in-one-set](bug-server-revoked-in-one-set.md) | Revoking a server succeeded while a whole set had not heard |
+| [bug-two-credentials-for-a-server](bug-two-credentials-for-a-server.md) | `volume replace` from a restored folder left the old server valid |

@@ -1,15 +1,17 @@
 //! What a node needs to take part in a volume: where the servers are, and a credential.
 
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 use sixfold_protocol::access::{Principal, Role};
 use sixfold_protocol::message::Reply;
-use sixfold_protocol::{ServerId, VolumeId};
+use sixfold_protocol::{SET_SIZE, ServerId, VolumeId};
 use sixfold_transport::{Channel, Fault, Outgoing, Policy, connect};
 
-use crate::credential::principal_named;
+use crate::credential::{is_revoked, principal_named};
+use crate::hearsay::Hearsay;
 use crate::policy::Packet;
 use crate::{Credential, CredentialError, Volume, VolumeError};
 
@@ -18,6 +20,7 @@ use crate::{Credential, CredentialError, Volume, VolumeError};
 pub struct Access {
     volume: Volume,
     credential: Credential,
+    hearsay: Arc<Mutex<Hearsay>>,
 }
 
 /// Why a node cannot take part in a volume.
@@ -51,7 +54,7 @@ impl Access {
         if volume.is_insecure() {
             credential.allow_cleartext();
         }
-        Ok(Self { volume, credential })
+        Ok(Self { volume, credential, hearsay: Arc::default() })
     }
 
     /// Reads a volume file, and the credential for a role that is kept beside it.
@@ -59,26 +62,47 @@ impl Access {
         Self::new(Volume::load(volume_file)?, Credential::load(&credential_path(volume_file, role))?)
     }
 
-    /// Learns the volume from whichever of these servers answers first.
+    /// Learns the volume from whichever of these servers first gives a description that is to be believed.
     pub fn fetch(addresses: &[String], credential: Credential) -> Result<Self, AccessError> {
         let (sender, answers) = mpsc::channel();
-        for address in addresses {
-            let (address, sender, credential) = (address.clone(), sender.clone(), credential.clone());
-            thread::spawn(move || {
-                let described =
-                    connect(&address, credential.endpoint()).and_then(|channel| describe(channel, None));
-                drop(sender.send(described.map_err(|fault| format!("\n  {address}: {fault}"))));
-            });
+        inquire(addresses, &credential, sender, true);
+        let (mut hearsay, mut faults) = (Hearsay::default(), String::new());
+        for (address, answer) in answers {
+            let fault = match answer {
+                Ok((server, volume)) if hearsay.confirms(server, &volume) => {
+                    return Ok(Self { volume, credential, hearsay: Arc::default() });
+                }
+                Ok(_) => "its description is not signed; `sixfold volume show` hands out one that is".into(),
+                Err(fault) => fault.to_string(),
+            };
+            faults += &format!("\n  {address}: {fault}");
         }
-        drop(sender);
-        let mut faults = String::new();
-        let volume = answers.iter().find_map(|answer| answer.map_err(|fault| faults += &fault).ok());
-        Ok(Self { volume: volume.ok_or(AccessError::Undescribed(faults))?, credential })
+        Err(AccessError::Undescribed(faults))
     }
 
     /// The same credential, with another description of the volume.
     pub fn with_volume(&self, volume: Volume) -> Self {
-        Self { volume, credential: self.credential.clone() }
+        Self { volume, credential: self.credential.clone(), hearsay: self.hearsay.clone() }
+    }
+
+    /// What to go by after a peer has shown a description, if that is a later one and is to be [believed](crate::hearsay).
+    pub(crate) fn hear(&self, peer: Role, volume: Volume) -> Option<Self> {
+        if !volume.supersedes(&self.volume) {
+            return None;
+        }
+        let volume = self.credential.strip_false_signature(volume);
+        let is_believed = match peer {
+            Role::Server(server) if self.volume.signature().is_none() => {
+                self.hearsay.lock().ok()?.confirms(server, &volume)
+            }
+            _ => volume.signature().is_some(),
+        };
+        is_believed.then(|| self.with_volume(volume))
+    }
+
+    /// Whether the description shuts this very credential out.
+    pub fn is_revoked(&self) -> bool {
+        self.credential.is_revoked(&self.volume)
     }
 
     pub(crate) fn credential(&self) -> &Credential {
@@ -96,6 +120,7 @@ impl Access {
     }
 
     /// Offers this description to every server, and returns the one that each then holds, or why it did not answer.
+    /// Only those that are [`credible`](crate::credible) may be acted on.
     pub fn publish(&self) -> Vec<Result<Volume, String>> {
         thread::scope(|scope| {
             let offers: Vec<_> =
@@ -107,22 +132,47 @@ impl Access {
 
     /// Offers this description to one server, and returns the one that the server then holds.
     pub fn offer(&self, server: ServerId) -> Result<Volume, Fault> {
-        describe(self.call(server)?, Some(self))
+        describe(self.call(server)?, &self.credential, Some(self))
+    }
+}
+
+/// An address, and which server is there and what it holds.
+type Answer = (String, Result<(ServerId, Volume), Fault>);
+
+/// Asks each address for its description, on a thread of its own. One that is not signed needs witnesses, so the servers
+/// of its first set are asked too, if `may_follow`.
+fn inquire(addresses: &[String], credential: &Credential, answers: Sender<Answer>, may_follow: bool) {
+    for address in addresses {
+        let (address, answers, credential) = (address.clone(), answers.clone(), credential.clone());
+        thread::spawn(move || {
+            let answer = connect(&address, credential.endpoint()).and_then(|channel| {
+                let role = principal_named(channel.peer()).map(|principal| principal.role);
+                let Some(Role::Server(server)) = role else { return Err(Fault::UnknownProtocol) };
+                Ok((server, describe(channel, &credential, None)?))
+            });
+            if let Ok((_, volume)) = &answer
+                && may_follow
+                && volume.signature().is_none()
+            {
+                inquire(&volume.addresses()[..SET_SIZE], &credential, answers.clone(), false);
+            }
+            drop(answers.send((address, answer)));
+        });
     }
 }
 
 /// Waits for a server's description of the volume. A server sends its own to every caller at once, and again if it
-/// adopts the caller's. So after an `offer`, an older description is not yet the answer.
-fn describe(channel: Channel, offer: Option<&Access>) -> Result<Volume, Fault> {
-    let server = principal_named(channel.peer()).ok_or(Fault::UnknownProtocol)?;
-    let mut request = Vec::new();
+/// adopts the caller's. So after a signed `offer`, an older description is not yet the answer.
+fn describe(channel: Channel, credential: &Credential, offer: Option<&Access>) -> Result<Volume, Fault> {
+    let (server, mut request) = (channel.peer().to_owned(), Vec::new());
     offer.inspect(|access| access.encode(Outgoing::Membership, &mut request));
+    let signed = offer.map(Access::volume).filter(|ours| credential.verifies(ours));
     channel.exchange(offer.map(|_| request), |frame| match Packet::from_server(frame)? {
-        Packet::Volume(theirs) if offer.is_some_and(|ours| ours.volume.supersedes(&theirs)) => Ok(None),
-        Packet::Volume(theirs) if theirs.has_revoked(server.credential) => {
+        Packet::Volume(theirs) if signed.is_some_and(|ours| ours.supersedes(&theirs)) => Ok(None),
+        Packet::Volume(theirs) if is_revoked(&server, &theirs) => {
             Err(Fault::Refused("it has been replaced".into()))
         }
-        Packet::Volume(theirs) => Ok(Some(theirs)),
+        Packet::Volume(theirs) => Ok(Some(credential.strip_false_signature(theirs))),
         Packet::Message(Reply::Rejected(reason)) => Err(Fault::Refused(reason)),
         Packet::Message(_) => Ok(None),
     })

@@ -3,14 +3,19 @@
 //! Each volume has an authority of its own, and nodes trust no other. A credential is one PEM file: a
 //! certificate, the authority's certificate, and a private key. The certificate carries its holder's
 //! [`Principal`] as a host name, `CREDENTIAL.ROLE.VOLUME.sixfold`, and nothing about where the holder runs.
+//!
+//! A server that is replaced or added is **appointed**: a description of the volume names its one credential, whose
+//! host name has that description's version too, as in `CREDENTIAL.ROLE.VOLUME.v7.sixfold`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SigningKey};
 use sixfold_protocol::access::{Principal, Role};
-use sixfold_protocol::{CredentialId, VolumeId, wire};
+use sixfold_protocol::{CredentialId, ServerId, VolumeId, wire};
 use sixfold_transport::{Endpoint, SERVER_NAME, random};
+
+use crate::Volume;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -46,6 +51,24 @@ impl Credential {
         self.principal
     }
 
+    /// Whether a description shuts the holder out.
+    pub fn is_revoked(&self, volume: &Volume) -> bool {
+        is_revoked(self.endpoint.name(), volume)
+    }
+
+    /// Whether a description bears the signature of this credential's authority.
+    pub(crate) fn verifies(&self, volume: &Volume) -> bool {
+        let signature = volume.signature().and_then(from_hexadecimal);
+        signature.is_some_and(|signature| {
+            self.endpoint.is_signed_by_authority(volume.statement().as_bytes(), &signature)
+        })
+    }
+
+    /// Takes a description's signature off, unless it is the authority's.
+    pub(crate) fn strip_false_signature(&self, volume: Volume) -> Volume {
+        if self.verifies(&volume) { volume } else { volume.with_signature(None) }
+    }
+
     pub(crate) fn endpoint(&self) -> &Endpoint {
         &self.endpoint
     }
@@ -55,7 +78,7 @@ impl Credential {
     }
 }
 
-/// The key that a volume's credentials are signed with. No server or client needs it.
+/// The key that a volume's credentials and descriptions are signed with. No server or client needs it.
 pub struct Authority {
     volume: VolumeId,
     issuer: CertifiedIssuer<'static, KeyPair>,
@@ -79,7 +102,25 @@ impl Authority {
 
     /// Issues a credential, and returns the text of its file.
     pub fn issue(&self, role: Role) -> String {
-        let mut names = vec![format!("{}.{role}.{}.sixfold", CredentialId(random()), self.volume)];
+        self.certify(role, format!("{}.{role}.{}.sixfold", CredentialId(random()), self.volume))
+    }
+
+    /// Issues a credential that takes the place of all of a server's others, and notes that in `next`, which is a version
+    /// that nobody has yet. Returns the text of the credential's file.
+    pub fn appoint(&self, server: ServerId, next: &mut Volume) -> String {
+        let (role, credential) = (Role::Server(server), CredentialId(random()));
+        next.appoint(server, credential);
+        self.certify(role, format!("{credential}.{role}.{}.v{}.sixfold", self.volume, next.version()))
+    }
+
+    /// Signs a description, so that nodes will believe it. The same description always gets the same signature.
+    pub fn sign(&self, volume: Volume) -> Volume {
+        let signature = self.issuer.key().sign(volume.statement().as_bytes()).expect("a valid key can sign");
+        volume.with_signature(Some(signature.iter().map(|byte| format!("{byte:02x}")).collect()))
+    }
+
+    fn certify(&self, role: Role, name: String) -> String {
+        let mut names = vec![name];
         names.extend(matches!(role, Role::Server(_)).then(|| SERVER_NAME.into()));
         let (key, mut params) = (new_key(), CertificateParams::new(names).expect("the names are ASCII"));
         params.distinguished_name.push(DnType::CommonName, role.to_string());
@@ -100,15 +141,37 @@ impl Authority {
     }
 }
 
-/// Reads the host name that [`Authority::issue`] puts in a certificate.
+/// Reads the host name that the [`Authority`] puts in a certificate.
 pub(crate) fn principal_named(name: &str) -> Option<Principal> {
+    parse_name(name).map(|(principal, _)| principal)
+}
+
+/// Also gives the version that appointed the holder, or zero.
+fn parse_name(name: &str) -> Option<(Principal, u64)> {
     let labels: Vec<_> = name.split('.').collect();
-    let [credential, role, volume, "sixfold"] = labels[..] else { return None };
-    Some(Principal {
-        volume: volume.parse().ok()?,
-        credential: credential.parse().ok()?,
-        role: role.parse().ok()?,
-    })
+    let [credential, role, volume, ref rest @ .., "sixfold"] = labels[..] else { return None };
+    let appointed_in = match rest {
+        [] => 0,
+        [version] => version.strip_prefix('v')?.parse().ok()?,
+        _ => return None,
+    };
+    let (volume, credential) = (volume.parse().ok()?, credential.parse().ok()?);
+    Some((Principal { volume, credential, role: role.parse().ok()? }, appointed_in))
+}
+
+/// Whether a description shuts out the holder of the certificate with this host name.
+///
+/// A server's credential that is younger than the description is let in. Otherwise a node that had missed a replacement
+/// would refuse the very server that could tell it so.
+pub(crate) fn is_revoked(name: &str, volume: &Volume) -> bool {
+    let Some((Principal { role, credential, .. }, appointed_in)) = parse_name(name) else { return true };
+    let appointed = if let Role::Server(server) = role { volume.server_credential(server) } else { None };
+    let is_displaced = appointed.is_some_and(|other| other != credential) && appointed_in <= volume.version();
+    is_displaced || volume.has_revoked(credential)
+}
+
+fn from_hexadecimal(text: &str) -> Option<Vec<u8>> {
+    (0..text.len()).step_by(2).map(|at| u8::from_str_radix(text.get(at..at + 2)?, 16).ok()).collect()
 }
 
 fn new_key() -> KeyPair {

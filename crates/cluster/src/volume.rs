@@ -5,17 +5,25 @@
 //! version = 3
 //! sets = [["a:7400", "b:7400", "c:7400", "d:7400", "e:7400", "f:7400"]]
 //! revoked = ["9d1e6a0b7c55f2e4"]
+//! signature = "c41f..."
+//!
+//! [server_credentials]
+//! 3 = "07b3e1d09a6c4f28"
 //! ```
 //!
-//! Every change raises the version, and a node goes by the highest that it has heard of.
+//! Every change raises the version, and is signed by the volume's authority. A node goes by the highest version that it
+//! [believes](crate::hearsay), but never by one that would undo a revocation.
 
-use std::collections::{BTreeSet, HashSet};
+mod merge;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use sixfold_format::Map;
 use sixfold_protocol::wire::{self, Form, Malformed};
 use sixfold_protocol::{CredentialId, SET_SIZE, ServerId, SetId, VolumeId};
 use sixfold_transport::random;
@@ -29,7 +37,11 @@ pub struct Volume {
     /// The last few sets, whose servers may not be running yet.
     waiting_sets: usize,
     revoked: BTreeSet<CredentialId>,
+    /// The one credential of each server that has been replaced or added.
+    server_credentials: BTreeMap<ServerId, CredentialId>,
     insecure: bool,
+    /// In hexadecimal. Only a credential can tell whether it is the authority's.
+    signature: Option<String>,
 }
 
 /// Why a description of a volume cannot be used.
@@ -64,11 +76,15 @@ struct Text {
     waiting_sets: usize,
     revoked: Vec<String>,
     insecure: bool,
+    signature: Option<String>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    server_credentials: BTreeMap<String, String>,
 }
 
 sixfold_format::forms! {
     struct TextForm for Text {
         0 id: String, 1 version: u64, 2 sets: Vec<Vec<String>>, 3 waiting_sets: usize, 4 revoked: Vec<String>, 5 insecure: bool,
+        6 signature: Option<String>, 7 server_credentials: Map<String, String>,
     }
 }
 
@@ -107,7 +123,17 @@ impl Volume {
                 return Err(VolumeError::SharedAddress(address.clone()));
             }
         }
-        Ok(Self { id, version: 1, addresses, waiting_sets: 0, revoked: BTreeSet::new(), insecure: false })
+        let (revoked, server_credentials, insecure, signature) = Default::default();
+        Ok(Self {
+            id,
+            version: 1,
+            addresses,
+            waiting_sets: 0,
+            revoked,
+            server_credentials,
+            insecure,
+            signature,
+        })
     }
 
     /// Reads a volume file.
@@ -144,10 +170,64 @@ impl Volume {
         Self { insecure, ..self.next() }
     }
 
+    /// Makes `credential` the only one of `server`, in a version that has yet to be signed.
+    pub(crate) fn appoint(&mut self, server: ServerId, credential: CredentialId) {
+        self.revoked.extend(self.server_credentials.insert(server, credential));
+    }
+
     /// Whether this is a later description of the same volume. One that closes a set never is, since files may
-    /// be there.
+    /// be there, and nor is one that undoes a revocation. Signing a description makes it a later one.
     pub fn supersedes(&self, other: &Self) -> bool {
-        self.id == other.id && self.version > other.version && self.open_sets() >= other.open_sets()
+        let rank = |volume: &Self| (volume.version, volume.signature.is_some());
+        self.id == other.id
+            && rank(self) > rank(other)
+            && self.open_sets() >= other.open_sets()
+            && self.keeps_revocations_of(other)
+    }
+
+    /// Whether this refuses every credential that `other` refuses.
+    pub fn keeps_revocations_of(&self, other: &Self) -> bool {
+        let is_followed = |(&server, &theirs): (&ServerId, &CredentialId)| {
+            self.server_credential(server).is_some_and(|ours| ours == theirs || self.has_revoked(theirs))
+        };
+        self.revoked.is_superset(&other.revoked) && other.server_credentials.iter().all(is_followed)
+    }
+
+    /// A server's one credential, unless that server has been there since the volume was made.
+    pub fn server_credential(&self, server: ServerId) -> Option<CredentialId> {
+        self.server_credentials.get(&server).copied()
+    }
+
+    pub(crate) fn signature(&self) -> Option<&str> {
+        self.signature.as_deref()
+    }
+
+    pub(crate) fn with_signature(self, signature: Option<String>) -> Self {
+        Self { signature, ..self }
+    }
+
+    /// What the authority signs. Signatures outlive releases, so this is neither the file's layout nor the wire's.
+    pub(crate) fn statement(&self) -> String {
+        let Self {
+            id,
+            version,
+            addresses,
+            waiting_sets,
+            revoked,
+            server_credentials,
+            insecure,
+            signature: _,
+        } = self;
+        let mut lines = vec![format!(
+            "Sixfold volume {id}, version {version}, waiting {waiting_sets}, insecure {insecure}"
+        )];
+        // The length keeps an address from passing for further lines.
+        lines.extend(addresses.iter().map(|address| format!("address {} {address}", address.len())));
+        lines.extend(revoked.iter().map(|credential| format!("revoked {credential}")));
+        lines.extend(
+            server_credentials.iter().map(|(server, credential)| format!("server {server} {credential}")),
+        );
+        lines.join("\n")
     }
 
     /// The number of this description, which rises with every change.
@@ -155,7 +235,8 @@ impl Volume {
         self.version
     }
 
-    /// Whether a credential has been revoked.
+    /// Whether a credential is on the list of revoked ones. [`Credential::is_revoked`](crate::Credential::is_revoked) also
+    /// knows a server's credential that another has displaced.
     pub fn has_revoked(&self, credential: CredentialId) -> bool {
         self.revoked.contains(&credential)
     }
@@ -200,7 +281,7 @@ impl Volume {
     }
 
     fn next(&self) -> Self {
-        Self { version: self.version.saturating_add(1), ..self.clone() }
+        Self { version: self.version.saturating_add(1), signature: None, ..self.clone() }
     }
 }
 
@@ -221,7 +302,7 @@ impl TryFrom<Text> for Volume {
     type Error = VolumeError;
 
     fn try_from(
-        Text { id, version, sets, waiting_sets, revoked, insecure }: Text,
+        Text { id, version, sets, waiting_sets, revoked, insecure, signature, server_credentials }: Text,
     ) -> Result<Self, VolumeError> {
         let volume = Self::from_sets(id.parse().map_err(VolumeError::Id)?, &sets)?;
         let revoked =
@@ -229,14 +310,30 @@ impl TryFrom<Text> for Volume {
         if waiting_sets >= volume.sets() {
             return Err(VolumeError::SetCount(0));
         }
-        Ok(Self { version, waiting_sets, revoked, insecure, ..volume })
+        let parse = |(number, credential): (String, String)| {
+            let server = number.parse().ok().map(ServerId).filter(|&server| volume.address(server).is_some());
+            Ok((server.ok_or(format!("the volume has no server {number}"))?, credential.parse()?))
+        };
+        let server_credentials =
+            server_credentials.into_iter().map(parse).collect::<Result<_, _>>().map_err(VolumeError::Id)?;
+        Ok(Self { version, waiting_sets, revoked, server_credentials, insecure, signature, ..volume })
     }
 }
 
 impl From<Volume> for Text {
-    fn from(Volume { id, version, addresses, waiting_sets, revoked, insecure }: Volume) -> Self {
-        let revoked = revoked.iter().map(ToString::to_string).collect();
-        Self { id: id.to_string(), version, sets: in_sets(&addresses), waiting_sets, revoked, insecure }
+    fn from(volume: Volume) -> Self {
+        let spell =
+            |(server, credential): (&ServerId, &CredentialId)| (server.to_string(), credential.to_string());
+        Self {
+            id: volume.id.to_string(),
+            version: volume.version,
+            sets: in_sets(&volume.addresses),
+            waiting_sets: volume.waiting_sets,
+            revoked: volume.revoked.iter().map(ToString::to_string).collect(),
+            insecure: volume.insecure,
+            server_credentials: volume.server_credentials.iter().map(spell).collect(),
+            signature: volume.signature,
+        }
     }
 }
 
@@ -259,6 +356,19 @@ mod tests {
         assert_eq!((volume.id(), volume.sets()), (VolumeId(255), 1));
         assert_eq!(volume.address(ServerId(5)), Some("[::1]:1"));
         assert_eq!(volume.address(ServerId(6)), None);
+    }
+
+    /// Every description that has ever been signed would fail its check if this changed.
+    #[test]
+    fn the_signed_statement_is_as_it_always_was() {
+        let mut volume = Volume::parse(GOOD).unwrap().with_revoked(CredentialId(1));
+        volume.appoint(ServerId(3), CredentialId(2));
+        assert_eq!(
+            volume.statement(),
+            "Sixfold volume 00000000000000ff, version 1, waiting 0, insecure false\naddress 3 a:1\naddress 3 b:1\n\
+             address 3 c:1\naddress 3 d:1\naddress 10 10.0.0.1:1\naddress 7 [::1]:1\nrevoked 0000000000000001\n\
+             server 3 0000000000000002"
+        );
     }
 
     #[test]

@@ -463,11 +463,11 @@ fn an_insecure_end_cannot_talk_a_secure_one_into_the_clear() {
 }
 
 #[test]
-fn only_an_administrator_or_a_server_is_believed_about_the_volume() {
+fn only_an_administrator_or_a_server_is_listened_to_about_the_volume() {
     let (server, address) = Node::server();
     let client = Node::client(&address);
     let link = server.next_caller();
-    let newer = volume(&address).with_sets_open();
+    let newer = AUTHORITY.sign(volume(&address).with_sets_open());
     let forger = access(newer.clone(), Role::Client);
     // The server has nothing new to say to this offer, so it waits in vain.
     assert!(forger.publish()[0].is_err());
@@ -621,7 +621,7 @@ fn a_delegate_neither_waits_for_a_stuck_main_machine_nor_queues_for_it_without_l
 #[test]
 fn a_delegate_hears_of_a_new_volume_from_its_own_server() {
     let pair = Pair::start();
-    let newer = volume(&pair.address).with_sets_open();
+    let newer = AUTHORITY.sign(volume(&pair.address).with_sets_open());
     assert_eq!(access(newer.clone(), Role::Admin).offer(SERVER).unwrap(), newer);
     assert!(matches!(pair.delegate_hears(), Event::Reconfigured(1)));
 }

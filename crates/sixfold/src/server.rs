@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sixfold_cluster::{Access, Credential, Volume, credential_path};
 use sixfold_protocol::ServerId;
-use sixfold_protocol::access::{Principal, Role};
+use sixfold_protocol::access::Role;
 use sixfold_server::{Probe, ServeError, with_kept_volume};
 use sixfold_store::{Format, StoreError};
 
@@ -63,9 +63,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         Credential::load(args.credential.as_ref().unwrap_or(&kept))?,
     )?;
     let access = with_kept_volume(&access, &args.data);
-    let (volume, Principal { role, credential, .. }) = (access.volume(), access.principal());
+    let (volume, role) = (access.volume(), access.principal().role);
     let Role::Server(server) = role else { bail!("a server needs a server's credential, not a {role} one") };
-    ensure!(!volume.has_revoked(credential), "this credential for server {server} is revoked");
+    ensure!(!access.is_revoked(), "this credential for server {server} is revoked");
     let address = volume.address(server).with_context(|| {
         format!("the volume has no server {server}: its servers are 0 to {}", volume.servers().count() - 1)
     })?;

@@ -17,6 +17,7 @@ pub const SERVER_NAME: &str = "server.sixfold";
 pub struct Endpoint {
     name: String,
     version: u32,
+    authority: CertificateDer<'static>,
     calling: Arc<ClientConfig>,
     answering: Arc<ServerConfig>,
 }
@@ -32,7 +33,7 @@ impl Endpoint {
         };
         let name = first_name(&own).ok_or("its certificate has no host name")?;
         let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
+        roots.add(authority.clone())?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
 
         let calling = ClientConfig::builder_with_provider(provider.clone())
@@ -44,12 +45,19 @@ impl Endpoint {
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(vec![own], key)?;
         answering.send_tls13_tickets = 0;
-        Ok(Self { name, version, calling: Arc::new(calling), answering: Arc::new(answering) })
+        Ok(Self { name, version, authority, calling: Arc::new(calling), answering: Arc::new(answering) })
     }
 
     /// The name by which peers will know this node.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// Whether `signature` is one of `message` by the authority's key.
+    pub fn is_signed_by_authority(&self, message: &[u8], signature: &[u8]) -> bool {
+        let Ok(authority) = webpki::EndEntityCert::try_from(&self.authority) else { return false };
+        let algorithms = self.calling.crypto_provider().signature_verification_algorithms.all;
+        algorithms.iter().any(|algorithm| authority.verify_signature(*algorithm, message, signature).is_ok())
     }
 
     /// Offers to go on unencrypted after each handshake. A connection does so only if both ends offer it.

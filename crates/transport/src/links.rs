@@ -4,7 +4,7 @@
 //! batch, and leave in one write for each link.
 //!
 //! A caller's request reaches the machine only after [`Policy::decode_request`] has checked it. Links also spread the
-//! cluster's membership: a node whose peers would believe it announces its version when a link opens, and again
+//! cluster's membership: a node whose peers would listen to it announces its version when a link opens, and again
 //! whenever it adopts a newer one.
 
 mod bulk;
@@ -130,7 +130,7 @@ impl<P: Policy> Links<P> {
             let sent = link.pipe.progress().start;
             let more = link.pipe.receive(&mut self.scratch, |frame| {
                 match &mut link.peer {
-                    &mut Peer::Server(server) => match self.policy.decode_reply(frame)? {
+                    &mut Peer::Server(server) => match self.policy.decode_reply(server, frame)? {
                         Incoming::Message(reply) => {
                             if self.faults.remove(&server).is_some() {
                                 tracing::info!(%server, "server answers again");
@@ -142,7 +142,7 @@ impl<P: Policy> Links<P> {
                         Incoming::Ignored => {}
                     },
                     Peer::Bulk(bulk) => {
-                        if let Incoming::Message(reply) = self.policy.decode_reply(frame)?
+                        if let Incoming::Message(reply) = self.policy.decode_reply(bulk.server, frame)?
                             && bulk.take_reply(&reply)
                         {
                             handle(Event::Reply(bulk.server, reply));

@@ -62,7 +62,11 @@ pub trait Policy: Clone + Send + Sync + 'static {
     fn encode(&self, message: Outgoing<Self::Messages>, buffer: &mut Vec<u8>);
 
     /// Decodes a frame from a server that we called.
-    fn decode_reply(&self, frame: &[u8]) -> Result<Incoming<Reply<Self>, Self>, Fault>;
+    fn decode_reply(
+        &self,
+        server: ServerId<Self>,
+        frame: &[u8],
+    ) -> Result<Incoming<Reply<Self>, Self>, Fault>;
 
     /// Decodes and checks a frame from a caller. An error ends the connection.
     fn decode_request(
@@ -78,7 +82,7 @@ pub trait Policy: Clone + Send + Sync + 'static {
         request: Request<Self>,
     ) -> Result<Option<Request<Self>>, Fault>;
 
-    /// Whether peers would believe this node about the membership. If so, it announces every version to them.
+    /// Whether peers would listen to this node about the membership. If so, it announces every version to them.
     fn announces_membership(&self) -> bool;
 
     /// Whether this is a later version of the membership than `other`.
@@ -119,7 +123,7 @@ pub struct Cost {
 pub enum Incoming<T, P> {
     /// A message for the machine.
     Message(T),
-    /// A version of the membership, from a peer that is to be believed.
+    /// A version of the membership, that is to be believed.
     Membership(P),
     /// Something to drop without ending the connection.
     Ignored,

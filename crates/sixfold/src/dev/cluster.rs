@@ -207,7 +207,7 @@ impl Cluster {
             fs::write(self.new_file(), "").context("cannot note that the volume is new")?;
             AdminDir::create(&self.volume_file(), volume)?;
         } else if old.as_ref() != Some(&volume) {
-            volume.save(&self.volume_file())?;
+            AdminDir::rewrite(&self.volume_file(), volume)?;
         }
         if locking != self.locking() {
             replace_file(&self.dir.join("locking"), &locking.to_string(), 0o644)

@@ -2,20 +2,22 @@
 //!
 //! ```text
 //! volume.toml                 the newest description
-//! credentials/authority.pem   the key that signs credentials
+//! credentials/authority.pem   the key that signs credentials and descriptions
 //! credentials/NAME.pem        each credential that has been issued
 //! ```
 //!
 //! A command may be killed between any two writes, so each step is either skipped or harmless when it is run again.
+//!
+//! The folder may have been restored from a backup, so a command that changes the volume first learns what the servers have.
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use sixfold_cluster::{Access, Authority, Credential, Volume, credential_path, replace_file};
-use sixfold_protocol::access::{Principal, Role};
-use sixfold_protocol::{READ_QUORUM, ServerId, SetId};
+use sixfold_cluster::{Access, Authority, Credential, Volume, credential_path, credible, replace_file};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::{CredentialId, READ_QUORUM, ServerId, SetId};
 
 use crate::process::say;
 
@@ -26,6 +28,9 @@ const UNFINISHED: &str = "unfinished-volume.toml";
 
 /// The description that each server holds, or why it did not say.
 pub(crate) type Held = Vec<Result<Volume, String>>;
+
+/// Servers, and the texts of their new credentials.
+pub(crate) struct Appointed(Vec<(ServerId, String)>);
 
 pub(crate) struct AdminDir {
     file: PathBuf,
@@ -45,7 +50,8 @@ impl AdminDir {
         check_file()?;
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
         made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
-        let admin_dir = Self { file: file.into(), volume, authority, _lock: lock(file)? };
+        let admin_dir =
+            Self { file: file.into(), volume: authority.sign(volume), authority, _lock: lock(file)? };
         // Another command may have made a volume while this one waited for the lock.
         check_file()?;
         let unfinished = folder.join(UNFINISHED);
@@ -70,6 +76,15 @@ impl AdminDir {
         Ok(Self { file: file.into(), volume, authority, _lock })
     }
 
+    /// Writes a volume file for a volume that is not running, with a signature if the authority's key is at hand. Nodes
+    /// that all read this very file need none.
+    pub(crate) fn rewrite(file: &Path, volume: Volume) -> Result<()> {
+        match credential_path(file, AUTHORITY).exists() {
+            true => Self::open(file)?.adopt(volume),
+            false => Ok(volume.save(file)?),
+        }
+    }
+
     /// The newest description that this folder has.
     pub(crate) fn volume(&self) -> &Volume {
         &self.volume
@@ -92,9 +107,9 @@ impl AdminDir {
             "a name is made of letters, digits, and the marks - _ ."
         );
         let path = credential_path(&self.file, name);
-        match self.principal(name) {
-            Ok(old) if self.volume.has_revoked(old.credential) => Ok(false),
-            Ok(old) if old.role == role => Ok(true),
+        match Credential::load(&path) {
+            Ok(old) if old.is_revoked(&self.volume) => Ok(false),
+            Ok(old) if old.principal().role == role => Ok(true),
             _ if path.exists() => {
                 bail!("{} exists already; revoke it first, or choose another name", path.display())
             }
@@ -102,19 +117,30 @@ impl AdminDir {
         }
     }
 
-    /// The credentials with this role that have not been revoked, by name.
-    pub(crate) fn good_credentials(&self, role: Role) -> Result<Vec<(String, Principal)>> {
-        let principals = self
-            .names()?
-            .into_iter()
-            .filter_map(|name| self.principal(&name).ok().map(|principal| (name, principal)));
-        Ok(principals
-            .filter(|(_, principal)| principal.role == role && !self.volume.has_revoked(principal.credential))
-            .collect())
+    /// Adopts `next`, with a new credential for each of `servers`. Returns those credentials, for [`Self::hand_out`].
+    /// If they are lost meanwhile, the next try revokes them.
+    pub(crate) fn appoint(&mut self, mut next: Volume, servers: &[ServerId]) -> Result<Appointed> {
+        let appoint = |&server: &ServerId| (server, self.authority.appoint(server, &mut next));
+        let appointed = Appointed(servers.iter().map(appoint).collect());
+        self.adopt(next).map(|()| appointed)
     }
 
-    pub(crate) fn principal(&self, name: &str) -> Result<Principal> {
-        Ok(Credential::load(&credential_path(&self.file, name))?.principal())
+    pub(crate) fn hand_out(&self, Appointed(credentials): Appointed) -> Result<()> {
+        let path = |server| credential_path(&self.file, Role::Server(server));
+        credentials.into_iter().try_for_each(|(server, text)| write_secret(&path(server), &text))
+    }
+
+    /// The credentials in the folder that have this role and have not been revoked.
+    pub(crate) fn good_credentials(&self, role: Role) -> Result<Vec<(String, CredentialId)>> {
+        let good = |name: String| {
+            let credential = self.credential(&name).ok().filter(|it| !it.is_revoked(&self.volume))?;
+            (credential.principal().role == role).then(|| (name, credential.principal().credential))
+        };
+        Ok(self.names()?.into_iter().filter_map(good).collect())
+    }
+
+    pub(crate) fn credential(&self, name: &str) -> Result<Credential> {
+        Ok(Credential::load(&credential_path(&self.file, name))?)
     }
 
     /// The names of the credentials, in order.
@@ -136,18 +162,32 @@ impl AdminDir {
         (0..self.volume.open_sets() as u16).map(SetId).collect()
     }
 
-    /// Brings the file and the servers to the newest description that any of them has.
+    /// Brings the file and the servers to one description, which has all that any of them has.
     pub(crate) fn synchronize(&mut self) -> Result<Held> {
-        let held = self.access()?.publish();
-        if let Some(newer) = held.iter().flatten().find(|theirs| theirs.supersedes(&self.volume)) {
-            self.adopt(newer.clone())?;
-            return self.synchronize();
+        // The file may be from before there were signatures, or have been edited.
+        if self.authority.sign(self.volume.clone()) != self.volume {
+            self.adopt(self.volume.clone())?;
         }
-        Ok(held)
+        let (held, ours) = (self.access()?.publish(), &self.volume);
+        let is_news = |theirs: &&Volume| *theirs != ours && !ours.supersedes(theirs);
+        let next = match credible(&held).into_iter().find(is_news) {
+            None => return Ok(held),
+            Some(theirs) if theirs.supersedes(ours) => theirs.clone(),
+            Some(theirs) => {
+                eprintln!(
+                    "sixfold: warning: another copy of this folder has changed the volume too; merging the changes"
+                );
+                ours.merged_with(theirs)
+                    .context("cannot merge this folder's description with the servers'")?
+            }
+        };
+        self.adopt(next)?;
+        self.synchronize()
     }
 
-    /// Writes `volume` to the volume file. No server is told yet.
+    /// Signs `volume`, and writes it to the volume file. No server is told yet.
     pub(crate) fn adopt(&mut self, volume: Volume) -> Result<()> {
+        let volume = self.authority.sign(volume);
         volume.save(&self.file)?;
         self.volume = volume;
         Ok(())

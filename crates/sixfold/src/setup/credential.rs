@@ -44,9 +44,9 @@ pub(crate) fn run(args: Args<Command>) -> Result<()> {
         Command::Revoke { name, consent } => revoke(&mut admin_dir, &name, consent)?,
         Command::List => {
             for name in admin_dir.names()? {
-                let principal = admin_dir.principal(&name)?;
-                let note =
-                    if admin_dir.volume().has_revoked(principal.credential) { " (revoked)" } else { "" };
+                let credential = admin_dir.credential(&name)?;
+                let principal = credential.principal();
+                let note = if credential.is_revoked(admin_dir.volume()) { " (revoked)" } else { "" };
                 say(format_args!("{}  {:10} {name}{note}", principal.credential, principal.role.to_string()));
             }
         }
@@ -63,21 +63,30 @@ fn issue(admin_dir: &AdminDir, name: &str, role: Role) -> Result<bool> {
                 "server {server} has the credential {other}; use `sixfold volume replace` to give it another"
             );
         }
+        // A credential that this folder lacks may be in use all the same.
+        ensure!(
+            admin_dir.can_keep(name, role)?,
+            "use `sixfold volume replace` to give server {server} a credential"
+        );
     }
     admin_dir.issue(name, role)
 }
 
 fn revoke(admin_dir: &mut AdminDir, name: &str, consent: Consent) -> Result<()> {
-    let (principal, held) = (admin_dir.principal(name)?, admin_dir.synchronize()?);
-    // A server's credential is of use only in its own set.
+    let (principal, held) = (admin_dir.credential(name)?.principal(), admin_dir.synchronize()?);
+    let (volume, sets) = (admin_dir.volume(), admin_dir.open_sets());
     let server = if let Role::Server(server) = principal.role { Some(server) } else { None };
-    let server = server.filter(|&server| admin_dir.volume().address(server).is_some());
-    let mut sets = admin_dir.open_sets();
-    sets.retain(|&set| server.is_none_or(|server| server.set() == set));
-    if !admin_dir.volume().has_revoked(principal.credential) {
+    let server = server.filter(|&server| volume.address(server).is_some());
+    // The usual name stands for the server, which may have been given a credential that this folder lacks.
+    let appointed =
+        server.filter(|_| name == principal.role.to_string()).and_then(|it| volume.server_credential(it));
+    let credential = appointed.unwrap_or(principal.credential);
+    if volume.has_revoked(credential) {
+        say(format_args!("The credential {credential} was revoked already."));
+    } else {
         let loss = server.map(|server| risk::of_losing(admin_dir, server)).transpose()?.flatten();
         consent.ask(risk::of_going_unheard(&held, &sets, server).into_iter().chain(loss))?;
-        admin_dir.adopt(admin_dir.volume().with_revoked(principal.credential))?;
+        admin_dir.adopt(volume.with_revoked(credential))?;
     }
     admin_dir.publish(&sets)?;
     if let Some(server) = server {

@@ -95,21 +95,25 @@ fn replace(file: &Path, server: ServerId, address: String, consent: Consent) -> 
     ensure!(old.is_err(), "server {server} is still running; stop it first");
     let mut addresses = admin_dir.volume().addresses().to_vec();
     addresses[index] = address;
-    let revoked = admin_dir.good_credentials(role)?.into_iter().map(|(_, principal)| principal.credential);
-    let next =
-        revoked.fold(admin_dir.volume().with_addresses(&addresses)?, |next, old| next.with_revoked(old));
-    // The old server is shut out by revoking its credential, so fail now if that credential's file cannot be read.
-    admin_dir.principal(&role.to_string())?;
+    let mut next = admin_dir.volume().with_addresses(&addresses)?;
+    for (_, old) in admin_dir.good_credentials(role)? {
+        next = next.with_revoked(old);
+    }
+    // Fail now if the new credential's name is taken.
     admin_dir.can_keep(&role.to_string(), role)?;
 
-    // The old server must be shut out of its set before there can be a new one, unless the operator vouches for that.
-    let sets = Vec::from_iter(admin_dir.open_sets().into_iter().filter(|&set| set == server.set()));
-    let unheard = risk::of_going_unheard(&held, &sets, Some(server));
-    let must_hear = if unheard.is_empty() { &sets[..] } else { &[] };
+    // A server's credential is an admin's at every set. So the old one must be shut out of them all before there can be a
+    // new one, except where the operator vouches for that.
+    let mut must_hear = admin_dir.open_sets();
+    let unheard = risk::of_going_unheard(&held, &must_hear, Some(server));
+    must_hear.retain(|&set| risk::of_going_unheard(&held, &[set], Some(server)).is_empty());
     consent.ask(unheard.into_iter().chain(risk::of_losing(&admin_dir, server)?))?;
-    admin_dir.adopt(next)?;
-    admin_dir.publish(must_hear).context("the new server has no credential yet; run this command again")?;
-    admin_dir.issue(&role.to_string(), role)?;
+    let appointed = admin_dir.appoint(next, &[server])?;
+    admin_dir.publish(&must_hear).context("the new server has no credential yet; run this command again")?;
+    admin_dir.hand_out(appointed)?;
+    say(format_args!(
+        "Every earlier credential of server {server} is revoked, even one that was never used."
+    ));
     introduce(file, admin_dir.volume(), [server]);
     say("It fills itself from the others; `sixfold heal` shows how far it is.");
     Ok(())
@@ -122,17 +126,20 @@ fn add_set(file: &Path, addresses: &[String], consent: Consent) -> Result<()> {
     let mut waiting = admin_dir.volume().addresses().chunks(SET_SIZE).enumerate().skip(sets.len());
     let begun = waiting.find(|(_, theirs)| *theirs == addresses).map(|(set, _)| set);
     let added = SetId(begun.unwrap_or(admin_dir.volume().sets()) as u16);
-    if begun.is_none() {
-        let grown =
-            admin_dir.volume().with_addresses(&[admin_dir.volume().addresses(), addresses].concat())?;
-        for role in added.servers().map(Role::Server) {
-            admin_dir.can_keep(&role.to_string(), role)?;
+    let grown = [admin_dir.volume().addresses(), if begun.is_some() { &[] } else { addresses }].concat();
+    let (next, mut lacking) = (admin_dir.volume().with_addresses(&grown)?, Vec::new());
+    for server in added.servers() {
+        let role = Role::Server(server);
+        if !admin_dir.can_keep(&role.to_string(), role)? || begun.is_none() {
+            lacking.push(server);
         }
-        consent.ask(risk::of_going_unheard(&held, &sets, None))?;
-        admin_dir.adopt(grown)?;
     }
-    for role in added.servers().map(Role::Server) {
-        admin_dir.issue(&role.to_string(), role)?;
+    if begun.is_none() {
+        consent.ask(risk::of_going_unheard(&held, &sets, None))?;
+    }
+    if !lacking.is_empty() {
+        let appointed = admin_dir.appoint(next, &lacking)?;
+        admin_dir.hand_out(appointed)?;
     }
     introduce(file, admin_dir.volume(), added.servers());
     say("Then run `sixfold volume open`.");

@@ -1,71 +1,140 @@
 //! A credential that every server knows to be revoked must stay so.
 
 use std::fs;
-use std::process::{Command, Stdio};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::process::Command;
 
+use rustix::process::Signal;
 use sixfold_cluster::{Access, Credential, Volume};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::{SET_SIZE, ServerId};
 
-use crate::support::{Cluster, Node, PROGRAM};
+use crate::support::{Cluster, Node, Ran, eventually, sixfold};
+
+fn kept(cluster: &Cluster, server: usize) -> Option<Volume> {
+    Volume::load(&cluster.data(server).join("sixfold-volume.toml")).ok()
+}
+
+/// Copies the administrator's folder.
+fn copy_papers(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    Ran::new(
+        Command::new("cp").arg("-a").args(["volume.toml", "credentials"].map(|name| from.join(name))).arg(to),
+    )
+    .succeeded();
+}
+
+fn is_refused_by_all(access: &Access, servers: impl IntoIterator<Item = u16>) -> bool {
+    let refuses =
+        |server| access.offer(ServerId(server)).is_err_and(|fault| fault.to_string().contains("is revoked"));
+    servers.into_iter().all(refuses)
+}
 
 /// As in docs/DEPLOYMENT.md, a server has the volume file that it was installed with, and its newer one is on its disk.
+/// The thief is sure to reach the new disk's server first, because its peers are paused.
+fn replace_a_disk_after_a_revocation(cluster: &Cluster, installed: Vec<u8>, thief: &Access) {
+    let (revoked, others) = (kept(cluster, 0).unwrap(), [0, 1, 2, 4, 5].map(Node::Server));
+    // The thief's description has a higher version, and revokes the real clients. It may well list the thief.
+    let client = cluster.access(Role::Client).principal().credential;
+    let forged =
+        |from: &Volume| (0..100).fold(from.with_revoked(client), |next, _| next.with_insecure(false));
+    let thieves = [thief.volume(), &revoked].map(|from| thief.with_volume(forged(from)));
+    assert!(is_refused_by_all(&thieves[0], 0..6), "the credential is refused at first");
+
+    cluster.kill([Node::Server(3)]);
+    fs::remove_dir_all(cluster.data(3)).unwrap();
+    fs::write(cluster.volume_file(), installed).unwrap();
+    others.into_iter().for_each(|server| cluster.pause(server));
+    cluster.dev("start --servers").succeeded();
+    thieves.iter().for_each(|thief| drop(thief.offer(ServerId(3))));
+    others.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+
+    eventually("the server has a newer description", || kept(cluster, 3).is_some());
+    assert!((0..SET_SIZE).all(|server| kept(cluster, server).as_ref() == Some(&revoked)));
+    eventually("it refuses the thief", || is_refused_by_all(&thieves[0], 0..6));
+}
+
 #[test]
-#[ignore = "known issue: security-2"]
 fn a_revocation_outlasts_the_replacement_of_a_disk() {
     let cluster = Cluster::up("--sets 1 --mounts 0");
-    let installed = cluster.dir.join("installed.toml");
-    fs::copy(cluster.volume_file(), &installed).unwrap();
-    let thief = cluster.access(Role::Admin);
+    let (installed, thief) = (fs::read(cluster.volume_file()).unwrap(), cluster.access(Role::Admin));
     cluster.tool("credential revoke admin").succeeded();
-    assert_eq!(cluster.tool("volume show").succeeded().matches("has version 2").count(), SET_SIZE);
+    eventually("all have heard", || {
+        cluster.tool("volume show").succeeded().matches("has version 2").count() == SET_SIZE
+    });
+    replace_a_disk_after_a_revocation(&cluster, installed, &thief);
+}
 
-    // The thief's description has a higher version, revokes nobody but the real clients, and is offered again and again.
-    let mut forged = thief.volume().with_revoked(cluster.access(Role::Client).principal().credential);
-    forged = (0..100).fold(forged, |volume, _| volume.with_insecure(false));
-    let thief = thief.with_volume(forged);
-    assert!(thief.offer(ServerId(3)).is_err(), "the credential is refused at first");
+#[test]
+fn a_volume_from_before_signatures_keeps_its_revocations_and_is_signed_by_the_next_command() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    cluster.dev("down").succeeded();
+    let text = fs::read_to_string(cluster.volume_file()).unwrap();
+    let installed: String =
+        text.split_inclusive('\n').filter(|line| !line.starts_with("signature")).collect();
+    fs::write(cluster.volume_file(), &installed).unwrap();
+    let thief = cluster.access(Role::Admin);
+    let revoked = thief.volume().with_revoked(thief.principal().credential);
+    (0..SET_SIZE).for_each(|server| revoked.save(&cluster.data(server).join("sixfold-volume.toml")).unwrap());
+    cluster.dev("start --servers").succeeded();
+    replace_a_disk_after_a_revocation(&cluster, installed.into(), &thief);
 
-    // The thief races the other servers, so the disk is replaced several times.
-    cluster.kill([Node::Server(3)]);
-    for round in 1..=20 {
-        thread::sleep(Duration::from_millis(500));
-        fs::remove_dir_all(cluster.data(3)).unwrap();
-        let mut server = Command::new(PROGRAM);
-        server.args(["server", "--format", "--volume"]).arg(&installed);
-        server.arg("--credential").arg(cluster.credential("server-3")).arg("--data").arg(cluster.data(3));
-        let until = Instant::now() + Duration::from_secs(2);
-        let mut server = thread::scope(|scope| {
-            for _ in 0..16 {
-                scope.spawn(|| {
-                    while thief.offer(ServerId(3)).is_err() && Instant::now() < until {
-                        thread::sleep(Duration::from_millis(1));
-                    }
-                });
-            }
-            server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
-        });
-        thread::sleep(Duration::from_secs(1));
-        server.kill().and_then(|()| server.wait()).unwrap();
-
-        let kept = |server| Volume::load(&cluster.data(server).join("sixfold-volume.toml")).unwrap();
-        let state = |volume: Volume| (volume.version(), volume.has_revoked(thief.principal().credential));
-        let states = Vec::from_iter((0..SET_SIZE).map(kept).map(state));
-        assert_eq!(states, [(2, true); SET_SIZE], "(version, revoked) after replacement {round}");
-    }
+    let client = Credential::load(&cluster.credential("client")).unwrap();
+    assert_eq!(Access::fetch(&revoked.addresses()[..1], client).unwrap().volume(), &revoked);
+    // The administrator's file is still the one that was installed.
+    cluster.tool("volume show").succeeded();
+    let signed = Volume::load(&cluster.volume_file()).unwrap();
+    assert!(signed.supersedes(&revoked) && signed.version() == revoked.version());
+    eventually("all have it", || {
+        (0..SET_SIZE).all(|server| kept(&cluster, server).as_ref() == Some(&signed))
+    });
 }
 
 /// "The command succeeds once four servers of every set have it." A server's credential is an admin's at every set.
 #[test]
-#[ignore = "known issue: security-10"]
-fn revoking_a_servers_credential_waits_for_every_set() {
+fn revoking_or_replacing_a_server_waits_for_every_set() {
     let cluster = Cluster::up("--sets 2 --mounts 0");
-    let stolen = Credential::load(&cluster.credential("server-0")).unwrap();
-    let thief = Access::new(Volume::load(&cluster.volume_file()).unwrap(), stolen).unwrap();
-    assert!(thief.offer(ServerId(6)).is_ok(), "the other set admits it");
-    cluster.kill((SET_SIZE..2 * SET_SIZE).map(Node::Server));
-    let revoked = cluster.tool("credential revoke server-0").output;
-    assert!(!revoked.status.success(), "{}", String::from_utf8_lossy(&revoked.stdout));
+    assert!(cluster.access(Role::Server(ServerId(0))).offer(ServerId(6)).is_ok(), "the other set admits it");
+    cluster.kill((SET_SIZE..2 * SET_SIZE).chain([0]).map(Node::Server));
+    cluster
+        .tool("volume replace 0 spare")
+        .failed_with(&["too few servers of set 1", "nothing has been changed"]);
+    cluster
+        .tool("credential revoke server-0")
+        .failed_with(&["too few servers of set 1", "nothing has been changed"]);
+    cluster
+        .tool("credential revoke server-0 --force")
+        .failed_with(&["too few servers of set 1 have version 2"]);
+}
+
+#[test]
+fn a_restored_folder_revokes_a_servers_credential_that_it_never_had() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let (backup, role) = (cluster.dir.join("backup"), Role::Server(ServerId(3)));
+    copy_papers(&cluster.dir, &backup);
+    cluster.kill([Node::Server(3)]);
+    let replace = format!("volume replace 3 {} --force", cluster.access(role).volume().addresses()[3]);
+    cluster.tool(&replace).succeeded();
+    for command in [&replace, "credential revoke server-3 --force"] {
+        let last = cluster.access(role);
+        copy_papers(&backup, &cluster.dir);
+        cluster.tool(command).succeeded();
+        eventually("it is shut out", || is_refused_by_all(&last, [0, 1, 2, 4, 5]));
+    }
+    cluster.tool("credential issue server-3 --role server-3").failed_with(&["volume replace"]);
+}
+
+#[test]
+fn revocations_that_two_copies_of_the_folder_made_unawares_are_merged() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let (copy, thieves) =
+        (cluster.dir.join("copy"), [Role::Client, Role::ReadOnly].map(|role| cluster.access(role)));
+    copy_papers(&cluster.dir, &copy);
+    cluster.tool("credential revoke client").succeeded();
+    cluster.dev("down").succeeded();
+    let in_copy = |line: &str| sixfold(&format!("{line} --volume {{}}"), &[&copy.join("volume.toml")]);
+    in_copy("credential revoke read-only --force").failed_with(&["version 2"]);
+    cluster.dev("start --servers").succeeded();
+    in_copy("volume show").succeeded();
+    eventually("both are refused", || thieves.iter().all(|thief| is_refused_by_all(thief, 0..6)));
 }

@@ -1,0 +1,88 @@
+//! Which descriptions of the volume a node believes, and which credentials it then lets in.
+
+use std::fs;
+use std::path::Path;
+
+use sixfold_cluster::{Access, Authority, Credential, Volume};
+use sixfold_protocol::access::Role;
+use sixfold_protocol::{CredentialId, ServerId, VolumeId};
+use sixfold_transport::{Incoming, Outgoing, Policy};
+
+const ID: VolumeId = VolumeId(1);
+
+fn first_version() -> Volume {
+    Volume::new(ID, &Vec::from_iter((1..=6).map(|port| format!("host:{port}")))).unwrap()
+}
+
+/// Whether `node` goes by a description that `server` has shown it.
+fn believes(node: &Access, server: u16, volume: &Volume) -> bool {
+    let mut frame = Vec::new();
+    node.with_volume(volume.clone()).encode(Outgoing::Membership, &mut frame);
+    matches!(node.decode_reply(ServerId(server), &frame), Ok(Incoming::Membership(new)) if new.supersedes(node))
+}
+
+/// Passes text through a file, as an operator would.
+fn load<T>(name: &str, text: &str, load: impl FnOnce(&Path) -> T) -> T {
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}-{}", sixfold_transport::random()));
+    fs::write(&path, text).unwrap();
+    let loaded = load(&path);
+    fs::remove_file(path).unwrap();
+    loaded
+}
+
+fn edited(volume: &Volume, from: &str, to: &str) -> Volume {
+    load("volume", "", |path| {
+        volume.save(path).unwrap();
+        fs::write(path, fs::read_to_string(path).unwrap().replace(from, to)).unwrap();
+        Volume::load(path).unwrap()
+    })
+}
+
+#[test]
+fn a_signed_description_gives_way_only_to_a_signed_one_that_keeps_its_revocations() {
+    let authority = Authority::generate(ID);
+    let own = authority.sign(first_version().with_revoked(CredentialId(7)));
+    let node = Access::new(own.clone(), authority.issue_in_memory(Role::Client)).unwrap();
+    let next = own.with_revoked(CredentialId(8));
+    let signed = authority.sign(next.clone());
+    for forged in [
+        next.clone(),
+        Authority::generate(ID).sign(next),
+        edited(&signed, "version = 3", "version = 4"),
+        edited(&signed, "host:1", "thief:1"),
+        edited(&signed, "0008", "0009"),
+        edited(&signed, "insecure = false", "insecure = true"),
+        authority.sign(first_version().with_sets_open().with_sets_open()),
+    ] {
+        assert!((0..6).all(|server| !believes(&node, server, &forged)), "{forged:?}");
+    }
+    assert!(believes(&node, 0, &edited(&signed, "nothing", "")));
+}
+
+#[test]
+fn a_volume_from_before_signatures_takes_the_word_of_three_servers() {
+    let authority = Authority::generate(ID);
+    let node = Access::new(first_version(), authority.issue_in_memory(Role::Client)).unwrap();
+    let next = first_version().with_revoked(CredentialId(7));
+    assert!(!believes(&node, 5, &next.with_sets_open()));
+    assert_eq!(
+        [0, 0, 0, 1, 2].map(|server| believes(&node, server, &next)),
+        [false, false, false, false, true]
+    );
+    assert!(believes(&node, 0, &authority.sign(first_version())));
+}
+
+#[test]
+fn an_appointment_shuts_out_every_earlier_credential_and_no_later_one() {
+    let (authority, server) = (Authority::generate(ID), ServerId(3));
+    let appoint = |volume: &Volume| {
+        let mut next = volume.with_sets_open();
+        let text = authority.appoint(server, &mut next);
+        (next, load("credential", &text, Credential::load).unwrap())
+    };
+    let unrecorded = authority.issue_in_memory(Role::Server(server));
+    let (second, first_appointed) = appoint(&first_version());
+    let (third, second_appointed) = appoint(&second);
+    let refused = |volume| [&unrecorded, &first_appointed, &second_appointed].map(|it| it.is_revoked(volume));
+    assert_eq!((refused(&second), refused(&third)), ([true, false, false], [true, true, false]));
+}

@@ -129,3 +129,11 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-revocation-undone](bug-revocation-undone.md) | A revoked admin credential took the volume over when a disk was replaced |
 | [bug-server-revoked-in-one-set](bug-server-revoked-in-one-set.md) | Revoking a server succeeded while a whole set had not heard |
 | [bug-two-credentials-for-a-server](bug-two-credentials-for-a-server.md) | `volume replace` from a restored folder left the old server valid |
+| [bug-forged-wal-batches](bug-forged-wal-batches.md) | A user's bytes passed for WAL batches, and all six stores started empty |
+| [bug-torn-index-edit](bug-torn-index-edit.md) | A power cut during a checkpoint made a server discard its store |
+| [bug-lost-wal](bug-lost-wal.md) | An emptied WAL went unnoticed |
+| [bug-lost-extent-files](bug-lost-extent-files.md) | `heal` passed a store whose extent files were gone |
+| [bug-sparse-file-written-twice](bug-sparse-file-written-twice.md) | Writing a sparse file twice stopped the whole set |
+| [bug-slow-disk-memory](bug-slow-disk-memory.md) | A server with a slow disk grew without bound |
+| [bug-readable-store](bug-readable-store.md) | Any local user could read a server's files |
+| [bug-deleted-rows](bug-deleted-rows.md) | Deleted rows slowed every scan, and kept their room |

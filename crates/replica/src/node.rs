@@ -251,8 +251,21 @@ impl Node {
         while let Some((inode, stripes)) = self.store.poll_damaged() {
             self.backlog.note_damage(inode, stripes);
         }
+        self.verify_fragments();
         self.outbox.move_to(actions);
         Ok(self.next_tick())
+    }
+
+    /// Has a store that has lost data read all the fragments that it keeps, no faster than the bad ones are rebuilt.
+    fn verify_fragments(&mut self) {
+        if self.peering.loss().is_some() {
+            self.store.distrust_fragments();
+        } else if self.backlog.count_repairable() == 0 {
+            self.store.handle_repaired();
+        }
+        if self.backlog.has_room_for_damage() {
+            self.store.verify_more();
+        }
     }
 
     fn tick(&mut self) -> Result<()> {

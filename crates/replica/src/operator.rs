@@ -18,7 +18,8 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
     Health {
         participation: cx.peering.participation(),
         loss: cx.peering.loss(),
-        finished_pass: backlog.finished_pass(),
+        // A pass compares only versions, so it vouches for no fragment.
+        finished_pass: if cx.store.is_unverified() { 0 } else { backlog.finished_pass() },
         behind: backlog.size(),
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),

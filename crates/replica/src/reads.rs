@@ -122,9 +122,10 @@ impl Reads {
             Want::Items(keys) if keys.start < keys.end => {
                 cx.store.items(inode, at, keys)?.map(|read| read.map(Data::Items))
             }
-            Want::Extents(from) => {
-                cx.store.extents(inode, at, from)?.map(|read| read.map(|(all, end)| Data::Extents(all, end)))
-            }
+            Want::Extents(from) => cx
+                .store
+                .extents(inode, at, from..u64::MAX)?
+                .map(|read| read.map(|(all, end)| Data::Extents(all, end))),
             Want::Fragments(stripes) if !stripes.is_empty() => {
                 cx.store.fragments(inode, at, stripes)?.map(|read| {
                     if read.count() >= LARGE_READ_FRAGMENTS {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rangemap::RangeSet;
 use sixfold_format::Form;
 use sixfold_protocol::InodeId;
@@ -23,7 +24,8 @@ use crate::format::{
 use crate::lookup::Lookups;
 use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
-use crate::span::{Dead, Place, Spans, not_empty};
+use crate::segments::SegmentChanges;
+use crate::span::{Dead, Place, Span, Spans, not_empty};
 use crate::storage::Storage;
 use crate::tombstones::QueueChange;
 use crate::wal_batch::Start;
@@ -51,6 +53,8 @@ pub(crate) struct Mark {
     pub queued_tombstones: Range<u64>,
     /// The key at which the scrub goes on.
     pub scrub_cursor: Vec<u8>,
+    /// The [seal](crate::wal_batch::Seal) of the batches from `start` on. A new store has none, and nor has format 7.
+    pub wal_secret: Option<u64>,
 }
 
 pub(crate) struct Checkpoint {
@@ -99,7 +103,8 @@ impl Checkpoint {
     /// After an error it can be run again.
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let (pack, dead) = (Pack::at(self.room.start), self.memtable.dead().clone());
-        let mut writes = Writes { storage, batch: Batch::new(), pack, dead };
+        let mut writes =
+            Writes { storage, batch: Batch::new(), pack, dead, segments: SegmentChanges::default() };
         for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
             writes.add_items(inode, delta)?;
@@ -113,6 +118,7 @@ impl Checkpoint {
         mark.freed.extend(freed.iter().cloned());
         mark.freed.truncate(FREED_NOTED_MAX);
         writes.set::<format::Mark>(row::mark(), Some(&mark));
+        writes.segments.write(storage, &mut writes.batch)?;
 
         writes.pack.write(storage)?;
         self.lookups.complete(storage)?;
@@ -130,12 +136,19 @@ impl Checkpoint {
     }
 }
 
+/// The rows in which a span is stored.
+pub(crate) fn span_rows(inode: InodeId, span: &Span) -> impl Iterator<Item = (Vec<u8>, Option<Bytes>)> {
+    let parts = span.parts(row::SPAN_STRIPES_MAX);
+    parts.map(move |part| (row::span(inode, part.stripes.end), Some(format::Span::to_bytes(&part))))
+}
+
 /// What a checkpoint is about to write.
 struct Writes<'a> {
     storage: &'a Storage,
     batch: Batch,
     pack: Pack,
     dead: Dead,
+    segments: SegmentChanges,
 }
 
 impl Writes<'_> {
@@ -190,21 +203,21 @@ impl Writes<'_> {
             Older::Absent => RangeSet::new(),
         };
         let mut spans = Spans::default();
-        for old in covered.into_iter().flat_map(|stripes| self.storage.spans(inode, stripes)) {
-            let old = old?;
+        self.storage.spans_in(inode, &covered, |old| {
             self.batch.insert(row::span(inode, old.stripes.end), None);
-            if delta.older() == Older::Cleared {
-                self.dead.extend(old.addresses());
-            } else {
-                // A row that overlaps two covered ranges comes twice, and then hides only itself.
-                spans.cover(old, drop);
-            }
-        }
-        for span in delta.spans().iter() {
-            spans.cover(self.pack.add(inode, span), |hidden| self.dead.insert(hidden));
+            spans.cover(old, drop);
+        })?;
+        let cleared = (delta.older() == Older::Cleared).then(|| Span::hole(0..u64::MAX));
+        for span in cleared.into_iter().chain(delta.spans().iter()) {
+            let span = self.pack.add(inode, span);
+            self.segments.add(&span);
+            spans.cover(span, |hidden| {
+                self.segments.remove(hidden.clone());
+                self.dead.insert(hidden);
+            });
         }
         for span in spans.iter().filter(|span| span.place != Place::Hole) {
-            self.set::<format::Span>(row::span(inode, span.stripes.end), Some(&span));
+            self.batch.extend(span_rows(inode, &span));
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! What a store needs from a disk: a few flat files, and one ordered index.
 
+mod edit_log;
 mod folder;
 mod lsm;
 
@@ -77,6 +78,8 @@ pub trait Disk: Send + Sync + 'static {
     fn open_index(&self) -> Result<Box<dyn Index>>;
     /// Moves all files and the closed index out of the way in one step, beside any that were set aside before.
     fn set_aside(&self) -> io::Result<()>;
+    /// Whether anything has been set aside, and not deleted.
+    fn has_aside(&self) -> io::Result<bool>;
     /// Deletes all that was set aside.
     fn discard_aside(&self) -> io::Result<()>;
     /// The size of the disk, and all that is free on it.
@@ -99,6 +102,8 @@ pub trait Index: Send + Sync {
     fn commit(&self, batch: Batch) -> Result<()>;
     /// Does whatever keeps the index small and quick. It may run alongside a commit.
     fn compact(&self) -> Result<()>;
+    /// Whether a compaction that is due or under way will free the room of deleted rows.
+    fn is_purging(&self) -> bool;
 }
 
 /// A buffer of whole blocks that is aligned as direct I/O needs.

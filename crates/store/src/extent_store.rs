@@ -190,10 +190,14 @@ pub(crate) fn read(
 
 /// The files that have `addresses`, each with the offsets in it.
 pub(crate) fn segments(addresses: Range<u64>) -> impl Iterator<Item = (FileName, Range<u64>)> {
+    numbered_segments(addresses).map(|(number, offsets)| (FileName::Segment(number), offsets))
+}
+
+pub(crate) fn numbered_segments(addresses: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
     (addresses.start / SEGMENT..addresses.end.div_ceil(SEGMENT)).filter_map(move |number| {
         let base = number * SEGMENT;
         let offsets = addresses.start.saturating_sub(base)..SEGMENT.min(addresses.end - base);
-        (!offsets.is_empty()).then_some((FileName::Segment(number), offsets))
+        (!offsets.is_empty()).then_some((number, offsets))
     })
 }
 

@@ -6,6 +6,7 @@
 pub(crate) mod row;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use sixfold_format::{Blob, Flaw, Form, Map, Reader, Shared, Sink, forms};
 use sixfold_protocol::{FRAGMENT, STRIPE, entry, generation, id, item, metadata, runs};
@@ -13,16 +14,16 @@ use sixfold_protocol::{FRAGMENT, STRIPE, entry, generation, id, item, metadata, 
 use crate::disk::Disk;
 use crate::error::Result;
 use crate::span::Place;
-use crate::{Identity, checkpoint, record, replicas, span, state, wal_batch};
+use crate::{Identity, checkpoint, migrate, record, replicas, segments, span, state, superblock, wal_batch};
 
 /// Brings a store from one version to the next, before anything else reads it. The new version is recorded only
 /// afterwards, so after a crash a migration runs again, and must cope with what it has done already.
-pub(crate) type Migration = fn(&dyn Disk, Identity) -> Result<()>;
+pub(crate) type Migration = fn(&Arc<dyn Disk>, Identity) -> Result<()>;
 
 /// The first version that can be read.
 pub(crate) const OLDEST_FORMAT: u32 = 7;
 /// One migration for each version after [`OLDEST_FORMAT`], in order.
-pub(crate) const MIGRATIONS: &[Migration] = &[|_, _| Ok(())];
+pub(crate) const MIGRATIONS: &[Migration] = &[migrate::to_format_8];
 /// The version of all that a store writes, including the state machine's values, which it keeps as opaque bytes.
 pub const FORMAT: u32 = OLDEST_FORMAT + MIGRATIONS.len() as u32;
 
@@ -80,13 +81,18 @@ forms! {
     /// The row that the last checkpoint left for a restart.
     pub(crate) struct Mark for checkpoint::Mark {
         0 start: Start, 1 serial: u64, 2 extent_store_end: u64, 3 freed: Vec<Range<u64>>, 4 stranded_bytes: u64,
-        5 counts: Counts, 6 queued_tombstones: Range<u64>, 7 scrub_cursor: Vec<u8>,
+        5 counts: Counts, 6 queued_tombstones: Range<u64>, 7 scrub_cursor: Vec<u8>, 8 wal_secret: Option<u64>,
     }
+    pub(crate) struct SegmentRow for segments::SegmentRow { 0 number: u64, 1 live_bytes: u64, 2 length: u64 }
     struct Start for wal_batch::Start { 0 file: bool, 1 number: u64 }
     struct Counts for replicas::Counts {
         0 inodes: u64, 1 files: u64, 2 tombstones: u64, 3 quarantined: u64, 4 unsettled_bytes: u64,
     }
 
+    pub(crate) struct NumberedSuperblock for superblock::NumberedSuperblock {
+        0 number: u64, 1 superblock: Superblock, 2 notes: Option<Notes>,
+    }
+    struct Notes for superblock::Notes { 0 wal_synced_below: u64, 1 is_unverified: bool }
     pub(crate) struct Superblock for generation::Superblock {
         0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6],
     }

@@ -4,6 +4,7 @@
 //! bit never passes for another server or version, and never makes a store take over a stranger's data.
 
 use std::fmt;
+use std::sync::Arc;
 
 use sixfold_protocol::{ServerId, VolumeId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -42,8 +43,8 @@ impl Identity {
 
     /// Returns whether the disk has a label that can be read, and if so brings the store up to the newest format.
     /// A store of another server, or of a format that `migrations` do not cover, is an error and is not written to.
-    pub(crate) fn check_and_migrate(self, disk: &dyn Disk, migrations: &[Migration]) -> Result<bool> {
-        let block = Blocks::read(disk, FileName::Identity, BLOCK)?;
+    pub(crate) fn check_and_migrate(self, disk: &Arc<dyn Disk>, migrations: &[Migration]) -> Result<bool> {
+        let block = Blocks::read(&**disk, FileName::Identity, BLOCK)?;
         let Some((format, found)) = block.chunks_exact(SECTOR).find_map(Self::parse) else {
             return Ok(false);
         };
@@ -97,7 +98,7 @@ mod tests {
         disk
     }
 
-    fn has_format(disk: &FolderDisk, format: u32) -> bool {
+    fn has_format(disk: &dyn Disk, format: u32) -> bool {
         *Blocks::read(disk, FileName::Identity, BLOCK).unwrap() == *IDENTITY.block(format)
     }
 
@@ -123,10 +124,10 @@ mod tests {
         let succeed: Migration = |_, _| Ok(());
         let fail: Migration = |_, _| Err(std::io::Error::other("cut short").into());
         let folder = tempfile::tempdir().unwrap();
-        let disk = disk_of(&folder, OLDEST_FORMAT);
+        let disk: Arc<dyn Disk> = Arc::new(disk_of(&folder, OLDEST_FORMAT));
         assert!(IDENTITY.check_and_migrate(&disk, &[succeed, fail, succeed]).is_err());
-        assert!(has_format(&disk, OLDEST_FORMAT + 1));
+        assert!(has_format(&*disk, OLDEST_FORMAT + 1));
         assert!(IDENTITY.check_and_migrate(&disk, &[fail, succeed, succeed]).unwrap());
-        assert!(has_format(&disk, OLDEST_FORMAT + 3));
+        assert!(has_format(&*disk, OLDEST_FORMAT + 3));
     }
 }

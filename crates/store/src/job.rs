@@ -11,11 +11,12 @@ use crate::reclaim::Punch;
 use crate::scrub::Step;
 use crate::storage::Storage;
 use crate::superblock::NumberedSuperblock;
+use crate::verify;
 use crate::wal_batch::WalBatch;
 
 /// Blocking work for a store. Several jobs may run at once and finish in any order.
 ///
-/// At most one WAL batch, two writes of bulk fragments, two prefetches and seven background jobs are out at a time. The caller must
+/// At most one WAL batch, two writes of bulk fragments, two prefetches and eight background jobs are out at a time. The caller must
 /// not let a background job hold up an [urgent](Self::is_urgent) one.
 pub struct Job {
     storage: Arc<Storage>,
@@ -38,6 +39,7 @@ pub(crate) enum Work {
     Punch(Punch),
     Scrub(Step),
     Repack(Step),
+    Verify(verify::Step),
     Superblock(Box<NumberedSuperblock>),
     /// Deletes the files that were set aside, because the store needs their room.
     Discard,
@@ -79,6 +81,7 @@ impl Work {
             Self::Prefetch(prefetch) => prefetch.run(storage),
             Self::Punch(punch) => Ok(punch.run(storage.disk())?),
             Self::Scrub(step) | Self::Repack(step) => step.run(storage),
+            Self::Verify(step) => step.run(storage),
             Self::Superblock(superblock) => superblock.write(storage),
             Self::Discard => Ok(storage.disk().discard_aside()?),
         }

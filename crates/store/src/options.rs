@@ -62,6 +62,11 @@ impl Options {
         16 * self.wal_bytes.min(SMALL_WAL_BYTES)
     }
 
+    /// This many bytes of bulk fragments may wait in memory for a slow disk.
+    pub(crate) fn unwritten_bytes_max(&self) -> u64 {
+        self.wal_bytes_max()
+    }
+
     /// Deleting this many bytes of fragments brings the next checkpoint forward.
     pub(crate) fn much_deleted_bytes(&self) -> u64 {
         self.wal_bytes.min(SMALL_WAL_BYTES)

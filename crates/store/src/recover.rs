@@ -63,6 +63,8 @@ pub(crate) fn recover<T>(
 ) -> Result<T> {
     let open = |blank| resume(Recovered::read(disk.clone(), identity, options, blank)?);
     match open(format.map(|format| with_loss((format == Format::Replacement).then_some(Loss::Empty)))) {
+        // The last process has ended between the two steps below.
+        Err(StoreError::Unformatted) if disk.has_aside()? => open(Some(with_loss(Some(Loss::Damaged)))),
         Err(StoreError::Damaged(why)) => {
             tracing::error!(why, "the store is damaged; setting its files aside and starting empty");
             disk.set_aside()?;
@@ -84,7 +86,7 @@ impl Recovered {
         options: &Options,
         blank: Option<Superblock>,
     ) -> Result<Self> {
-        let has_identity = identity.check_and_migrate(&*disk, MIGRATIONS)?;
+        let has_identity = identity.check_and_migrate(&disk, MIGRATIONS)?;
         let files = disk.files()?;
         let is_new = files.iter().all(|&file| file == FileName::Identity);
         let damaged = |why: &str| Err(StoreError::Damaged(why.into()));
@@ -101,26 +103,34 @@ impl Recovered {
             None if is_new => Mark::default(),
             None => return damaged("the index is empty, and the WAL is not"),
         };
-        let blank = blank.filter(|_| is_new && mark.counts.inodes == 0);
-        let mut superblock = SuperblockFile::read(&storage, blank.unwrap_or(with_loss(Some(Loss::Damaged))))?;
+        // The power may have failed while the store was being formatted. The WAL's files are made last.
+        let is_unused = mark.counts.inodes == 0
+            && files.iter().all(|file| matches!(file, FileName::Identity | FileName::Superblock));
+        let fallback = match is_unused {
+            true => blank.unwrap_or(with_loss(Some(Loss::Empty))),
+            false => with_loss(Some(Loss::Damaged)),
+        };
+        let mut superblock = SuperblockFile::read(&storage, fallback)?;
 
-        let wal_files = WalFiles::read(&storage)?;
-        let replay = wal_files.replay(mark.start)?;
+        let wal_files = WalFiles::read(&storage, mark.wal_secret)?;
+        let replay = wal_files.replay(mark.start, superblock.notes().map(|notes| notes.wal_synced_below))?;
         if replay.cut_short {
             // This is synced first. Once the WAL has started afresh, nothing else would show the loss.
-            superblock.write_now(
-                Superblock { loss: Some(Loss::Damaged), ..superblock.synced().clone() },
-                &storage,
-            )?;
+            superblock.write_damaged(&storage)?;
             tracing::error!("the WAL is damaged; going back to the last record before the damage");
             if let Err(error) = wal_files.copy_aside(storage.disk()) {
                 tracing::error!(%error, "cannot keep a copy of the damaged WAL");
             }
         }
+        // The first checkpoint stores a new secret, before any batch is sealed with it.
+        let secret = mark
+            .wal_secret
+            .map_or_else(getrandom::u64, Ok)
+            .map_err(|error| io::Error::other(error.to_string()))?;
         let mut recovered = Self {
             replicas: Replicas::open(storage.clone(), &mark, options.cached_replicas)?,
             memtables: Memtables::default(),
-            wal: Wal::new(replay.next, wal_files.lengths()),
+            wal: Wal::new(secret, replay.next, wal_files.lengths()),
             extent_store: ExtentStore::new(mark.extent_store_end),
             storage,
             superblock,
@@ -137,7 +147,8 @@ impl Recovered {
             FileName::Segment(number) => Some((number + 1) * SEGMENT),
             _ => None,
         });
-        let files_end = segment_ends.fold(self.mark.extent_store_end, u64::max);
+        // Writing on in a segment that has been lost would make a file of that name again, and hide the loss.
+        let files_end = segment_ends.fold(self.mark.extent_store_end.next_multiple_of(SEGMENT), u64::max);
         let mut placed = RangeSet::new();
         for bytes in records {
             let logged = self.storage.decode::<format::LoggedRecord>(bytes)?;

@@ -66,6 +66,12 @@ impl Span {
         (!part.is_empty()).then(|| self.part(part))
     }
 
+    /// The span in parts of at most `count` stripes.
+    pub(crate) fn parts(&self, count: u64) -> impl Iterator<Item = Self> {
+        let starts = self.stripes.clone().step_by(count as usize);
+        starts.map(move |start| self.part(start..self.stripes.end.min(start.saturating_add(count))))
+    }
+
     /// The part of the span that has `stripes`, all of which must be in the span.
     fn part(&self, stripes: Range<u64>) -> Self {
         let (from, to) = (stripes.start - self.stripes.start, stripes.end - self.stripes.start);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use sixfold_format::Form;
 use sixfold_protocol::InodeId;
 
@@ -76,8 +77,34 @@ impl Storage {
 
     /// The whole of each span in the index that has any of `stripes`.
     pub(crate) fn spans(&self, inode: InodeId, stripes: Range<u64>) -> impl Iterator<Item = Result<Span>> {
-        let spans = self.values::<format::Span>(row::spans_from(inode, stripes.start));
+        let spans = self.values::<format::Span>(row::spans(inode, &stripes));
         spans.take_while(move |span| !matches!(span, Ok(span) if span.stripes.start >= stripes.end))
+    }
+
+    /// Gives `found` the whole of each span in the index that has any of `stripes`, once.
+    ///
+    /// A search passes the deleted rows up to the next live one. The next search begins where that one has ended, so that
+    /// many ranges close together do not each pass the same rows.
+    pub(crate) fn spans_in(
+        &self,
+        inode: InodeId,
+        stripes: &RangeSet<u64>,
+        mut found: impl FnMut(Span),
+    ) -> Result<()> {
+        let mut searched = 0;
+        for range in stripes.iter() {
+            let keys = row::spans(inode, &(searched.max(range.start)..range.end));
+            searched = range.end.saturating_add(row::SPAN_STRIPES_MAX);
+            for span in self.values::<format::Span>(keys) {
+                let span = span?;
+                if span.stripes.start >= range.end {
+                    searched = span.stripes.end - 1;
+                    break;
+                }
+                found(span);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn commit(&self, batch: Batch) -> Result<()> {
@@ -87,6 +114,10 @@ impl Storage {
 
     pub(crate) fn compact(&self) -> Result<()> {
         self.checked(self.index.compact())
+    }
+
+    pub(crate) fn is_purging(&self) -> bool {
+        self.index.is_purging()
     }
 
     pub(crate) fn decode<F: Form>(&self, bytes: &[u8]) -> Result<F::Live> {

@@ -28,11 +28,14 @@ use crate::replicas::{InventoryRows, Replicas};
 use crate::schedule::{CheckpointTimer, JobQueue};
 use crate::scrub::{Repacker, Scrubber};
 use crate::storage::{Storage, check_key};
-use crate::superblock::SuperblockFile;
+use crate::superblock::{Notes, SuperblockFile};
+use crate::verify::Verifier;
 use crate::view::View;
 use crate::wal::Wal;
+use crate::wal_batch::WalFiles;
 use crate::{
     Counts, Format, Identity, Options, Patch, Position, Read, Replica, TombstoneBatch, WalRecord, read,
+    segments,
 };
 
 /// A page of extents takes at most this many spans from each memtable, and from the index.
@@ -60,6 +63,7 @@ pub struct Store {
     prefetcher: Prefetcher,
     scrubber: Scrubber,
     repacker: Repacker,
+    verifier: Verifier,
     timer: CheckpointTimer,
     jobs: JobQueue,
     capacity: Capacity,
@@ -115,6 +119,7 @@ impl Store {
             capacity: Capacity::new(space, options.reserve_bytes),
             storage,
             options: options.for_disk(space.total_bytes),
+            verifier: Verifier::new(superblock.notes().is_some_and(|notes| notes.is_unverified)),
             superblock,
             replicas,
             memtables,
@@ -134,15 +139,26 @@ impl Store {
         let mut checkpoint = store.freeze();
         checkpoint.run(&store.storage)?;
         store.finish_checkpoint(checkpoint);
-        // A superblock shows that the index has had a checkpoint, so it is written second. Both of its blocks get
-        // their room now, so that a full disk cannot later keep the store from noting that it has lost data.
-        let mut superblock = store.superblock.synced().clone();
-        superblock.history.end_run(store.wal.next_batch());
-        for _ in 0..2 {
-            store.superblock.write_now(superblock.clone(), &store.storage)?;
-        }
+        segments::check(&store.storage, &mut store.superblock)?;
+        store.begin_run()?;
         store.stats = Stats::default();
         Ok(store)
+    }
+
+    /// A superblock shows that the index has had a checkpoint, so it is written after the first. Both of its blocks get
+    /// their room now, so that a full disk cannot later keep the store from noting that it has lost data.
+    ///
+    /// A WAL with no superblock is damage, and so are notes with no WAL. So the WAL's files are made between the two.
+    fn begin_run(&mut self) -> Result<()> {
+        let mut superblock = self.superblock.synced().clone();
+        superblock.history.end_run(self.wal.next_batch());
+        self.superblock.write_now(superblock.clone(), self.superblock.notes(), &self.storage)?;
+        WalFiles::create(self.storage.disk())?;
+        self.superblock.write_now(superblock, Some(self.notes()), &self.storage)
+    }
+
+    fn notes(&self) -> Notes {
+        Notes { wal_synced_below: self.wal.synced_below(), is_unverified: self.is_unverified() }
     }
 
     /// Applies a record at once, and queues it to be synced.
@@ -228,12 +244,15 @@ impl Store {
         Ok(self.view(inode, at)?.map(|(view, lookups)| view.items(keys, lookups)))
     }
 
-    /// Prepares to read the first extents from stripe `from` on.
-    pub fn extents(&mut self, inode: InodeId, at: Version, from: u64) -> Result<Option<Deferred<Extents>>> {
+    /// Prepares to read the first extents in `stripes`.
+    pub fn extents(
+        &mut self,
+        inode: InodeId,
+        at: Version,
+        stripes: Range<u64>,
+    ) -> Result<Option<Deferred<Extents>>> {
         let Some((view, lookups)) = self.view(inode, at)? else { return Ok(None) };
-        Ok(Some(
-            view.spans(from..u64::MAX, PAGE_SPANS, lookups).map(|(spans, end)| (read::extents(&spans), end)),
-        ))
+        Ok(Some(view.spans(stripes, PAGE_SPANS, lookups).map(|(spans, end)| (read::extents(&spans), end))))
     }
 
     /// Prepares to read the fragments of `stripes`.
@@ -257,6 +276,29 @@ impl Store {
     /// Fragments that a read or the scrub found bad. They may have been overwritten since.
     pub fn poll_damaged(&mut self) -> Option<(InodeId, Range<u64>)> {
         self.storage.poll_bad_fragments()
+    }
+
+    /// Makes the store [unverified](Self::is_unverified), also across restarts, because something has happened to its folder.
+    pub fn distrust_fragments(&mut self) {
+        self.verifier.begin();
+    }
+
+    /// Whether the store may have bad fragments that have not been reported and dealt with.
+    pub fn is_unverified(&self) -> bool {
+        self.verifier.is_active()
+    }
+
+    /// Has a job read the next fragments of an unverified store, unless one is doing so. The bad ones are
+    /// [reported](Self::poll_damaged).
+    pub fn verify_more(&mut self) {
+        if let Some(step) = self.verifier.poll_step(self.reclaimer.guard()) {
+            self.jobs.push(Work::Verify(step));
+        }
+    }
+
+    /// Takes note that all reported fragments have been dealt with. If none is left to read, the store is verified.
+    pub fn handle_repaired(&mut self) {
+        self.verifier.end_if_all_read();
     }
 
     /// For each bucket, a digest of its [`inventory`](Self::inventory): last versions and partial marks.
@@ -324,7 +366,7 @@ impl Store {
 
     /// Begins to write a superblock, unless the disk has it already or another is being written.
     pub fn write_superblock(&mut self, superblock: &Superblock) {
-        if let Some(next) = self.superblock.begin_write(superblock) {
+        if let Some(next) = self.superblock.begin_write(superblock, self.notes()) {
             self.jobs.push(Work::Superblock(Box::new(next)));
         }
     }
@@ -342,9 +384,11 @@ impl Store {
         Space { total_bytes, free_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming() }
     }
 
-    /// Whether anything at all may be logged: not if the reserve is nearly gone, or checkpoints lag far behind.
+    /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.
     pub fn has_room(&self) -> bool {
-        self.unclaimed().is_above_floor() && self.wal.bytes() < self.options.wal_bytes_max()
+        self.unclaimed().is_above_floor()
+            && self.wal.bytes() < self.options.wal_bytes_max()
+            && self.extent_store.unwritten_bytes() < self.options.unwritten_bytes_max()
     }
 
     /// The settings with which the store was opened.
@@ -441,6 +485,7 @@ impl Store {
                 let spans = self.repacker.handle_step(step);
                 self.rewrite(spans)?;
             }
+            Work::Verify(step) => self.verifier.handle_step(step),
             Work::Superblock(written) => self.superblock.handle_written(*written),
             Work::Discard => {}
         }
@@ -479,6 +524,7 @@ impl Store {
             counts: self.replicas.counts(),
             queued_tombstones: tombstones.rows.clone(),
             scrub_cursor: self.scrubber.cursor().to_vec(),
+            wal_secret: Some(self.wal.secret()),
         };
         self.timer.handle_checkpoint_begun();
         Checkpoint::new(
@@ -516,7 +562,10 @@ impl Store {
 
     /// Whether work that is under way or due may yet free space. Only punching goes on while a write is stalled.
     fn is_reclaiming(&self) -> bool {
-        let may_free = self.memtables.may_free() || self.repacker.is_running() || self.wants_repacking();
+        let may_free = self.memtables.may_free()
+            || self.storage.is_purging()
+            || self.repacker.is_running()
+            || self.wants_repacking();
         self.reclaimer.has_backlog() || may_free && !self.jobs.is_stalled()
     }
 

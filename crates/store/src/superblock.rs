@@ -1,7 +1,7 @@
 //! The [`Superblock`] on disk: two blocks that are written in turn, so that a torn write leaves the one before.
 
 use sixfold_format::Form;
-use sixfold_protocol::generation::Superblock;
+use sixfold_protocol::generation::{Loss, Superblock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::{BLOCK, Blocks, FileName};
@@ -9,11 +9,8 @@ use crate::error::Result;
 use crate::format;
 use crate::storage::Storage;
 
-/// A block begins with a checksum of the rest.
+/// A block begins with a checksum of the rest: a length of two bytes, and a [`NumberedSuperblock`].
 const CHECKSUM: usize = size_of::<u64>();
-
-/// A length of two bytes follows the checksum, and then the number and the superblock in this form.
-type Body = (u64, format::Superblock);
 
 /// The superblock as it is on disk. One write is under way at a time, so a torn write can harm only one block.
 pub(crate) struct SuperblockFile {
@@ -23,8 +20,19 @@ pub(crate) struct SuperblockFile {
 
 /// A superblock, and how many were written before it.
 pub(crate) struct NumberedSuperblock {
-    number: u64,
-    superblock: Superblock,
+    pub number: u64,
+    pub superblock: Superblock,
+    /// Missing until the WAL's files have been made, and in format 7.
+    pub notes: Option<Notes>,
+}
+
+/// What a store notes for itself beside the superblock. Its peers are not shown these.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Notes {
+    /// All WAL batches below this number were synced, so a replay that ends sooner has lost some.
+    pub wal_synced_below: u64,
+    /// Whether the store has yet to [verify](crate::Store::distrust_fragments) its fragments.
+    pub is_unverified: bool,
 }
 
 impl SuperblockFile {
@@ -35,11 +43,10 @@ impl SuperblockFile {
             let (checksum, rest) = block.split_first_chunk::<CHECKSUM>()?;
             (u64::from_le_bytes(*checksum) == xxh3_64_with_seed(rest, storage.seed())).then_some(())?;
             let (length, rest) = rest.split_first_chunk()?;
-            let (number, superblock) = Body::parse(rest.get(..u16::from_le_bytes(*length).into())?).ok()?;
-            Some(NumberedSuperblock { number, superblock })
+            format::NumberedSuperblock::parse(rest.get(..u16::from_le_bytes(*length).into())?).ok()
         };
         let newest = blocks.chunks_exact(BLOCK as usize).filter_map(parse).max_by_key(|found| found.number);
-        let synced = newest.unwrap_or(NumberedSuperblock { number: 0, superblock: fallback });
+        let synced = newest.unwrap_or(NumberedSuperblock { number: 0, superblock: fallback, notes: None });
         Ok(Self { synced, is_writing: false })
     }
 
@@ -47,13 +54,25 @@ impl SuperblockFile {
         &self.synced.superblock
     }
 
-    /// Returns what to write, unless the disk has `superblock` already or another is being written.
-    pub(crate) fn begin_write(&mut self, superblock: &Superblock) -> Option<NumberedSuperblock> {
-        if self.is_writing || superblock == self.synced() {
+    pub(crate) fn notes(&self) -> Option<Notes> {
+        self.synced.notes
+    }
+
+    /// Returns what to write, unless the disk has all this already or another is being written.
+    pub(crate) fn begin_write(
+        &mut self,
+        superblock: &Superblock,
+        notes: Notes,
+    ) -> Option<NumberedSuperblock> {
+        if self.is_writing || superblock == self.synced() && Some(notes) == self.notes() {
             return None;
         }
         self.is_writing = true;
-        Some(NumberedSuperblock { number: self.synced.number + 1, superblock: superblock.clone() })
+        Some(NumberedSuperblock {
+            number: self.synced.number + 1,
+            superblock: superblock.clone(),
+            notes: Some(notes),
+        })
     }
 
     pub(crate) fn handle_written(&mut self, written: NumberedSuperblock) {
@@ -61,15 +80,28 @@ impl SuperblockFile {
     }
 
     /// Writes on the caller's thread, while the store is being opened.
-    pub(crate) fn write_now(&mut self, superblock: Superblock, storage: &Storage) -> Result<()> {
-        self.synced = NumberedSuperblock { number: self.synced.number + 1, superblock };
+    pub(crate) fn write_now(
+        &mut self,
+        superblock: Superblock,
+        notes: Option<Notes>,
+        storage: &Storage,
+    ) -> Result<()> {
+        self.synced = NumberedSuperblock { number: self.synced.number + 1, superblock, notes };
         self.synced.write(storage)
+    }
+
+    /// Notes at once that the store has lost data.
+    pub(crate) fn write_damaged(&mut self, storage: &Storage) -> Result<()> {
+        // The other kinds of loss ask more of the store before it counts again, so they stand.
+        let loss = self.synced().loss.filter(|loss| matches!(loss, Loss::Diverged | Loss::Rejected));
+        let superblock = Superblock { loss: loss.or(Some(Loss::Damaged)), ..self.synced().clone() };
+        self.write_now(superblock, self.notes(), storage)
     }
 }
 
 impl NumberedSuperblock {
     pub(crate) fn write(&self, storage: &Storage) -> Result<()> {
-        let bytes = Body::to_bytes(&(self.number, self.superblock.clone()));
+        let bytes = format::NumberedSuperblock::to_bytes(self);
         let body = [&(bytes.len() as u16).to_le_bytes()[..], &bytes].concat();
         let mut block = Blocks::zeros(BLOCK);
         let (checksum, rest) = block.split_at_mut(CHECKSUM);
@@ -82,7 +114,7 @@ impl NumberedSuperblock {
 #[cfg(test)]
 mod tests {
     use sixfold_protocol::BootId;
-    use sixfold_protocol::generation::{Generation, History, Loss};
+    use sixfold_protocol::generation::{Generation, History};
 
     use super::*;
 
@@ -97,8 +129,8 @@ mod tests {
         let history = History { runs: vec![largest; History::RUNS_MAX], unlisted_through: u64::MAX };
         let superblock =
             Superblock { loss: Some(Loss::Old), peers: std::array::from_fn(|_| history.clone()), history };
-        assert!(
-            CHECKSUM + size_of::<u16>() + Body::to_bytes(&(u64::MAX, superblock)).len() <= BLOCK as usize
-        );
+        let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true });
+        let numbered = NumberedSuperblock { number: u64::MAX, superblock, notes };
+        assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= BLOCK as usize);
     }
 }

@@ -14,7 +14,7 @@ use sixfold_protocol::InodeId;
 use crate::disk::BLOCK;
 use crate::extent_store::ExtentStore;
 use crate::record::LoggedRecord;
-use crate::wal_batch::{self, Start, WalBatch};
+use crate::wal_batch::{self, Seal, Start, WalBatch};
 use crate::{Options, WalRecord};
 
 /// The buffer of a larger batch is not kept for another.
@@ -26,6 +26,7 @@ pub struct Position(u64);
 
 /// Decides what goes in each batch, and tracks which records are synced. Each inode's records stay in order.
 pub(crate) struct Wal {
+    secret: u64,
     /// Where the next batch goes, and its number.
     file: bool,
     offset: u64,
@@ -65,8 +66,9 @@ enum Held {
 }
 
 impl Wal {
-    pub(crate) fn new(start: Start, lengths: [u64; 2]) -> Self {
+    pub(crate) fn new(secret: u64, start: Start, lengths: [u64; 2]) -> Self {
         Self {
+            secret,
             file: start.file,
             offset: 0,
             number: start.number,
@@ -152,6 +154,15 @@ impl Wal {
         self.number
     }
 
+    /// The number of the first batch that is not synced.
+    pub(crate) fn synced_below(&self) -> u64 {
+        self.number - u64::from(self.writing.is_some())
+    }
+
+    pub(crate) fn secret(&self) -> u64 {
+        self.secret
+    }
+
     pub(crate) fn drain(&mut self) -> bool {
         self.draining = true;
         self.writing.is_none() && self.gathering.records.is_empty()
@@ -175,7 +186,14 @@ impl Wal {
             end = (end + options.wal_growth_bytes).next_multiple_of(BLOCK);
             *length = end;
         }
-        Some(WalBatch { file: self.file, offset, number, records, length: end - offset })
+        Some(WalBatch {
+            seal: Seal::Secret(self.secret),
+            file: self.file,
+            offset,
+            number,
+            records,
+            length: end - offset,
+        })
     }
 
     pub(crate) fn handle_synced(&mut self, WalBatch { mut records, .. }: WalBatch) {

@@ -1,4 +1,8 @@
 //! A disk in memory that fails on request, for tests and the simulator. A seed decides every fault.
+//!
+//! [`Ext4`] is for the faults that only a real file system has.
+
+mod ext4;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -10,6 +14,8 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use sixfold_protocol::message::Space;
 use sixfold_store::{BLOCK, Batch, Cache, Disk, FileName, Index, Scan, StoreError};
+
+pub use crate::ext4::Ext4;
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -28,7 +34,11 @@ pub struct MemoryDisk(Arc<Mutex<Drive>>);
 pub struct Snapshot {
     /// Each file's blocks, by offset.
     files: BTreeMap<FileName, BTreeMap<u64, Bytes>>,
+    /// Each file's length, which punching leaves as it is.
+    lengths: BTreeMap<FileName, u64>,
     rows: BTreeMap<Vec<u8>, Bytes>,
+    /// The rows that have been deleted, which a scan of an LSM tree has to pass until they are compacted away.
+    deleted_rows: BTreeSet<Vec<u8>>,
     /// The rows that would fail their checksum.
     bad_rows: BTreeSet<Vec<u8>>,
 }
@@ -46,6 +56,7 @@ struct Drive {
     unreadable: Option<(FileName, i32)>,
     capacity: Option<u64>,
     rows_read: u64,
+    deleted_rows_passed: u64,
 }
 
 impl MemoryDisk {
@@ -142,6 +153,11 @@ impl MemoryDisk {
         self.0.lock().rows_read
     }
 
+    /// How many deleted rows the scans of an index that is never compacted would have passed.
+    pub fn deleted_rows_passed(&self) -> u64 {
+        self.0.lock().deleted_rows_passed
+    }
+
     /// The bytes that the chosen files take.
     pub fn used_bytes(&self, chosen: impl Fn(FileName) -> bool) -> u64 {
         self.0.lock().contents.file_bytes(chosen)
@@ -160,10 +176,13 @@ impl Snapshot {
     fn apply(&mut self, batch: Batch) {
         for (key, value) in batch {
             self.bad_rows.remove(&key);
-            match value {
-                Some(value) => self.rows.insert(key, value),
-                None => self.rows.remove(&key),
-            };
+            if let Some(value) = value {
+                self.deleted_rows.remove(&key);
+                self.rows.insert(key, value);
+            } else {
+                self.rows.remove(&key);
+                self.deleted_rows.insert(key);
+            }
         }
     }
 
@@ -196,13 +215,7 @@ impl Disk for MemoryDisk {
     }
 
     fn length(&self, file: FileName) -> io::Result<u64> {
-        let drive = self.0.lock();
-        Ok(drive
-            .contents
-            .files
-            .get(&file)
-            .and_then(BTreeMap::last_key_value)
-            .map_or(0, |(last, _)| last + BLOCK))
+        Ok(self.0.lock().contents.lengths.get(&file).copied().unwrap_or(0))
     }
 
     fn read(&self, file: FileName, offset: u64, buffer: &mut [u8], _: Cache) -> io::Result<()> {
@@ -226,6 +239,8 @@ impl Disk for MemoryDisk {
             room = room.checked_sub(u64::from(!blocks.contains_key(&at))).ok_or(ErrorKind::StorageFull)?;
             let old = blocks.insert(at, Bytes::copy_from_slice(block));
             drive.unsynced.entry((file, at)).or_insert(old);
+            let length = drive.contents.lengths.entry(file).or_default();
+            *length = (at + BLOCK).max(*length);
         }
         drive.sync()?;
         drive.unsynced.retain(|(other, at), _| *other != file || !offsets.contains(at));
@@ -240,6 +255,7 @@ impl Disk for MemoryDisk {
     }
 
     fn shorten(&self, file: FileName, length: u64) -> io::Result<()> {
+        self.0.lock().contents.lengths.entry(file).and_modify(|old| *old = length.min(*old));
         self.punch(file, std::slice::from_ref(&(length..u64::MAX))).map(drop)
     }
 
@@ -251,7 +267,9 @@ impl Disk for MemoryDisk {
     }
 
     fn remove(&self, file: FileName) -> io::Result<()> {
-        self.0.lock().contents.files.remove(&file);
+        let contents = &mut self.0.lock().contents;
+        contents.files.remove(&file);
+        contents.lengths.remove(&file);
         Ok(())
     }
 
@@ -262,6 +280,10 @@ impl Disk for MemoryDisk {
     fn set_aside(&self) -> io::Result<()> {
         self.restore(&Snapshot::default());
         Ok(())
+    }
+
+    fn has_aside(&self) -> io::Result<bool> {
+        Ok(false)
     }
 
     fn discard_aside(&self) -> io::Result<()> {
@@ -283,10 +305,12 @@ impl Index for MemoryDisk {
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
         let mut from = Bound::Included(keys.start);
         Box::new(std::iter::from_fn(move || {
-            let Drive { contents, rows_read, .. } = &mut *self.0.lock();
+            let Drive { contents, rows_read, deleted_rows_passed, .. } = &mut *self.0.lock();
             *rows_read += 1;
-            let (key, value) =
-                contents.rows.range::<Vec<u8>, _>((from.as_ref(), Bound::Excluded(&keys.end))).next()?;
+            let next = contents.rows.range::<Vec<u8>, _>((from.as_ref(), Bound::Excluded(&keys.end))).next();
+            let passed = (from.as_ref(), Bound::Excluded(next.map_or(&keys.end, |(key, _)| key)));
+            *deleted_rows_passed += contents.deleted_rows.range::<Vec<u8>, _>(passed).count() as u64;
+            let (key, value) = next?;
             from = Bound::Excluded(key.clone());
             Some(contents.checked(key, value).map(|value| (key.clone().into(), value)))
         }))
@@ -305,5 +329,9 @@ impl Index for MemoryDisk {
 
     fn compact(&self) -> Result<()> {
         Ok(())
+    }
+
+    fn is_purging(&self) -> bool {
+        false
     }
 }

@@ -43,7 +43,7 @@ pub fn wal(bytes: &[u8]) {
     for inode in INODES {
         let Ok(at) = store.replica(inode).map(|replica| replica.replica_state.last) else { return };
         let _ = store.items(inode, at, Key::all()).map(|read| read.map(|read| read.load()));
-        let _ = store.extents(inode, at, 0).map(|read| read.map(|read| read.load()));
+        let _ = store.extents(inode, at, 0..u64::MAX).map(|read| read.map(|read| read.load()));
         let _ = store.fragments(inode, at, 0..16).map(|read| read.map(|read| read.load()));
     }
 }
@@ -88,11 +88,12 @@ fn write_wal(folder: &Path) {
     }
 }
 
-/// A WAL batch begins with four words: a seed, a checksum of all after it, a number, and a length.
+/// A WAL batch begins with four words: the store's secret, a checksum of all after it, a number, and a length.
 fn repair_checksum(wal_batch: &mut [u8], offset: usize) {
     let length = usize::from_le_bytes(wal_batch[24..32].try_into().unwrap());
     if let Some(checked) = wal_batch.get(16..length.saturating_add(32)) {
-        let checksum = xxh3_64_with_seed(checked, offset as u64);
+        let secret = u64::from_le_bytes(wal_batch[..8].try_into().unwrap());
+        let checksum = xxh3_64_with_seed(checked, secret ^ offset as u64);
         wal_batch[8..16].copy_from_slice(&checksum.to_le_bytes());
     }
 }

@@ -16,6 +16,8 @@ use crate::sync_point::SyncPoint;
 
 /// How many repairs run at once. More may start for inodes that a client is using.
 pub(super) const REPAIRS_MAX: usize = 8;
+/// The search for bad fragments pauses while this many inodes wait for theirs to be rebuilt.
+const DAMAGED_AHEAD_MAX: u64 = 4096;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -80,6 +82,11 @@ impl Backlog {
             self.damaged.entry(inode).or_default().insert(stripes);
             self.want(inode, false);
         }
+    }
+
+    /// Whether it is worth looking for more damage now.
+    pub(crate) fn has_room_for_damage(&self) -> bool {
+        self.count_repairable() < DAMAGED_AHEAD_MAX
     }
 
     pub(super) fn damage(&self, inode: InodeId) -> Option<RangeSet<u64>> {

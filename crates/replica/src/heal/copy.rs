@@ -138,7 +138,7 @@ impl<'a> Copier<'a> {
     async fn own_versions(&self, mut stripes: Range<u64>) -> Result<RangeMap<u64, u64>> {
         let mut versions = RangeMap::new();
         while !stripes.is_empty()
-            && let Some(read) = self.healer.with_local(|local| local.extents(self.inode, stripes.start))?
+            && let Some(read) = self.healer.with_local(|local| local.extents(self.inode, stripes.clone()))?
         {
             add_versions(&mut versions, &mut stripes, self.healer.load(read).await?);
         }
@@ -240,7 +240,7 @@ impl<'a> Copier<'a> {
 fn versions(local: &mut Local, inode: InodeId, mut stripes: Range<u64>) -> crate::Result<RangeMap<u64, u64>> {
     let mut versions = RangeMap::new();
     while !stripes.is_empty()
-        && let Some(read) = local.extents(inode, stripes.start)?
+        && let Some(read) = local.extents(inode, stripes.clone())?
     {
         add_versions(&mut versions, &mut stripes, read.load()?);
     }

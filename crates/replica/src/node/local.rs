@@ -63,10 +63,14 @@ impl<'a> Local<'a> {
         self.0.store.items(inode, committed, keys)
     }
 
-    /// The first extents from a stripe on, at the copy's committed version, and the stripe where they end.
-    pub(crate) fn extents(&mut self, inode: InodeId, from: u64) -> Result<Option<Deferred<Extents>>> {
+    /// The first extents in `stripes`, at the copy's committed version, and the stripe where they end.
+    pub(crate) fn extents(
+        &mut self,
+        inode: InodeId,
+        stripes: Range<u64>,
+    ) -> Result<Option<Deferred<Extents>>> {
         let committed = self.copy(inode)?.replica_state.committed;
-        self.0.store.extents(inode, committed, from)
+        self.0.store.extents(inode, committed, stripes)
     }
 
     pub(crate) fn inventory(&mut self, rows: InventoryRows) -> Result<inventory::Page> {

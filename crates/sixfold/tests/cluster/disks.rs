@@ -65,6 +65,24 @@ fn a_server_that_finds_its_index_damaged_starts_afresh_and_heals() {
 }
 
 #[test]
+fn heal_waits_until_a_lost_extent_store_has_been_rebuilt() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    write_files(&cluster, "");
+    cluster.dev("down").succeeded();
+    cluster.dev("up").succeeded();
+    cluster.kill([Node::Server(0)]);
+    for entry in cluster.data(0).join("sixfold-store").read_dir().unwrap().map(|entry| entry.unwrap()) {
+        if entry.file_name().to_string_lossy().starts_with("extents-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.dev("up").succeeded();
+    assert_server_0_has_its_share(&cluster, &[""]);
+    // In so small a store, the scrub alone would be quick enough.
+    assert!(cluster.log(Node::Server(0)).contains("fragments have been verified"));
+}
+
+#[test]
 fn a_server_that_cannot_write_stops_and_says_why() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::remove_dir_all(cluster.data(0)).unwrap();

@@ -19,6 +19,8 @@ use sixfold_store::{Disk, FORMAT, FolderDisk, Identity, Options, Store, WalRecor
 use crate::fsck::Vandal;
 use crate::support::{BASE_PORT, Cluster, Node, Ran, eventually, sixfold};
 
+mod from_7;
+
 /// The first format from which every later one must migrate.
 const OLDEST_FORMAT: u32 = 7;
 /// One tree was checkpointed, and the other was only in the WAL when the servers were killed.
@@ -88,10 +90,13 @@ fn unpack(format: u32) -> Cluster {
     cluster
 }
 
+fn identity(cluster: &Cluster, server: u16) -> Identity {
+    Identity { volume: Volume::load(&cluster.volume_file()).unwrap().id(), server: ServerId(server) }
+}
+
 fn open_store(cluster: &Cluster, server: u16) -> Store {
-    let identity =
-        Identity { volume: Volume::load(&cluster.volume_file()).unwrap().id(), server: ServerId(server) };
-    Store::open(FolderDisk::open(cluster.data(server.into())).unwrap(), identity, Options::default()).unwrap()
+    let disk = FolderDisk::open(cluster.data(server.into())).unwrap();
+    Store::open(disk, identity(cluster, server), Options::default()).unwrap()
 }
 
 /// The first byte of each key in a server's index, which says what kind of row it is.
@@ -175,7 +180,7 @@ fn store_a_volume_of_this_format() {
 
     add_rare_rows(&mut open_store(&cluster, 0));
     drop(open_store(&cluster, 0));
-    assert_eq!(BTreeSet::from_iter(row_kinds(&cluster, 0)), (1..=11).collect(), "every kind of row");
+    assert_eq!(BTreeSet::from_iter(row_kinds(&cluster, 0)), (1..=12).collect(), "every kind of row");
     let mut tar = Command::new("tar");
     tar.args(["--owner=0", "--group=0", "--numeric-owner", "-cJf"])
         .arg(archive(FORMAT))

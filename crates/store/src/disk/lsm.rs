@@ -3,6 +3,9 @@
 //! The library checks its manifest and every block that it reads. Its reads take no lock that a commit holds while
 //! syncing, which matters because the server waits for them. It compacts only when asked, so that can be a job.
 //!
+//! A deleted row leaves a marker, which every scan has to pass, and keeps its room until a compaction brings the two
+//! together. Markers are too small to set one off. So once there are many, a **purge** rewrites the whole index.
+//!
 //! The library's errors do not say whether the files are at fault. A block that is too large to write and a block whose
 //! length has rotted give the same error, and so do a manifest that cannot be read and one that fails its checksum. So
 //! no error is reported as damage until the files have been read again, and found wrong.
@@ -11,6 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use lsm_tree::compaction::{CompactionAction, Leveled};
@@ -21,7 +25,7 @@ use lsm_tree::verify::{IntegrityError, verify_integrity};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
 use parking_lot::Mutex;
 
-use super::{Batch, Index, Scan};
+use super::{Batch, Index, Scan, edit_log};
 use crate::error::{Result, StoreError};
 
 /// A point read consults a filter in every run, so the filters of a few million rows should all fit.
@@ -30,11 +34,21 @@ const CACHE_BYTES: u64 = 64 << 20;
 const FILE_BYTES: u64 = 16 << 20;
 /// Each commit adds a run that reads must search, until a compaction merges it. At this many runs, commits wait.
 const RUNS_MAX: usize = 32;
+/// A purge of a large index takes minutes, during which nothing else is compacted, and writers should not wait for it.
+const RUNS_DURING_PURGE_MAX: usize = 192;
+/// A purge is due when one part in this many of the rows, or of the bytes, is deleted.
+const PURGE_SHARE: u64 = 16;
+/// Fewer markers than this cost a scan a few milliseconds.
+const PURGED_MARKERS_MIN: u64 = 16_384;
+const PURGED_BYTES_MIN: u64 = 1 << 20;
 
 pub(super) struct LsmIndex {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
     compacting: Mutex<()>,
+    /// About this many bytes of rows have been deleted since the last purge.
+    deleted_bytes: AtomicU64,
+    is_purging: AtomicBool,
 }
 
 impl LsmIndex {
@@ -47,6 +61,7 @@ impl LsmIndex {
             Err(error) if blames_the_files(&error) => read_every_file(&*fs, folder)?,
             opened => return opened.map_err(failure),
         }
+        edit_log::drop_torn_edits(folder)?;
         Self::try_open(fs, folder).map_err(|error| match blames_the_files(&error) {
             true => StoreError::Damaged(format!("the index cannot be opened: {error}")),
             false => failure(error),
@@ -63,14 +78,56 @@ impl LsmIndex {
             .filter_block_partitioning_policy(PinningPolicy::all(true))
             // A locator spares a point read one binary search, but every compaction would have to build it.
             .locator_policy(LocatorPolicy::disabled())
-            // A power cut may tear the manifest's last edit. Its commit never returned, so the WAL still has it all.
+            // Each change writes a whole manifest and renames it, since a power cut can tear an append to the old one.
+            .manifest_log_rotate_bytes(0)
+            // Format 7 appended edits, and the last may be too short.
             .manifest_recovery_mode(ManifestRecoveryMode::TolerateCorruptedTailRecords)
             // The store's folder is locked already, and a commit is too rare to need files made ahead by a thread.
             .with_directory_lock(false)
             .table_file_pool(0)
             .open()?;
         sequence.fetch_max(tree.get_highest_seqno().map_or(1, |last| last + 1));
-        Ok(Self { tree, sequence, compacting: Mutex::new(()) })
+        // All that is known of earlier deletions is their markers. Each is taken to hide one row of average size.
+        let row_bytes = tree.disk_space() / (tree.approximate_len() as u64).max(1);
+        let deleted_bytes = (2 * tree.tombstone_count() * row_bytes).into();
+        Ok(Self { tree, sequence, compacting: Mutex::new(()), deleted_bytes, is_purging: false.into() })
+    }
+
+    /// Drops the deletions of rows that the index does not have, and returns the bytes of those that it has.
+    fn drop_needless_deletions(&self, batch: &mut Batch) -> lsm_tree::Result<u64> {
+        let (mut deleted_bytes, mut needless) = (0, Vec::new());
+        for (key, _) in batch.iter().filter(|(_, value)| value.is_none()) {
+            match self.tree.size_of(key, SeqNo::MAX)? {
+                Some(size) => deleted_bytes += key.len() as u64 + u64::from(size),
+                None => needless.push(key.clone()),
+            }
+        }
+        needless.iter().for_each(|key| drop(batch.remove(key)));
+        Ok(deleted_bytes)
+    }
+
+    /// Whether enough has been deleted, and the disk has ample room for a copy of the rest.
+    fn is_purge_due(&self) -> bool {
+        let (markers, deleted_bytes) = (self.tree.tombstone_count(), self.deleted_bytes.load(Relaxed));
+        let (rows, bytes) = (self.tree.approximate_len() as u64, self.tree.disk_space());
+        let has_room = |disk: rustix::fs::StatVfs| {
+            bytes.saturating_sub(deleted_bytes) <= disk.f_bavail * disk.f_frsize / 2
+        };
+        (markers >= PURGED_MARKERS_MIN.max(rows / PURGE_SHARE)
+            || markers > 0 && deleted_bytes >= PURGED_BYTES_MIN.max(bytes / PURGE_SHARE))
+            && rustix::fs::statvfs(&self.tree.tree_config().path).is_ok_and(has_room)
+    }
+
+    fn purge(&self) -> Result<()> {
+        let _compacting = self.compacting.lock();
+        let deleted_bytes = self.deleted_bytes.load(Relaxed);
+        let purged =
+            self.tree.major_compact(FILE_BYTES, self.sequence.get()).map_err(|error| self.diagnose(error));
+        if purged.is_ok() {
+            self.deleted_bytes.fetch_sub(deleted_bytes, Relaxed);
+        }
+        // Nobody waits for a purge. If the rest was larger than it seemed, a later commit asks for another.
+        purged.map(drop).or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
     }
 
     /// Returns whether there was anything to do. Nobody reads old versions of a row, so all may be dropped.
@@ -120,14 +177,28 @@ impl Index for LsmIndex {
         }))
     }
 
-    fn commit(&self, batch: Batch) -> Result<()> {
-        while self.tree.l0_run_count() >= RUNS_MAX && self.compact_once()? {}
-        self.ingest(batch).map_err(failure)
+    fn commit(&self, mut batch: Batch) -> Result<()> {
+        let runs_max = if self.is_purging() { RUNS_DURING_PURGE_MAX } else { RUNS_MAX };
+        while self.tree.l0_run_count() >= runs_max && self.compact_once()? {}
+        let deleted_bytes = self.drop_needless_deletions(&mut batch).map_err(|error| self.diagnose(error))?;
+        self.ingest(batch).map_err(failure)?;
+        self.deleted_bytes.fetch_add(deleted_bytes, Relaxed);
+        self.is_purging.fetch_or(self.is_purge_due(), Relaxed);
+        Ok(())
     }
 
     fn compact(&self) -> Result<()> {
+        if self.is_purge_due() {
+            self.is_purging.store(true, Relaxed);
+            self.purge()?;
+        }
+        self.is_purging.store(false, Relaxed);
         while self.compact_once()? {}
         Ok(())
+    }
+
+    fn is_purging(&self) -> bool {
+        self.is_purging.load(Relaxed)
     }
 }
 
@@ -192,6 +263,64 @@ mod tests {
         assert_eq!(LsmIndex::open(folder.path()).unwrap().get(&[1]).unwrap(), value(300));
     }
 
+    fn numbered(numbers: Range<u32>, value: Option<&[u8]>) -> Batch {
+        let value = value.map(Bytes::copy_from_slice);
+        numbers.map(|number| (number.to_be_bytes().to_vec(), value.clone())).collect()
+    }
+
+    /// As for a file lock that was taken and given up between two checkpoints.
+    #[test]
+    fn deleting_a_row_that_was_never_committed_leaves_no_marker() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        index.commit(numbered(0..10, Some(b"lock"))).unwrap();
+        index.commit(numbered(5..1000, None)).unwrap();
+        index.commit(numbered(5..1000, None)).unwrap();
+        assert_eq!((index.tree.tombstone_count(), index.scan(vec![0]..vec![1]).count()), (5, 5));
+    }
+
+    #[test]
+    fn markers_that_an_earlier_program_has_left_are_purged() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        index.commit(numbered(0..10, Some(b"lock"))).unwrap();
+        index.ingest(numbered(5..50_000, None)).unwrap();
+        drop(index);
+        let index = LsmIndex::open(folder.path()).unwrap();
+        index.compact().unwrap();
+        assert_eq!((index.tree.tombstone_count(), index.scan(vec![0]..vec![1]).count()), (0, 5));
+    }
+
+    #[test]
+    fn the_room_of_deleted_rows_comes_back_with_no_further_commit() {
+        for is_restarted in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut index = LsmIndex::open(folder.path()).unwrap();
+            index.commit(numbered(0..100, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
+            index.commit(numbered(1..100, None)).unwrap();
+            assert!(index.is_purging());
+            if is_restarted {
+                drop(index);
+                index = LsmIndex::open(folder.path()).unwrap();
+            }
+            index.compact().unwrap();
+            assert!(index.tree.disk_space() < 100_000 && !index.is_purging());
+            assert_eq!(index.scan(vec![0]..vec![1]).count(), 1);
+        }
+    }
+
+    #[test]
+    fn commits_do_not_wait_for_a_purge() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let index = LsmIndex::open(folder.path()).unwrap();
+        let purge = index.compacting.lock();
+        index.is_purging.store(true, Relaxed);
+        (0..RUNS_DURING_PURGE_MAX).for_each(|_| index.commit(numbered(0..2, Some(b"row"))).unwrap());
+        drop(purge);
+        index.compact().unwrap();
+        assert!(index.tree.l0_run_count() < RUNS_MAX);
+    }
+
     #[test]
     fn a_row_beyond_the_librarys_limit_is_not_taken_for_damage() {
         let folder = tempfile::tempdir().unwrap();
@@ -230,6 +359,37 @@ mod tests {
                 fs.injector().clear();
                 let index = LsmIndex::open_on(fs, folder).expect(&case);
                 assert!((1..4).all(|key| index.get(&[key]).unwrap().is_some()), "{case}");
+            }
+        }
+    }
+
+    /// Stops a commit and a compaction at each of their syncs, with all before it written.
+    #[test]
+    fn no_power_cut_on_ext4_is_taken_for_damage_or_loses_a_row() {
+        let Some(ext4) = sixfold_disk::Ext4::new(&[]) else { return };
+        let row = |key: u8| Batch::from([(vec![key], Some(Bytes::from(vec![key])))]);
+        for op in [FaultOp::SyncData, FaultOp::SyncAll, FaultOp::SyncDirectory] {
+            for skip in 0.. {
+                let (folder, fs) = (ext4.top().join(format!("{op:?}-{skip}")), Arc::new(FaultFs::new(StdFs)));
+                let index = LsmIndex::open_on(fs.clone(), &folder).unwrap();
+                (1..4).for_each(|key| index.commit(row(key)).unwrap());
+                fs.injector()
+                    .arm(FaultRule::new(op, Fault::Error(ErrorKind::Other)).skip(skip).times(u64::MAX));
+                let is_committed = index.commit(row(4)).is_ok();
+                let has_finished = is_committed && index.compact().is_ok();
+                ext4.commit_journal();
+                ext4.cut_power();
+                drop(index);
+                ext4.reboot();
+                let index = LsmIndex::open(&folder).unwrap();
+                assert!((1..4 + u8::from(is_committed)).all(|key| index.get(&[key]).unwrap().is_some()));
+                assert!(fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap()).all(|entry| {
+                    !entry.file_name().to_string_lossy().starts_with("edits-")
+                        || entry.metadata().unwrap().len() == 0
+                }));
+                if has_finished {
+                    break;
+                }
             }
         }
     }

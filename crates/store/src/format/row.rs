@@ -35,7 +35,13 @@ pub(crate) enum Kind {
     QueuedTombstones = 10,
     /// An inode in quarantine: the inode.
     Quarantined = 11,
+    /// A segment that spans refer to: its [`SegmentRow`](super::SegmentRow).
+    Segment = 12,
 }
+
+/// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does
+/// not pass every deleted row from there to the end of the file.
+pub(crate) const SPAN_STRIPES_MAX: u64 = 256;
 
 /// The bytes before an item's key or a span's end.
 pub(crate) const INODE_PREFIX: usize = 1 + size_of::<u16>() + size_of::<InodeId>();
@@ -69,6 +75,10 @@ pub(crate) fn queued_tombstones(number: u64) -> Vec<u8> {
     key(Kind::QueuedTombstones, &number.to_be_bytes())
 }
 
+pub(crate) fn segment(number: u64) -> Vec<u8> {
+    key(Kind::Segment, &number.to_be_bytes())
+}
+
 pub(crate) fn dead(block: u64) -> Vec<u8> {
     key(Kind::Dead, &block.to_be_bytes())
 }
@@ -97,9 +107,9 @@ pub(crate) fn span(inode: InodeId, end: u64) -> Vec<u8> {
     in_bucket(Kind::Span, inode, &end.to_be_bytes())
 }
 
-/// The spans of an inode that have `stripe` or later ones.
-pub(crate) fn spans_from(inode: InodeId, stripe: u64) -> Range<Vec<u8>> {
-    after(&span(inode, stripe))..after(&span(inode, u64::MAX))
+/// The spans of an inode that have any of `stripes`, and perhaps a few later ones.
+pub(crate) fn spans(inode: InodeId, stripes: &Range<u64>) -> Range<Vec<u8>> {
+    after(&span(inode, stripes.start))..after(&span(inode, stripes.end.saturating_add(SPAN_STRIPES_MAX)))
 }
 
 /// The inode whose span has this key, if it is the key of a span.

@@ -15,8 +15,10 @@ use sixfold_protocol::{BootId, GrantId, InodeId, ServerId, TermId, Version, Volu
 use super::row::{self, Kind};
 use crate::checkpoint::Mark;
 use crate::record::LoggedRecord;
+use crate::segments::SegmentRow;
 use crate::span::{Place, Span};
 use crate::state::{InodeRow, State};
+use crate::superblock::{Notes, NumberedSuperblock};
 use crate::wal_batch::Start;
 use crate::{Counts, FORMAT, Identity, Patch, Replica, WalRecord, extent_store, format};
 
@@ -131,9 +133,11 @@ fn list_rows(listing: &mut Listing) {
         counts: Counts { inodes: 9, files: 10, tombstones: 11, quarantined: 12, unsettled_bytes: 13 },
         queued_tombstones: 14..15,
         scrub_cursor: vec![16],
+        wal_secret: Some(17),
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());
+    listing.value::<format::SegmentRow>("segment", &SegmentRow { number: 1, live_bytes: 2, length: 3 });
     listing.value::<format::Span>("span", &span());
     listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
     let by_inode = [Kind::Unsettled, Kind::Bulk, Kind::Quarantined].map(|kind| row::of(kind, INODE));
@@ -144,6 +148,7 @@ fn list_rows(listing: &mut Listing) {
         row::inode(INODE),
         row::tombstone(INODE),
         row::queued_tombstones(3),
+        row::segment(5),
     ];
     for key in
         by_inode.into_iter().chain(others).chain([row::item(INODE, &Key("key".into())), row::span(INODE, 4)])
@@ -160,6 +165,9 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
         peers[1].runs.push(generation(5));
         listing.value::<format::Superblock>("superblock", &Superblock { loss: Some(loss), history, peers });
     }
+    let notes = Some(Notes { wal_synced_below: 2, is_unverified: true });
+    let numbered = NumberedSuperblock { number: 1, superblock: Superblock::default(), notes };
+    listing.value::<format::NumberedSuperblock>("numbered superblock", &numbered);
     let seed = Identity { volume: VolumeId(1), server: ServerId(2) }.seed();
     listing.bytes("fragment checksum", &extent_store::checksum(seed, INODE, 3, 4, b"fragment"));
     let mut row = inode_row();

@@ -436,7 +436,8 @@ fn pages_of_items_and_extents_leave_nothing_out() {
 
     let (mut from, mut seen) = (0, Vec::new());
     while from < u64::MAX {
-        let (extents, end) = store.extents(FILE, version(3), from).unwrap().unwrap().load().unwrap();
+        let (extents, end) =
+            store.extents(FILE, version(3), from..u64::MAX).unwrap().unwrap().load().unwrap();
         assert!(extents.len() < expected.len());
         seen.extend(extents.into_iter().map(|extent| extent.stripes.start / 2));
         from = end;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use sixfold_disk::MemoryDisk;
@@ -71,6 +71,21 @@ fn a_folder_with_other_files_is_refused_and_left_alone() {
     fs::write(folder.path().join("thesis.tex"), "precious").unwrap();
     assert!(matches!(open_as(&folder, IDENTITY), Err(StoreError::Unrelated(_))));
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+}
+
+#[test]
+fn only_the_servers_user_may_enter_a_store_or_one_that_was_set_aside() {
+    let folder = tempdir().unwrap();
+    let [live, aside] = ["sixfold-store", "sixfold-damaged.1"].map(|name| folder.path().join(name));
+    let mode = |path: &Path| path.metadata().unwrap().mode() & 0o777;
+    drop(open(&folder));
+    assert_eq!(mode(&live), 0o700);
+    fs::create_dir(&aside).unwrap();
+    [&live, &aside]
+        .into_iter()
+        .for_each(|path| fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap());
+    drop(open(&folder));
+    assert_eq!([mode(&live), mode(&aside)], [0o700; 2]);
 }
 
 #[test]

@@ -1,7 +1,11 @@
 //! The store's promises, checked from outside.
 
+mod bounds;
 mod faults;
 mod folder;
+mod forgery;
+mod losses;
 mod model;
+mod power_cuts;
 mod random;
 mod support;

@@ -224,7 +224,7 @@ impl Run {
         let items = self.store.items(inode, at, keys.clone()).unwrap().unwrap();
 
         let stripes = records::stripes(&mut self.rng);
-        let extents = self.store.extents(inode, at, stripes.start).unwrap().unwrap();
+        let extents = self.store.extents(inode, at, stripes.start..u64::MAX).unwrap().unwrap();
         let fragments = self.store.fragments(inode, at, stripes.clone()).unwrap().unwrap();
         self.reads.push(Box::new(move || {
             let page = items.load().unwrap();
@@ -258,6 +258,7 @@ impl Run {
         let Self { mut rng, store, histories, jobs, done, .. } = self;
         drop((store, jobs, done));
         let mut run = Self::new(rng.u64(..), open());
+        assert_eq!(run.store.superblock().loss, None);
         for (inode, history) in histories {
             let seen = observe(&mut run.store, inode).unwrap();
             assert!(

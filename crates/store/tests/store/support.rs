@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use sixfold_protocol::entry::{Change, FragmentRange, LogEntry, Redundancy};
 use sixfold_protocol::inventory::{Page, Scope};
+use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::{FRAGMENT, InodeId, Instant, ServerId, TermId, Version, VolumeId};
-use sixfold_store::{FileName, Identity, Store, StoreError, WalRecord};
+use sixfold_store::{Disk, FileName, Format, Identity, Options, Store, StoreError, WalRecord};
 
 pub(crate) const IDENTITY: Identity = Identity { volume: VolumeId(7), server: ServerId(3) };
 pub(crate) const FILE: InodeId = InodeId(2 << 12);
@@ -17,6 +18,10 @@ pub(crate) const OTHER: InodeId = InodeId(3 << 12);
 
 pub(crate) fn is_extent_store(file: FileName) -> bool {
     matches!(file, FileName::Segment(_))
+}
+
+pub(crate) fn open_with(disk: impl Disk, options: Options) -> Store {
+    Store::open_or_format(disk, IDENTITY, options, Format::New).unwrap()
 }
 
 pub(crate) fn inventory(store: &mut Store, scope: Scope) -> Result<Page, StoreError> {
@@ -49,6 +54,13 @@ pub(crate) fn entry(seq: u64, change: Change<FRAGMENT>) -> Arc<LogEntry> {
 pub(crate) fn write(seq: u64, stripes: Range<u64>) -> Arc<LogEntry> {
     let runs = [(stripes.start, fragments(stripes, seq))].into_iter().collect();
     entry(seq, Change { metadata: alive(), runs, ..Change::default() })
+}
+
+pub(crate) fn set_items(seq: u64, items: impl IntoIterator<Item = (Key, Option<Bytes>)>) -> WalRecord {
+    WalRecord::Learn(entry(
+        seq,
+        Change { metadata: alive(), items: items.into_iter().collect(), ..Change::default() },
+    ))
 }
 
 pub(crate) fn delete(seq: u64) -> WalRecord {

@@ -1,0 +1,97 @@
+//! Which files of the extent store the index depends on, so that a store which opens notices if one has been lost.
+//!
+//! Each segment that spans refer to has a row, which changes in the same commit as theirs. A segment's file is deleted
+//! only after the commit that removes its last span, so a row without a file is always damage.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use sixfold_format::Form;
+
+use crate::disk::{Batch, FileName};
+use crate::error::Result;
+use crate::extent_store::numbered_segments;
+use crate::format::{self, row};
+use crate::span::Span;
+use crate::storage::Storage;
+use crate::superblock::SuperblockFile;
+
+/// The row of a segment.
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentRow {
+    pub number: u64,
+    /// The bytes that the spans in the index refer to.
+    pub live_bytes: u64,
+    /// The file is at least this long. Once a file's loss has been noted, nothing is expected of it, and this is 0.
+    pub length: u64,
+}
+
+/// What one commit does to the segments' rows, by number.
+#[derive(Default)]
+pub(crate) struct SegmentChanges(BTreeMap<u64, Change>);
+
+#[derive(Default)]
+struct Change {
+    added_bytes: u64,
+    removed_bytes: u64,
+    length: u64,
+}
+
+impl SegmentChanges {
+    /// Counts a span whose fragments are new to the index.
+    pub(crate) fn add(&mut self, span: &Span) {
+        for (number, offsets) in span.addresses().into_iter().flat_map(numbered_segments) {
+            let change = self.0.entry(number).or_default();
+            change.added_bytes += offsets.end - offsets.start;
+            change.length = change.length.max(offsets.end);
+        }
+    }
+
+    /// Counts addresses that the index no longer refers to.
+    pub(crate) fn remove(&mut self, addresses: Range<u64>) {
+        for (number, offsets) in numbered_segments(addresses) {
+            self.0.entry(number).or_default().removed_bytes += offsets.end - offsets.start;
+        }
+    }
+
+    pub(crate) fn write(self, storage: &Storage, batch: &mut Batch) -> Result<()> {
+        for (number, change) in self.0 {
+            let old = storage.get::<format::SegmentRow>(&row::segment(number))?;
+            let (live_bytes, length) = old.map_or((0, 0), |old| (old.live_bytes, old.length));
+            let live_bytes = (live_bytes + change.added_bytes).saturating_sub(change.removed_bytes);
+            batch.extend([SegmentRow { number, live_bytes, length: length.max(change.length) }.to_write()]);
+        }
+        Ok(())
+    }
+}
+
+impl SegmentRow {
+    fn to_write(self) -> (Vec<u8>, Option<Bytes>) {
+        (row::segment(self.number), (self.live_bytes > 0).then(|| format::SegmentRow::to_bytes(&self)))
+    }
+
+    fn is_lost(&self, storage: &Storage) -> Result<bool> {
+        let (disk, file) = (storage.disk(), FileName::Segment(self.number));
+        Ok(self.length > 0 && (disk.length(file)? < self.length || disk.punch(file, &[])?))
+    }
+}
+
+/// Marks the store as damaged if a segment's file is missing, cut short, or all holes.
+///
+/// Each loss counts once. Fragments that no peer can rebuild would otherwise make every later start another loss.
+pub(crate) fn check(storage: &Storage, superblock: &mut SuperblockFile) -> Result<()> {
+    let mut lost = Batch::new();
+    for segment in storage.values::<format::SegmentRow>(row::all(row::Kind::Segment)) {
+        let segment = segment?;
+        if segment.is_lost(storage)? {
+            tracing::error!(file = %FileName::Segment(segment.number), "a file of the extent store is missing or cut short");
+            lost.extend([SegmentRow { length: 0, ..segment }.to_write()]);
+        }
+    }
+    if !lost.is_empty() {
+        superblock.write_damaged(storage)?;
+        storage.commit(lost)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,46 @@
+//! The work and the memory of a store are bounded, whatever has been written and deleted before.
+
+use sixfold_disk::MemoryDisk;
+use sixfold_protocol::Instant;
+use sixfold_protocol::entry::Change;
+use sixfold_store::{Options, WalRecord};
+
+use crate::support::*;
+
+/// One fragment at every other stripe.
+fn sparse(seq: u64, count: u64) -> WalRecord {
+    let fragment = fragments(0..1, seq);
+    let runs = (0..count).map(|number| (2 * number, fragment.clone())).collect();
+    WalRecord::Learn(entry(seq, Change { metadata: alive(), runs, ..Change::default() }))
+}
+
+#[test]
+fn neither_a_checkpoint_nor_a_read_of_a_hole_passes_all_the_deleted_spans_of_a_file() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let mut store = open_with(disk.clone(), Options { scrub_bytes_per_second: 0, ..Options::default() });
+    let truncation =
+        Change { metadata: alive(), holes: Vec::from_iter(Some(0..u64::MAX)), ..Change::default() };
+    for record in [sparse(1, 10_000), WalRecord::Learn(entry(2, truncation))] {
+        sync(&mut store, FILE, record);
+        rest(&mut store, &mut now);
+    }
+    let before = disk.deleted_rows_passed();
+    assert!(read(&mut store, FILE, 100..101).extents.is_empty());
+    assert!(disk.deleted_rows_passed() - before < 200);
+    sync(&mut store, FILE, sparse(3, 2000));
+    rest(&mut store, &mut now);
+    assert!(disk.deleted_rows_passed() - before < 3000);
+}
+
+#[test]
+fn a_store_takes_no_more_while_many_bulk_fragments_wait_for_a_slow_disk() {
+    let mut store = open_with(MemoryDisk::new(), Options::tiny());
+    let mut seq = 0;
+    while store.has_room() {
+        seq += 1;
+        store.log(FILE, WalRecord::Learn(write(seq, 0..100))).unwrap();
+        assert!(seq < 100);
+    }
+    run_jobs(&mut store);
+    assert!(store.has_room());
+}

@@ -137,3 +137,9 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-slow-disk-memory](bug-slow-disk-memory.md) | A server with a slow disk grew without bound |
 | [bug-readable-store](bug-readable-store.md) | Any local user could read a server's files |
 | [bug-deleted-rows](bug-deleted-rows.md) | Deleted rows slowed every scan, and kept their room |
+| [A file lock left old pages and an old size](bug-lock-leaves-old-pages.md) | SQLite with `mmap_size` lost commits |
+| [Writing a mapped page back undid a write or a truncation](bug-write-back-undoes-a-write.md) | Only the stored bytes are committed |
+| [A `stat` beside a mapped store zeroed an append](bug-stat-zeroes-an-append.md) | The size rose before the last page was dropped |
+| [SQLite's WAL mode lost commits across machines](bug-sqlite-wal-across-machines.md) | The second machine is refused |
+| [`munmap` in an outage dropped its stores](bug-munmap-in-an-outage.md) | Write-back waits for the servers |
+| [`copy_file_range` dropped stores to the same page](bug-copy-drops-stores.md) | The kernel makes such copies itself |

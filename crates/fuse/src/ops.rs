@@ -4,6 +4,7 @@ mod directories;
 mod file_locks;
 mod files;
 mod names;
+mod write_back;
 mod xattrs;
 
 pub(crate) use directories::Directories;

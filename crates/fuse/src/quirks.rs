@@ -2,21 +2,23 @@
 //!
 //! The kernel is told to cache nothing. It still keeps a tree of inodes and a copy of their attributes, and answers
 //! some calls from those without asking the mount. On a local disk that is right, but here another machine may have
-//! changed the file. [`KernelTree`] guards the tree, and [`KernelAttrs`] guards the attributes. Nothing in this
-//! module bears on what is stored.
+//! changed the file. [`KernelTree`] guards the tree, [`KernelAttrs`] the attributes, and [`Pages`] the page cache.
 
 mod attributes;
 mod history;
 mod link_count;
 mod nodes;
+mod notifications;
+mod pages;
 mod permissions;
 mod refresher;
-mod size_notifier;
 mod sizes;
 mod submounts;
 mod syscall;
 mod tree;
+mod twins;
 
 pub(crate) use attributes::KernelAttrs;
+pub(crate) use pages::{Pages, page_bytes};
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read};
 pub(crate) use tree::KernelTree;

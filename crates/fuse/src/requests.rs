@@ -49,7 +49,7 @@ impl Mount {
             files: Files::new(client(), tree.clone(), attrs.clone(), handles.clone(), meter.clone()).into(),
             directories: Directories::new(client()).into(),
             xattrs: Xattrs::new(client(), Callers::new(client(), attrs.clone())).into(),
-            locks: FileLocks::new(client(), handles.clone(), meter.clone()).into(),
+            locks: FileLocks::new(client(), attrs.clone(), handles.clone(), meter.clone()).into(),
             serve: Dispatcher::new(connection, tree.clone(), handles, meter),
             tree,
             attrs,
@@ -217,16 +217,17 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        let (files, from) = (self.files.clone(), |inode| Position { inode, node: ino, offset });
         // Only a read on behalf of one process names an owner.
-        let is_for_pages = owner.is_none();
-        let read = |inode| self.files.clone().read(Position { inode, node: ino, offset }, length, is_for_pages);
-        match is_for_pages {
-            true => self.serve.on_inode("read", request, ino, reply, read),
-            false => self.serve.on_inode("read", request, ino, DirectRead(reply), read),
+        match owner {
+            Some(_) => self.serve.on_inode("read", request, ino, DirectRead(reply), |it| files.read(from(it), length)),
+            None => self.serve.on_inode("read", request, ino, reply, |inode| {
+                files.read_pages(from(inode), length, request.pid())
+            }),
         }
     }
 
-fn write(
+    fn write(
         &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, data: &[u8], how: WriteFlags,
         flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
@@ -281,9 +282,10 @@ fn write(
     }
 
     fn release(
-        &self, request: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, flags: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
+        self.attrs.pages().note_release(ino, flags);
         self.serve.on_inode("close", request, ino, reply, |inode| self.locks.clone().release(inode, handle));
     }
 
@@ -307,12 +309,12 @@ fn write(
     // File locks. The kernel's ranges include their last byte.
 
     fn getlk(
-        &self, request: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, first: u64, last: u64,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
         kind: LockType, reply: ReplyLock,
     ) {
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid: 0, serial: 0 };
-        self.serve.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, lock));
+        self.serve.on_inode("fcntl", request, ino, reply, |inode| self.locks.clone().test(inode, handle, lock));
     }
 
     fn setlk(
@@ -322,7 +324,7 @@ fn write(
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
         let wait = wait.then(|| request.request_id());
         self.serve.on_inode("fcntl", request, ino, reply, |inode| {
-            self.locks.clone().set(SetLock { inode, handle, owner, bytes, kind, pid, wait })
+            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes, kind, pid, wait })
         });
     }
 
@@ -332,7 +334,7 @@ fn write(
     ) {
         let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
         self.serve.on_inode("flock", request, ino, reply, |inode| {
-            self.locks.clone().set(SetLock { inode, handle, owner, bytes: WHOLE_FILE, kind, pid, wait })
+            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes: WHOLE_FILE, kind, pid, wait })
         });
     }
 }

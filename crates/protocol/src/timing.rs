@@ -308,6 +308,13 @@ pub const ESTALE_REPEAT_MAX: Duration = secs(5);
 pub const THREAD_WAIT_MAX: Duration = millis(400);
 /// How often to check on a thread that is only waiting for a processor.
 pub const THREAD_POLL: Duration = millis(1);
+/// How long the kernel's size is kept from rising after its last page has been dropped. A `splice` that has that page in
+/// hand needs less than a microsecond to read the size.
+pub const SPLICE_GRACE: Duration = millis(1);
+/// How long stores to a mapping wait for servers that are away, before they are reported as lost.
+pub const WRITE_BACK_RETRY_FOR: Duration = secs(60);
+/// The pause between two tries to commit them.
+pub const WRITE_BACK_RETRY_AFTER: Duration = millis(200);
 /// How long the mount stays awake for the next request. It covers the wake-up of a caller on another core.
 pub const BUSY_POLL_MAX: Duration = Duration::from_micros(100);
 /// How often the mount checks that the machine has a core to spare for that.

@@ -4,11 +4,14 @@
 //! frees the process's `fcntl` locks. A *release* follows the last `close` of an open file, and frees
 //! whatever was locked through that open file. Whether an open file gets flushes is fixed before anybody has locked it,
 //! so all of them do.
+//!
+//! As on NFS, a lock is also where the kernel's copies of the file are made current, and an unlock is where stores to its
+//! mappings are committed.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use fuser::{Errno, FileHandle, LockOwner, LockType, RequestId};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, RequestId};
 use futures::channel::oneshot;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -20,11 +23,21 @@ use sixfold_protocol::hash::{HashMap, HashSet};
 use crate::failure::Result;
 use crate::handles::Handles;
 use crate::meter::Meter;
+use crate::quirks::KernelAttrs;
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
+/// SQLite's processes share the index of a write-ahead log by mapping a file with this ending, and change it with no lock
+/// that would say when. So only one machine at a time can use such a file.
+const SHARED_MEMORY_SUFFIX: &str = "-shm";
+/// Each of those processes tests and locks these bytes before it maps the file, and keeps the lock until it is done.
+const SHARED_MEMORY_BYTES: Range<u64> = 128..129;
+/// The owner of the exclusive `flock` by which a mount claims such a file for all its processes.
+const WHOLE_MOUNT: LockOwner = LockOwner(u64::MAX);
+
 pub(crate) struct FileLocks {
     client: Client,
+    attrs: Arc<KernelAttrs>,
     handles: Arc<Handles>,
     meter: Meter,
     local: Mutex<Local>,
@@ -40,8 +53,9 @@ struct Local {
 }
 
 impl Local {
-    fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) {
-        self.owners.entry(inode).or_default().entry(owner).or_default().insert(handle);
+    /// Returns whether this was on record already.
+    fn note(&mut self, inode: InodeId, owner: FileLockOwner, handle: FileHandle) -> bool {
+        !self.owners.entry(inode).or_default().entry(owner).or_default().insert(handle)
     }
 
     /// Removes the owners that `has_closed` picks, and returns them.
@@ -62,6 +76,7 @@ impl Local {
 /// A request to take or free a lock.
 pub(crate) struct SetLock {
     pub(crate) inode: InodeId,
+    pub(crate) node: INodeNo,
     pub(crate) handle: FileHandle,
     pub(crate) owner: FileLockOwner,
     pub(crate) bytes: Range<u64>,
@@ -72,8 +87,8 @@ pub(crate) struct SetLock {
 }
 
 impl FileLocks {
-    pub(crate) fn new(client: Client, handles: Arc<Handles>, meter: Meter) -> Self {
-        Self { client, handles, meter, local: Mutex::default() }
+    pub(crate) fn new(client: Client, attrs: Arc<KernelAttrs>, handles: Arc<Handles>, meter: Meter) -> Self {
+        Self { client, attrs, handles, meter, local: Mutex::default() }
     }
 
     pub(crate) fn interrupt(&self, request: RequestId) {
@@ -84,11 +99,23 @@ impl FileLocks {
         FileLockOwner { client: self.client.id(), token: owner.0, flock }
     }
 
-    pub(crate) async fn test(self: Arc<Self>, inode: InodeId, lock: FileLock) -> Result<Option<FileLock>> {
+    pub(crate) async fn test(
+        self: Arc<Self>,
+        inode: InodeId,
+        handle: FileHandle,
+        lock: FileLock,
+    ) -> Result<Option<FileLock>> {
+        let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
+        let is_shared_memory = self.is_shared_memory(inode, &lock.bytes);
+        // SQLite takes an exclusive lock for "busy", and a shared one for a sign that it may trust what the file holds.
+        if is_shared_memory && !self.claim(inode, handle).await? {
+            return Ok(Some(FileLock { exclusive: true, ..lock }));
+        }
         let conflict = self.client.test_file_lock(inode, lock).await?;
         // Another machine's process id would name an innocent process here.
-        let is_local = |lock: &FileLock| lock.owner.client == self.client.id();
-        Ok(conflict.map(|lock| if is_local(&lock) { lock } else { FileLock { pid: 0, ..lock } }))
+        let disguise =
+            |lock: FileLock| FileLock { pid: 0, exclusive: lock.exclusive || is_shared_memory, ..lock };
+        Ok(conflict.map(|lock| if is_local(&lock) { lock } else { disguise(lock) }))
     }
 
     /// Not `async` itself, so that a wait is on record before the next request, perhaps its interrupt, is read.
@@ -100,10 +127,7 @@ impl FileLocks {
             interrupt
         });
         async move {
-            let result = match request.kind {
-                LockType::Unlock => self.free(request.inode, request.owner, request.bytes).await,
-                LockType::Read | LockType::Write => self.take(request, interrupt).await,
-            };
+            let result = self.change(request, interrupt).await;
             if let Some(wait) = wait {
                 self.local.lock().waits.remove(&wait);
             }
@@ -125,9 +149,50 @@ impl FileLocks {
         self.free_all(inode, owners).await
     }
 
+    async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
+        let SetLock { inode, node, handle, owner, .. } = request;
+        // No other machine uses a file that this one has claimed.
+        let is_shared = || !self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, true));
+        // A new lock can let others in too, by replacing a stronger one.
+        if is_shared()
+            && self.client.holds_file_lock(inode, owner)
+            && self.attrs.pages().may_have_stores(node)
+        {
+            self.attrs.pages().drop_all(node).await;
+        }
+        if request.kind == LockType::Unlock {
+            return self.free(inode, owner, request.bytes).await;
+        }
+        if self.is_shared_memory(inode, &request.bytes) && !self.claim(inode, handle).await? {
+            return Err(Errno::ENOLCK.into());
+        }
+        self.take(request, interrupt).await?;
+        if is_shared() {
+            self.attrs.catch_up(inode, node).await?;
+        }
+        Ok(())
+    }
+
+    fn is_shared_memory(&self, inode: InodeId, locked: &Range<u64>) -> bool {
+        *locked == SHARED_MEMORY_BYTES && self.handles.path(inode).ends_with(SHARED_MEMORY_SUFFIX)
+    }
+
+    /// Keeps other machines from using a file as shared memory until `handle` is closed, unless one of them does already.
+    async fn claim(&self, inode: InodeId, handle: FileHandle) -> Result<bool> {
+        let owner = self.owner(WHOLE_MOUNT, true);
+        let lock = FileLock { owner, bytes: WHOLE_FILE, exclusive: true, pid: 0, serial: 0 };
+        let was_asked = self.local.lock().note(inode, owner, handle);
+        let is_claimed = self.client.try_file_lock(inode, lock).await?.is_none();
+        if !is_claimed && !was_asked {
+            let path = self.handles.path(inode);
+            tracing::warn!("refused {path:?} to SQLite: another machine has the database open in WAL mode");
+        }
+        Ok(is_claimed)
+    }
+
     /// Takes a lock, and waits for it if there is an `interrupt` to end the wait.
     async fn take(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, handle, owner, bytes, kind, pid, wait } = request;
+        let SetLock { inode, node: _, handle, owner, bytes, kind, pid, wait } = request;
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
         // From here on, a late release of the owner's earlier file leaves its locks alone.

@@ -8,12 +8,13 @@ use sixfold_fs::ops::{Allocate, SetAttrs};
 use sixfold_fs::{Capacity, Client, Error, Rights, Write};
 use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
+use super::write_back::WriteBacks;
 use crate::caller::{Caller, Callers};
 use crate::failure::Result;
 use crate::handles::Handles;
 use crate::kernel;
 use crate::meter::Meter;
-use crate::quirks::{KernelAttrs, KernelTree};
+use crate::quirks::{KernelAttrs, KernelTree, page_bytes};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
 const OPEN_TO_RUN: i32 = 0x20;
@@ -41,6 +42,7 @@ pub(crate) struct Files {
     attrs: Arc<KernelAttrs>,
     handles: Arc<Handles>,
     meter: Meter,
+    write_backs: WriteBacks,
 }
 
 impl Files {
@@ -51,7 +53,10 @@ impl Files {
         handles: Arc<Handles>,
         meter: Meter,
     ) -> Self {
-        Self { callers: Callers::new(client.clone(), attrs.clone()), client, tree, attrs, handles, meter }
+        let callers = Callers::new(client.clone(), attrs.clone());
+        let write_backs =
+            WriteBacks::new(client.clone(), attrs.pages().clone(), handles.clone(), meter.clone());
+        Self { client, callers, tree, attrs, handles, meter, write_backs }
     }
 
     pub(crate) async fn write(
@@ -69,14 +74,13 @@ impl Files {
                 }
                 let start = self.commit(to.inode, write, caller).await?;
                 let [end, kernel_end] = [start, to.offset].map(|at| at.saturating_add(length.into()));
-                self.attrs.note_written(to.inode, to.node, end, kernel_end);
+                self.attrs.note_written(to.inode, to.node, end, kernel_end).await;
                 Ok(length)
             }
-            WriteMode::WriteBack(handle) if self.handles.may_write_back(handle) => {
-                self.commit(to.inode, write, caller).await.map(|_| length)
+            WriteMode::WriteBack(handle) => {
+                self.write_backs.commit(to, handle, write.data).await?;
+                Ok(length)
             }
-            // The pages may have been changed under a file lock that has since been lost.
-            WriteMode::WriteBack(_) => Err(Error::FileLockLost(to.inode).into()),
         }
     }
 
@@ -88,21 +92,26 @@ impl Files {
         Ok(start)
     }
 
-    pub(crate) async fn read(
-        self: Arc<Self>,
-        from: Position,
-        length: u32,
-        is_for_pages: bool,
-    ) -> Result<Bytes> {
+    pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
-        if is_for_pages && data.len() < length as usize {
-            self.attrs.short_page_read(from.node, from.offset + data.len() as u64).await;
-        }
         Ok(data)
     }
 
-    /// Copies as many of `length` bytes as one read gives. Left to itself, the kernel would go through its page cache.
+    /// Reads for the page cache.
+    pub(crate) async fn read_pages(
+        self: Arc<Self>,
+        from: Position,
+        length: u32,
+        thread: u32,
+    ) -> Result<Bytes> {
+        self.attrs.read_pages(from, length, thread, || self.clone().read(from, length)).await
+    }
+
+    /// Copies as many of `length` bytes as one read gives.
+    ///
+    /// After a copy the kernel discards the pages that it has touched, with any stores to their other bytes. Where there
+    /// may be such stores, `EOPNOTSUPP` has the kernel make the copy itself, from its page cache and with a plain write.
     pub(crate) async fn copy(
         self: Arc<Self>,
         from: Position,
@@ -110,10 +119,18 @@ impl Files {
         length: u64,
         caller: Caller,
     ) -> Result<u32> {
-        let data = self.clone().read(from, length.try_into().unwrap_or(u32::MAX), false).await?;
+        let data = self.clone().read(from, length.try_into().unwrap_or(u32::MAX)).await?;
         let length = data.len() as u32;
+        let end = to.offset.saturating_add(length.into());
+        let pages = self.attrs.pages();
+        if !(to.offset | end).is_multiple_of(page_bytes()) && pages.may_have_stores(to.node) {
+            pages.drop_all(from.node).await;
+            return Err(Errno::EOPNOTSUPP.into());
+        }
         self.commit(to.inode, Write { offset: Some(to.offset), data, drop_set_id: true }, caller).await?;
-        self.attrs.note_growth(to.node, to.offset.saturating_add(length.into()));
+        self.attrs.note_growth(to.node, end).await;
+        // A program may have opened and mapped the file meanwhile.
+        pages.drop_edges(to.node, to.offset..end).await;
         Ok(length)
     }
 
@@ -135,7 +152,10 @@ impl Files {
         };
         self.callers.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
         if !allocate.keep_size {
-            self.attrs.note_growth(from.node, allocate.bytes.end);
+            self.attrs.note_growth(from.node, allocate.bytes.end).await;
+        }
+        if allocate.zero {
+            self.attrs.pages().drop_edges(from.node, allocate.bytes).await;
         }
         Ok(())
     }
@@ -177,6 +197,7 @@ impl Files {
             self.tree.open_directory(node, caller.thread)?;
             return Ok((self.handles.open(inode), FopenFlags::empty()));
         }
+        self.attrs.pages().note_open(node, flags);
         Ok((self.handles.open(inode), kernel::OPEN_FLAGS))
     }
 

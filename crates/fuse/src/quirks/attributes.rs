@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use fuser::{FileAttr, INodeNo, Notifier};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -22,17 +23,17 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
 
-use super::KernelTree;
+use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
 use super::refresher::{Goal, Refresher};
-use super::size_notifier::SizeNotifier;
 use super::sizes::Sizes;
 use super::syscall::Syscall;
+use super::{KernelTree, Pages};
 use crate::attrs::file_attr;
 use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::mount_point::MountPoint;
-use crate::ops::Place;
+use crate::ops::{Place, Position};
 
 const WAIT_STEPS: u32 = 8;
 
@@ -41,6 +42,7 @@ pub(crate) struct KernelAttrs {
     client: Client,
     tree: Arc<KernelTree>,
     handles: Arc<Handles>,
+    pages: Arc<Pages>,
     sizes: Sizes,
     permissions: KernelPermissions,
     refresher: OnceLock<Refresher>,
@@ -50,11 +52,13 @@ pub(crate) struct KernelAttrs {
 
 impl KernelAttrs {
     pub(crate) fn new(client: Client, tree: Arc<KernelTree>, handles: Arc<Handles>) -> Self {
-        let (sizes, permissions) = (Sizes::new(client.clone()), KernelPermissions::default());
+        let pages = Arc::new(Pages::new(client.clone()));
+        let (sizes, permissions) = (Sizes::new(client.clone(), pages.clone()), KernelPermissions::default());
         Self {
             client,
             tree,
             handles,
+            pages,
             sizes,
             permissions,
             refresher: OnceLock::new(),
@@ -72,12 +76,21 @@ impl KernelAttrs {
     ) {
         self.tree.attach(mount_point.device);
         _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
-        self.sizes.attach(SizeNotifier::new(device.into(), notifier, connection));
+        let notifications = Arc::new(Notifications::new(device.into(), notifier, connection));
+        self.pages.attach(notifications.clone());
+        self.sizes.attach(notifications);
+    }
+
+    pub(crate) fn pages(&self) -> &Arc<Pages> {
+        &self.pages
     }
 
     pub(crate) fn forget(&self, node: INodeNo, lookups: u64) {
         self.permissions.forget(self.tree.inode(node), node, lookups);
-        self.tree.forget(node, lookups, || self.sizes.forget(node));
+        self.tree.forget(node, lookups, || {
+            self.sizes.forget(node);
+            self.pages.forget(node);
+        });
     }
 
     /// Whether the kernel has made its checks of this inode against these permissions.
@@ -211,7 +224,8 @@ impl KernelAttrs {
         self.sizes.note_reader(node, thread);
         let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel discard the reply, and a permission check would then use an older one.
-        if self.sizes.may_be_below(node, attrs.size) && !must_lower && !is_permission_check() {
+        let is_worth_a_raise = || self.pages.are_used(node) || !must_lower && !is_permission_check();
+        if self.sizes.may_be_below(node, attrs.size) && is_worth_a_raise() {
             self.sizes.raise(node, attrs.size).await;
         }
         drop(guard);
@@ -242,6 +256,10 @@ impl KernelAttrs {
         if self.sizes.times_shared(node) != shared_before {
             attrs = self.client.stat(inode).await.unwrap_or(attrs);
         }
+        // During a truncation the kernel sends no write-back, for which the drop of a page with stores would wait.
+        if !self.pages.may_have_stores(node) {
+            self.pages.drop_tail(node, attrs.size).await;
+        }
         self.sizes.note_setter(node, thread, attrs.size);
         self.note_exact(node, attrs.links, attrs.size);
         let attr = self.note_reply(node, inode, &attrs, Instant::now());
@@ -259,8 +277,20 @@ impl KernelAttrs {
         node: INodeNo,
         thread: u32,
     ) -> sixfold_fs::Result<()> {
+        self.give_size(inode, node, Some(thread)).await
+    }
+
+    /// Makes the kernel's size and pages current, so that a thread which has taken a file lock sees all that the earlier
+    /// holders wrote.
+    pub(crate) async fn catch_up(&self, inode: InodeId, node: INodeNo) -> sixfold_fs::Result<()> {
+        self.pages.drop_all(node).await;
+        self.give_size(inode, node, None).await
+    }
+
+    /// `opener` is a thread whose last `GETATTR` belongs to the call that needs the size.
+    async fn give_size(&self, inode: InodeId, node: INodeNo, opener: Option<u32>) -> sixfold_fs::Result<()> {
         let guard = self.sizes.lock_shared(node).await;
-        let size = match self.sizes.take_if_read_by(node, thread) {
+        let size = match opener.and_then(|thread| self.sizes.take_if_read_by(node, thread)) {
             Some(size) => size,
             None => self.client.stat(inode).await?.size,
         };
@@ -277,14 +307,35 @@ impl KernelAttrs {
         Ok(())
     }
 
-    /// Must come before the reply to a read for the page cache that has stopped short, at `end`. The kernel lowers its
-    /// size to match (`fuse_short_read`), which it does for no other read.
+    /// Answers a read for the page cache with what `read` gives.
     ///
-    /// The kernel fills a short page with zeroes, and `sendfile` sends those as far as the kernel's size goes. So the
-    /// read must not show a truncation by this machine before the kernel has lowered its size.
-    pub(crate) async fn short_page_read(&self, node: INodeNo, end: u64) {
-        self.sizes.note_end(node, end);
-        self.sizes.wait_for_truncation(node).await;
+    /// If the read stops short, the kernel lowers its size to match (`fuse_short_read`), which it does for no other read.
+    /// It also fills the pages up with zeroes, and `sendfile` sends those as far as the kernel's size goes. So the read
+    /// must not show a truncation by this machine before the kernel has lowered its size, nor miss any growth of which the
+    /// kernel has been told.
+    pub(crate) async fn read_pages<F: Future<Output = Result<Bytes>>>(
+        &self,
+        from: Position,
+        length: u32,
+        thread: u32,
+        read: impl Fn() -> F,
+    ) -> Result<Bytes> {
+        let Position { node, offset, .. } = from;
+        let page_read = self.pages.begin_read(node, offset..offset + u64::from(length), thread);
+        loop {
+            let size_max = self.sizes.max(node);
+            let data = read().await?;
+            if data.len() < length as usize {
+                let end = offset + data.len() as u64;
+                self.sizes.note_end(node, end);
+                self.sizes.wait_for_truncation(node).await;
+                if self.sizes.max(node) > size_max.max(end) {
+                    continue;
+                }
+            }
+            self.pages.end_read(page_read, &data);
+            return Ok(data);
+        }
     }
 
     /// Notes that a write has arrived. This must be called in the order of the kernel's requests.
@@ -293,8 +344,9 @@ impl KernelAttrs {
     }
 
     /// Notes a finished write, copy or allocation, after which the kernel extends its size to `end`.
-    pub(crate) fn note_growth(&self, node: INodeNo, end: u64) {
+    pub(crate) async fn note_growth(&self, node: INodeNo, end: u64) {
         self.sizes.note_growth(node, end);
+        self.pages.drop_tail(node, end).await;
     }
 
     /// Like `note_growth`, for a write that did not come from the page cache, and whose bytes stop at `end`.
@@ -302,8 +354,15 @@ impl KernelAttrs {
     /// The kernel extends its size to `kernel_end`, which it reckons from the offset that it sent. For an append after
     /// another machine's truncation that is beyond the end of the file, and `sendfile` would send zeroes up to there.
     /// The appender holds the inode's lock until it has the reply, so the correction can only follow the reply.
-    pub(crate) fn note_written(self: &Arc<Self>, inode: InodeId, node: INodeNo, end: u64, kernel_end: u64) {
+    pub(crate) async fn note_written(
+        self: &Arc<Self>,
+        inode: InodeId,
+        node: INodeNo,
+        end: u64,
+        kernel_end: u64,
+    ) {
         self.sizes.note_written(node, end, kernel_end);
+        self.pages.drop_tail(node, kernel_end).await;
         if end < kernel_end {
             self.refresh_size_later(inode, node);
         }
@@ -332,6 +391,13 @@ impl KernelAttrs {
         let attr = if self.sizes.would_lower(node, attrs.size, began) {
             let _guard = self.sizes.lock_exclusive(node).await;
             self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began)
+        } else if self.pages.are_used(node) && self.sizes.may_be_below(node, attrs.size) {
+            // If the kernel took a larger size from the reply, it would zero the rest of that page in place, at a moment
+            // when the page may be newer than the reply.
+            let _guard = self.sizes.lock_shared(node).await;
+            let attr = self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began);
+            self.sizes.raise(node, attr.size).await;
+            attr
         } else {
             self.note_reply(node, inode, &attrs, began)
         };
@@ -341,6 +407,7 @@ impl KernelAttrs {
     fn note_reply(&self, node: INodeNo, inode: InodeId, attrs: &Attrs, began: Instant) -> FileAttr {
         if !inode.is_directory() {
             self.sizes.note(node, attrs.size, began);
+            self.pages.note_size(node, attrs.size, began);
             self.tree.with_link_count(node, |count| count.note(attrs.links, began));
         }
         file_attr(inode, attrs)

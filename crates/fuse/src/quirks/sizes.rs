@@ -23,13 +23,15 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
-use super::size_notifier::SizeNotifier;
+use super::Pages;
+use super::notifications::Notifications;
 use super::syscall::{Progress, Waking};
 
 pub(super) struct Sizes {
     client: Client,
     files: Mutex<HashMap<INodeNo, Told>>,
-    notifier: OnceLock<SizeNotifier>,
+    pages: Arc<Pages>,
+    notifications: OnceLock<Arc<Notifications>>,
 }
 
 /// The kernel discards a reply that has raced with another, so it may have any size that it was told.
@@ -79,12 +81,12 @@ impl Drop for Setattr<'_> {
 }
 
 impl Sizes {
-    pub(super) fn new(client: Client) -> Self {
-        Self { client, files: Mutex::default(), notifier: OnceLock::new() }
+    pub(super) fn new(client: Client, pages: Arc<Pages>) -> Self {
+        Self { client, files: Mutex::default(), pages, notifications: OnceLock::new() }
     }
 
-    pub(super) fn attach(&self, notifier: SizeNotifier) {
-        _ = self.notifier.set(notifier);
+    pub(super) fn attach(&self, notifications: Arc<Notifications>) {
+        _ = self.notifications.set(notifications);
     }
 
     /// Must come before the kernel is told `size`, in reply to a request that arrived at `began`.
@@ -193,10 +195,13 @@ impl Sizes {
 
     /// Makes the kernel's size at least `size`. The caller must hold the lock, which keeps further setters away.
     pub(super) async fn raise(&self, node: INodeNo, size: u64) {
-        let Some(notifier) = self.notifier.get() else { return };
+        let Some(notifications) = self.notifications.get() else { return };
         self.wait_for_setter(node).await;
         let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
-        let mut raising = pin!(notifier.raise(node, size));
+        let mut raising = pin!(async {
+            self.pages.drop_tail(node, size).await;
+            notifications.raise(node, size).await;
+        });
         while let Either::Right(_) = select(&mut raising, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
             // The raise may be waiting for a page, the page for a setter, and the setter for our lock.
             if self.with(node, |told| told.is_being_set) != Some(false) {

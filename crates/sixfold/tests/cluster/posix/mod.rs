@@ -8,6 +8,7 @@ mod file_locks;
 mod hot;
 mod in_use;
 mod lost_creates;
+mod mappings;
 mod moves;
 mod outages;
 mod permissions;

@@ -1,6 +1,8 @@
 //! The programs that a studio runs.
 
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
 
 use super::{shell, together};
 use crate::support::Cluster;
@@ -74,6 +76,60 @@ fn sqlite_written_from_several_mounts_at_once_stays_whole() {
         sql(mount, &format!("begin immediate; {insert} commit;\n").repeat(40));
     });
     assert_eq!(sql(1, "pragma integrity_check; select count(*), max(number) from takes;"), "ok\n160|159\n");
+}
+
+/// A `sqlite3` that keeps its connection to `db` from one statement to the next.
+struct Sqlite(Child, BufReader<ChildStdout>);
+
+impl Sqlite {
+    fn open(cluster: &Cluster, mount: usize) -> Self {
+        let mut shell = Command::new("bash");
+        shell.args(["-c", "exec sqlite3 db 2>&1"]).current_dir(cluster.path(mount, ""));
+        let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        Self(child, output)
+    }
+
+    /// Gives what the statements print, errors too.
+    fn run(&mut self, statements: &str) -> String {
+        writeln!(self.0.stdin.as_ref().unwrap(), "{statements}\n.print done").unwrap();
+        let lines = self.1.by_ref().lines().map(Result::unwrap);
+        Vec::from_iter(lines.take_while(|line| line != "done")).join("\n")
+    }
+}
+
+impl Drop for Sqlite {
+    fn drop(&mut self) {
+        _ = self.0.wait();
+    }
+}
+
+const ADD_TAKE: &str = "insert into takes values (1); select count(*) from takes;";
+
+#[test]
+fn sqlite_with_a_mapped_database_keeps_the_commits_of_two_machines() {
+    let cluster = Cluster::up("--sets 1");
+    let mut machines = [0, 1].map(|mount| Sqlite::open(&cluster, mount));
+    machines[0].run("create table takes (number);");
+    machines.iter_mut().for_each(|machine| _ = machine.run("pragma mmap_size = 1000000;"));
+    for count in 1..=20 {
+        assert_eq!(machines[count % 2].run(ADD_TAKE), count.to_string());
+    }
+}
+
+#[test]
+fn sqlite_in_wal_mode_works_on_one_machine_at_a_time() {
+    let cluster = Cluster::up("--sets 1");
+    let mut here = [0, 0].map(|mount| Sqlite::open(&cluster, mount));
+    assert_eq!(here[0].run("pragma journal_mode = wal; create table takes (number);"), "wal");
+    for count in 1..=20 {
+        assert_eq!(here[count % 2].run(ADD_TAKE), count.to_string());
+    }
+    let refusal = Sqlite::open(&cluster, 1).run(ADD_TAKE);
+    assert!(refusal.contains("lock"), "{refusal}");
+    assert_eq!(here[0].run(ADD_TAKE), "21");
+    drop(here);
+    assert_eq!(Sqlite::open(&cluster, 1).run(ADD_TAKE), "22");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rustix::fs::{
     AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, copy_file_range, memfd_create, sendfile, statx,
 };
 
-use super::open;
+use super::{open, together};
 use crate::support::{Cluster, eventually};
 
 const ROUNDS: u64 = 200;
@@ -95,6 +95,29 @@ fn sendfile_sends_no_zeroes_while_this_machine_truncates_the_file() {
     let refill = |file: &File| file.set_len(0).and_then(|()| file.write_all_at(b"xxxx", 0)).unwrap();
     let is_right = |_| (0..5).all(|_| !sent(&cluster).contains(&0));
     assert_eq!(wrong_rounds(&cluster, refill, is_right), 0);
+}
+
+#[test]
+fn sendfile_sends_no_zeroes_from_a_growing_file() {
+    let cluster = Cluster::up("--sets 1");
+    let append = |mount| {
+        let mut log = File::options().append(true).open(cluster.path(mount, "file")).unwrap();
+        (0..ROUNDS).for_each(|_| log.write_all(b"xxx").unwrap());
+        true
+    };
+    let is_done = AtomicBool::new(false);
+    let follow = || {
+        let file = open(&cluster, 0);
+        while !is_done.load(Ordering::Relaxed) {
+            (&file).rewind().unwrap();
+            assert!(!sent_from(&file).contains(&0) && !sent(&cluster).contains(&0));
+        }
+    };
+    while_disturbed(&cluster, stat, || {
+        together(5, |role| {
+            if role > 0 { follow() } else { is_done.store(append(1) && append(0), Ordering::Relaxed) }
+        })
+    });
 }
 
 /// The reply to a lookup of a file that keeps changing repeats the last size that the mount has given the kernel.

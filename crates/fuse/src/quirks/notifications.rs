@@ -1,6 +1,7 @@
-//! Makes the kernel's own size for a file at least some size, even while the kernel discards our replies.
+//! Raises the kernel's size for a file, and drops its cached pages, without being asked.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use fuser::{INodeNo, Notifier};
@@ -11,33 +12,47 @@ use sixfold_transport::Pool;
 
 const THREADS_MAX: usize = 256;
 
-/// Notifications are sent from a pool of threads, because one waits for any page that is being read, and so for the mount.
-pub(super) struct SizeNotifier(Mutex<Pool<Raise>>);
+/// Notifications are sent from a pool of threads, because one waits for any page that is being read or written back, and
+/// so for the mount. Each also makes the kernel discard every reply about the file that is on its way.
+pub(super) struct Notifications(Mutex<Pool<Job>>);
 
-struct Raise {
+struct Job {
     node: INodeNo,
-    size: u64,
+    raise_to: Option<u64>,
+    /// The bytes whose pages are to be dropped.
+    bytes: Range<u64>,
     done: oneshot::Sender<()>,
 }
 
-impl SizeNotifier {
+impl Notifications {
     pub(super) fn new(device: File, notifier: Notifier, connection: Connection) -> Self {
-        Self(Mutex::new(Pool::new("size-notifier", THREADS_MAX, move |Raise { node, size, done }| {
+        Self(Mutex::new(Pool::new("notifier", THREADS_MAX, move |Job { node, raise_to, bytes, done }| {
             if done.is_canceled() {
                 return;
             }
-            store_nothing(&device, node, size);
-            // The kernel drops its pages when it sees a new size, and so do we. This fails only if the node is forgotten.
-            _ = notifier.inval_inode(node, 0, 0);
+            raise_to.into_iter().for_each(|size| store_nothing(&device, node, size));
+            // A length of zero means all the rest. This fails only if the node is forgotten.
+            let length = i64::try_from(bytes.end).map_or(0, |end| end - bytes.start as i64);
+            _ = notifier.inval_inode(node, bytes.start as i64, length);
             // A task that is woken from outside the client would not be run.
             connection.spawn(async move { _ = done.send(()) });
         })))
     }
 
-    /// A raise also makes the kernel discard every reply about the file that is on its way.
+    /// Makes the kernel's size at least `size`, even while the kernel discards our replies. The kernel drops its pages
+    /// when it sees a new size, and so does this.
     pub(super) async fn raise(&self, node: INodeNo, size: u64) {
+        self.send(node, Some(size), 0..u64::MAX).await;
+    }
+
+    /// Drops each page that has any of these bytes, after writing it back if it has stores.
+    pub(super) async fn drop_pages(&self, node: INodeNo, bytes: Range<u64>) {
+        self.send(node, None, bytes).await;
+    }
+
+    async fn send(&self, node: INodeNo, raise_to: Option<u64>, bytes: Range<u64>) {
         let (done, finished) = oneshot::channel();
-        self.0.lock().submit(Raise { node, size, done });
+        self.0.lock().submit(Job { node, raise_to, bytes, done });
         _ = finished.await;
     }
 }

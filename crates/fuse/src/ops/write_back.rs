@@ -1,0 +1,98 @@
+//! Commits what programs have stored into shared mappings, and no other byte of the pages that the kernel writes back.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use fuser::FileHandle;
+use parking_lot::Mutex;
+use sixfold_fs::ops::{PATCH_BYTES_MAX, Patch};
+use sixfold_fs::{Client, Error, LogError, Result};
+use sixfold_protocol::SetId;
+use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::timing::{WRITE_BACK_RETRY_AFTER, WRITE_BACK_RETRY_FOR};
+
+use super::Position;
+use crate::handles::Handles;
+use crate::meter::Meter;
+use crate::quirks::Pages;
+
+pub(super) struct WriteBacks {
+    client: Client,
+    pages: Arc<Pages>,
+    handles: Arc<Handles>,
+    meter: Meter,
+    /// The kernel may send a mapping's pages one by one, so the time for retries is counted by the outage.
+    outages: Mutex<HashMap<SetId, Outage>>,
+}
+
+/// When the first and the last of an unbroken series of write-backs failed.
+struct Outage {
+    first: Instant,
+    last: Instant,
+}
+
+impl WriteBacks {
+    pub(super) fn new(client: Client, pages: Arc<Pages>, handles: Arc<Handles>, meter: Meter) -> Self {
+        Self { client, pages, handles, meter, outages: Mutex::default() }
+    }
+
+    /// Commits the stores in pages that were mapped through `handle`.
+    pub(super) async fn commit(&self, to: Position, handle: FileHandle, data: Bytes) -> Result<()> {
+        let stored = self.pages.stored(to.node, to.offset, &data);
+        for (stored, start) in stored.chunks(PATCH_BYTES_MAX).zip((0..).step_by(PATCH_BYTES_MAX)) {
+            let (offset, piece) = (to.offset + start as u64, data.slice(start..start + stored.len()));
+            if let Some(patch) = Patch::new(offset, &piece, stored) {
+                self.persist(Position { offset, ..to }, handle, patch).await?;
+            }
+            self.pages.note_committed(to.node, offset, &piece);
+        }
+        Ok(())
+    }
+
+    /// The kernel forgets the stores of a write-back that fails, and `munmap` cannot tell the program. So this waits for
+    /// servers that are away.
+    async fn persist(&self, to: Position, handle: FileHandle, patch: Patch) -> Result<()> {
+        let set = to.inode.set();
+        // The pages may have been changed under a file lock that has since been lost.
+        while self.handles.may_write_back(handle) {
+            match self.client.patch(to.inode, patch.clone()).await {
+                Ok(()) => {
+                    self.outages.lock().remove(&set);
+                    self.meter.note(|usage| usage.written_bytes += patch.data.len() as u64);
+                    return Ok(());
+                }
+                Err(error) if may_pass(&error) && self.has_time_to_retry(set) => {
+                    self.client.sleep(WRITE_BACK_RETRY_AFTER).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(Error::FileLockLost(to.inode))
+    }
+
+    /// Notes a failure.
+    fn has_time_to_retry(&self, set: SetId) -> bool {
+        let (outages, now) = (&mut *self.outages.lock(), Instant::now());
+        outages.retain(|_, outage| now - outage.last < WRITE_BACK_RETRY_FOR);
+        let outage = outages.entry(set).or_insert(Outage { first: now, last: now });
+        outage.last = now;
+        now - outage.first < WRITE_BACK_RETRY_FOR
+    }
+}
+
+/// Whether the error ends by itself once the servers are back.
+fn may_pass(error: &Error) -> bool {
+    use LogError::{Interrupted, ReadOnly, Stalled, Undecided, Unknown, Unreachable};
+    matches!(
+        error,
+        Error::Log(
+            ReadOnly { .. }
+                | Unreachable { .. }
+                | Undecided { .. }
+                | Stalled(_)
+                | Unknown { .. }
+                | Interrupted { .. }
+        )
+    )
+}

@@ -1,0 +1,242 @@
+//! Tracks what the kernel's page cache may hold, and drops pages before they can mislead.
+//!
+//! Mappings, `sendfile` and `splice` go through the page cache, which asks nothing about a page that it has. Two kinds
+//! of page need care:
+//!
+//! - A page that a program may store into. It has a [twin](super::twins) for as long as the kernel may have it.
+//! - A **tail**: the page in which a read met the end of the file, and which the kernel has filled up with zeroes.
+//!   Those would pass for data once the kernel's size had risen, so every rise must wait for [`Pages::drop_tail`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use fuser::{INodeNo, OpenAccMode, OpenFlags};
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use sixfold_fs::Client;
+use sixfold_protocol::hash::HashMap;
+use sixfold_protocol::timing::{SPLICE_GRACE, THREAD_POLL, THREAD_WAIT_MAX};
+
+use super::notifications::Notifications;
+use super::syscall::{Progress, Waking};
+use super::twins::Twins;
+
+/// The memory for twins. Beyond it the kernel is made to drop the pages that were read longest ago.
+const TWIN_BYTES_MAX: usize = 256 << 20;
+const ALL: Range<u64> = 0..u64::MAX;
+
+pub(crate) struct Pages {
+    client: Client,
+    files: Mutex<HashMap<INodeNo, Cached>>,
+    twins: Mutex<Twins>,
+    notifications: OnceLock<Arc<Notifications>>,
+}
+
+#[derive(Default)]
+struct Cached {
+    /// The open files through which a program could make a shared mapping and store into it.
+    mappers: u32,
+    /// When the last read for the page cache arrived.
+    read_at: Option<Instant>,
+    /// The kernel has no page whose read arrived before this.
+    dropped_at: Option<Instant>,
+    /// By the offset at which their zeroes begin.
+    tails: BTreeMap<u64, Tail>,
+}
+
+#[derive(Clone, Copy)]
+struct Tail {
+    reader: u32,
+    noted_at: Instant,
+    /// The kernel has asked for the page again, so at most a `splice` that is under way has the old one.
+    is_replaced: bool,
+}
+
+/// A read for the page cache. The kernel keeps its pages locked until the reply.
+pub(crate) struct PageRead {
+    node: INodeNo,
+    pages: Range<u64>,
+    thread: u32,
+    began: Instant,
+}
+
+impl Pages {
+    pub(super) fn new(client: Client) -> Self {
+        Self { client, files: Mutex::default(), twins: Mutex::default(), notifications: OnceLock::new() }
+    }
+
+    pub(super) fn attach(&self, notifications: Arc<Notifications>) {
+        _ = self.notifications.set(notifications);
+    }
+
+    pub(super) fn forget(&self, node: INodeNo) {
+        self.files.lock().remove(&node);
+        self.twins.lock().remove(node, ALL, Instant::now());
+    }
+
+    /// Pages that were read before the `open` need no twins, because `mmap` empties the page cache.
+    pub(crate) fn note_open(&self, node: INodeNo, flags: OpenFlags) {
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            self.files.lock().entry(node).or_default().mappers += 1;
+        }
+    }
+
+    /// A release comes after the last write-back through its open file.
+    pub(crate) fn note_release(&self, node: INodeNo, flags: OpenFlags) {
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            self.with(node, |file| file.mappers = file.mappers.saturating_sub(1));
+            if !self.may_have_stores(node) {
+                self.twins.lock().remove(node, ALL, Instant::now());
+            }
+        }
+    }
+
+    /// Whether a program could be storing into the node's pages.
+    pub(crate) fn may_have_stores(&self, node: INodeNo) -> bool {
+        self.with(node, |file| file.mappers > 0) == Some(true)
+    }
+
+    /// Whether the kernel has ever read the node through its page cache.
+    pub(super) fn are_used(&self, node: INodeNo) -> bool {
+        self.with(node, |file| file.read_at.is_some()) == Some(true)
+    }
+
+    pub(crate) fn begin_read(&self, node: INodeNo, pages: Range<u64>, thread: u32) -> PageRead {
+        let (files, began) = (&mut *self.files.lock(), Instant::now());
+        let file = files.entry(node).or_default();
+        file.read_at = Some(began);
+        file.tails.range_mut(pages.clone()).for_each(|(_, tail)| tail.is_replaced = true);
+        PageRead { node, pages, thread, began }
+    }
+
+    /// Must come just before the read is answered with `data`.
+    pub(crate) fn end_read(self: &Arc<Self>, PageRead { node, pages, thread, began }: PageRead, data: &[u8]) {
+        let end = pages.start + data.len() as u64;
+        if end < pages.end {
+            self.note_tail(node, end, thread);
+        }
+        if self.may_have_stores(node) {
+            self.twins.lock().insert(node, pages, data, began);
+            self.evict();
+        }
+    }
+
+    /// For each byte of pages that are written back, whether a program has stored it.
+    pub(crate) fn stored(&self, node: INodeNo, offset: u64, data: &[u8]) -> Vec<bool> {
+        let end = offset + data.len() as u64;
+        // The kernel cuts a write-back off at its size, and zeroes the rest of that page.
+        if !end.is_multiple_of(page_bytes()) {
+            self.note_tail(node, end, 0);
+            self.note_size(node, end, Instant::now());
+        }
+        self.twins.lock().stored(node, offset, data)
+    }
+
+    /// Notes that the stores in these pages have been committed.
+    pub(crate) fn note_committed(self: &Arc<Self>, node: INodeNo, offset: u64, data: &[u8]) {
+        self.twins.lock().note_committed(node, offset, data);
+        self.evict();
+    }
+
+    /// Must come before the kernel is told `size`, in reply to a request that arrived at `began`.
+    pub(super) fn note_size(&self, node: INodeNo, size: u64, began: Instant) {
+        self.twins.lock().cut(node, size, began);
+    }
+
+    /// Empties the node's page cache. The kernel first writes back the pages that have stores.
+    pub(crate) async fn drop_all(&self, node: INodeNo) {
+        if self.with(node, |file| file.read_at.is_some() && file.read_at >= file.dropped_at) == Some(true) {
+            let began = Instant::now();
+            self.drop_range(node, ALL).await;
+            self.with(node, |file| file.dropped_at = file.dropped_at.max(Some(began)));
+        }
+    }
+
+    /// Drops the pages that `bytes` cover in part, if programs may store into them. After a change to those bytes the
+    /// kernel would zero or discard such a page, at a moment that neither its twin nor its stores can allow for.
+    pub(crate) async fn drop_edges(&self, node: INodeNo, bytes: Range<u64>) {
+        for edge in [bytes.start, bytes.end] {
+            if self.are_used(node) && self.may_have_stores(node) && !edge.is_multiple_of(page_bytes()) {
+                self.drop_range(node, edge..edge.saturating_add(1)).await;
+            }
+        }
+    }
+
+    /// Must come before anything that may take the kernel's size up to `size`.
+    ///
+    /// `sendfile` takes its pages and only then reads the size (`filemap_splice_read`), so it is not enough that a tail
+    /// has left the cache. Whoever has just taken it must get past that read.
+    pub(crate) async fn drop_tail(&self, node: INodeNo, size: u64) {
+        let began = Instant::now();
+        let is_due = |(end, tail): &(&u64, &Tail)| **end < size && tail.noted_at <= began;
+        let due = || {
+            let tails =
+                |file: &mut Cached| file.tails.iter().filter(is_due).map(|(end, it)| (*end, *it)).collect();
+            self.with::<Vec<_>>(node, tails).unwrap_or_default()
+        };
+        let tails = due();
+        let Some(&(first, _)) = tails.first() else { return };
+        // The drop would wait for a new read of the page, and that read may be waiting for our caller.
+        let mut dropping = pin!(self.drop_range(node, first..u64::MAX));
+        for _ in 0..THREAD_WAIT_MAX.div_duration_f32(THREAD_POLL) as u32 {
+            if due().iter().all(|(_, tail)| tail.is_replaced)
+                || matches!(
+                    select(&mut dropping, pin!(self.client.sleep(THREAD_POLL))).await,
+                    Either::Left(_)
+                )
+            {
+                break;
+            }
+        }
+        self.client.sleep(SPLICE_GRACE).await;
+        for (_, tail) in tails {
+            self.wait_for_reader(tail).await;
+        }
+        self.with(node, |file| file.tails.retain(|end, tail| !is_due(&(end, tail))));
+    }
+
+    /// The thread that has read a tail may still be waiting for a processor, with that page in hand.
+    async fn wait_for_reader(&self, tail: Tail) {
+        let mut waking = Waking::default();
+        while tail.noted_at.elapsed() < THREAD_WAIT_MAX
+            && matches!(waking.progress(tail.reader), Progress::Runnable)
+        {
+            self.client.sleep(THREAD_POLL).await;
+        }
+    }
+
+    fn note_tail(&self, node: INodeNo, end: u64, reader: u32) {
+        self.with(node, |file| {
+            file.tails.insert(end, Tail { reader, noted_at: Instant::now(), is_replaced: false })
+        });
+    }
+
+    /// No read waits for an eviction, because the eviction may be waiting for that read's page.
+    fn evict(self: &Arc<Self>) {
+        let choose = || self.twins.lock().choose_eviction(TWIN_BYTES_MAX);
+        while let Some((node, pages)) = choose() {
+            let this = self.clone();
+            self.client.spawn(async move { this.drop_range(node, pages).await });
+        }
+    }
+
+    /// Drops every page that has any of these bytes.
+    async fn drop_range(&self, node: INodeNo, bytes: Range<u64>) {
+        let Some(notifications) = self.notifications.get() else { return };
+        let began = Instant::now();
+        notifications.drop_pages(node, bytes.clone()).await;
+        self.twins.lock().remove(node, bytes, began);
+    }
+
+    fn with<R>(&self, node: INodeNo, work: impl FnOnce(&mut Cached) -> R) -> Option<R> {
+        self.files.lock().get_mut(&node).map(work)
+    }
+}
+
+/// The size of the kernel's pages.
+pub(crate) fn page_bytes() -> u64 {
+    rustix::param::page_size() as u64
+}

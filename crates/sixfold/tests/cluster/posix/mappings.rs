@@ -1,0 +1,160 @@
+//! Shared mappings: what they show under a file lock, and what their write-back commits.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::thread;
+use std::time::Duration;
+
+use memmap2::MmapMut;
+use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
+use rustix::process::Signal;
+
+use super::{open, together};
+use crate::support::{Cluster, Node, eventually};
+
+/// A cluster whose file holds `contents`, and that file on mounts 0 and 1.
+fn shared_file(contents: &[u8]) -> (Cluster, File, File) {
+    let cluster = Cluster::up("--sets 1");
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    here.write_all_at(contents, 0).unwrap();
+    (cluster, here, there)
+}
+
+/// Maps the whole file, and has the kernel read its first page.
+fn map(file: &File) -> MmapMut {
+    // SAFETY: any bytes will do, and no test touches a page that has been cut off.
+    let map = unsafe { MmapMut::map_mut(file) }.unwrap();
+    std::hint::black_box(map[0]);
+    map
+}
+
+fn contents(cluster: &Cluster) -> Vec<u8> {
+    fs::read(cluster.path(1, "file")).unwrap()
+}
+
+/// Runs `work` while another thread repeats `step`.
+fn beside<T: Send>(mut step: impl FnMut(), work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        while !worker.is_finished() {
+            step();
+        }
+        worker.join().unwrap()
+    })
+}
+
+#[test]
+fn a_counter_in_a_mapping_counts_right_under_a_file_lock() {
+    let (cluster, here, there) = shared_file(&[0]);
+    together(2, |mount| {
+        let file = [&here, &there][mount];
+        let mut counter = map(file);
+        for _ in 0..50 {
+            file.lock().unwrap();
+            counter[0] += 1;
+            file.unlock().unwrap();
+        }
+    });
+    assert_eq!(contents(&cluster), [100]);
+}
+
+#[test]
+fn a_file_lock_brings_the_size_even_just_after_a_stat() {
+    let (cluster, here, there) = shared_file(b"old");
+    let copy = File::create(cluster.path(0, "copy")).unwrap();
+    here.metadata().unwrap();
+    there.write_all_at(b"NEWER", 0).unwrap();
+    here.lock_shared().unwrap();
+    assert_eq!(copy_file_range(&here, None, &copy, None, 100), Ok(5));
+}
+
+#[test]
+fn a_write_back_leaves_another_machines_write_to_the_same_page() {
+    let (cluster, here, there) = shared_file(b"........");
+    let mut map = map(&here);
+    (map[0], map[7]) = (b'A', b'A');
+    there.write_all_at(b"BB", 3).unwrap();
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"A..BB..A");
+}
+
+#[test]
+fn a_write_back_leaves_another_machines_truncation() {
+    let (cluster, here, there) = shared_file(b"secret");
+    let mut map = map(&here);
+    (map[0], map[5]) = (b'S', b'T');
+    there.set_len(2).unwrap();
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"Se");
+}
+
+#[test]
+fn a_stat_beside_a_store_leaves_another_machines_append() {
+    let (cluster, here, there) = shared_file(b"....");
+    let mut map = map(&here);
+    map[..2].copy_from_slice(b"AA");
+    there.write_all_at(b"BBBB", 4).unwrap();
+    here.metadata().unwrap();
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"AA..BBBB");
+}
+
+#[test]
+fn stores_leave_this_machines_writes_to_the_same_page() {
+    let (cluster, here, _) = shared_file(&[0; 200]);
+    let mut header = map(&here);
+    let count = || {
+        header[0] = header[0].wrapping_add(1);
+        thread::sleep(Duration::from_micros(100));
+    };
+    beside(count, || (1..200).for_each(|offset| here.write_all_at(b"x", offset).unwrap()));
+    assert_eq!(contents(&cluster)[1..], [b'x'; 199]);
+}
+
+#[test]
+fn a_store_puts_back_what_a_hole_or_a_truncation_has_removed() {
+    let (cluster, here, _) = shared_file(b"abcdef");
+    let mut map = map(&here);
+    fallocate(&here, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 1, 2).unwrap();
+    map[1] = b'b';
+    here.set_len(4).and_then(|()| here.set_len(6)).unwrap();
+    map[5] = b'f';
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"ab\0d\0f");
+}
+
+#[test]
+fn a_copy_into_a_page_leaves_the_stores_to_its_other_bytes() {
+    let (cluster, here, _) = shared_file(&[0; 200]);
+    fs::write(cluster.path(0, "record"), "record").unwrap();
+    let (record, mut map) = (File::open(cluster.path(0, "record")).unwrap(), map(&here));
+    let copy = || assert_eq!(copy_file_range(&record, Some(&mut 0), &here, Some(&mut 194), 6), Ok(6));
+    copy();
+    beside(copy, || {
+        for offset in 0..194 {
+            map[offset] = b'x';
+            thread::sleep(Duration::from_millis(1));
+        }
+        map.flush().unwrap();
+    });
+    assert_eq!(contents(&cluster), [&[b'x'; 194][..], b"record"].concat());
+}
+
+#[test]
+fn stores_that_are_unmapped_in_an_outage_are_committed_after_it() {
+    let (cluster, here, _) = shared_file(b"old");
+    let (mut map, servers) = (map(&here), [1, 4].map(Node::Server));
+    servers.into_iter().for_each(|server| cluster.pause(server));
+    let is_refused =
+        || fs::write(cluster.path(0, "other"), "").is_err_and(|it| it.raw_os_error() == Some(libc::EROFS));
+    eventually("changes are refused", is_refused);
+    map.copy_from_slice(b"new");
+    thread::scope(|scope| {
+        scope.spawn(|| drop(map));
+        // By the time that a later change has been refused, so has the write-back.
+        assert!(is_refused());
+        thread::sleep(Duration::from_secs(1));
+        servers.into_iter().for_each(|server| cluster.signal(server, Signal::CONT));
+    });
+    eventually("the stores are committed", || fs::read(cluster.path(1, "file")).is_ok_and(|it| it == b"new"));
+}

@@ -1,0 +1,13 @@
+# `copy_file_range` dropped stores to the same page
+
+**How it showed.** While one program copied a record into a page, 263 to 283 of another's 300 stores to other bytes of that page were missing after `msync`.
+
+**Cause.** After a copy by the mount, the kernel discards every page that the copy has touched, dirty or not.
+
+**Fix.** If a copy covers part of a page, and the target is open for reading and writing on this machine, the mount answers `EOPNOTSUPP`. The kernel then makes the copy itself with a plain write, which keeps the stores.
+The source's pages are dropped first, so that it copies fresh bytes. Programs see no error. If the target is opened that way during a copy, its stores are written back just before the reply.
+Only one that is made between that and the caller's waking can still be lost.
+
+**Cost.** Such copies go through the page cache, in writes of 64 KiB.
+
+**Test.** `a_copy_into_a_page_leaves_the_stores_to_its_other_bytes`.

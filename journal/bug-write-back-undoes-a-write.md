@@ -1,0 +1,19 @@
+# Writing a mapped page back undid a write or a truncation
+
+**How it showed.** On one machine, a counter in a mapped header undid 31 to 98 of 300 writes to other bytes of its page. Across machines an `msync` wiped a write, or brought back bytes that had been cut off.
+
+**Cause.** The kernel writes back whole pages, and the mount committed all of each. A page can be older than the file: `write` bypasses the page cache, and another machine's write does not reach it at all.
+
+**Fix.** While a file is open for reading and writing, the mount keeps a *twin* of each page that it serves. A write-back is compared with the twins, and the bytes that differ go out as one `Patch`, a new operation
+that writes under a mask and never changes the size. The kernel also changes pages by itself, and the twins must not take that for stores:
+
+- It zeroes a page beyond a smaller size. The twin notes from where, and zeroes there do not count.
+- It zeroes part of a page when a hole is punched. The mount has it drop that page first.
+
+Twins take at most 256 MiB on a mount. Beyond that the kernel is made to drop the oldest pages.
+
+**What is left.** A store of the value that the page shows already leaves no trace. That matters only if another machine has changed that very byte since the page was read, with no file lock, `open` or `stat` here in between.
+
+**Cost.** The memory, and a read of the old stripes for each write-back. A working set above 256 MiB in files that are open for writing is read again and again. The wire has one more operation.
+
+**Tests.** In `posix/mappings.rs`: `a_write_back_leaves_*`, `stores_leave_this_machines_writes_to_the_same_page` and `a_store_puts_back_what_a_hole_or_a_truncation_has_removed`. `twins.rs` tests the bound.

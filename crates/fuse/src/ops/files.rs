@@ -74,7 +74,7 @@ impl Files {
                 }
                 let start = self.commit(to.inode, write, caller).await?;
                 let [end, kernel_end] = [start, to.offset].map(|at| at.saturating_add(length.into()));
-                self.attrs.note_written(to.inode, to.node, end, kernel_end).await;
+                self.attrs.note_written(to, end, kernel_end, caller.thread).await;
                 Ok(length)
             }
             WriteMode::WriteBack(handle) => {
@@ -187,17 +187,23 @@ impl Files {
         flags: OpenFlags,
         caller: Caller,
     ) -> Result<(FileHandle, FopenFlags)> {
+        if !inode.is_directory() {
+            // From here on, an append keeps the kernel's size right for the new reader.
+            self.attrs.pages().note_open(node, flags);
+        }
         match self.prepare_open(inode, node, flags, caller).await {
             // The file has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
             // kernel's one retry.
             Ok(()) | Err(Error::Gone(_)) => {}
-            Err(error) => return Err(error.into()),
+            Err(error) => {
+                self.attrs.pages().note_release(node, flags);
+                return Err(error.into());
+            }
         }
         if inode.is_directory() {
             self.tree.open_directory(node, caller.thread)?;
             return Ok((self.handles.open(inode), FopenFlags::empty()));
         }
-        self.attrs.pages().note_open(node, flags);
         Ok((self.handles.open(inode), kernel::OPEN_FLAGS))
     }
 

@@ -21,7 +21,9 @@ use sixfold_fs::ops::StatToRead;
 use sixfold_fs::{Client, Error, Found};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::{FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX};
+use sixfold_protocol::timing::{
+    FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX, THREAD_POLL, THREAD_WAIT_MAX,
+};
 
 use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
@@ -36,6 +38,8 @@ use crate::mount_point::MountPoint;
 use crate::ops::{Place, Position};
 
 const WAIT_STEPS: u32 = 8;
+/// How often a read for the page cache tries to lower the kernel's size, with a longer pause each time.
+const LOWERING_TRIES_MAX: u32 = 32;
 
 /// A model of the kernel's copy of each node's attributes, and the means to correct that copy.
 pub(crate) struct KernelAttrs {
@@ -232,7 +236,7 @@ impl KernelAttrs {
         if must_lower {
             self.refresh(inode, node, Goal::SizeWhileLocked).await;
             // This second refresh runs once the `lseek` is over, and spares the next `lseek` the same work.
-            self.refresh_size_later(inode, node);
+            self.refresh_later(inode, node, Goal::Size);
         }
         self.ensure_permissions(node, inode, &attr, ReplyKind::Getattr, thread).await;
         Ok(attr)
@@ -309,33 +313,48 @@ impl KernelAttrs {
 
     /// Answers a read for the page cache with what `read` gives.
     ///
-    /// If the read stops short, the kernel lowers its size to match (`fuse_short_read`), which it does for no other read.
-    /// It also fills the pages up with zeroes, and `sendfile` sends those as far as the kernel's size goes. So the read
-    /// must not show a truncation by this machine before the kernel has lowered its size, nor miss any growth of which the
-    /// kernel has been told.
+    /// If the read stops short, the kernel fills the pages up with zeroes, and `sendfile` sends those as far as the kernel's
+    /// size goes. The kernel lowers its size to match (`fuse_short_read`), but not if anything has touched its attributes
+    /// meanwhile. So such a read is answered only once the kernel's size is no larger than what the read has found.
     pub(crate) async fn read_pages<F: Future<Output = Result<Bytes>>>(
-        &self,
+        self: &Arc<Self>,
         from: Position,
         length: u32,
         thread: u32,
         read: impl Fn() -> F,
     ) -> Result<Bytes> {
-        let Position { node, offset, .. } = from;
+        let Position { inode, node, offset } = from;
         let page_read = self.pages.begin_read(node, offset..offset + u64::from(length), thread);
+        let mut tries = 0..LOWERING_TRIES_MAX;
         loop {
-            let size_max = self.sizes.max(node);
             let data = read().await?;
             if data.len() < length as usize {
                 let end = offset + data.len() as u64;
                 self.sizes.note_end(node, end);
                 self.sizes.wait_for_truncation(node).await;
-                if self.sizes.max(node) > size_max.max(end) {
+                if self.has_size_above(inode, node, end).await && tries.next().is_some() {
+                    // This refresh ends only after our reply, because the kernel goes on to drop the pages that are being read.
+                    self.refresh_later(inode, node, Goal::SizeWhileLocked);
+                    self.client.sleep(THREAD_POLL * tries.start).await;
+                    continue;
+                }
+                if page_read.is_overtaken(end) {
                     continue;
                 }
             }
             self.pages.end_read(page_read, &data);
             return Ok(data);
         }
+    }
+
+    /// Whether the kernel is seen to have a size above `end`.
+    async fn has_size_above(&self, inode: InodeId, node: INodeNo, end: u64) -> bool {
+        self.sizes.max(node) > end
+            && self
+                .refresh_within(THREAD_WAIT_MAX, inode, node, Goal::SizeAbove(end))
+                .await
+                .flatten()
+                .is_some()
     }
 
     /// Notes that a write has arrived. This must be called in the order of the kernel's requests.
@@ -351,20 +370,23 @@ impl KernelAttrs {
 
     /// Like `note_growth`, for a write that did not come from the page cache, and whose bytes stop at `end`.
     ///
-    /// The kernel extends its size to `kernel_end`, which it reckons from the offset that it sent. For an append after
-    /// another machine's truncation that is beyond the end of the file, and `sendfile` would send zeroes up to there.
-    /// The appender holds the inode's lock until it has the reply, so the correction can only follow the reply.
-    pub(crate) async fn note_written(
-        self: &Arc<Self>,
-        inode: InodeId,
-        node: INodeNo,
-        end: u64,
-        kernel_end: u64,
-    ) {
+    /// The kernel extends its size to `kernel_end`, which it reckons from the offset that it sent. If another machine has
+    /// resized the file, that is a size which the file never had, and `sendfile` would end there.
+    pub(crate) async fn note_written(self: &Arc<Self>, to: Position, end: u64, kernel_end: u64, thread: u32) {
+        let Position { inode, node, .. } = to;
         self.sizes.note_written(node, end, kernel_end);
-        self.pages.drop_tail(node, kernel_end).await;
         if end < kernel_end {
-            self.refresh_size_later(inode, node);
+            // No reply can prevent this. As after a truncation, reads of the end wait for the thread to set its size.
+            let _under_way = self.sizes.begin_setattr(node);
+            self.pages.drop_tail(node, u64::MAX).await;
+            self.sizes.note_setter(node, thread, end);
+            // The appender holds the inode's lock until it has the reply, so this correction follows the reply.
+            self.refresh_later(inode, node, Goal::Size);
+        } else if end > kernel_end && self.pages.may_be_read(node) {
+            self.sizes.note_growth(node, end);
+            self.sizes.raise(node, end).await;
+        } else {
+            self.pages.drop_tail(node, kernel_end).await;
         }
     }
 
@@ -440,9 +462,9 @@ impl KernelAttrs {
         self.refresher.get().is_some_and(|refresher| refresher.has_thread(thread))
     }
 
-    fn refresh_size_later(self: &Arc<Self>, inode: InodeId, node: INodeNo) {
+    fn refresh_later(self: &Arc<Self>, inode: InodeId, node: INodeNo, goal: Goal) {
         let this = self.clone();
-        self.client.spawn(async move { _ = this.refresh(inode, node, Goal::Size).await });
+        self.client.spawn(async move { _ = this.refresh(inode, node, goal).await });
     }
 
     /// Gives the permissions that the kernel has afterwards, unless the refresh fails or takes too long.

@@ -10,7 +10,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use fuser::{INodeNo, OpenAccMode, OpenFlags};
@@ -37,7 +38,9 @@ pub(crate) struct Pages {
 
 #[derive(Default)]
 struct Cached {
-    /// The open files through which a program could make a shared mapping and store into it.
+    /// The open files through which a program could read.
+    readers: u32,
+    /// Those through which it could make a shared mapping and store into it.
     mappers: u32,
     /// When the last read for the page cache arrived.
     read_at: Option<Instant>,
@@ -45,6 +48,8 @@ struct Cached {
     dropped_at: Option<Instant>,
     /// By the offset at which their zeroes begin.
     tails: BTreeMap<u64, Tail>,
+    /// The [`PageRead::rise`] of each read that is under way.
+    rises: Vec<Weak<AtomicU64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,11 +61,20 @@ struct Tail {
 }
 
 /// A read for the page cache. The kernel keeps its pages locked until the reply.
-pub(crate) struct PageRead {
+pub(super) struct PageRead {
     node: INodeNo,
     pages: Range<u64>,
     thread: u32,
     began: Instant,
+    /// The most that the kernel's size may have risen to meanwhile.
+    rise: Arc<AtomicU64>,
+}
+
+impl PageRead {
+    /// Whether the kernel's size may have risen beyond `end`, since the read began or since this was last asked.
+    pub(super) fn is_overtaken(&self, end: u64) -> bool {
+        self.rise.swap(0, Ordering::Relaxed) > end
+    }
 }
 
 impl Pages {
@@ -79,19 +93,26 @@ impl Pages {
 
     /// Pages that were read before the `open` need no twins, because `mmap` empties the page cache.
     pub(crate) fn note_open(&self, node: INodeNo, flags: OpenFlags) {
-        if flags.acc_mode() == OpenAccMode::O_RDWR {
-            self.files.lock().entry(node).or_default().mappers += 1;
-        }
+        let files = &mut *self.files.lock();
+        let file = files.entry(node).or_default();
+        file.readers += u32::from(flags.acc_mode() != OpenAccMode::O_WRONLY);
+        file.mappers += u32::from(flags.acc_mode() == OpenAccMode::O_RDWR);
     }
 
     /// A release comes after the last write-back through its open file.
     pub(crate) fn note_release(&self, node: INodeNo, flags: OpenFlags) {
-        if flags.acc_mode() == OpenAccMode::O_RDWR {
-            self.with(node, |file| file.mappers = file.mappers.saturating_sub(1));
-            if !self.may_have_stores(node) {
-                self.twins.lock().remove(node, ALL, Instant::now());
-            }
+        self.with(node, |file| {
+            file.readers = file.readers.saturating_sub((flags.acc_mode() != OpenAccMode::O_WRONLY).into());
+            file.mappers = file.mappers.saturating_sub((flags.acc_mode() == OpenAccMode::O_RDWR).into());
+        });
+        if !self.may_have_stores(node) {
+            self.twins.lock().remove(node, ALL, Instant::now());
         }
+    }
+
+    /// Whether a program could be reading the node.
+    pub(super) fn may_be_read(&self, node: INodeNo) -> bool {
+        self.with(node, |file| file.readers > 0) == Some(true)
     }
 
     /// Whether a program could be storing into the node's pages.
@@ -104,16 +125,23 @@ impl Pages {
         self.with(node, |file| file.read_at.is_some()) == Some(true)
     }
 
-    pub(crate) fn begin_read(&self, node: INodeNo, pages: Range<u64>, thread: u32) -> PageRead {
+    pub(super) fn begin_read(&self, node: INodeNo, pages: Range<u64>, thread: u32) -> PageRead {
         let (files, began) = (&mut *self.files.lock(), Instant::now());
         let file = files.entry(node).or_default();
         file.read_at = Some(began);
         file.tails.range_mut(pages.clone()).for_each(|(_, tail)| tail.is_replaced = true);
-        PageRead { node, pages, thread, began }
+        let rise = Arc::default();
+        file.rises.retain(|rise| rise.strong_count() > 0);
+        file.rises.push(Arc::downgrade(&rise));
+        PageRead { node, pages, thread, began, rise }
     }
 
     /// Must come just before the read is answered with `data`.
-    pub(crate) fn end_read(self: &Arc<Self>, PageRead { node, pages, thread, began }: PageRead, data: &[u8]) {
+    pub(super) fn end_read(
+        self: &Arc<Self>,
+        PageRead { node, pages, thread, began, .. }: PageRead,
+        data: &[u8],
+    ) {
         let end = pages.start + data.len() as u64;
         if end < pages.end {
             self.note_tail(node, end, thread);
@@ -169,7 +197,9 @@ impl Pages {
     ///
     /// `sendfile` takes its pages and only then reads the size (`filemap_splice_read`), so it is not enough that a tail
     /// has left the cache. Whoever has just taken it must get past that read.
-    pub(crate) async fn drop_tail(&self, node: INodeNo, size: u64) {
+    pub(super) async fn drop_tail(&self, node: INodeNo, size: u64) {
+        let overtake = |rise: Arc<AtomicU64>| _ = rise.fetch_max(size, Ordering::Relaxed);
+        self.with(node, |file| file.rises.iter().filter_map(Weak::upgrade).for_each(overtake));
         let began = Instant::now();
         let is_due = |(end, tail): &(&u64, &Tail)| **end < size && tail.noted_at <= began;
         let due = || {

@@ -38,6 +38,8 @@ pub(super) enum Goal {
     Size,
     /// The size, for a caller that holds the inode's lock, which a `chown` would wait for.
     SizeWhileLocked,
+    /// Nothing new. The refresh only looks at the kernel's size, and fails unless that is above this one.
+    SizeAbove(u64),
     /// The node of the subdirectory with this name. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
@@ -132,7 +134,9 @@ impl Shared {
             let (mode, uid, gid) = (seen.stx_mode & 0o7777, seen.stx_uid, seen.stx_gid);
             Ok::<_, io::Error>((Permissions { inode: job.inode, mode, uid, gid }, seen))
         };
-        let (present, seen) = look(AtFlags::STATX_FORCE_SYNC)?;
+        let only_looks = matches!(job.goal, Goal::SizeAbove(_));
+        let (present, seen) =
+            look(if only_looks { AtFlags::STATX_DONT_SYNC } else { AtFlags::STATX_FORCE_SYNC })?;
         if device(&seen) != self.device || seen.stx_ino != job.inode.0 {
             return Err(io::ErrorKind::NotFound.into());
         }
@@ -151,6 +155,8 @@ impl Shared {
                     size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
                 }
             }
+            Goal::SizeAbove(size) if seen.stx_size > *size => {}
+            Goal::SizeAbove(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Goal::Child(name) => {
                 let stat = || statx(&file, &name[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS);
                 while stat().err() == Some(Errno::STALE) && !job.done.is_canceled() {

@@ -19,6 +19,9 @@ pub(crate) const HEAD: usize = 4;
 /// Every append adds this byte. Appends therefore commute, and the search need not try their orders.
 pub(crate) const APPENDED: u8 = b'+';
 
+/// The offset from which bytes are copied. Stores keep below it, since a copy could see one that is not yet committed.
+pub(crate) const COPIED: u8 = 2;
+
 /// A place in a caller's table of descriptors.
 pub(crate) type Slot = usize;
 pub(crate) const SLOTS: [&str; 4] = ["top", "dir", "fd1", "fd2"];
@@ -125,6 +128,12 @@ pub(crate) enum Call {
     /// Writes one byte at an offset: `Pwrite(slot, offset, byte)`.
     Pwrite(Slot, u8, u8),
     Append(Slot),
+    /// Like `Pwrite`, through a new shared mapping, with an `fstat` before and an `msync` after. It ends with no byte if
+    /// the file is too short.
+    Store(Slot, u8, u8),
+    /// Copies the byte at `COPIED` to an offset of the same file, after an `fstat`. It ends with no byte if the file is
+    /// too short.
+    CopyRange(Slot, u8),
     /// Reads the whole file.
     Pread(Slot),
     /// Reads one byte at an offset.
@@ -165,7 +174,7 @@ impl Call {
             Close(slot) | Readdir(slot) | Pwrite(slot, ..) | Append(slot) | Pread(slot) => vec![*slot],
             Sendfile(slot) | Lock(slot, _) | LockWait(slot, _) | GetLock(slot, _) => vec![*slot],
             Truncate(slot, _) | AwaitUnlocked(slot) | PreadByte(slot, _) => vec![*slot],
-            SetXattr(slot, _) | GetXattr(slot) => vec![*slot],
+            SetXattr(slot, _) | GetXattr(slot) | Store(slot, ..) | CopyRange(slot, _) => vec![*slot],
             Fork | Reap | LoseLeases | LoseLocks => Vec::new(),
         }
     }
@@ -310,10 +319,14 @@ impl fmt::Display for Record {
             Unlink(at) | Rmdir(at) | Stat(at) | Lstat(at) | Readlink(at) => path(at),
             Access(at, access) => format!("{}, {access:?}", path(at)),
             Chown(at, id) | Chgrp(at, id) => format!("{}, {id}", path(at)),
-            Truncate(at, count) | PreadByte(at, count) => format!("{}, {count}", slot(at)),
+            Truncate(at, count) | PreadByte(at, count) | CopyRange(at, count) => {
+                format!("{}, {count}", slot(at))
+            }
             SetXattr(at, value) => format!("{}, {:?}", slot(at), value.map(char::from)),
             GetXattr(at) => slot(at),
-            Pwrite(at, offset, byte) => format!("{}, '{}' at {offset}", slot(at), char::from(*byte)),
+            Pwrite(at, offset, byte) | Store(at, offset, byte) => {
+                format!("{}, '{}' at {offset}", slot(at), char::from(*byte))
+            }
             Close(at) | Readdir(at) | Append(at) | Pread(at) | Sendfile(at) | AwaitUnlocked(at) => slot(at),
             Lock(at, request) | LockWait(at, request) if request.api == LockApi::Flock => {
                 format!("{}, Flock {:?}", slot(at), request.mode)

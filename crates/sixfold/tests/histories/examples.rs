@@ -247,26 +247,40 @@ fn every_append_shows_once() {
 
 /// A `sendfile` is recorded from the start of its `open`, which here comes before the last two calls or before the last.
 #[test]
-fn sendfile_has_a_false_size_only_after_a_resize_elsewhere_and_then_an_append_here() {
-    let start = History::new().then(HERE, Call::Pwrite(FD, 0, b'a'), Done);
-    let after = |resizer, size, appender| {
-        start.clone().then(resizer, Call::Truncate(FD, size), Done).then(appender, Call::Append(FD), Done)
+fn sendfile_has_no_false_size_after_a_resize_elsewhere_and_then_an_append_here() {
+    let sent = |size, text| {
+        let written = History::new().then(HERE, Call::Pwrite(FD, 0, b'a'), Done);
+        let resized = written.then(THERE, Call::Truncate(FD, size), Done);
+        resized.then(NEIGHBOUR, Call::Append(FD), Done).during(2, HERE, Call::Sendfile(FD), bytes(text))
     };
-    let sent = |history: History, calls, text| history.during(calls, HERE, Call::Sendfile(FD), bytes(text));
-    sent(after(THERE, 0, NEIGHBOUR), 2, b"+\0").is_accepted();
-    sent(after(THERE, 0, NEIGHBOUR), 2, b"++").is_rejected();
-    sent(after(THERE, 0, NEIGHBOUR), 2, b"+\0\0").is_rejected();
-    sent(after(THERE, 0, NEIGHBOUR), 1, b"+\0").is_rejected();
-    sent(after(NEIGHBOUR, 0, NEIGHBOUR), 2, b"+\0").is_rejected();
-    sent(after(THERE, 0, THERE), 2, b"+\0").is_rejected();
-    sent(after(THERE, 1, NEIGHBOUR), 2, b"a+\0").is_rejected();
-    let appended_first = start.clone().then(NEIGHBOUR, Call::Append(FD), Done);
-    sent(appended_first.then(THERE, Call::Truncate(FD, 0), Done), 2, b"a+\0").is_rejected();
+    sent(0, b"a").is_accepted();
+    sent(0, b"+").is_accepted();
+    sent(0, b"+\0").is_rejected();
+    sent(3, b"a\0\0+").is_accepted();
+    sent(3, b"a\0").is_rejected();
+}
 
-    sent(after(THERE, 3, NEIGHBOUR), 2, b"a\0").is_accepted();
-    sent(after(THERE, 3, NEIGHBOUR), 1, b"a\0").is_rejected();
-    sent(after(THERE, 3, THERE), 2, b"a\0").is_rejected();
-    sent(after(THERE, 3, NEIGHBOUR), 2, b"a\0\0+\0").is_rejected();
+#[test]
+fn a_store_changes_its_own_byte_and_nothing_else() {
+    let start = History::new().then(HERE, Call::Pwrite(FD, 1, b'a'), Done);
+    let read = |change, text| {
+        let changed = start.clone().then(THERE, change, Done).during(1, HERE, Call::Store(FD, 0, b'S'), Done);
+        changed.then(THERE, Call::Pread(FD), bytes(text))
+    };
+    read(Call::Pwrite(FD, 1, b'b'), b"Sb").is_accepted();
+    read(Call::Pwrite(FD, 1, b'b'), b"Sa").is_rejected();
+    read(Call::Pwrite(FD, 1, b'b'), b"\0b").is_rejected();
+    read(Call::Truncate(FD, 0), b"").is_accepted();
+    read(Call::Truncate(FD, 0), b"S").is_rejected();
+}
+
+#[test]
+fn a_copy_takes_a_byte_that_the_file_has() {
+    let start = History::new().then(THERE, Call::Pwrite(FD, 2, b'a'), Done);
+    let copied = start.clone().then(HERE, Call::CopyRange(FD, 0), Done);
+    copied.clone().then(THERE, Call::Pread(FD), bytes(b"a\0a")).is_accepted();
+    copied.then(THERE, Call::Pread(FD), bytes(b"\0\0a")).is_rejected();
+    start.then(HERE, Call::CopyRange(FD, 0), Outcome::Byte(None)).is_rejected();
 }
 
 #[test]

@@ -106,6 +106,8 @@ enum Verb {
     Pwrite,
     Append,
     Truncate,
+    Store,
+    CopyRange,
     SetXattr,
     Lock,
     Unlock,
@@ -136,6 +138,7 @@ const NAMING: &[Verb] = &[
 ];
 const OWNING: &[Verb] = &[Verb::Chmod, Verb::Chmod, Verb::Chown, Verb::Chgrp];
 const WRITING: &[Verb] = &[Verb::Pwrite, Verb::Append, Verb::Append, Verb::Truncate];
+const MAPPING: &[Verb] = &[Verb::Store, Verb::Store, Verb::CopyRange];
 const LOCKING: &[Verb] = &[Verb::Lock, Verb::Unlock, Verb::Unlock, Verb::GetLock, Verb::Reopen, Verb::Fork];
 const LOOKING: &[Verb] =
     &[Verb::Stat, Verb::Stat, Verb::Open, Verb::Access, Verb::Readdir, Verb::Pread, Verb::Sendfile];
@@ -185,6 +188,12 @@ impl Swarm {
         verbs.extend(locks.then(|| vec![Verb::Lock, Verb::Lock, Verb::Unlock]));
         verbs.extend((looks && (names || owns)).then(|| vec![Verb::Stat, Verb::Open]));
         rng.shuffle(&mut verbs);
+        // These draw from a copy, so that they change no trial which has none. After a long pause a store can fail with a
+        // lost lock, and the kernel would report that to any call on the file.
+        let mut side = rng.clone().fork();
+        if writes && !has_long_pause && side.bool() {
+            verbs.extend([few(&mut side, MAPPING, 2), vec![Verb::Pread, Verb::Sendfile]]);
+        }
         let has_users = tester() == ROOT && (owns || rng.u8(..4) == 0);
         let depth = rng.choice(if names { [0, 0, 0, 1, 1] } else { [0, 0, 0, 0, 1] }).unwrap();
         let depth = depth + usize::from(starts_quietly || rng.u8(..8) == 0);
@@ -374,6 +383,8 @@ impl Swarm {
             }
             Verb::Chgrp => (Call::Chgrp(self.subject(), self.user().groups[self.rng.usize(..2)]), None),
             Verb::Pwrite => (Call::Pwrite(slot, self.pick(&[0, 0, 2]), self.rng.u8(..)), None),
+            Verb::Store => (Call::Store(slot, self.rng.u8(..COPIED), self.rng.u8(..)), None),
+            Verb::CopyRange => (Call::CopyRange(slot, self.rng.u8(..COPIED)), None),
             Verb::Append => (Call::Append(slot), None),
             Verb::Truncate if self.one_in(3) => {
                 (Call::Open(self.file(), Access::Write, Opening::Truncate, slot), None)

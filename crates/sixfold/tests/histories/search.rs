@@ -106,7 +106,7 @@ impl<'a> Search<'a> {
                 races_with_links: matches!(record.outcome, Outcome::Attributes(_))
                     && linking.iter().any(|other| overlaps(other)),
                 open_if_stale: model::open_if_stale(record, history),
-                misplaced_appends: model::misplaced_appends(record, history),
+                racing_stores: model::racing_stores(record, history),
                 races_with_stale: stale.iter().any(|other| overlaps(other)),
                 spans_silence,
                 is_cut_short: record.outcome == Outcome::Failed(libc::EIO) && spans_silence,
@@ -180,7 +180,14 @@ impl<'a> Search<'a> {
         let is_on_bytes = |place| {
             matches!(
                 record(place).call,
-                Pwrite(..) | Append(_) | Truncate(..) | Pread(_) | PreadByte(..) | Sendfile(_)
+                Pwrite(..)
+                    | Append(_)
+                    | Truncate(..)
+                    | Pread(_)
+                    | PreadByte(..)
+                    | Sendfile(_)
+                    | Store(..)
+                    | CopyRange(..)
             )
         };
         let is_on_both = |&place: &usize| {

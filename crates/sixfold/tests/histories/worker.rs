@@ -200,7 +200,7 @@ impl Worker {
             Call::Open(.., slot) => _ = self.make(&Call::Close(*slot)),
             Call::Fork => _ = self.make(&Call::Reap),
             // Successive writes differ, so that a read of an old one shows.
-            Call::Pwrite(_, _, byte) | Call::SetXattr(_, Some(byte)) => {
+            Call::Pwrite(_, _, byte) | Call::Store(_, _, byte) | Call::SetXattr(_, Some(byte)) => {
                 *byte = b'A' + ((self.records.len() + usize::from(*byte)) % 26) as u8
             }
             _ => {}
@@ -249,6 +249,7 @@ impl Worker {
         };
         match call {
             Call::Pwrite(slot, ..) | Call::Append(slot) | Call::Truncate(slot, _) => is_file_for(slot, 2),
+            Call::Store(slot, ..) | Call::CopyRange(slot, _) => is_file_for(slot, 6),
             Call::Pread(slot) | Call::PreadByte(slot, _) => is_file_for(slot, 4),
             Call::SetXattr(slot, _) | Call::GetXattr(slot) => is_file_for(slot, 0),
             Call::Sendfile(slot) => {
@@ -338,6 +339,8 @@ impl Worker {
                 return write(self.fd(*slot), Some(*offset), &vec![*byte; scale]);
             }
             Call::Append(slot) => return write(self.fd(*slot), None, &vec![APPENDED; scale]),
+            Call::Store(slot, offset, byte) => return store(self.fd(*slot), *offset, *byte),
+            Call::CopyRange(slot, offset) => return copy(self.fd(*slot), *offset),
             Call::Pread(slot) => {
                 let count = if scale == 1 { FILE_SIZE_MAX } else { HEAD };
                 return read(self.fd(*slot), 0, count, scale, |bytes| contents(bytes, true));
@@ -421,6 +424,7 @@ fn needs_turnstile(call: &Call) -> bool {
     use Call::*;
     matches!(call, Stat(_) | Lstat(_) | Chmod(..) | Chown(..) | Chgrp(..) | Open(_, _, Opening::Truncate, _))
         || matches!(call, Truncate(..) | Pwrite(..) | Append(_) | Pread(_) | PreadByte(..))
+        || matches!(call, Store(..) | CopyRange(..))
 }
 
 /// Waits until another process says that a change has just returned. News that has come already is too old.
@@ -485,6 +489,29 @@ fn write(file: &OwnedFd, offset: Option<u8>, bytes: &[u8]) -> Result<Outcome> {
     } else {
         Outcome::Nonsense(format!("{written} bytes written"))
     })
+}
+
+/// The kernel makes the store, from a pipe, so that a truncation causes an error and no signal.
+fn store(file: &OwnedFd, offset: u8, byte: u8) -> Result<Outcome> {
+    if fs::fstat(file)?.st_size <= offset.into() {
+        return Ok(Outcome::Byte(None));
+    }
+    let errno = |error| Errno::from_io_error(&error).unwrap();
+    let (from, mut to) = io::pipe().map_err(errno)?;
+    to.write_all(&[byte]).map_err(errno)?;
+    // SAFETY: only the kernel touches the mapping.
+    let mut map = unsafe { memmap2::MmapOptions::new().len(HEAD).map_mut(file) }.map_err(errno)?;
+    match rustix::io::read(from, &mut map[offset.into()..]) {
+        Err(Errno::FAULT) => Ok(Outcome::Byte(None)),
+        stored => stored.and_then(|_| map.flush().map_err(errno)).map(|()| Outcome::Done),
+    }
+}
+
+fn copy(file: &OwnedFd, offset: u8) -> Result<Outcome> {
+    fs::fcntl_setfl(file, OFlags::empty())?;
+    fs::fstat(file)?;
+    let copied = fs::copy_file_range(file, Some(&mut COPIED.into()), file, Some(&mut offset.into()), 1)?;
+    Ok(if copied == 0 { Outcome::Byte(None) } else { Outcome::Done })
 }
 
 /// Reads `count` of the model's bytes in one call.

@@ -2,12 +2,14 @@
 //! write, or another answer, has overtaken it.
 
 use std::fs::{self, File};
+use std::hint::black_box;
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
+use memmap2::MmapOptions;
 use rustix::fs::{
     AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, copy_file_range, memfd_create, sendfile, statx,
 };
@@ -97,27 +99,28 @@ fn sendfile_sends_no_zeroes_while_this_machine_truncates_the_file() {
     assert_eq!(wrong_rounds(&cluster, refill, is_right), 0);
 }
 
+/// A mapping shows the very page that `sendfile` would send, and can be read so often that it meets any moment.
 #[test]
-fn sendfile_sends_no_zeroes_from_a_growing_file() {
+fn the_last_page_of_a_growing_file_shows_no_zeroes_below_the_kernels_size() {
     let cluster = Cluster::up("--sets 1");
-    let append = |mount| {
-        let mut log = File::options().append(true).open(cluster.path(mount, "file")).unwrap();
-        (0..ROUNDS).for_each(|_| log.write_all(b"xxx").unwrap());
-        true
-    };
-    let is_done = AtomicBool::new(false);
-    let follow = || {
-        let file = open(&cluster, 0);
-        while !is_done.load(Ordering::Relaxed) {
-            (&file).rewind().unwrap();
-            assert!(!sent_from(&file).contains(&0) && !sent(&cluster).contains(&0));
+    let [here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    write(&here);
+    // SAFETY: any bytes will do, and the file never shrinks.
+    let page = unsafe { MmapOptions::new().len(4096).map(&here) }.unwrap();
+    let (size_seen, zeroes) = (AtomicU64::new(0), AtomicU64::new(0));
+    together(2, |role| {
+        while let size @ ..ROUNDS = size_seen.load(Ordering::Relaxed) {
+            if role == 0 {
+                let size = kernel_size(&here);
+                zeroes.fetch_add((black_box(&page)[size as usize - 1] == 0).into(), Ordering::Relaxed);
+                size_seen.store(size, Ordering::Relaxed);
+            } else {
+                [&here, &there][size as usize % 2].write_all_at(b"x", size).unwrap();
+                stat(&here);
+            }
         }
-    };
-    while_disturbed(&cluster, stat, || {
-        together(5, |role| {
-            if role > 0 { follow() } else { is_done.store(append(1) && append(0), Ordering::Relaxed) }
-        })
     });
+    assert_eq!(zeroes.into_inner(), 0);
 }
 
 /// The reply to a lookup of a file that keeps changing repeats the last size that the mount has given the kernel.
@@ -164,6 +167,35 @@ fn the_kernel_gets_the_true_size_after_an_append_to_a_file_that_was_truncated_el
     there.set_len(9).unwrap();
     here.write_all(b"+").unwrap();
     eventually("the kernel has the true size", || kernel_size(&here) == 10);
+}
+
+#[test]
+fn sendfile_sends_what_the_file_holds_after_a_resize_elsewhere_and_an_append_here() {
+    let cluster = Cluster::up("--sets 1");
+    let there = open(&cluster, 1);
+    let is_right = |round: u64| {
+        there.write_all_at(&[b'x'; 30], 0).and_then(|()| there.set_len(20)).unwrap();
+        let mut here = File::options().read(true).append(true).open(cluster.path(0, "file")).unwrap();
+        let size = if round.is_multiple_of(2) { 10 } else { 30 };
+        there.write_all_at(&[b'x'; 30], 0).and_then(|()| there.set_len(size)).unwrap();
+        here.write_all(b"x").and_then(|()| here.rewind()).unwrap();
+        sent_from(&here) == vec![b'x'; size as usize + 1]
+    };
+    assert_eq!((1..=ROUNDS).filter(|round| !is_right(*round)).count(), 0);
+}
+
+/// A write makes the kernel ignore that a read of its pages has stopped short.
+#[test]
+fn sendfile_sends_no_zeroes_for_what_another_machine_has_cut_off() {
+    let cluster = Cluster::up("--sets 1");
+    let there = open(&cluster, 1);
+    let is_right = |_| {
+        there.write_all_at(&[b'x'; 9000], 0).unwrap();
+        let here = File::open(cluster.path(0, "file")).unwrap();
+        there.set_len(5000).unwrap();
+        !sent_from(&here).contains(&0)
+    };
+    assert_eq!(wrong_rounds(&cluster, write, is_right), 0);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use libc::{EACCES, EINVAL, EISDIR, ELOOP, ENODATA, EPERM};
 
 use super::names::last_name;
 use super::{Flow, Id, Inode, Step, Stop};
-use crate::call::{Access, HEAD, Kind, Opening, Outcome, Path};
+use crate::call::{Access, COPIED, HEAD, Kind, Opening, Outcome, Path};
 
 impl Step<'_> {
     /// Linux finds or creates the file, then checks its permissions, and then truncates it.
@@ -126,21 +126,39 @@ impl Step<'_> {
         self.answer(self.record.outcome == Outcome::Byte(byte))
     }
 
-    /// `sendfile` takes no lock, so the size and each byte may come from different moments.
-    ///
-    /// It ends at the kernel's copy of the size, to which each append on this mount adds one, wherever the byte has landed.
-    /// That gives a size that the file never had if the file has since shrunk below the copy, or grown past the sum.
+    /// A store beyond the end of the file is dropped, even if the file was long enough when it was mapped.
+    pub(super) fn store(&mut self, offset: u8, byte: u8) -> Flow {
+        if u64::from(offset) < self.held()?.contents.size {
+            return self.write(Some(offset), byte);
+        }
+        self.answer(matches!(self.record.outcome, Outcome::Done | Outcome::Byte(None)))
+    }
+
+    /// A copy reads and then writes.
+    pub(super) fn copy(&mut self, offset: u8) -> Flow {
+        if self.progress.stage == 1 {
+            return self.write(Some(offset), self.progress.copied);
+        }
+        let contents = self.held()?.contents;
+        if contents.size <= COPIED.into() {
+            return self.answer(self.record.outcome == Outcome::Byte(None));
+        }
+        self.progress.copied = contents.head[usize::from(COPIED)];
+        self.next_stage()
+    }
+
+    /// `sendfile` takes no lock, so the size and each byte may come from different moments. It shares its pages with the
+    /// mappings on its mount, and so may see a store that is not yet committed.
     pub(super) fn sendfile(&mut self) -> Flow {
         let Outcome::Contents(seen) = self.record.outcome else { return Err(Stop::Disagrees) };
-        let contents = self.held()?.contents;
-        let size = contents.size;
-        let is_false_sum = self.progress.copied_size.is_some_and(|copy| size < copy || size > seen.size);
-        if size < seen.size && seen.size <= size + self.entry.misplaced_appends {
-            self.progress.copied_size = self.progress.copied_size.max(Some(size));
-        }
+        let (contents, stores) = (self.held()?.contents, &self.entry.racing_stores);
         self.look_in_turn((0..HEAD + 1).map(|index| match seen.head.get(index) {
-            Some(byte) => index as u64 >= seen.size || *byte == contents.head[index],
-            None => seen.size == size || is_false_sum,
+            Some(&byte) => {
+                index as u64 >= seen.size
+                    || byte == contents.head[index]
+                    || stores.contains(&(index as u8, byte))
+            }
+            None => seen.size == contents.size,
         }))
     }
 }

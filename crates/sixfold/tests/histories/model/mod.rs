@@ -17,7 +17,7 @@ use libc::{EIO, ESTALE};
 
 use self::locks::Lock;
 use self::walk::Walk;
-use crate::call::{Attributes, Call, Contents, Kind, NAMES, Name, Opening, Outcome, Record, Time, User};
+use crate::call::{Attributes, Call, Contents, Kind, NAMES, Name, Outcome, Record, Time, User};
 use crate::plan::MOUNTS;
 
 /// The model's name for an inode: the index of the call that made it, plus one.
@@ -162,8 +162,8 @@ pub(crate) struct Progress {
     found: [Option<Id>; 2],
     /// The open directory that the call has found, and that another mount must move to explain an `ESTALE`.
     awaits_move: Option<Id>,
-    /// The largest size that a `sendfile` has met, from which appends could have taken the kernel to the size that it sent.
-    copied_size: Option<u64>,
+    /// The byte that a copy has read.
+    copied: u8,
 }
 
 impl Progress {
@@ -185,8 +185,8 @@ pub(crate) struct Entry<'a> {
     pub(crate) races_with_links: bool,
     /// What `open_if_stale` gives.
     pub(crate) open_if_stale: Vec<u64>,
-    /// What `misplaced_appends` gives.
-    pub(crate) misplaced_appends: u64,
+    /// What `racing_stores` gives.
+    pub(crate) racing_stores: Vec<(u8, u8)>,
     /// Whether a call that failed with `ESTALE` ran at the same time.
     pub(crate) races_with_stale: bool,
     /// Whether it ran across a long pause of its mount.
@@ -235,24 +235,20 @@ pub(crate) fn open_if_stale(record: &Record, history: &[&Record]) -> Vec<u64> {
     open
 }
 
-/// For a `sendfile`, how many appends on its mount may have followed a resize by another mount, both since the `open`.
-pub(crate) fn misplaced_appends(record: &Record, history: &[&Record]) -> u64 {
-    let Call::Sendfile(_) = record.call else { return 0 };
-    let on_file = history.iter().filter(|other| {
-        other.start <= record.end
+/// For a `sendfile`, the offset and byte of each store into the same file that ran on its mount at the same time.
+pub(crate) fn racing_stores(record: &Record, history: &[&Record]) -> Vec<(u8, u8)> {
+    let Call::Sendfile(_) = record.call else { return Vec::new() };
+    let races = |other: &Record| {
+        other.caller.mount == record.caller.mount
+            && other.used[0].number == record.used[0].number
+            && other.start <= record.end
             && record.start <= other.end
-            && other.numbers().any(|it| it == record.used[0].number)
-    });
-    let (here, elsewhere): (Vec<&&Record>, _) =
-        on_file.partition(|other| other.caller.mount == record.caller.mount);
-    let resizes = |other: &Record| {
-        matches!(other.call, Call::Pwrite(..) | Call::Truncate(..) | Call::Open(_, _, Opening::Truncate, _))
     };
-    let follows_resize =
-        |append: &Record| elsewhere.iter().any(|other| resizes(other) && other.start <= append.end);
-    let appends =
-        here.iter().filter(|other| matches!((&other.call, &other.outcome), (Call::Append(_), Outcome::Done)));
-    appends.filter(|append| follows_resize(append)).count() as u64
+    let store = |other: &&Record| match other.call {
+        Call::Store(_, offset, byte) if races(other) => Some((offset, byte)),
+        _ => None,
+    };
+    history.iter().filter_map(store).collect()
 }
 
 /// Why a call has no next step.
@@ -308,6 +304,8 @@ impl Step<'_> {
             Truncate(_, size) => self.truncate(self.held()?, *size).and_then(|()| self.succeed()),
             Pwrite(_, offset, byte) => self.write(Some(*offset), *byte),
             Append(_) => self.write(None, crate::call::APPENDED),
+            Store(_, offset, byte) => self.store(*offset, *byte),
+            CopyRange(_, offset) => self.copy(*offset),
             Pread(_) => self.answer(self.record.outcome == Outcome::Contents(self.held()?.contents)),
             PreadByte(_, offset) => self.read_byte(*offset),
             Sendfile(_) => self.sendfile(),

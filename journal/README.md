@@ -144,3 +144,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [`munmap` in an outage dropped its stores](bug-munmap-in-an-outage.md) | Write-back waits for the servers |
 | [`copy_file_range` dropped stores to the same page](bug-copy-drops-stores.md) | The kernel makes such copies itself |
 | [`sendfile` sent zeroes and sizes that a file never had](bug-sendfile-copies-zeroes.md) | The last page goes before the size rises |
+| [bug-rot-in-quarantine](bug-rot-in-quarantine.md) | Damage in a quarantined copy stopped the repair of all other fragments |

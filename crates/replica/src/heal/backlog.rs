@@ -19,10 +19,32 @@ pub(super) const REPAIRS_MAX: usize = 8;
 /// The search for bad fragments pauses while this many inodes wait for theirs to be rebuilt.
 const DAMAGED_AHEAD_MAX: u64 = 4096;
 
+/// Inodes in the order of their arrival, so that those which keep coming back cannot keep the others waiting.
+#[derive(Default)]
+struct Line {
+    places: BTreeMap<InodeId, u64>,
+    order: BTreeMap<u64, InodeId>,
+}
+
+impl Line {
+    fn join(&mut self, inode: InodeId) {
+        let last = self.order.last_key_value().map_or(0, |(place, _)| place + 1);
+        self.order.insert(*self.places.entry(inode).or_insert(last), inode);
+    }
+
+    fn leave(&mut self, inode: InodeId) {
+        self.places.remove(&inode).and_then(|place| self.order.remove(&place));
+    }
+
+    fn first(&self) -> Option<&InodeId> {
+        self.order.values().next()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     /// Inodes that wait for repair.
-    wanted: BTreeSet<InodeId>,
+    wanted: Line,
     wanted_max: usize,
     /// Those of the wanted inodes that a client is using.
     urgent: BTreeSet<InodeId>,
@@ -31,6 +53,8 @@ pub(crate) struct Backlog {
     resting: BTreeSet<InodeId>,
     /// The inodes that have turned out to be behind, and are not yet whole, each with the time since when.
     behind: BTreeMap<InodeId, Instant>,
+    /// Since when the repair of each of these damaged inodes has been failing.
+    failing: BTreeMap<InodeId, Instant>,
     /// One for each inode that is whole again, but would not be after a power cut.
     syncing: Vec<SyncPoint>,
     /// By inode, the stripes whose fragments have failed their checksums.
@@ -58,7 +82,7 @@ impl Backlog {
 
     pub(super) fn want(&mut self, inode: InodeId, urgent: bool) {
         if !self.repairing.contains(&inode) && (urgent || !self.resting.contains(&inode)) {
-            self.wanted.insert(inode);
+            self.wanted.join(inode);
             if urgent {
                 self.urgent.insert(inode);
             }
@@ -67,13 +91,13 @@ impl Backlog {
 
     /// Like `want`, for an inode that may be in need of repair only because a peer says so.
     pub(crate) fn want_if_room(&mut self, inode: InodeId, urgent: bool) {
-        if self.wanted.len() < self.wanted_max || self.wanted.contains(&inode) {
+        if self.count_wanted() < self.wanted_max || self.wanted.places.contains_key(&inode) {
             self.want(inode, urgent);
         }
     }
 
     pub(crate) fn count_wanted(&self) -> usize {
-        self.wanted.len()
+        self.wanted.places.len()
     }
 
     pub(crate) fn note_damage(&mut self, inode: InodeId, stripes: Range<u64>) {
@@ -97,8 +121,14 @@ impl Backlog {
         let damaged = self.damaged.entry(inode).or_default();
         damaged.remove(stripes);
         if damaged.is_empty() {
-            self.damaged.remove(&inode);
+            self.forget_damage(inode);
         }
+    }
+
+    fn forget_damage(&mut self, inode: InodeId) {
+        self.damaged.remove(&inode);
+        self.unrepairable.remove(&inode);
+        self.failing.remove(&inode);
     }
 
     pub(super) fn note_repairable(&mut self, inode: InodeId, is_repairable: bool) {
@@ -122,7 +152,7 @@ impl Backlog {
 
     /// Returns false if another task is repairing the inode.
     pub(super) fn claim(&mut self, inode: InodeId) -> bool {
-        self.wanted.remove(&inode);
+        self.wanted.leave(inode);
         self.urgent.remove(&inode);
         self.repairing.insert(inode)
     }
@@ -133,6 +163,11 @@ impl Backlog {
         self.want_if_unfinished(inode);
     }
 
+    pub(super) fn unclaim_deleted(&mut self, inode: InodeId) {
+        self.forget_damage(inode);
+        self.unclaim(inode);
+    }
+
     fn want_if_unfinished(&mut self, inode: InodeId) {
         let is_repairable = self.damaged.contains_key(&inode) && !self.unrepairable.contains(&inode);
         if self.behind.contains_key(&inode) || is_repairable {
@@ -140,9 +175,11 @@ impl Backlog {
         }
     }
 
-    /// Returns how long an inode whose repair has failed is to rest, unless it is resting already or is not behind.
+    /// Returns how long an inode whose repair has failed is to rest, unless it is resting already or needs no other try.
     pub(super) fn begin_rest(&mut self, inode: InodeId, now: Instant) -> Option<Duration> {
-        let since = *self.behind.get(&inode)?;
+        let is_damaged = self.damaged.contains_key(&inode);
+        let damaged_since = is_damaged.then(|| *self.failing.entry(inode).or_insert(now));
+        let since = self.behind.get(&inode).copied().or(damaged_since)?;
         self.resting.insert(inode).then(|| rest_after(now - since))
     }
 
@@ -232,5 +269,23 @@ impl Backlog {
     pub(crate) fn size(&self) -> u64 {
         (self.behind.len() + self.syncing.len() + self.damaged.len() + self.buckets_left) as u64
             + self.disputed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repairs_that_keep_failing_rest_and_keep_no_other_waiting() {
+        let (mut backlog, last) = (Backlog::default(), InodeId(REPAIRS_MAX as u64));
+        (0..=last.0).for_each(|number| backlog.note_damage(InodeId(number), 0..1));
+        let failing = Vec::from_iter(std::iter::from_fn(|| backlog.start_next()));
+        for inode in failing {
+            assert!(backlog.begin_rest(inode, Instant(0)).is_some());
+            backlog.unclaim(inode);
+            backlog.end_rest(inode);
+        }
+        assert_eq!(backlog.start_next(), Some(last));
     }
 }

@@ -80,7 +80,9 @@ impl Healer {
     /// Repairs an inode that has been claimed from the backlog.
     pub(super) async fn repair_wanted(self, inode: InodeId) {
         let result = match self.repair(inode).await {
-            Ok(_) => self.repair_fragments(inode).await,
+            Ok(Found::InSync) => self.repair_fragments(inode).await,
+            // No peer has the fragments of a copy in quarantine. If it is ever restored, the scrub finds its damage again.
+            Ok(Found::Deleted) => return self.local().backlog().unclaim_deleted(inode),
             Err(reason) => Err(reason),
         };
         let Err(reason) = result else { return self.local().backlog().unclaim(inode) };

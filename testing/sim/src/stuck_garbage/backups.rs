@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Error, Locking, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
+use sixfold_store::FileName;
 
 use super::degraded::{ROOT, SECOND, Scene, new};
 use crate::Verdict;
@@ -144,4 +145,32 @@ fn a_directory_stays_removed_while_all_six_disks_go_back_in_turn() {
         assert_eq!(stat, Err(Error::Gone(job)), "after server {server}");
     }
     scene.check_tree().unwrap();
+}
+
+#[test]
+fn rot_in_the_copies_of_deleted_files_holds_up_no_other_repair() {
+    let mut scene = Scene::new(0);
+    let (node, names) = (scene.mount(), Vec::from_iter((0..24).map(|count| Bytes::from(count.to_string()))));
+    for name in names.clone() {
+        let make = async |client: Client| {
+            let (file, _) = client.create(ROOT, name, new(Kind::File)).await?;
+            client.write(file, 0, vec![7; 200_000].into()).await
+        };
+        scene.call(node, make).unwrap();
+    }
+    scene.pass(5 * SECOND);
+    scene.0.drive(0).back_up();
+    for name in names.into_iter().take(12) {
+        scene.call(node, async |client| client.unlink(ROOT, name).await).unwrap();
+    }
+    scene.pass(30 * SECOND);
+    assert!(scene.restore(0));
+    scene.pass(SECOND);
+    // A store ends no quarantine while a peer is down.
+    scene.0.stop(5, Stop::Crash);
+    scene.0.drive(0).disk.flip_bits_in(0, |file| matches!(file, FileName::Segment(_)));
+    scene.pass(60 * SECOND);
+    let (stats, health) = (scene.0.server(0).stats(), scene.0.server(0).health());
+    assert!(stats.replica.repaired_fragments > 0 && health.quarantined > 0, "{health:?}");
+    assert_eq!(health.repairable, 0);
 }

@@ -145,3 +145,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [`copy_file_range` dropped stores to the same page](bug-copy-drops-stores.md) | The kernel makes such copies itself |
 | [`sendfile` sent zeroes and sizes that a file never had](bug-sendfile-copies-zeroes.md) | The last page goes before the size rises |
 | [bug-rot-in-quarantine](bug-rot-in-quarantine.md) | Damage in a quarantined copy stopped the repair of all other fragments |
+| [bug-ruined-inode-stops-a-rebuild](bug-ruined-inode-stops-a-rebuild.md) | One ruined inode kept a replaced disk from ever catching up |
+| [bug-large-recovery-entry](bug-large-recovery-entry.md) | A forged recovery entry grew past the size of a frame when it was adopted |
+| [bug-many-transaction-records](bug-many-transaction-records.md) | Garbage collection began all of a ruined inode's calls at once |

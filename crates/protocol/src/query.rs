@@ -24,6 +24,9 @@ const NUMBERS_TOGETHER: u64 = 256;
 /// The most inodes that one [`Query::Inspect`] may ask about.
 pub const INSPECT_MAX: usize = 512;
 
+/// The most inodes that a server names in its [`Health`].
+pub const NAMED_INODES_MAX: usize = 20;
+
 /// The bucket of an inode. The index sorts by bucket, so this is part of the disk format.
 ///
 /// Each group has a range of buckets to itself. Files that were made together share a bucket, and so are neighbours in
@@ -138,6 +141,10 @@ pub struct Health {
     pub unrepairable: u64,
     /// Those of them for which the server has a newer version than its peers can have lost. Repair leaves these alone.
     pub disputed: u64,
+    /// Inodes whose copies cannot be made to agree. They do not count as behind, and it heals without them.
+    pub ruined: u64,
+    /// The first [few](NAMED_INODES_MAX) of the inodes that are ruined, disputed or unrepairable.
+    pub beyond_repair: Vec<InodeId>,
     /// Inodes that its peers have forgotten, and that it keeps aside before it erases them.
     pub quarantined: u64,
     /// Inodes that it has repaired since it started.

@@ -24,6 +24,8 @@ pub(crate) fn health(cx: &Context, backlog: &Backlog) -> Health {
         repairable: backlog.count_repairable(),
         unrepairable: backlog.count_unrepairable(),
         disputed: backlog.count_disputed(),
+        ruined: backlog.count_ruined(),
+        beyond_repair: backlog.beyond_repair(),
         quarantined: held.quarantined,
         repaired_inodes: cx.stats.repaired_inodes,
         repaired_bytes: cx.stats.repaired_bytes,

@@ -7,6 +7,8 @@
 //! A step that needs a ruined inode waits for many seconds, and fails. So the steps on one inode run side by side, and each
 //! is under way only once at a time. A file whose intents never resolve is thus still rid of a dead client's locks.
 
+mod allowance;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
@@ -21,10 +23,13 @@ use sixfold_protocol::query::Inspected;
 use sixfold_protocol::{InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
 use sixfold_replica::{Abandoned, Collector, View};
 
+use self::allowance::Allowance;
+
 pub(crate) struct GarbageCollector {
     client: Client,
     home: Client,
     under_way: Mutex<BTreeSet<(InodeId, Step)>>,
+    allowance: Allowance,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,13 +37,12 @@ enum Step {
     Recover,
     CollectOrphan,
     RevokeFileLocks,
-    Resolve(OpId),
-    Conclude(OpId),
+    FinishTransactions,
 }
 
 impl GarbageCollector {
     pub(crate) fn new(client: Client, home: Client) -> Self {
-        Self { client, home, under_way: Mutex::default() }
+        Self { client, home, under_way: Mutex::default(), allowance: Allowance::default() }
     }
 
     /// Has this server's home delete an orphan. The inode's own home is the first to try, and usually holds the lock
@@ -56,16 +60,33 @@ impl GarbageCollector {
     where
         F: Future<Output = sixfold_fs::Result<()>> + Send + 'a,
     {
+        self.once(inode, step, work.map(|result| u64::from(result.is_ok())))
+    }
+
+    /// Like `begin`, for work that counts its own successes.
+    fn once<'a, F>(&'a self, inode: InodeId, step: Step, work: F) -> Option<BoxFuture<'a, u64>>
+    where
+        F: Future<Output = u64> + Send + 'a,
+    {
         let under_way = || self.under_way.lock().expect("nothing panics under this lock");
         let is_new = under_way().insert((inode, step));
-        is_new.then(|| {
-            async move {
-                let result = work.await;
-                under_way().remove(&(inode, step));
-                u64::from(result.is_ok())
+        is_new.then(|| work.inspect(move |_| _ = under_way().remove(&(inode, step))).boxed())
+    }
+
+    /// Resolves the intents, and concludes the records, that two inspections both show.
+    async fn finish_transactions(&self, inode: InodeId, before: &InodeState, after: &InodeState) -> u64 {
+        let intents = Vec::from_iter(lasting(&before.intents, &after.intents, |intent| intent.tx));
+        let records = Vec::from_iter(lasting(&before.tx_records, &after.tx_records, |record| record.tx));
+        let step = |place: usize| match intents.get(place) {
+            Some(intent) => {
+                (intent.deciders.len().max(1), resolve_abandoned(&self.client, inode, intent).boxed())
             }
-            .boxed()
-        })
+            None => {
+                let record = records[place - intents.len()];
+                (record.others.len().max(1), conclude(&self.client, inode, record.clone()).boxed())
+            }
+        };
+        self.allowance.spend_on(inode, intents.len() + records.len(), step).await
     }
 
     async fn collect(&self, Abandoned { inode, then, now }: &Abandoned, views: &[View]) -> u64 {
@@ -106,20 +127,8 @@ impl GarbageCollector {
                 client.apply(inode, RevokeFileLocks(revoked)),
             ));
         }
-        for intent in lasting(&before.intents, &after.intents, |intent| intent.tx) {
-            steps.extend(self.begin(
-                inode,
-                Step::Resolve(intent.tx),
-                resolve_abandoned(client, inode, intent),
-            ));
-        }
-        for record in lasting(&before.tx_records, &after.tx_records, |record| record.tx) {
-            steps.extend(self.begin(
-                inode,
-                Step::Conclude(record.tx),
-                conclude(client, inode, record.clone()),
-            ));
-        }
+        let transactions = self.finish_transactions(inode, &before, &after);
+        steps.extend(self.once(inode, Step::FinishTransactions, transactions));
         done + join_all(steps).await.into_iter().sum::<u64>()
     }
 }

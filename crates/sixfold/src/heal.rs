@@ -71,7 +71,7 @@ fn awaited(unfinished: &[ServerId], health: &[Heard<Health>]) -> Vec<ServerId> {
 }
 
 fn describe_rest(health: &[Heard<Health>]) -> &'static str {
-    let is_damaged = health.iter().flatten().any(|health| health.unrepairable > 0);
+    let is_damaged = health.iter().flatten().any(|health| health.unrepairable + health.ruined > 0);
     if is_damaged { " that is left. Some files cannot be rebuilt; see `sixfold status`" } else { "" }
 }
 

@@ -1,5 +1,6 @@
 //! `sixfold status`: whether the data is safe, what is degraded, and what to do next.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
@@ -138,7 +139,9 @@ impl Set {
             }
             ..READ_QUORUM => Condition::Unavailable,
             READ_QUORUM => Condition::ReadOnly,
-            _ if up().any(|health| health.unrepairable + health.disputed > 0) => Condition::Damaged,
+            _ if up().any(|health| health.unrepairable + health.disputed + health.ruined > 0) => {
+                Condition::Damaged
+            }
             WRITE_QUORUM => Condition::Degraded,
             _ if servers.iter().all(|server| server.in_sync) => Condition::Healthy,
             _ => Condition::Healing,
@@ -200,6 +203,12 @@ impl Set {
                 name_servers(unrepairable)
             ));
         }
+        if !self.servers_that(|health| health.ruined > 0).is_empty() {
+            advice.push(format!(
+                "restore the files of set {id} that are beyond repair under new names. Their copies disagree, which a \
+                 faulty client can cause. No other file is affected."
+            ));
+        }
         advice
     }
 }
@@ -258,6 +267,10 @@ impl fmt::Display for Set {
                 Some(Health { behind, .. }) => write!(f, "behind on {behind} inodes")?,
             }
         }
+        let up = self.servers.iter().filter_map(|server| server.health.as_ref());
+        for inode in BTreeSet::from_iter(up.flat_map(|health| &health.beyond_repair)) {
+            write!(f, "\n    inode {inode} is beyond repair")?;
+        }
         for server in self.servers_that(|health| health.quarantined > 0) {
             write!(f, "\n    server {server} keeps old copies of deleted files in quarantine for a day")?;
         }
@@ -267,7 +280,7 @@ impl fmt::Display for Set {
 
 #[cfg(test)]
 mod tests {
-    use sixfold_protocol::VolumeId;
+    use sixfold_protocol::{InodeId, VolumeId};
 
     use super::*;
 
@@ -311,6 +324,16 @@ mod tests {
                 (expected, names_salvage)
             );
         }
+    }
+
+    #[test]
+    fn a_ruined_inode_is_named() {
+        let addresses: Vec<_> = (1..=SET_SIZE).map(|port| format!("a:{port}")).collect();
+        let beyond_repair = vec![InodeId(1234)];
+        let health = Health { finished_pass: 1, ruined: 1, beyond_repair, ..Health::default() };
+        let report = Report::new(&Volume::new(VolumeId(1), &addresses).unwrap(), vec![Ok(health); SET_SIZE]);
+        assert_eq!(report.condition, Condition::Damaged);
+        assert!(report.to_string().contains(&format!("inode {} is beyond repair", InodeId(1234))));
     }
 
     #[test]

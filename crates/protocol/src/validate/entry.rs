@@ -22,7 +22,7 @@ const PARTS_MAX: usize = 120_000;
 /// Whether a log entry keeps to the limits that an honest leader can pass by building on what the previous leader
 /// wrote.
 pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
-    let LogEntry { version, prev, members: _, change, redundancy: _ } = entry;
+    let LogEntry { version, prev, members: _, change, redundancy } = entry;
     let Some((entries, epochs)) =
         version.seq.checked_sub(prev.seq).zip(version.epoch.checked_sub(prev.epoch))
     else {
@@ -37,7 +37,12 @@ pub(super) fn is_within_bounds(entry: &LogEntry) -> bool {
     // Weighing is far quicker than measuring, and only an entry that weighs hundreds of kilobytes can be near either limit.
     let fits = entry.weight() <= METADATA_BYTES_MAX / 2
         || wire::size(&change.metadata) <= METADATA_BYTES_MAX && wire::size(entry) <= ENTRY_BYTES_MAX;
-    follows && parts <= PARTS_MAX && fits
+    // Whoever adopts a recovery entry sends a fragment of each of its stripes, so those must have been measured too.
+    let has_its_fragments = match redundancy {
+        Redundancy::Whole(stripes) => stripes.count() == change.runs.count(),
+        Redundancy::None | Redundancy::Neighbour(_) | Redundancy::First(_) => true,
+    };
+    follows && parts <= PARTS_MAX && fits && has_its_fragments
 }
 
 /// Checks a log entry, and returns whether its metadata names no `seq` ahead of the entry. Such a `seq` would make

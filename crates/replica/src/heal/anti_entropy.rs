@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
@@ -109,17 +109,16 @@ impl Healer {
 
     async fn repair_buckets(&self, differing: &Differing, occasion: Occasion) -> Result<()> {
         let mut cursor = Cursor::new(BTreeSet::from_iter(differing.values().flatten().copied()));
-        let (mut result, mut disputed) = (Ok(()), 0);
+        let (mut result, mut disputed) = (Ok(()), Vec::new());
         let repaired_before = self.local().stats().repaired_inodes;
         while let Some(scope) = cursor.scope() {
             let (mut ours, mut theirs) = self.pages(scope, differing, occasion).await?;
             cursor.advance(theirs.iter_mut().chain([&mut ours]));
-            // With too few voters no recovery can settle a prepared entry, so a salvage leaves those for later.
             let mut repairs = stream::iter(targets(&ours, &theirs, occasion))
-                .map(|(inode, target)| self.reach(inode, target.filter(|_| !occasion.is_salvage)))
+                .map(|(inode, target)| self.mend(inode, target, occasion).map(move |repair| (inode, repair)))
                 .buffer_unordered(REPAIRS_MAX);
-            while let Some(repair) = repairs.next().await {
-                disputed += u64::from(matches!(repair, Err(RetryReason::Disputed)));
+            while let Some((inode, repair)) = repairs.next().await {
+                disputed.extend(matches!(repair, Err(RetryReason::Disputed)).then_some(inode));
                 // One inode that cannot be repaired must not keep the rest from being repaired.
                 result = result.and(repair);
                 let has_repaired = self.local().stats().repaired_inodes > repaired_before;
@@ -165,6 +164,20 @@ impl Healer {
         Ok((ours, theirs.into_values().collect()))
     }
 
+    /// Does all that a pass owes to one inode.
+    async fn mend(&self, inode: InodeId, target: Option<Version>, occasion: Occasion) -> Result<()> {
+        // With too few voters no recovery can settle a prepared entry, so a salvage leaves those for later.
+        if occasion.is_salvage {
+            return self.reach(inode, None).await;
+        }
+        match self.reach(inode, target).await {
+            Err(reason @ (RetryReason::TooFewSources | RetryReason::Moved | RetryReason::Unsettled)) => {
+                self.pass_over_if_ruined(inode, reason).await
+            }
+            result => result,
+        }
+    }
+
     /// Repairs an inode until it has `target`, or something committed that supersedes it.
     async fn reach(&self, inode: InodeId, target: Option<Version>) -> Result<()> {
         let reached = || {
@@ -178,7 +191,8 @@ impl Healer {
         if target.is_some() && !self.local().is_unconfirmed(inode) && reached()? {
             return Ok(());
         }
-        for _ in 0..SETTLE_POLLS {
+        let polls = if self.local().backlog().ruins().has(inode) { 1 } else { SETTLE_POLLS };
+        for _ in 0..polls {
             while !self.local().backlog().claim(inode) {
                 self.peers.sleep(ANTI_ENTROPY_POLL).await;
             }
@@ -189,7 +203,7 @@ impl Healer {
             }
             self.peers.sleep(ANTI_ENTROPY_POLL).await;
         }
-        Err(RetryReason::Moved)
+        Err(RetryReason::Unsettled)
     }
 }
 

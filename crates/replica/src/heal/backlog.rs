@@ -8,10 +8,12 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use rangemap::RangeSet;
+use sixfold_protocol::query::NAMED_INODES_MAX;
 use sixfold_protocol::timing::rest_after;
 use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::Store;
 
+use super::ruins::Ruins;
 use crate::sync_point::SyncPoint;
 
 /// How many repairs run at once. More may start for inodes that a client is using.
@@ -61,8 +63,9 @@ pub(crate) struct Backlog {
     damaged: BTreeMap<InodeId, RangeSet<u64>>,
     /// Damaged inodes that all five peers together could not rebuild. Each anti-entropy pass gives them one more try.
     unrepairable: BTreeSet<InodeId>,
-    /// How many copies the last anti-entropy pass left alone, although the peers show that they should not be here.
-    disputed: u64,
+    /// The copies that the last anti-entropy pass left alone, although the peers show that they should not be here.
+    disputed: Vec<InodeId>,
+    ruins: Ruins,
     /// When a copy was last put in quarantine, or else when the server started.
     quarantined_at: Instant,
     /// How many buckets the running anti-entropy pass has left, if it has had to repair anything.
@@ -226,13 +229,17 @@ impl Backlog {
     }
 
     pub(super) fn end_pass(&mut self, has_finished: bool) {
-        self.finished = if has_finished { self.begun } else { self.finished };
+        if has_finished {
+            self.finished = self.begun;
+            self.ruins.note_pass();
+        }
         self.buckets_left = 0;
         self.unrepairable.clone().into_iter().for_each(|inode| self.want(inode, false));
     }
 
-    pub(super) fn note_disputed(&mut self, inodes: u64) {
-        if inodes > std::mem::replace(&mut self.disputed, inodes) {
+    pub(super) fn note_disputed(&mut self, disputed: Vec<InodeId>) {
+        let inodes = disputed.len();
+        if inodes > std::mem::replace(&mut self.disputed, disputed).len() {
             tracing::error!(
                 inodes,
                 "this store has more than its peers can have lost, and keeps it; see `sixfold status`"
@@ -241,7 +248,21 @@ impl Backlog {
     }
 
     pub(crate) fn count_disputed(&self) -> u64 {
-        self.disputed
+        self.disputed.len() as u64
+    }
+
+    pub(super) fn ruins(&mut self) -> &mut Ruins {
+        &mut self.ruins
+    }
+
+    pub(crate) fn count_ruined(&self) -> u64 {
+        self.ruins.iter().count() as u64
+    }
+
+    /// The first few of the inodes that no repair will mend.
+    pub(crate) fn beyond_repair(&self) -> Vec<InodeId> {
+        let others = self.disputed.iter().chain(&self.unrepairable).copied();
+        self.ruins.iter().chain(others).take(NAMED_INODES_MAX).collect()
     }
 
     pub(super) fn note_quarantine(&mut self, now: Instant) {
@@ -258,17 +279,21 @@ impl Backlog {
     }
 
     pub(crate) fn count_repairable(&self) -> u64 {
-        self.damaged.len().saturating_sub(self.unrepairable.len()) as u64
+        let is_hopeless =
+            |inode: &InodeId| self.damaged.contains_key(inode) && !self.unrepairable.contains(inode);
+        let hopeless = self.unrepairable.len() + self.ruins.iter().filter(is_hopeless).count();
+        self.damaged.len().saturating_sub(hopeless) as u64
     }
 
     pub(crate) fn count_unrepairable(&self) -> u64 {
         self.unrepairable.len() as u64
     }
 
-    /// At least this many inodes are behind or damaged.
+    /// At least this many inodes are behind or damaged. Nobody should wait for those that are ruined, so they do not count.
     pub(crate) fn size(&self) -> u64 {
-        (self.behind.len() + self.syncing.len() + self.damaged.len() + self.buckets_left) as u64
-            + self.disputed
+        let behind =
+            self.behind.len() - self.ruins.iter().filter(|inode| self.behind.contains_key(inode)).count();
+        (behind + self.syncing.len() + self.damaged.len() + self.buckets_left + self.disputed.len()) as u64
     }
 }
 

@@ -2,14 +2,15 @@
 //!
 //! `anti_entropy` finds the inodes on which this server is behind, and `repair` copies what it has missed. `unsettled`
 //! finds what dead clients began, `tombstones` erases what is left of deleted inodes, and `quarantine` keeps aside what
-//! the peers have forgotten. All are async tasks, which reach their own server through [`Local`] and the other five
-//! through [`Peers`].
+//! the peers have forgotten. `ruins` says when to give up on an inode. All are async tasks, which reach their own server
+//! through [`Local`] and the other five through [`Peers`].
 
 mod anti_entropy;
 mod backlog;
 mod copy;
 mod quarantine;
 mod repair;
+mod ruins;
 mod salvage;
 mod tombstones;
 mod unsettled;
@@ -61,6 +62,8 @@ enum RetryReason {
     TooFewSources,
     #[error("the inode has moved on, or will not keep still")]
     Moved,
+    #[error("an entry that the peers have prepared is neither committed nor dropped")]
+    Unsettled,
     #[error("too few fragments are left to rebuild a stripe")]
     Unrepairable,
     #[error("this server has more than its peers, and leaves that alone")]

@@ -57,9 +57,8 @@ fn a_false_cached_reply_crashes_no_mount() {
     assert!(cluster.pid(Node::Client(0)).is_some(), "the mount has died, and the rename gave {renamed:?}");
 }
 
-/// Garbage collection starts a call for each inode that each record names, all at once, on every server.
+/// Garbage collection makes a call for each inode that each record names, and must not make them all at once.
 #[test]
-#[ignore = "known issue: security-3"]
 fn an_inode_with_many_transaction_records_neither_swells_nor_freezes_the_servers() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let writer = Peer::open(&cluster.access(Role::Client));
@@ -89,9 +88,8 @@ fn an_inode_with_many_transaction_records_neither_swells_nor_freezes_the_servers
     assert_eq!(harm, [false; 2]);
 }
 
-/// A recovery adds each server's fragments to the stripes that it adopts, which makes a message of over 32 MiB.
+/// A recovery adds each server's fragments to the stripes that it adopts, which would make a message of over 32 MiB.
 #[test]
-#[ignore = "known issue: security-9"]
 fn a_large_recovery_entry_ends_no_session() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     let (writer, inode) = (Peer::open(&cluster.access(Role::Client)), InodeId::new(1 << 40, SetId(0), false));

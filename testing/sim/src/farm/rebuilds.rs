@@ -72,7 +72,6 @@ fn a_file_that_was_created_and_written_is_not_deleted_by_an_older_tombstone() {
 /// While a disk is being replaced, a writer tells three servers that an entry of an inode of its own is committed. Long afterwards
 /// a second disk is replaced. That must cost no other file anything.
 #[test]
-#[ignore = "known issue: known-B7"]
 fn disks_can_be_replaced_beside_one_ruined_inode() {
     let mut farm = Farm::new(0);
     let (file, ruined) = (farm.make_file(), InodeId::new(1 << 41, SetId(0), false));
@@ -94,4 +93,19 @@ fn disks_can_be_replaced_beside_one_ruined_inode() {
         losses.concat().iter().all(Option::is_none) && appended.is_ok(),
         "five minutes after each, the losses are {losses:?}, and an append to another file gives {appended:?}"
     );
+    let health = farm.world.server(4).health();
+    assert!(health.is_in_sync() && health.beyond_repair == [ruined], "{health:?}");
+}
+
+/// With two peers down, a sound file is on too few of the others too.
+#[test]
+fn a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down() {
+    let mut farm = Farm::new(0);
+    farm.make_file();
+    [3, 4, 5].into_iter().for_each(|server| farm.world.stop(server, Stop::PowerCut));
+    farm.world.drive(5).disk.restore(&Default::default());
+    farm.world.start(5);
+    farm.pass(120 * SECOND);
+    let health = farm.world.server(5).health();
+    assert!(health.loss.is_some() && health.ruined == 0, "{health:?}");
 }

@@ -1,0 +1,98 @@
+//! Letting an anti-entropy pass end beside an inode that can never be repaired.
+//!
+//! A faulty writer can **ruin** an inode, for instance by telling three servers that an entry is committed. If a pass waited
+//! for such an inode, a replaced disk would never catch up, and the next replacement would stop the whole set. But a pass
+//! that gave up too soon would call a store healed that still lacks a saved write. So an inode counts as ruined only if it
+//! has kept failing while all five peers were intact, answered, and committed nothing new.
+
+use std::collections::BTreeMap;
+
+use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::timing::RUINED_AFTER;
+use sixfold_protocol::{DATA_FRAGMENTS, InodeId, Instant, SET_SIZE, Version};
+use sixfold_store::WalRecord;
+
+use super::repair::whole;
+use super::{Healer, Result, RetryReason, View};
+
+/// The inodes on which the passes have been failing for no fault of any server.
+#[derive(Default)]
+pub(crate) struct Ruins(BTreeMap<InodeId, Suspect>);
+
+struct Suspect {
+    /// The newest version that a peer has committed.
+    committed: Version,
+    since: Instant,
+    is_ruined: bool,
+    /// Whether it has failed since a pass last finished.
+    has_failed_again: bool,
+}
+
+impl Ruins {
+    pub(super) fn has(&self, inode: InodeId) -> bool {
+        self.0.get(&inode).is_some_and(|suspect| suspect.is_ruined)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = InodeId> {
+        self.0.iter().filter(|(_, suspect)| suspect.is_ruined).map(|(inode, _)| *inode)
+    }
+
+    /// Forgets the inodes that have given a finished pass no trouble.
+    pub(super) fn note_pass(&mut self) {
+        self.0.retain(|_, suspect| std::mem::take(&mut suspect.has_failed_again));
+    }
+
+    /// Returns whether the inode counts as ruined now.
+    fn note_failure(&mut self, inode: InodeId, committed: Version, now: Instant) -> bool {
+        let new = || Suspect { committed, since: now, is_ruined: false, has_failed_again: true };
+        let suspect = self.0.entry(inode).or_insert_with(new);
+        if suspect.committed != committed {
+            *suspect = new();
+        }
+        let is_ruined = now - suspect.since >= RUINED_AFTER;
+        if is_ruined && !suspect.is_ruined {
+            tracing::error!(%inode, "the copies of this inode cannot be made to agree; healing goes on without it");
+        }
+        (suspect.is_ruined, suspect.has_failed_again) = (is_ruined, true);
+        is_ruined
+    }
+
+    /// A failure that a missing peer may explain starts a suspect's time again. Returns whether the inode is known to be ruined.
+    fn note_excuse(&mut self, inode: InodeId) -> bool {
+        let Some(suspect) = self.0.remove(&inode).filter(|suspect| suspect.is_ruined) else { return false };
+        self.0.insert(inode, Suspect { has_failed_again: true, ..suspect });
+        true
+    }
+}
+
+impl Healer {
+    /// Takes a pass's failure on an inode, and gives it back unless the inode is ruined.
+    pub(super) async fn pass_over_if_ruined(&self, inode: InodeId, reason: RetryReason) -> Result<()> {
+        let views = self.inspect(&[inode], |_| false).await.concat();
+        let committed = whole(&views).map(|(_, view)| view.replica_state.committed).max().unwrap_or_default();
+        let is_unsettled = matches!(reason, RetryReason::Unsettled);
+        let is_ruined = self.with_local(|local| {
+            let (now, are_all_heard) = (local.now(), views.len() == SET_SIZE - 1);
+            let is_ruined = if !(are_all_heard && local.peering().are_all_peers_intact()) {
+                local.backlog().ruins().note_excuse(inode)
+            } else if is_unsettled || !can_supply(&views, committed) {
+                local.backlog().ruins().note_failure(inode, committed, now)
+            } else {
+                false
+            };
+            // Once the store is intact again, its copy or its lack of one would count.
+            let may_lack_commit = is_ruined && !is_unsettled && local.peering().loss().is_some();
+            if may_lack_commit && !local.copy(inode)?.replica_state.partial {
+                local.restate(inode, WalRecord::Partial)?;
+            }
+            Ok(is_ruined)
+        })?;
+        is_ruined.then_some(()).ok_or(reason)
+    }
+}
+
+/// Whether enough peers have a committed version for a repair to copy it.
+fn can_supply(views: &[View], version: Version) -> bool {
+    let holds = |ReplicaState { committed, last, .. }| committed == version || last == version;
+    whole(views).filter(|(_, view)| holds(view.replica_state)).count() >= DATA_FRAGMENTS
+}

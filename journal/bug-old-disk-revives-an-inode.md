@@ -12,7 +12,8 @@ unborn inode, whose low versions could not displace another stale copy.
 - A store that has lost data sets prepared copies of a forgotten inode aside too, and its garbage collection leaves an inode alone until it votes on it.
 - A recovery does not adopt a birth that four servers lack, and waits if it is on one of only four. This covers an intact store that has a stale entry.
 - A recovery that keeps no birth writes the deletion itself.
-- A tombstone replaces a living copy of any version.
+- A tombstone, or a deletion that is decided, replaces a living copy of any version. The first form of this rule spared a copy with a later recovery entry. In one of 2,500 random
+  runs that copy then voted, its peers put their prepared deletions in quarantine, and too few were left to settle the inode.
 
 **The cost.** With two servers down, an inode is unreadable if its birth is on just one of the other four, as a recovery entry. That takes a dead creator, and then a recovery that died too.
 

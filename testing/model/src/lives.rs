@@ -307,9 +307,7 @@ impl Lives {
                 Replica::Quarantined
             }
             Replica::Alive => Replica::Blank,
-            Replica::Birth(_) | Replica::Deletion(_)
-                if standing == Standing::Old && !self.has(Flaw::KeepPreparedCopy) =>
-            {
+            Replica::Birth(_) if standing == Standing::Old && !self.has(Flaw::KeepPreparedCopy) => {
                 Replica::Blank
             }
             _ => replica,

@@ -11,13 +11,14 @@
 //! tell a client, or the next old store, that the inode is gone. So a salvage, and a store that is known to have lost data,
 //! **write off** the copy: it stays on the disk just as long, but shows as absent, and only a salvage restores it.
 
-use sixfold_protocol::InodeId;
+use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::query::INSPECT_MAX;
 use sixfold_protocol::salvage::Step;
 use sixfold_protocol::timing::QUARANTINE_POLL;
+use sixfold_protocol::{InodeId, Version};
 use sixfold_store::WalRecord;
 
-use super::repair::{has_no_trace, is_forgotten};
+use super::repair::{has_no_trace, has_prepared_deletion, is_forgotten};
 use super::{Healer, Result};
 use crate::node::Local;
 
@@ -29,7 +30,14 @@ const QUARANTINES_MAX: u64 = 1000;
 /// Puts a copy in quarantine. Returns false if it has to stay as it is.
 pub(super) fn quarantine(local: &mut Local, inode: InodeId) -> crate::Result<bool> {
     let replica = local.copy(inode)?;
-    if has_no_trace(&replica.replica_state) || replica.quarantined.is_some() || replica.is_tombstone() {
+    // A copy that has nothing but a deletion agrees with the peers, and a recovery may need its vote to commit that.
+    let ReplicaState { committed, partial, .. } = replica.replica_state;
+    let agrees = committed == Version::ZERO && !partial && has_prepared_deletion(replica);
+    if has_no_trace(&replica.replica_state)
+        || replica.quarantined.is_some()
+        || replica.is_tombstone()
+        || agrees
+    {
         return Ok(true);
     }
     let has_lost_data = local.peering().loss().is_some();

@@ -14,7 +14,7 @@ use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{
     DATA_FRAGMENTS, FORGETFUL_MAX, InodeId, READ_QUORUM, SET_SIZE, ServerId, Version, WRITE_QUORUM, code,
 };
-use sixfold_store::WalRecord;
+use sixfold_store::{Replica, WalRecord};
 
 use super::copy::Copier;
 use super::quarantine::{quarantine, restore};
@@ -46,6 +46,11 @@ fn lacks_inode((_, view): &&View) -> bool {
     let ReplicaState { committed, partial, .. } = view.replica_state;
     let deletes = view.recovery_entry_metadata.as_ref().is_some_and(|metadata| metadata.life == Life::Gone);
     has_no_trace(&view.replica_state) || !partial && committed == Version::ZERO && deletes
+}
+
+/// Whether a copy ends in a recovery entry that deletes the inode.
+pub(super) fn has_prepared_deletion(copy: &Replica) -> bool {
+    copy.recovery_entry().is_some_and(|entry| entry.change.metadata.life == Life::Gone)
 }
 
 /// Whether so many peers lack an inode that it was either never committed, or has been deleted.
@@ -361,7 +366,8 @@ fn adopt_tombstone(
     restore(local, inode)?;
     // A recovery that finds only blank logs numbers its deletion from the start, so a stale copy may have a higher version.
     let copy = local.copy(inode)?;
-    if copy.replica_state.committed > version && !copy.is_tombstone() {
+    let ReplicaState { committed: reached, last, .. } = copy.replica_state;
+    if !copy.is_tombstone() && (reached > version || last > version && !has_prepared_deletion(copy)) {
         local.restate(inode, WalRecord::Discard)?;
     }
     let ours = local.copy(inode)?.replica_state;

@@ -1,12 +1,13 @@
 //! A store keeps what its peers have no trace of, and stops believing them if that is too much.
 
-use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::entry::{LogEntry, ReplicaState};
 use sixfold_protocol::message::{InodeRequest, Request};
+use sixfold_protocol::metadata::Metadata;
 use sixfold_protocol::query::Query;
 use sixfold_protocol::timing::REPAIR_RETRY_AFTER;
 use sixfold_protocol::{BootId, InodeId, SetId, Version};
 
-use crate::rig::{PEERS_BOOT, Rig, entry};
+use crate::rig::{INODE, PEERS_BOOT, Rig, entry, granted, lock, recovery_entry};
 
 const WRITER: u64 = 1;
 
@@ -58,4 +59,33 @@ fn a_copy_in_quarantine_is_overwritten_only_once_the_peers_have_committed_someth
         assert_eq!(rig.server.health().quarantined, (!is_repaired).into());
         rig.pass(REPAIR_RETRY_AFTER);
     }
+}
+
+/// A server that has prepared a recovery entry in epoch 9, with this metadata.
+fn rig_with_prepared(metadata: Metadata) -> Rig {
+    let mut rig = rig();
+    let mut entry = recovery_entry(granted(&rig.send(WRITER, lock(WRITER))));
+    entry.change.metadata = metadata;
+    let entry = LogEntry { version: Version { epoch: 9, ..entry.version }, ..entry }.into();
+    rig.send(WRITER, Request::Inode(INODE, InodeRequest::Append { committed: Version::ZERO, entry }));
+    rig
+}
+
+#[test]
+fn a_deletion_that_is_decided_replaces_a_stale_copy_of_a_higher_version() {
+    let mut rig = rig_with_prepared(Metadata::initial(INODE));
+    rig.send(WRITER, Request::Inode(INODE, InodeRequest::CatchUp));
+    let last = Version { epoch: 2, seq: 1, ..Version::ZERO };
+    let theirs = ReplicaState { last, recovery_entry: true, promised: 2, ..ReplicaState::default() };
+    (1..=4).for_each(|peer| rig.show_with(peer, INODE, theirs, Some(PEERS_BOOT), Metadata::deleted()));
+    assert_eq!(rig.server.stats().replica.store.held.tombstones, 1);
+}
+
+#[test]
+fn a_prepared_deletion_stays_out_of_quarantine_whatever_a_stale_copy_has_committed() {
+    let mut rig = rig_with_prepared(Metadata::deleted());
+    rig.send(WRITER, Request::Inode(INODE, InodeRequest::Committed(Version { seq: 1, ..Version::ZERO })));
+    rig.send(WRITER, Request::Inode(INODE, InodeRequest::CatchUp));
+    (1..=4).for_each(|peer| rig.show(peer, INODE, ReplicaState::default(), Some(PEERS_BOOT)));
+    assert_eq!(rig.server.health().quarantined, 0);
 }

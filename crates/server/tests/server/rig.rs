@@ -139,12 +139,23 @@ impl Rig {
         replica_state: ReplicaState,
         voter: Option<BootId>,
     ) {
-        let metadata = Metadata::initial(inode);
+        self.show_with(peer, inode, replica_state, voter, Metadata::initial(inode));
+    }
+
+    /// Like `show`, with the metadata of the peer's recovery entry.
+    pub(crate) fn show_with(
+        &mut self,
+        peer: u16,
+        inode: InodeId,
+        replica_state: ReplicaState,
+        voter: Option<BootId>,
+        prepared: Metadata,
+    ) {
         let copy = Inspected {
             replica_state,
             voter,
-            recovery_entry_metadata: replica_state.recovery_entry.then(|| metadata.clone()),
-            metadata,
+            recovery_entry_metadata: replica_state.recovery_entry.then_some(prepared),
+            metadata: Metadata::initial(inode),
             referenced: false,
             locks: Vec::new(),
             absent: Vec::new(),

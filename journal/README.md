@@ -148,3 +148,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-ruined-inode-stops-a-rebuild](bug-ruined-inode-stops-a-rebuild.md) | One ruined inode kept a replaced disk from ever catching up |
 | [bug-large-recovery-entry](bug-large-recovery-entry.md) | A forged recovery entry grew past the size of a frame when it was adopted |
 | [bug-many-transaction-records](bug-many-transaction-records.md) | Garbage collection began all of a ruined inode's calls at once |
+| [bug-hung-disk-keeps-a-dead-lock](bug-hung-disk-keeps-a-dead-lock.md) | One hung disk held up garbage collection, and so a dead machine's file lock |

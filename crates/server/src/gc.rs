@@ -148,6 +148,10 @@ impl Collector for GarbageCollector {
             || lasting(&before.tx_records, &after.tx_records, |record| record.tx).next().is_some()
     }
 
+    fn may_delete(&self, Abandoned { inode, then, now }: &Abandoned) -> bool {
+        !now.referenced && stays_nameless(&state(*inode, then), &state(*inode, now))
+    }
+
     fn finish<'a>(&'a self, abandoned: &'a Abandoned, views: &'a [View]) -> BoxFuture<'a, u64> {
         self.collect(abandoned, views).boxed()
     }

@@ -18,9 +18,9 @@ mod unsettled;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sixfold_protocol::generation::Greeting;
 use sixfold_protocol::inventory::{Page, Scope};
@@ -202,12 +202,28 @@ impl Healer {
     ///
     /// The copy of a peer that does not vote on the inode shows as partial, and so is evidence of nothing.
     async fn inspect(&self, inodes: &[InodeId], enough: fn(&[View]) -> bool) -> Vec<Vec<View>> {
+        self.inspect_patiently(inodes, enough, Duration::ZERO).await
+    }
+
+    /// Like `inspect`, but once the views are `enough`, each further answer has `patience` to come.
+    async fn inspect_patiently(
+        &self,
+        inodes: &[InodeId],
+        enough: fn(&[View]) -> bool,
+        patience: Duration,
+    ) -> Vec<Vec<View>> {
         let mut all = vec![Vec::new(); inodes.len()];
         let ask = |server| self.inspect_on(server, inodes);
         let mut answers: FuturesUnordered<_> = self.others().into_iter().map(ask).collect();
-        while !all.iter().all(|views| enough(views))
-            && let Some((server, inspected)) = answers.next().await
-        {
+        loop {
+            let answer = match all.iter().all(|views| enough(views)) {
+                false => answers.next().await,
+                true if patience.is_zero() => None,
+                true => {
+                    select(answers.next(), self.peers.sleep(patience).map(|()| None)).await.factor_first().0
+                }
+            };
+            let Some((server, inspected)) = answer else { return all };
             let local = self.local();
             for (views, mut view) in all.iter_mut().zip(inspected) {
                 view.replica_state.partial |=
@@ -215,7 +231,6 @@ impl Healer {
                 views.push((server, view));
             }
         }
-        all
     }
 
     /// What one server knows of the inodes, up to the first that it gives no answer for. An answer ends where its message

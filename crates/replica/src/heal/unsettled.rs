@@ -34,6 +34,8 @@ use crate::node::Local;
 const TURNS_MAX: usize = 32;
 /// A turn is this many times shorter than the grace period, and so grows with it under overload.
 const TURNS_PER_GRACE_PERIOD: u32 = 50;
+/// The wait for the fifth peer's answer is this many times shorter than the grace period.
+const WAITS_PER_GRACE_PERIOD: u32 = 10;
 /// How many inodes one round takes from each of its sources.
 const DUE_MAX: usize = 8 * INSPECT_MAX;
 
@@ -44,6 +46,9 @@ pub trait Collector: Send + Sync {
 
     /// Whether two inspections, a grace period apart, show the same unfinished work.
     fn is_abandoned(&self, inode: InodeId, then: &Inspected, now: &Inspected) -> bool;
+
+    /// Whether that work deletes the inode, unless a peer knows it to be open.
+    fn may_delete(&self, abandoned: &Abandoned) -> bool;
 
     /// Finishes that work by ordinary operations, and returns how many succeeded. What fails is found again. This
     /// server's copy is up to date, and `views` has those of at least four peers.
@@ -60,6 +65,10 @@ pub struct Abandoned {
     pub then: Inspected,
     /// Its second inspection.
     pub now: Inspected,
+}
+
+fn inodes_of(batch: &[Abandoned]) -> Vec<InodeId> {
+    batch.iter().map(|abandoned| abandoned.inode).collect()
 }
 
 /// The inodes that have had one inspection, and wait for the next.
@@ -149,14 +158,45 @@ impl Healer {
             let Ok(mut due) = self.with_local(|local| queue.run_round(local, grace_period)) else { return };
             while !due.is_empty() {
                 let batch: Vec<Abandoned> = due.drain(..due.len().min(INSPECT_MAX)).collect();
-                let inodes: Vec<InodeId> = batch.iter().map(|abandoned| abandoned.inode).collect();
-                let views = self.inspect(&inodes, |_| false).await;
-                let turn = grace_period / TURNS_PER_GRACE_PERIOD;
-                let take_turn =
-                    |(abandoned, views)| self.take_turn(queue.collector.clone(), abandoned, views, turn);
-                stream::iter(batch.into_iter().zip(views)).for_each_concurrent(TURNS_MAX, take_turn).await;
+                self.settle_batch(&queue.collector, batch, grace_period).await;
             }
         }
+    }
+
+    /// A peer whose disk hangs answers pings, and no question. It must not hold the rounds up, since they free a dead
+    /// client's file locks. But it may be alone in knowing that a file is open, so deletions wait for it, in the background.
+    async fn settle_batch(
+        &self,
+        collector: &Arc<dyn Collector>,
+        batch: Vec<Abandoned>,
+        grace_period: Duration,
+    ) {
+        let enough = |views: &[View]| views.len() + 1 >= WRITE_QUORUM;
+        let views =
+            self.inspect_patiently(&inodes_of(&batch), enough, grace_period / WAITS_PER_GRACE_PERIOD).await;
+        let in_reach = self.others().iter().filter(|peer| !self.peers.down().contains(peer)).count();
+        let (waiting, ready): (Vec<_>, Vec<_>) = (batch.into_iter().zip(views))
+            .partition(|(abandoned, views)| views.len() < in_reach && collector.may_delete(abandoned));
+        if !waiting.is_empty() {
+            let (healer, collector) = (self.clone(), collector.clone());
+            let waiting = Vec::from_iter(waiting.into_iter().map(|(abandoned, _)| abandoned));
+            self.spawn(async move {
+                let views = healer.inspect(&inodes_of(&waiting), |_| false).await;
+                healer.take_turns(&collector, waiting.into_iter().zip(views).collect(), grace_period).await;
+            });
+        }
+        self.take_turns(collector, ready, grace_period).await;
+    }
+
+    async fn take_turns(
+        &self,
+        collector: &Arc<dyn Collector>,
+        due: Vec<(Abandoned, Vec<View>)>,
+        grace_period: Duration,
+    ) {
+        let turn = grace_period / TURNS_PER_GRACE_PERIOD;
+        let take_turn = |(abandoned, views)| self.take_turn(collector.clone(), abandoned, views, turn);
+        stream::iter(due).for_each_concurrent(TURNS_MAX, take_turn).await;
     }
 
     /// Starts to settle an inode, and returns once that is done or `turn` has passed.

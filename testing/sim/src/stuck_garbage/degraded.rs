@@ -191,7 +191,6 @@ fn time_kept_out(seed: u64, deletes: bool) -> Duration {
 }
 
 #[test]
-#[ignore = "known issue: degraded-2"]
 fn a_dead_machine_loses_its_lock_in_time_while_one_disk_hangs() {
     let times = [false, true].map(|deletes| Vec::from_iter((0..6).map(|seed| time_kept_out(seed, deletes))));
     let in_time = times.iter().flatten().all(|time| *time <= KEPT_OUT_MAX);

@@ -149,3 +149,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-large-recovery-entry](bug-large-recovery-entry.md) | A forged recovery entry grew past the size of a frame when it was adopted |
 | [bug-many-transaction-records](bug-many-transaction-records.md) | Garbage collection began all of a ruined inode's calls at once |
 | [bug-hung-disk-keeps-a-dead-lock](bug-hung-disk-keeps-a-dead-lock.md) | One hung disk held up garbage collection, and so a dead machine's file lock |
+| [bug-quarantine-fills-the-disk](bug-quarantine-fills-the-disk.md) | Copies in quarantine gave a false `ENOSPC` while one server was down |

@@ -178,6 +178,12 @@ impl Peering {
         self.count_intact_in_reach() == SET_SIZE - 1
     }
 
+    /// Whether a full disk may be rid of what is kept aside. With one server down, the set cannot write without this one.
+    /// So four intact peers are enough, if no store at all is known to have lost data.
+    pub(crate) fn may_free_what_is_aside(&self) -> bool {
+        self.are_all_peers_intact() || self.count_intact_in_reach() >= READ_QUORUM && self.losses() == 0
+    }
+
     /// Whether healing may change this store. If too few intact stores would be left to read from, the others
     /// are kept exactly as they were found.
     pub(crate) fn may_heal(&self) -> bool {
@@ -319,7 +325,7 @@ impl Peering {
             store.write_superblock(&self.superblock);
         }
         // Files that were set aside as damaged may be all that is left of some data, unless the peers have it all.
-        if store.space().free_bytes == 0 && self.are_all_peers_intact() {
+        if store.space().free_bytes == 0 && self.may_free_what_is_aside() {
             store.discard_aside();
         }
     }

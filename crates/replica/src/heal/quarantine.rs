@@ -4,7 +4,7 @@
 //! evidence is that three intact peers lack them, and that evidence is wrong if those three have gone back
 //! unnoticed themselves. So such a copy is put in **quarantine**: it counts for nothing, but stays on the disk.
 //! Repair restores it if the peers turn out to have the inode after all, and so does a salvage. It is erased only
-//! after a day, or when the disk is full, and only while all five peers are there and intact.
+//! after a day, while all five peers are there and intact. On a full disk four are enough, and it is erased at once.
 //!
 //! On an intact store such a copy shows as partial, since nobody has confirmed the deletion. But any number of stores can
 //! go back in turn, and a salvage can find a deleted inode on four. So many partial copies would leave too few servers to
@@ -68,8 +68,9 @@ pub(super) fn restore(local: &mut Local, inode: InodeId) -> crate::Result<()> {
 fn may_erase_quarantined(local: &mut Local) -> bool {
     let now = local.now();
     let kept = local.backlog().quarantine_age(now);
-    let is_due = kept >= local.store().options().quarantine || local.store().space().free_bytes == 0;
-    is_due && local.peering().are_all_peers_intact() && local.peering().salvage().is_none()
+    let is_over = kept >= local.store().options().quarantine && local.peering().are_all_peers_intact();
+    let needs_room = local.store().space().free_bytes == 0 && local.peering().may_free_what_is_aside();
+    (is_over || needs_room) && local.peering().salvage().is_none()
 }
 
 impl Healer {
@@ -85,8 +86,12 @@ impl Healer {
         loop {
             let (inodes, restores) = self.with_local(|local| {
                 let restores = local.peering().is_at(Step::Prepare);
-                let has_work =
-                    local.store().stats().held.quarantined > 0 && (restores || may_erase_quarantined(local));
+                let has_any = local.store().stats().held.quarantined > 0;
+                // A writer that fills the disk before the next poll must wait for that, and not fail.
+                if has_any && local.peering().may_free_what_is_aside() {
+                    local.expect_room();
+                }
+                let has_work = has_any && (restores || may_erase_quarantined(local));
                 let inodes = if has_work {
                     local.store().quarantined_in_index(from, INSPECT_MAX)?
                 } else {

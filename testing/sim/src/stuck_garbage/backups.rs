@@ -147,16 +147,12 @@ fn a_directory_stays_removed_while_all_six_disks_go_back_in_turn() {
     scene.check_tree().unwrap();
 }
 
-#[test]
-fn rot_in_the_copies_of_deleted_files_holds_up_no_other_repair() {
+/// Server 0 has twelve files of this size in quarantine, and twelve that are alive. Server 5 is down, so the quarantine lasts.
+fn with_quarantine(bytes: usize) -> (Scene, NodeId) {
     let mut scene = Scene::new(0);
     let (node, names) = (scene.mount(), Vec::from_iter((0..24).map(|count| Bytes::from(count.to_string()))));
     for name in names.clone() {
-        let make = async |client: Client| {
-            let (file, _) = client.create(ROOT, name, new(Kind::File)).await?;
-            client.write(file, 0, vec![7; 200_000].into()).await
-        };
-        scene.call(node, make).unwrap();
+        scene.call(node, |client| make_file(client, name, bytes)).unwrap();
     }
     scene.pass(5 * SECOND);
     scene.0.drive(0).back_up();
@@ -166,8 +162,30 @@ fn rot_in_the_copies_of_deleted_files_holds_up_no_other_repair() {
     scene.pass(30 * SECOND);
     assert!(scene.restore(0));
     scene.pass(SECOND);
-    // A store ends no quarantine while a peer is down.
     scene.0.stop(5, Stop::Crash);
+    (scene, node)
+}
+
+async fn make_file(client: Client, name: Bytes, bytes: usize) -> sixfold_fs::Result<()> {
+    let (file, _) = client.create(ROOT, name, new(Kind::File)).await?;
+    client.write(file, 0, vec![7; bytes].into()).await.map(drop)
+}
+
+#[test]
+fn a_full_disk_gives_its_quarantine_up_while_one_server_is_down() {
+    let (mut scene, node) = with_quarantine(1_000_000);
+    scene.pass(5 * SECOND);
+    scene.0.drive(0).leave_only(3 << 19);
+    for count in 0..8 {
+        scene.call(node, |client| make_file(client, format!("new {count}").into(), 1_000_000)).unwrap();
+        scene.pass(SECOND / 5);
+    }
+    assert_eq!(scene.0.server(0).health().quarantined, 0);
+}
+
+#[test]
+fn rot_in_the_copies_of_deleted_files_holds_up_no_other_repair() {
+    let (mut scene, _) = with_quarantine(200_000);
     scene.0.drive(0).disk.flip_bits_in(0, |file| matches!(file, FileName::Segment(_)));
     scene.pass(60 * SECOND);
     let (stats, health) = (scene.0.server(0).stats(), scene.0.server(0).health());

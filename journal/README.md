@@ -150,3 +150,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-many-transaction-records](bug-many-transaction-records.md) | Garbage collection began all of a ruined inode's calls at once |
 | [bug-hung-disk-keeps-a-dead-lock](bug-hung-disk-keeps-a-dead-lock.md) | One hung disk held up garbage collection, and so a dead machine's file lock |
 | [bug-quarantine-fills-the-disk](bug-quarantine-fills-the-disk.md) | Copies in quarantine gave a false `ENOSPC` while one server was down |
+| [bug-full-server-stays-behind](bug-full-server-stays-behind.md) | A server that was too full for a truncation never caught up |
+| [bug-busy-file-never-heals](bug-busy-file-never-heals.md) | A repair could not keep up with steady scattered writes |

@@ -47,17 +47,40 @@ impl<'a> Copier<'a> {
         Self { is_salvage, ..self }
     }
 
-    /// Returns the horizon. The copy then equals the target in all that no log entry up to there has touched.
-    pub(super) async fn all_that_differs(mut self) -> Result<Version> {
+    /// Returns the target, which may have moved on, and the horizon. The copy then equals the target in all that no log
+    /// entry between the two has touched.
+    pub(super) async fn all_that_differs(mut self) -> Result<(Version, Version)> {
+        // A disk that was too full to take a truncation has room for nothing else until it has made the holes.
+        let mut from = 0;
+        while from < u64::MAX && self.healer.check_room().is_err() {
+            from = self.copy_holes(from).await?.1;
+        }
         let mut keys = Key::all();
         while keys.start < keys.end {
+            self.follow_writers()?;
             keys.start = self.copy_items(keys.clone()).await?;
         }
         let mut from = 0;
         while from < u64::MAX {
             from = self.copy_stripes(from).await?;
         }
-        Ok(self.horizon)
+        Ok((self.target, self.horizon))
+    }
+
+    /// Learns the entries that have been committed since the target, and makes the last of them the target. Otherwise all
+    /// that is written during the copy would have to fit in the buffer. This is done only between steps, and each step reads
+    /// at the target or later, so no patch is older than what has been learned.
+    fn follow_writers(&mut self) -> Result<()> {
+        self.healer.with_local(|local| {
+            let newest = local.buffer(self.inode).and_then(|buffer| buffer.committed().next_back());
+            if let Some(newest) = newest.filter(|newest| *newest > self.target && local.store().has_room())
+                && learn_buffered(local, self.inode, self.target, newest)?
+            {
+                (self.target, self.horizon) = (newest, self.horizon.max(newest));
+                local.take_buffered(self.inode)?;
+            }
+            Ok(())
+        })
     }
 
     /// Replaces damaged fragments by ones of the same version. A stripe that has been written since is left alone.
@@ -111,6 +134,20 @@ impl<'a> Copier<'a> {
 
     /// Copies what differs among the first extents from `from` on, and returns where those ended.
     async fn copy_stripes(&mut self, from: u64) -> Result<u64> {
+        let (wanted, end) = self.copy_holes(from).await?;
+        for step in steps(&wanted) {
+            self.follow_writers()?;
+            let patch = self.rebuild(step).await?;
+            let lost = lost_stripes(&patch.fragment_range);
+            self.apply(patch).await?;
+            lost.into_iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost));
+        }
+        Ok(end)
+    }
+
+    /// Makes the holes that the first extents from `from` on call for. Returns the stripes among those that differ, and
+    /// where the extents ended.
+    async fn copy_holes(&mut self, from: u64) -> Result<(RangeSet<u64>, u64)> {
         let Data::Extents(theirs, end) = self.ask_one(Want::Extents(from)).await? else {
             return Err(RetryReason::TooFewSources);
         };
@@ -125,13 +162,7 @@ impl<'a> Copier<'a> {
         }
         let holes = surplus.into_iter().map(|(stripes, _)| stripes).collect();
         self.apply(Patch { holes, ..Patch::default() }).await?;
-        for step in steps(&wanted) {
-            let patch = self.rebuild(step).await?;
-            let lost = lost_stripes(&patch.fragment_range);
-            self.apply(patch).await?;
-            lost.into_iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost));
-        }
-        Ok(end)
+        Ok((wanted, end))
     }
 
     /// The versions of this server's stripes, at its committed version.
@@ -213,10 +244,11 @@ impl<'a> Copier<'a> {
     }
 
     async fn apply(&self, patch: Patch) -> Result<()> {
-        if patch.items.is_empty() && patch.holes.is_empty() && patch.fragment_range.extents.is_empty() {
-            return Ok(());
+        match (patch.items.is_empty() && patch.fragment_range.extents.is_empty(), patch.holes.is_empty()) {
+            (true, true) => return Ok(()),
+            (true, false) => self.healer.wait_until_all_is_synced(&[self.inode]).await?,
+            (false, _) => self.pace().await?,
         }
-        self.pace().await?;
         self.healer.with_local(|local| {
             let items: usize = patch
                 .items
@@ -234,6 +266,23 @@ impl<'a> Copier<'a> {
         self.healer.wait_until_all_is_synced(&[self.inode]).await?;
         self.healer.check_room()
     }
+}
+
+/// Applies the buffered entries that lead from one version to a committed one, unless any is missing.
+pub(super) fn learn_buffered(
+    local: &mut Local,
+    inode: InodeId,
+    from: Version,
+    to: Version,
+) -> crate::Result<bool> {
+    // A salvage may have written the copy off meanwhile.
+    let is_partial = local.copy(inode)?.replica_state.partial;
+    let Some(entries) =
+        local.buffer(inode).filter(|_| is_partial).and_then(|buffered| buffered.bridge(from, to))
+    else {
+        return Ok(false);
+    };
+    entries.into_iter().try_for_each(|entry| local.log(inode, WalRecord::Learn(entry))).map(|()| true)
 }
 
 /// Like [`Copier::own_versions`], for a caller that must log its patch before the copy can change.

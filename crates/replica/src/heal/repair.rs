@@ -1,7 +1,7 @@
 //! Bringing this server's copy of one inode up to a version that will never be dropped.
 //!
 //! Repair takes no lock, so writers carry on. A [`Copier`] therefore yields a blend: the target version, except where
-//! later log entries have touched it. Those entries have been buffered here meanwhile, and learning them makes the blend
+//! later log entries have touched it. Those entries are buffered here meanwhile, and learning them makes the blend
 //! whole, because a log entry only ever sets values. Until then the copy is marked partial, and counts for nothing.
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use sixfold_protocol::{
 };
 use sixfold_store::{Replica, WalRecord};
 
-use super::copy::Copier;
+use super::copy::{Copier, learn_buffered};
 use super::quarantine::{quarantine, restore};
 use super::{Healer, Result, RetryReason, View};
 use crate::node::Local;
@@ -210,9 +210,9 @@ impl Healer {
         if !self.with_local(|local| begin_repair(local, inode, target))? {
             return Ok(Found::InSync);
         }
-        let horizon =
+        let (reached, horizon) =
             Copier::new(self, inode, target, sources).salvaging(*is_salvage).all_that_differs().await?;
-        self.with_local(|local| finish_repair(local, inode, target, metadata, horizon))?
+        self.with_local(|local| finish_repair(local, inode, (target, metadata), reached, horizon))?
             .then_some(Found::InSync)
             .ok_or(RetryReason::Moved)
     }
@@ -328,23 +328,20 @@ fn begin_repair(local: &mut Local, inode: InodeId, target: Version) -> crate::Re
     Ok(behind)
 }
 
-/// Makes a blend of versions from `target` to `horizon` whole, if the log entries between are buffered.
+/// Makes a blend of versions from `reached` to `horizon` whole, if the log entries between are buffered.
 fn finish_repair(
     local: &mut Local,
     inode: InodeId,
-    target: Version,
-    mut metadata: Metadata,
+    (target, mut metadata): (Version, Metadata),
+    reached: Version,
     horizon: Version,
 ) -> crate::Result<bool> {
     if horizon > target {
-        let Some(entries) = local.buffer(inode).and_then(|buffered| buffered.bridge(target, horizon)) else {
+        if horizon > reached && !learn_buffered(local, inode, reached, horizon)? {
             return Ok(false);
-        };
-        local.stats().repairs_bridged += 1;
-        for entry in entries {
-            metadata = entry.change.metadata.clone();
-            local.log(inode, WalRecord::Learn(entry))?;
         }
+        local.stats().repairs_bridged += 1;
+        metadata = local.copy(inode)?.metadata.clone();
     }
     local.stats().repaired_inodes += 1;
     make_whole(local, inode, horizon, metadata).map(|()| true)

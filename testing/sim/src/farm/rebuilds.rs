@@ -1,6 +1,11 @@
-//! What else goes on in a set while a replaced disk is rebuilt.
+//! A server catches up whatever else goes on in its set, and harms none of that.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
+use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::message::Participation;
@@ -108,4 +113,52 @@ fn a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down() {
     farm.pass(120 * SECOND);
     let health = farm.world.server(5).health();
     assert!(health.loss.is_some() && health.ruined == 0, "{health:?}");
+}
+
+#[test]
+fn a_server_that_was_too_full_for_a_truncation_catches_up() {
+    let mut farm = Farm::new(0);
+    let (file, writer) = (farm.make_file(), farm.mount());
+    for offset in (0..16).map(|mib| mib << 20) {
+        farm.call(writer, async move |client| client.write(file, offset, vec![1; 1 << 20].into()).await);
+    }
+    farm.pass(10 * SECOND);
+    farm.world.drive(5).leave_only(100 << 10);
+    farm.pass(SECOND);
+    let truncation = SetAttrs { size: Some(100), ..SetAttrs::default() };
+    farm.call(writer, async move |client| client.set_attrs(file, truncation).await);
+    farm.pass(60 * SECOND);
+    let health = farm.world.server(5).health();
+    assert!(health.is_in_sync() && health.space.free_bytes > 0, "{health:?}");
+}
+
+/// Far more is written during one copy of the file than the server can buffer.
+#[test]
+fn a_file_heals_under_steady_scattered_writes() {
+    const PLACES: u64 = 500;
+    let mut farm = Farm::new(0);
+    let (file, writer, reader) = (farm.make_file(), farm.mount(), farm.mount());
+    farm.world.stop(5, Stop::Crash);
+    farm.world.limits(5).buffered_bytes = 64 << 10;
+    let count = Arc::new(AtomicU64::new(0));
+    let data = |count: u64| Bytes::from(count.to_le_bytes().repeat(1000));
+    let (written, offset) = (count.clone(), |count: u64| (count * 7 % PLACES) << 20);
+    let program = farm.repeat(writer, MILLISECOND, move |client| {
+        let count = written.fetch_add(1, Ordering::Relaxed);
+        async move { client.write(file, offset(count), data(count)).await }
+    });
+    farm.pass(3 * SECOND);
+    farm.world.start(5);
+    farm.pass(12 * SECOND);
+    let health = farm.world.server(5).health();
+    assert!(health.repaired_inodes > 0, "{health:?}");
+
+    drop(program);
+    farm.pass(SECOND);
+    [0, 1].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+    let end = count.load(Ordering::Relaxed);
+    for count in end - PLACES..end {
+        let read = farm.call(reader, async move |client| client.read(file, offset(count), 8000).await).0;
+        assert!(read == data(count), "write {count} of {end} is lost");
+    }
 }

@@ -133,6 +133,12 @@ impl World {
         self.nodes.len()
     }
 
+    /// The limits with which a server will next start.
+    #[cfg(test)]
+    pub(crate) fn limits(&mut self, server: NodeId) -> &mut sixfold_server::Limits {
+        &mut self.nodes[server].limits
+    }
+
     pub(crate) fn drive(&mut self, server: NodeId) -> &mut Drive {
         &mut self.nodes[server].drive
     }

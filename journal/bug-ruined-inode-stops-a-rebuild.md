@@ -9,8 +9,8 @@ file of the set refused writes.
 partial, so that it never votes with it. `status` calls the set damaged, and names the inode. Repair keeps trying, so the inode heals if it ever can.
 
 **What is left.** A rebuild beside a ruined inode needs all five peers for those 20 s, because a missing one may have the fourth fragment. A server that has a commit which three intact peers lack still
-disputes it, as it must if those peers have gone back unnoticed. `status` now names that inode too, and its advice, to give the server an empty folder, ends the dispute. No command removes a ruined inode.
+disputes it, as it must if those peers have gone back unnoticed. That no longer keeps it from catching up with the rest, but `heal` waits for it. `status` names that inode too, and its advice, to give the server an empty folder, ends the dispute. No command removes a ruined inode.
 
 **The cost.** Two more fields in a server's health.
 
-**The tests.** `disks_can_be_replaced_beside_one_ruined_inode`, `a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down` and `a_ruined_inode_is_named`.
+**The tests.** `disks_can_be_replaced_beside_one_ruined_inode`, `an_old_disk_catches_up_although_it_disputes_a_ruined_inode`, `a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down` and `a_ruined_inode_is_named`.

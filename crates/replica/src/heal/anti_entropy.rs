@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, StreamExt, stream};
 use sixfold_protocol::entry::ReplicaState;
+use sixfold_protocol::generation::Loss;
 use sixfold_protocol::inventory::{Cursor, Page, Scope};
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::salvage::Step;
@@ -49,8 +50,7 @@ impl Healer {
             let occasion = Occasion::of(self.local().peering());
             let result = self.pass(occasion).await;
             self.end_pass(occasion, &result);
-            let may_rest = matches!(result, Ok(_) | Err(RetryReason::Disputed));
-            failing_since = failing_since.or(Some(self.now())).filter(|_| !may_rest);
+            failing_since = failing_since.or(Some(self.now())).filter(|_| result.is_err());
             let rest = failing_since.map_or(ANTI_ENTROPY_EVERY, |since| {
                 rest_after(self.now() - since).max(5 * ANTI_ENTROPY_POLL)
             });
@@ -70,6 +70,7 @@ impl Healer {
         local.backlog().end_pass(result.is_ok());
         match result {
             Ok(_) if occasion.is_salvage => local.note_salvaged(),
+            Ok(_) if local.backlog().count_disputed() > 0 && !may_catch_up_in_dispute(local.peering()) => {}
             Ok(witnesses) => local.note_pass(witnesses),
             Err(reason) => tracing::debug!(%reason, "an anti-entropy pass did not finish"),
         }
@@ -118,9 +119,11 @@ impl Healer {
                 .map(|(inode, target)| self.mend(inode, target, occasion).map(move |repair| (inode, repair)))
                 .buffer_unordered(REPAIRS_MAX);
             while let Some((inode, repair)) = repairs.next().await {
-                disputed.extend(matches!(repair, Err(RetryReason::Disputed)).then_some(inode));
                 // One inode that cannot be repaired must not keep the rest from being repaired.
-                result = result.and(repair);
+                match repair {
+                    Err(RetryReason::Disputed) => disputed.push(inode),
+                    repair => result = result.and(repair),
+                }
                 let has_repaired = self.local().stats().repaired_inodes > repaired_before;
                 self.local().backlog().note_buckets_left(if has_repaired {
                     cursor.buckets_left()
@@ -205,6 +208,12 @@ impl Healer {
         }
         Err(RetryReason::Unsettled)
     }
+}
+
+/// A writer can tell a store that is catching up of a commit that never was. The store then keeps its copy, as an intact one
+/// would, and its loss still ends. But if anything else suggests that its peers have the wrong folders, an operator decides.
+fn may_catch_up_in_dispute(peering: &Peering) -> bool {
+    peering.are_all_peers_intact() && peering.loss().is_some_and(|loss| loss != Loss::Diverged)
 }
 
 /// The inodes of these pages that may need repair, each with the newest version that may be committed. `None` means that

@@ -228,9 +228,10 @@ impl Backlog {
         self.buckets_left = count;
     }
 
-    pub(super) fn end_pass(&mut self, has_finished: bool) {
-        if has_finished {
-            self.finished = self.begun;
+    /// A pass that has got through all inodes has not finished if it disputes any.
+    pub(super) fn end_pass(&mut self, has_got_through: bool) {
+        if has_got_through {
+            self.finished = if self.disputed.is_empty() { self.begun } else { self.finished };
             self.ruins.note_pass();
         }
         self.buckets_left = 0;

@@ -1,5 +1,6 @@
 //! A server catches up whatever else goes on in its set, and harms none of that.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -12,7 +13,7 @@ use sixfold_protocol::message::Participation;
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases, outcome};
-use crate::world::Stop;
+use crate::world::{Damage, Stop};
 
 /// A mount that fills a directory locks its next inode id ahead. If the first grants include that of a store which is being rebuilt, it
 /// must not recover that blank inode. The servers would delete it, and erase their tombstones one by one. The mount's next create would
@@ -74,19 +75,30 @@ fn a_file_that_was_created_and_written_is_not_deleted_by_an_older_tombstone() {
     });
 }
 
+fn ruined() -> InodeId {
+    InodeId::new(1 << 41, SetId(0), false)
+}
+
+impl Farm {
+    /// Has a hostile writer tell some servers that the first entry of the [`ruined`] inode is committed in this term.
+    fn plant(&mut self, term: u64, slots: Range<usize>) {
+        let attrs = Attrs { links: 1, ..Attrs::new(Kind::File, 0o777, WallTime(0)) };
+        let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
+        self.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined(), term, slots, &state));
+    }
+}
+
 /// While a disk is being replaced, a writer tells three servers that an entry of an inode of its own is committed. Long afterwards
 /// a second disk is replaced. That must cost no other file anything.
 #[test]
 fn disks_can_be_replaced_beside_one_ruined_inode() {
     let mut farm = Farm::new(0);
-    let (file, ruined) = (farm.make_file(), InodeId::new(1 << 41, SetId(0), false));
-    let attrs = Attrs { links: 1, ..Attrs::new(Kind::File, 0o777, WallTime(0)) };
-    let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
+    let file = farm.make_file();
     let mut losses = Vec::new();
     for server in [5, 4] {
         farm.world.stop(server, Stop::PowerCut);
         farm.world.drive(server).disk.restore(&Default::default());
-        farm.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined, 1, 0..3, &state));
+        farm.plant(1, 0..3);
         farm.pass(SECOND);
         farm.world.start(server);
         farm.pass(300 * SECOND);
@@ -99,7 +111,26 @@ fn disks_can_be_replaced_beside_one_ruined_inode() {
         "five minutes after each, the losses are {losses:?}, and an append to another file gives {appended:?}"
     );
     let health = farm.world.server(4).health();
-    assert!(health.is_in_sync() && health.beyond_repair == [ruined], "{health:?}");
+    assert!(health.is_in_sync() && health.beyond_repair == [ruined()], "{health:?}");
+}
+
+#[test]
+fn an_old_disk_catches_up_although_it_disputes_a_ruined_inode() {
+    let mut farm = Farm::new(0);
+    farm.plant(2, 5..SET_SIZE);
+    farm.plant(1, 0..5);
+    farm.pass(5 * SECOND);
+    farm.world.drive(5).back_up();
+    farm.make_file();
+    farm.world.damage(5, Damage::Rollback);
+    farm.world.stop(5, Stop::Crash);
+    farm.world.start(5);
+    farm.pass(60 * SECOND);
+    let health = farm.world.server(5).health();
+    assert!(
+        health.loss.is_none() && !health.is_in_sync() && health.beyond_repair == [ruined()],
+        "{health:?}"
+    );
 }
 
 /// With two peers down, a sound file is on too few of the others too.

@@ -68,7 +68,9 @@ impl Ruins {
 impl Healer {
     /// Takes a pass's failure on an inode, and gives it back unless the inode is ruined.
     pub(super) async fn pass_over_if_ruined(&self, inode: InodeId, reason: RetryReason) -> Result<()> {
-        let views = self.inspect(&[inode], |_| false).await.concat();
+        let are_all_intact = self.local().peering().are_all_peers_intact();
+        let views =
+            if are_all_intact { self.inspect(&[inode], |_| false).await.concat() } else { Vec::new() };
         let committed = whole(&views).map(|(_, view)| view.replica_state.committed).max().unwrap_or_default();
         let is_unsettled = matches!(reason, RetryReason::Unsettled);
         let is_ruined = self.with_local(|local| {

@@ -127,6 +127,7 @@ impl Page {
         page.gauge("server_lost_data", health.loss.is_some().into());
         page.gauge("server_quarantined_inodes", health.quarantined);
         page.gauge("server_behind_inodes", health.behind);
+        page.gauge("server_ruined_inodes", health.ruined);
         page.gauge("server_inodes", health.inodes);
         page.gauge("server_tombstones", stats.store.held.tombstones);
         page.gauge("server_sessions", health.sessions);

@@ -152,3 +152,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-quarantine-fills-the-disk](bug-quarantine-fills-the-disk.md) | Copies in quarantine gave a false `ENOSPC` while one server was down |
 | [bug-full-server-stays-behind](bug-full-server-stays-behind.md) | A server that was too full for a truncation never caught up |
 | [bug-busy-file-never-heals](bug-busy-file-never-heals.md) | A repair could not keep up with steady scattered writes |
+| [bug-readers-stop-a-writer](bug-readers-stop-a-writer.md) | Two read-only sessions kept a writer from its lock for good |

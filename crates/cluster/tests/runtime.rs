@@ -379,7 +379,7 @@ fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
     let (server, address) = Node::server();
     let hello = |client, host| {
         let (volume, name) = (VolumeId(1), String::new());
-        Request::Hello(Hello { volume, server: SERVER, client, serial: 1, host, name })
+        Request::Hello(Hello { volume, server: SERVER, client, serial: 1, host, name, read_only: false })
     };
     let refusal = |role, request: &dyn Fn(ClientId) -> Request| {
         let access = access(volume(&address), role);
@@ -395,6 +395,7 @@ fn a_request_beyond_the_callers_principal_never_reaches_the_server() {
     assert!(
         refusal(Role::Server(ServerId(1)), &|own| hello(own, Some(SERVER))).contains("not that server's")
     );
+    assert!(refusal(Role::ReadOnly, &|own| hello(own, None)).contains("takes the role client"));
     let (inode, at) = (InodeId::ROOT, Version::ZERO);
     let fetch = |own: ClientId| BulkFetch { client: ClientId(!own.0), inode, serial: 1, at, stripes: 0..1 };
     assert!(refusal(Role::ReadOnly, &|own| Request::BulkFetch(fetch(own))).contains("another credential"));

@@ -694,8 +694,8 @@ impl Sessions {
             window: window.for_next_session(),
             ..Session::default()
         };
-        let Config { volume, id: client, host, .. } = self.config;
-        let hello = Hello { volume, server, client, serial, host, name: self.config.name.clone() };
+        let Config { volume, id: client, host, read_only, .. } = self.config;
+        let hello = Hello { volume, server, client, serial, host, read_only, name: self.config.name.clone() };
         self.act(Action::Connect(server));
         self.act(Action::Send(server, Request::Hello(hello)));
         self.ping(server, now);

@@ -102,6 +102,8 @@ pub struct Hello {
     pub host: Option<ServerId>,
     /// What operators call it.
     pub name: String,
+    /// It only reads, and so gets no lock that a writer wants. Nobody with a read-only credential may say otherwise.
+    pub read_only: bool,
 }
 
 /// A time for which a client trusts its locks.
@@ -356,6 +358,8 @@ pub enum InodeReply {
     /// A request is turned away, because it would go ahead of one that has waited too long to be overtaken.
     /// The server's ticket clock shows this.
     TicketTooOld(TermId, Ticket),
+    /// A read-only client's request is turned away, because a writer has the lock or has lately wanted it.
+    WritersFirst(TermId),
     /// Answers the forwarded request with this number.
     Forwarded(u64, Forwarded),
     /// The server's home gives a read lease.

@@ -78,6 +78,11 @@ pub const LESSEE_SWEEP_EVERY: Duration = secs(1);
 pub const LEASE_MAX: Duration = secs(2);
 /// A holder that has kept pinging but ignored a recall for this long loses its session.
 pub const DEAF_MAX: Duration = secs(7);
+/// The same for a read-only client, which has nothing to finish. One call may need several inodes' locks in turn.
+pub const READ_ONLY_DEAF_MAX: Duration = millis(500);
+/// Read-only clients get no grant on an inode for at least this long after a writer has asked for its lock or released it.
+/// That outlasts any pause between two of the writer's tries.
+pub const WRITERS_FIRST_FOR: Duration = secs(3);
 /// How long a silent client keeps its unlinked files and its file locks.
 pub const OPEN_REF_LEASE: Duration = secs(6);
 
@@ -357,6 +362,7 @@ const _: () = {
     // A home hands a late call back before its client gives the home up.
     assert!(ms(FORWARD_OVER_AFTER) < ms(ANSWER_WITHIN.least));
     assert!(ms(PARKED_MAX) + ms(START_WITHIN) < ms(ANSWER_WITHIN.least));
+    assert!(ms(SHUN_FOR) + ms(BACK_OFF.end) < ms(WRITERS_FIRST_FOR));
     // A recalled holder releases its lock before the servers end its session.
     assert!(
         ms(IN_THE_WAY_MAX) < ms(DEAF_MAX)

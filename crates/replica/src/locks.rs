@@ -8,6 +8,7 @@
 //! recalls and revokes, once for a whole batch of requests.
 
 mod queue;
+mod writers;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,10 +16,11 @@ use std::time::Duration;
 use sixfold_protocol::activity::Claim;
 use sixfold_protocol::hash::{HashMap, HashSet};
 use sixfold_protocol::machine::LinkId;
-use sixfold_protocol::message::{InodeReply, Lock, Waiter};
+use sixfold_protocol::message::{InodeReply, Lock, Mode, Waiter};
 use sixfold_protocol::{GrantId, InodeId, Instant, Ticket};
 
 use self::queue::Queue;
+use self::writers::RecentWriters;
 use crate::Result;
 use crate::context::{Context, Outbox};
 use crate::stalls::{Stalls, Wait};
@@ -33,19 +35,31 @@ pub(crate) struct LockTable {
     touched: BTreeSet<InodeId>,
     /// Inodes whose locks were last reviewed while their copies could not be shown.
     unready: BTreeSet<InodeId>,
+    recent_writers: RecentWriters,
     /// What the ticket clock showed, and when.
     ticket_clock: (Ticket, Instant),
 }
 
 impl LockTable {
     pub(crate) fn new(now: Instant) -> Self {
-        let (queues, by_session, contended, touched, unready) = Default::default();
-        Self { queues, by_session, contended, touched, unready, ticket_clock: (Ticket(0), now) }
+        let (queues, by_session, contended, touched, unready, recent_writers) = Default::default();
+        Self {
+            queues,
+            by_session,
+            contended,
+            touched,
+            unready,
+            recent_writers,
+            ticket_clock: (Ticket(0), now),
+        }
     }
 
     /// Queues a request, in place of whatever the session held or asked for before.
     pub(crate) fn request(&mut self, cx: &mut Context, link: LinkId, inode: InodeId, request: Lock) {
         self.release(link, inode, cx.outbox);
+        if request.mode == Mode::Exclusive {
+            self.recent_writers.note(inode);
+        }
         let ticket_now = self.ticket_clock(cx.now);
         match self.queues.entry(inode).or_default().join(cx, link, request, ticket_now) {
             Ok(()) => _ = self.by_session.entry(link).or_default().insert(inode),
@@ -64,6 +78,9 @@ impl LockTable {
     }
 
     pub(crate) fn release(&mut self, link: LinkId, inode: InodeId, outbox: &mut Outbox) {
+        if self.queues.get(&inode).is_some_and(Queue::has_writer) {
+            self.recent_writers.note(inode);
+        }
         // A holder releases without waiting for its last log entries, so it must hear if one was never accepted.
         if let Some(grant) = self.queues.get_mut(&inode).and_then(|queue| queue.leave(link)) {
             outbox.reply_about(link, inode, InodeReply::Revoked(grant));
@@ -135,6 +152,7 @@ impl LockTable {
 
     /// Touches the contended locks, since a holder's lease may have run out, and explains the waits that have grown long.
     pub(crate) fn tick(&mut self, cx: &Context, stalls: &mut Stalls, is_synced: impl Fn(InodeId) -> bool) {
+        self.recent_writers.tick(cx.now);
         self.touched.extend(&self.contended);
         for &inode in &self.contended {
             if let Some(queue) = self.queues.get_mut(&inode)
@@ -154,7 +172,9 @@ impl LockTable {
     /// Returns the holders that have ignored a recall for too long, whose sessions the caller must close.
     pub(crate) fn review(&mut self, cx: &mut Context, inode: InodeId, is_ready: bool) -> Result<Vec<LinkId>> {
         let Some(queue) = self.queues.get_mut(&inode) else { return Ok(Vec::new()) };
-        let revoked = queue.grant(cx, inode, is_ready)?;
+        let is_for_writers = queue.has_writer() || self.recent_writers.contains(inode);
+        let mut gone = if is_for_writers { queue.turn_away_read_only(cx, inode) } else { Vec::new() };
+        gone.extend(queue.grant(cx, inode, is_ready)?);
         let deaf = queue.recall(cx, inode);
         if !is_ready {
             self.unready.insert(inode);
@@ -167,7 +187,7 @@ impl LockTable {
         if queue.count() == 0 {
             self.queues.remove(&inode);
         }
-        revoked.into_iter().for_each(|link| self.unlist(link, inode));
+        gone.into_iter().for_each(|link| self.unlist(link, inode));
         Ok(deaf)
     }
 

@@ -150,6 +150,8 @@ impl Lock {
                 // A holder yields to nobody, so its place at one more server cannot split a vote.
                 grants.ask_again(slot, ticket);
             }
+            // The calls go to a home again after the pause.
+            InodeReply::WritersFirst(id) if id == grants.term() => return Some(Ending::Fail),
             InodeReply::Promised(id, promise) => {
                 if let Phase::Recovering(recovery) = &mut term.phase {
                     recovery.handle_promise(slot, id, *promise);

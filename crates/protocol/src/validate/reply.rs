@@ -40,7 +40,7 @@ fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
         InodeReply::Granted(_, given) | InodeReply::CaughtUp(given) => grant::<P>(given),
         InodeReply::Leased(given) => read_lease::<P>(given),
         InodeReply::RecallLease(recalled, _) => part(recalled),
-        InodeReply::Recall(_, _) | InodeReply::Revoked(_) => Ok(()),
+        InodeReply::Recall(_, _) | InodeReply::WritersFirst(_) | InodeReply::Revoked(_) => Ok(()),
         InodeReply::TicketTooOld(_, _) | InodeReply::Released | InodeReply::Accepted(_) => Ok(()),
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),

@@ -71,9 +71,12 @@ impl Validator {
 
     /// The server compares the volume, the server and the serial with what it knows.
     fn hello(&mut self, hello: &Hello) -> Checked {
-        let Hello { volume: _, server: _, client, serial: _, host, name } = hello;
+        let Hello { volume: _, server: _, client, serial: _, host, name, read_only } = hello;
         ensure(self.client.is_none(), "a connection has only one hello")?;
         self.own(*client)?;
+        if !read_only {
+            Sender { role: self.principal.role, client: None }.needs(Role::Client)?;
+        }
         if host.is_some_and(|host| self.principal.role != Role::Server(host)) {
             return Err(Invalid::ForeignHost(self.principal.role));
         }

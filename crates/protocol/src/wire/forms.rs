@@ -36,7 +36,7 @@ forms! {
     struct HeldAdvisoryLocks for message::HeldAdvisoryLocks { 0 issued: u64, 1 serials: Set<u64> }
     struct Hello for message::Hello {
         0 volume: VolumeId, 1 server: ServerId, 2 client: ClientId, 3 serial: u64, 4 host: Option<ServerId>,
-        5 name: String,
+        5 name: String, 6 read_only: bool,
     }
     struct Lease for message::Lease { 0 from: Instant, 1 lasts: Duration }
     enum InodeRequest for message::InodeRequest {
@@ -89,6 +89,7 @@ forms! {
         4 CaughtUp(0 grant: Box<Grant>), 5 Recall(0 grant: GrantId, 1 waiter: Waiter), 6 Revoked(0 grant: GrantId),
         7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>), 9 Accepted(0 version: Version),
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
+        12 WritersFirst(0 term: TermId),
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }
     struct Grant for message::Grant {

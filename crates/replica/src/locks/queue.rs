@@ -10,7 +10,7 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{Grant, InodeReply, Lock, Mode, Needed, Waiter};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::runs::stripes_of;
-use sixfold_protocol::timing::{DEAF_MAX, GATHER_FOR, OVERTAKE_FOR};
+use sixfold_protocol::timing::{DEAF_MAX, GATHER_FOR, OVERTAKE_FOR, READ_ONLY_DEAF_MAX};
 use sixfold_protocol::{ClientId, FILE_BYTES_MAX, GrantId, InodeId, Instant, Ticket};
 
 use crate::Result;
@@ -35,6 +35,7 @@ pub(super) struct Queue {
 struct Asked {
     request: Lock,
     client: ClientId,
+    is_read_only: bool,
     /// Since when the request has waited, or has held the lock.
     since: Instant,
     is_reported_slow: bool,
@@ -73,8 +74,14 @@ impl Queue {
         request: Lock,
         ticket_now: Ticket,
     ) -> std::result::Result<(), InodeReply> {
-        let client = cx.sessions.hello(link).expect("only an open session can ask for a lock").client;
-        let asked = Asked { request, client, since: cx.now, is_reported_slow: false };
+        let hello = cx.sessions.hello(link).expect("only an open session can ask for a lock");
+        let asked = Asked {
+            request,
+            client: hello.client,
+            is_read_only: hello.read_only,
+            since: cx.now,
+            is_reported_slow: false,
+        };
         if self.would_jump(asked.place(), ticket_now, cx.now) && self.would_keep_waiting(asked.request.mode) {
             cx.stats.tickets_refused += 1;
             return Err(InodeReply::TicketTooOld(asked.request.term, ticket_now));
@@ -102,6 +109,19 @@ impl Queue {
 
     pub(super) fn stop_waiting(&mut self, link: LinkId) {
         self.waiters.retain(|(_, waiter), _| *waiter != link);
+    }
+
+    pub(super) fn has_writer(&self) -> bool {
+        !self.admits(Mode::Shared) || self.waiters.values().any(|asked| !asked.is_shared())
+    }
+
+    /// Refuses the read-only clients that wait, and returns their sessions.
+    pub(super) fn turn_away_read_only(&mut self, cx: &mut Context, inode: InodeId) -> Vec<LinkId> {
+        let refuse = |((_, link), asked): ((Place, LinkId), Asked)| {
+            cx.outbox.reply_about(link, inode, InodeReply::WritersFirst(asked.request.term));
+            link
+        };
+        self.waiters.extract_if(.., |_, asked| asked.is_read_only).map(refuse).collect()
     }
 
     /// Grants the lock to the first waiters, as far as the holders allow. Returns the holders that it has revoked.
@@ -171,11 +191,12 @@ impl Queue {
         for (&link, holder) in &mut self.holders {
             let since = holder.recalled.map_or(cx.now, |(_, since)| since);
             let waiter = holder.asked.compare(oldest);
+            let patience = if holder.asked.is_read_only { READ_ONLY_DEAF_MAX } else { DEAF_MAX };
             if holder.recalled.is_none_or(|(told, _)| waiter < told) {
                 holder.recalled = Some((waiter, since));
                 cx.stats.recalls += 1;
                 cx.outbox.reply_about(link, inode, InodeReply::Recall(holder.grant, waiter));
-            } else if cx.now - since >= DEAF_MAX && cx.sessions.is_open(link) {
+            } else if cx.now - since >= patience && cx.sessions.is_open(link) {
                 deaf.push(link);
             }
         }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use sixfold_protocol::Ticket;
 use sixfold_protocol::machine::{Event, LinkId, Machine};
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lease, Mode, Reply, Request};
-use sixfold_protocol::timing::{DEAF_MAX, LEASE_MAX};
+use sixfold_protocol::timing::{DEAF_MAX, LEASE_MAX, SHUN_FOR, WRITERS_FIRST_FOR};
 
-use crate::rig::{INODE, Rig, granted, lock};
+use crate::rig::{INODE, Replies, Rig, granted, lock};
 
 /// What the server's ticket clock shows, by a ping that also renews the lease on `link`.
 fn ticket_now(rig: &mut Rig, link: u64) -> Option<Ticket> {
@@ -23,6 +23,56 @@ fn lock_with(client: u64, ticket: Ticket) -> Request {
         lock.ticket = ticket;
     }
     request
+}
+
+fn shared_lock(client: u64) -> Request {
+    let mut request = lock(client);
+    if let Request::Inode(_, InodeRequest::Lock(lock)) = &mut request {
+        lock.mode = Mode::Shared;
+    }
+    request
+}
+
+/// Lets time pass while the sessions on links 1 and 2 keep their leases.
+fn keep_alive(rig: &mut Rig, time: Duration) -> Replies {
+    const STEP: Duration = Duration::from_millis(100);
+    let step = |_| {
+        (1..=2).for_each(|link| _ = ticket_now(rig, link));
+        rig.pass(STEP)
+    };
+    (0..time.as_millis() / STEP.as_millis()).flat_map(step).collect()
+}
+
+#[test]
+fn a_read_only_client_gets_no_grant_between_two_tries_of_a_writer() {
+    let mut rig = Rig::new();
+    rig.hello(1, 1);
+    rig.hello_as(2, 2, true);
+    let is_refused =
+        |replies: Replies| matches!(replies[..], [(LinkId(2), Reply::Inode(_, InodeReply::WritersFirst(_)))]);
+    let grant = granted(&rig.send(2, shared_lock(2))).unwrap();
+    keep_alive(&mut rig, LEASE_MAX);
+    rig.send(1, lock(1));
+    // To yield is no way to stay in the queue.
+    assert!(granted(&rig.send(2, Request::Inode(INODE, InodeRequest::Yield(grant)))).is_some());
+    keep_alive(&mut rig, 3 * WRITERS_FIRST_FOR);
+    assert!(is_refused(rig.send(2, shared_lock(2))));
+    assert_eq!(granted(&rig.send(1, Request::Inode(INODE, InodeRequest::Release { confirm: false }))), None);
+    keep_alive(&mut rig, SHUN_FOR);
+    assert!(is_refused(rig.send(2, shared_lock(2))));
+    keep_alive(&mut rig, 2 * WRITERS_FIRST_FOR);
+    assert!(granted(&rig.send(2, shared_lock(2))).is_some());
+}
+
+#[test]
+fn a_read_only_client_that_ignores_a_recall_loses_the_lock_within_three_seconds() {
+    let mut rig = Rig::new();
+    rig.hello(1, 1);
+    rig.hello_as(2, 2, true);
+    assert!(granted(&rig.send(2, shared_lock(2))).is_some());
+    keep_alive(&mut rig, LEASE_MAX);
+    assert_eq!(granted(&rig.send(1, lock(1))), None);
+    assert!(granted(&keep_alive(&mut rig, Duration::from_secs(3))).is_some());
 }
 
 #[test]
@@ -74,13 +124,8 @@ fn readers_that_answer_every_recall_by_yielding_together_hold_no_writer_up() {
     const WRITER: u64 = 21;
     let mut rig = Rig::new();
     (1..=WRITER).for_each(|client| drop(rig.hello(client, client)));
-    let grants = Vec::from_iter((1..WRITER).map(|reader| {
-        let mut request = lock(reader);
-        if let Request::Inode(_, InodeRequest::Lock(lock)) = &mut request {
-            lock.mode = Mode::Shared;
-        }
-        granted(&rig.send(reader, request)).unwrap()
-    }));
+    let grants =
+        Vec::from_iter((1..WRITER).map(|reader| granted(&rig.send(reader, shared_lock(reader))).unwrap()));
     assert_eq!(granted(&rig.send(WRITER, lock(WRITER))), None);
     for (reader, grant) in (1..).zip(grants) {
         rig.server.handle(Event::Request(LinkId(reader), Request::Inode(INODE, InodeRequest::Yield(grant))));

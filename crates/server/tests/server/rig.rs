@@ -202,9 +202,13 @@ impl Rig {
     }
 
     pub(crate) fn hello(&mut self, link: u64, client: u64) -> Replies {
+        self.hello_as(link, client, false)
+    }
+
+    pub(crate) fn hello_as(&mut self, link: u64, client: u64, read_only: bool) -> Replies {
         let (Identity { volume, server }, client, name) =
             (SERVER, ClientId(client), format!("mount {client}"));
-        let hello = Hello { volume, server, client, serial: link, host: None, name };
+        let hello = Hello { volume, server, client, serial: link, host: None, name, read_only };
         let replies = self.send(link, Request::Hello(hello));
         if replies.iter().any(|(_, reply)| *reply == Reply::Welcome) {
             self.send(link, Request::Ping(Lease { lasts: LEASE_MAX, ..Lease::default() }));

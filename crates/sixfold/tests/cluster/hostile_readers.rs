@@ -53,6 +53,7 @@ impl Deaf {
             serial: 1,
             host: None,
             name,
+            read_only: true,
         })]);
         session
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use sixfold_cluster::{Access, Runtime};
 use sixfold_fs::ops;
+use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
 use sixfold_protocol::message::{
@@ -62,7 +63,9 @@ impl Machine<Sixfold> for Puppet {
 impl Peer {
     pub(crate) fn open(access: &Access) -> Self {
         let (client, volume) = (access.principal().client_id(random()), access.volume().id());
-        let hello = |server| Hello { volume, server, client, serial: 1, host: None, name: "peer".into() };
+        let read_only = access.principal().role == Role::ReadOnly;
+        let hello =
+            |server| Hello { volume, server, client, read_only, serial: 1, host: None, name: "peer".into() };
         let greet = |server| [Action::Connect(server), Action::Send(server, Request::Hello(hello(server)))];
         let (actions, (sender, replies)) = (SetId(0).servers().flat_map(greet).collect(), mpsc::channel());
         let puppet = Puppet { actions, ping_at: Instant(0), tickets: HashMap::new(), replies: sender };

@@ -23,15 +23,16 @@ fn burst_of_reads(cluster: &Cluster, servers: Range<u16>) -> (Peer, JoinHandle<(
     file.set_len(1 << 40).unwrap();
     let inode = InodeId(file.metadata().unwrap().ino());
     let reader = Peer::open(&cluster.access(Role::ReadOnly));
-    // The reader keeps a writer waiting for a moment, so that the homes wait too, and its reads gather there.
-    reader.send_to_all(inode, reader.lock(Mode::Shared));
-    (0..6).for_each(|_| drop(reader.reply()));
+    // Another client keeps a writer waiting for a moment, so that the homes wait too, and the reads gather there.
+    let holder = Peer::open(&cluster.access(Role::Client));
+    holder.send_to_all(inode, holder.lock(Mode::Shared));
+    (0..6).for_each(|_| drop(holder.reply()));
     let writer = thread::spawn(move || drop(file.set_len(1 << 41)));
     thread::sleep(Duration::from_millis(200));
     let read = |serial: u64| reader.forward(serial, Read(serial << 20..(serial << 20) + 1));
     servers.for_each(|server| reader.send(server, inode, (1..15_000).map(read)));
     thread::sleep(Duration::from_millis(500));
-    reader.send_to_all(inode, InodeRequest::Release { confirm: false });
+    holder.send_to_all(inode, InodeRequest::Release { confirm: false });
     thread::sleep(Duration::from_millis(500));
     (reader, writer)
 }
@@ -60,10 +61,9 @@ fn one_burst_of_forwarded_reads_freezes_no_server() {
     assert!(errors.is_empty() && slowest < Duration::from_secs(5) && revoked.status.success());
 }
 
-/// One session holds shared grants from servers 0 and 1. Another asks those and a third, so that the writer is recalled
-/// there, and gives up all its places after 0.2 s. The second session then has fresh grants, and the two change parts.
+/// Two sessions take turns to ask servers 0, 1 and a third for shared grants. If that recalled the writer at the third, it
+/// would give up all its places after 0.2 s, and the next session would have fresh grants from the other two.
 #[test]
-#[ignore = "known issue: security-4"]
 fn a_reader_that_ignores_recalls_holds_a_writer_up_for_ten_seconds_at_most() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "file"), "before").unwrap();
@@ -88,7 +88,7 @@ fn a_reader_that_ignores_recalls_holds_a_writer_up_for_ten_seconds_at_most() {
         (began.elapsed(), written)
     });
     println!("the write took {took:.1?}: {written:?}");
-    assert!(written.is_ok() && took < Duration::from_secs(12));
+    assert!(written.is_ok() && took < Duration::from_secs(10));
 }
 
 /// While a server's home is busy, up to 256 batches of decoded requests wait for it. No quota counts those.

@@ -403,6 +403,7 @@ impl Attacker {
             serial: self.serial,
             host,
             name: "attacker".into(),
+            read_only: self.principal.role == Role::ReadOnly,
         };
         self.actions.extend([Action::Connect(server), Action::Send(server, Request::Hello(hello))]);
     }

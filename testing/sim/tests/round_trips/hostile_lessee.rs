@@ -30,6 +30,7 @@ impl Siege {
             serial: 1,
             host: None,
             name: String::new(),
+            read_only: false,
         };
         world.send_as_stranger(home, Request::Hello(hello));
         world.round();

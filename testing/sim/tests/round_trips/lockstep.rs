@@ -138,6 +138,7 @@ impl Lockstep {
                     serial: 1,
                     host: Some(peer),
                     name: String::new(),
+                    read_only: false,
                 };
                 let greeting = Greeting { boot: BootId(1), votes: true, superblock: Superblock::default() };
                 machine.handle(Event::Request(link, Request::Hello(hello)));

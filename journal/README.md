@@ -153,3 +153,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-full-server-stays-behind](bug-full-server-stays-behind.md) | A server that was too full for a truncation never caught up |
 | [bug-busy-file-never-heals](bug-busy-file-never-heals.md) | A repair could not keep up with steady scattered writes |
 | [bug-readers-stop-a-writer](bug-readers-stop-a-writer.md) | Two read-only sessions kept a writer from its lock for good |
+| [bug-requests-outside-every-quota](bug-requests-outside-every-quota.md) | Requests that waited for a busy home took memory without limit |

@@ -17,7 +17,7 @@ use sixfold_protocol::message::{
 use sixfold_protocol::query::{Answer, Query};
 use sixfold_protocol::wire::READ_ONLY_BYTES_MAX;
 use sixfold_protocol::{ClientId, Clock, FRAGMENT, InodeId, Instant, ServerId, Version, VolumeId};
-use sixfold_transport::{ServerIo, SystemClock, listen};
+use sixfold_transport::{Outgoing, Policy, ServerIo, SystemClock, listen};
 use socket2::{SockFilter, SockRef};
 
 const SERVER: ServerId = ServerId(0);
@@ -668,4 +668,47 @@ fn each_client_gets_the_delegates_messages_in_order_whichever_threads_run_it() {
             });
         }
     });
+}
+
+/// Notes how many requests it has been given in one run, at most.
+#[derive(Default)]
+struct Tally {
+    in_this_run: usize,
+    most: usize,
+}
+
+impl Machine<Sixfold> for Tally {
+    fn handle(&mut self, _: Event) {
+        self.in_this_run += 1;
+        self.most = self.most.max(self.in_this_run);
+    }
+
+    fn run(&mut self, _: &mut Vec<Action>) -> Instant {
+        self.in_this_run = 0;
+        Instant(u64::MAX)
+    }
+}
+
+#[test]
+fn a_server_that_is_busy_stops_reading_before_small_requests_fill_its_memory() {
+    let (listener, address) = port();
+    let server = ServerIo::new(listener)
+        .start(Tally::default(), &access(volume(&address), Role::Server(SERVER)))
+        .unwrap();
+    let (reader, mut frame) = (access(volume(&address), Role::ReadOnly), Vec::new());
+    reader.encode(Outgoing::Request(Request::Goodbye), &mut frame);
+    let request = [&(frame.len() as u32).to_le_bytes()[..], &frame].concat();
+    let (mut connection, (progress, written)) = (reader.call(SERVER).unwrap(), channel());
+    connection.write_all(&request).and_then(|()| connection.flush()).unwrap();
+    while server.with(|tally| tally.most) == 0 {
+        thread::sleep(Duration::from_millis(1));
+    }
+    server.with(|_| {
+        let many = request.repeat(1 << 16);
+        thread::spawn(move || while connection.write_all(&many).is_ok() && progress.send(()).is_ok() {});
+        while written.recv_timeout(Duration::from_secs(1)).is_ok() {}
+        drop(written);
+    });
+    let waiting = server.with(|tally| tally.most) * size_of::<Event>();
+    assert!(waiting < 32 << 20, "{} MiB", waiting >> 20);
 }

@@ -40,6 +40,8 @@ pub(crate) struct IoThread<P: Policy> {
 /// What one pass over an I/O thread's sockets has brought.
 pub(crate) struct Received<P: Policy> {
     pub(crate) events: Vec<Event<P::Messages>>,
+    /// About what the events take in memory.
+    pub(crate) bytes: usize,
     /// A newer membership that a peer has announced.
     pub(crate) announced: Option<P>,
     /// The links that have begun or ceased to stream, and so belong with the other kind of I/O thread.
@@ -102,7 +104,13 @@ impl<P: Policy> IoThread<P> {
         let (misplaced, mut events) = (links.readable_if(!self.is_for_streams), Vec::new());
         let has_more = links.receive(&mut |event| events.push(event));
         events.extend(links.drain_ended());
-        Received { events, announced: links.take_announced(), misplaced, has_more }
+        Received {
+            events,
+            bytes: links.batch_bytes(),
+            announced: links.take_announced(),
+            misplaced,
+            has_more,
+        }
     }
 
     /// Gives up a link. Returns the command with which another I/O thread takes it over, followed by the commands that

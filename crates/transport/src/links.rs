@@ -29,6 +29,11 @@ use crate::read_ahead::ReadAhead;
 use crate::timing::SILENT_TICKS_MAX;
 use crate::{Channel, Fault, Incoming, Outgoing, Policy};
 
+/// About what a decoded request takes in memory, besides the bytes of its frame.
+const REQUEST_BYTES: usize = 256;
+/// No further link has its turn in a batch whose requests take this much.
+const BATCH_BYTES_MAX: usize = 8 << 20;
+
 /// Starts to call a server without blocking, and later passes the outcome to [`Links::attach`] under the given id.
 pub(crate) type Dial<'a, P> = &'a dyn Fn(LinkId, ServerId<P>, &Arc<P>) -> Result<(), Fault>;
 
@@ -72,6 +77,8 @@ pub(crate) struct Links<P: Policy> {
     /// Why each server was last lost, until it answers again.
     faults: HashMap<ServerId<P>, String>,
     readable: VecDeque<LinkId>,
+    /// About what the requests of the last batch take in memory.
+    batch_bytes: usize,
     unflushed: Vec<LinkId>,
     /// An event for each link that has failed, until the machine is given it.
     ended: Vec<Event<P::Messages>>,
@@ -96,6 +103,7 @@ impl<P: Policy> Links<P> {
             standbys: Standbys::new(),
             faults: HashMap::default(),
             readable: VecDeque::new(),
+            batch_bytes: 0,
             unflushed: Vec::new(),
             ended: Vec::new(),
         }
@@ -117,9 +125,13 @@ impl<P: Policy> Links<P> {
         }
     }
 
-    /// Gives each readable link one turn, and returns whether any needs another.
+    /// Gives each readable link one turn, as far as the batch has room, and returns whether any needs another.
     pub(crate) fn receive(&mut self, handle: &mut dyn FnMut(Event<P::Messages>)) -> bool {
+        self.batch_bytes = 0;
         for _ in 0..self.readable.len() {
+            if self.batch_bytes >= BATCH_BYTES_MAX {
+                break;
+            }
             let Some(id) = self.readable.pop_front() else { break };
             let Some(link) = self.links.get_mut(&id) else { continue };
             let mut note_announced = |policy: P| {
@@ -155,6 +167,7 @@ impl<P: Policy> Links<P> {
                                     credit.spend(cost, P::CREDIT_BYTES, sent)?;
                                 }
                                 link.silent_ticks = link.silent_ticks.and(P::is_bulk(&request).then_some(0));
+                                self.batch_bytes += REQUEST_BYTES + frame.len();
                                 handle(Event::Request(id, request));
                             }
                             Incoming::Membership(policy) => note_announced(policy),
@@ -179,6 +192,10 @@ impl<P: Policy> Links<P> {
             }
         }
         !self.readable.is_empty()
+    }
+
+    pub(crate) fn batch_bytes(&self) -> usize {
+        self.batch_bytes
     }
 
     /// Takes the newest membership that peers have announced, if it supersedes ours.
@@ -309,7 +326,7 @@ impl<P: Policy> Links<P> {
         self.readable.iter().copied().filter(fits).collect()
     }
 
-    /// Gives up a link to another thread. The link must just have had its turn, because a whole frame that was left in
+    /// Gives up a link to another thread. This must come between its turns, because a whole frame that was left in
     /// its inbox would wait there until more bytes arrived.
     pub(crate) fn hand_over(&mut self, id: LinkId) -> Option<Link<P>> {
         self.links.get(&id)?.pipe.deregister(&self.registry).ok()?;

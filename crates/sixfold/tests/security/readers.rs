@@ -91,9 +91,8 @@ fn a_reader_that_ignores_recalls_holds_a_writer_up_for_ten_seconds_at_most() {
     assert!(written.is_ok() && took < Duration::from_secs(10));
 }
 
-/// While a server's home is busy, up to 256 batches of decoded requests wait for it. No quota counts those.
+/// While a server's home is busy, decoded requests wait for it, outside their connections' buffers.
 #[test]
-#[ignore = "known issue: security-8"]
 fn requests_that_wait_for_a_busy_home_take_bounded_memory() {
     const CONNECTIONS: usize = 8;
     let cluster = Cluster::up("--sets 1 --mounts 1");

@@ -78,16 +78,17 @@ impl<P: Policy> ServerIo<P> {
                 (io_threads.clone(), Arc::downgrade(&runtime.0), delegate.clone());
             spawn_poller("io", poll, move |ready| {
                 let main = Runtime(main.upgrade()?);
-                Some(io_threads.serve(index, ready, |mut events, announced| {
+                Some(io_threads.serve(index, ready, |mut events, bytes, announced| {
                     if let Some(delegate) = &delegate {
                         feed(
                             delegate,
                             index,
                             events.extract_if(.., |event| is_for_delegate(event)).collect(),
+                            bytes,
                             None,
                         );
                     }
-                    feed(&main, index, events, announced);
+                    feed(&main, index, events, bytes, announced);
                 }))
             })?;
         }
@@ -108,15 +109,16 @@ impl<P: Policy> ServerIo<P> {
     }
 }
 
-/// Gives a machine what the I/O thread `index` has received for it.
+/// Gives a machine what the I/O thread `index` has received for it, which takes at most about `bytes`.
 fn feed<M: Machine<P::Messages> + 'static, P: Policy>(
     runtime: &Runtime<M, P>,
     index: usize,
     events: Vec<Event<P>>,
+    bytes: usize,
     announced: Option<P>,
 ) {
     if !events.is_empty() || announced.is_some() {
-        runtime.visit_or_leave(Some(index), move |node| {
+        runtime.visit_or_leave(Some(index), bytes, move |node| {
             events.into_iter().for_each(|event| node.machine().handle(event));
             announced.into_iter().for_each(|policy| node.adopt(policy));
         });

@@ -18,13 +18,13 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::SockRef;
 
 use crate::handshake::Handshake;
-use crate::system::raise_file_limit;
+use crate::quota::strangers_max;
+use crate::system::{file_limit, raise_file_limit};
 use crate::timing::{HANDSHAKE_MAX, TICK};
 use crate::{Channel, Endpoint, Fault};
 
 /// The tokens of callers count up from one.
 const LISTENER: Token = Token(0);
-const CALLERS_MAX: usize = 1024;
 /// The handshakes that are under way get a turn after this many new callers.
 const ACCEPTS_MAX: usize = 64;
 
@@ -60,7 +60,9 @@ pub(crate) fn start(
     listener.set_nonblocking(true)?;
     poll.registry().register(&mut SourceFd(&listener.as_raw_fd()), LISTENER, Interest::READABLE)?;
     let (waker, watched) = (Waker::new(poll.registry(), LISTENER)?, Arc::downgrade(&is_open));
-    let acceptor = Acceptor { poll, listener, endpoint, callers: BTreeMap::new(), last: LISTENER };
+    let callers_max = strangers_max(file_limit());
+    let acceptor =
+        Acceptor { poll, listener, endpoint, callers: BTreeMap::new(), callers_max, last: LISTENER };
     thread::Builder::new().name("acceptor".into()).spawn(move || acceptor.run(&watched, admit))?;
     Ok(Accepting { waker, is_open: Some(is_open) })
 }
@@ -71,6 +73,7 @@ struct Acceptor {
     endpoint: Endpoint,
     /// Tokens only rise, so the oldest caller comes first.
     callers: BTreeMap<Token, Caller>,
+    callers_max: usize,
     last: Token,
 }
 
@@ -82,7 +85,7 @@ struct Caller {
 
 impl Acceptor {
     fn run(mut self, is_open: &Weak<()>, mut admit: impl FnMut(Channel, SocketAddr)) {
-        let (mut events, mut ticked) = (Events::with_capacity(CALLERS_MAX), Instant::now());
+        let (mut events, mut ticked) = (Events::with_capacity(self.callers_max), Instant::now());
         while is_open.strong_count() > 0 {
             let timeout = if self.accept() { Duration::ZERO } else { TICK };
             match self.poll.poll(&mut events, Some(timeout)) {
@@ -120,7 +123,7 @@ impl Acceptor {
     }
 
     fn add(&mut self, socket: TcpStream, address: SocketAddr) -> Result<(), Fault> {
-        if self.callers.len() >= CALLERS_MAX {
+        if self.callers.len() >= self.callers_max {
             self.make_room();
         }
         self.last.0 += 1;

@@ -216,8 +216,8 @@ mod tests {
     #[test]
     fn replies_count_against_their_credential_before_any_flush() {
         const ROOM: usize = 8 << 20;
-        let mut quotas = Quotas::default();
-        let mut pipes = [(); 9].map(|()| Pipe { share: quotas.admit(1).ok(), ..Pipe::default() });
+        let mut quotas = Quotas::new(usize::MAX);
+        let mut pipes = [(); 9].map(|()| Pipe { share: quotas.admit(1, false).ok(), ..Pipe::default() });
         pipes[0].set_promised(BUFFERED_BYTES_MAX - ROOM).unwrap();
         for pipe in &mut pipes[1..] {
             (0..6).for_each(|_| pipe.push(|buffer| buffer.resize(buffer.len() + (1 << 20), 7)));

@@ -1,4 +1,7 @@
 //! How many connections, and how many bytes in their buffers, the callers of one [account](crate::Caller) may have.
+//!
+//! A server that cannot open a file has to stop. So connections get only shares of the limit on open files: an eighth for
+//! strangers, and five eighths for clients. The last quarter is for the store and for other servers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,25 +16,46 @@ const CONNECTIONS_MAX: usize = 8192;
 pub(crate) const BUFFERED_BYTES_MAX: usize = 4 << 30;
 /// A connection that buffers no more than this is never dropped for the sake of the others.
 const FAIR_BYTES: usize = BUFFERED_BYTES_MAX / CONNECTIONS_MAX;
+/// Another server may have this many connections however full this one is. It needs about four.
+const SERVER_CONNECTIONS: usize = 16;
 
-/// The bytes that each account has in buffers. Each connection holds a reference, so references count connections.
-#[derive(Default)]
-pub(crate) struct Quotas(HashMap<u64, Arc<AtomicUsize>>);
+/// How many callers may be proving who they are at one time.
+pub(crate) fn strangers_max(file_limit: usize) -> usize {
+    (file_limit / 8).min(1024)
+}
+
+pub(crate) struct Quotas {
+    /// The bytes that each account has in buffers. Each connection holds a reference, so references count connections.
+    accounts: HashMap<u64, Arc<AtomicUsize>>,
+    /// Every connection holds a reference.
+    connections: Arc<()>,
+    file_limit: usize,
+}
 
 impl Quotas {
-    /// The share of one more connection, unless the account has too many.
-    pub(crate) fn admit(&mut self, account: u64) -> Result<Share, Fault> {
-        let total = self.0.entry(account).or_default();
-        if Arc::strong_count(total) > CONNECTIONS_MAX {
-            return Err(Fault::Refused(format!("its credential has {CONNECTIONS_MAX} connections already")));
+    pub(crate) fn new(file_limit: usize) -> Self {
+        Self { accounts: HashMap::default(), connections: Arc::default(), file_limit }
+    }
+
+    /// The share of one more connection, unless the account or the server has too many.
+    pub(crate) fn admit(&mut self, account: u64, is_server: bool) -> Result<Share, Fault> {
+        let total = self.accounts.entry(account).or_default();
+        let (own, own_max) = (Arc::strong_count(total), CONNECTIONS_MAX.min(self.file_limit / 2));
+        if own > own_max {
+            return Err(Fault::Refused(format!("its credential has {own_max} connections already")));
         }
-        Ok(Share { total: total.clone(), received: 0, unsent: 0 })
+        let is_full = Arc::strong_count(&self.connections) > self.file_limit / 8 * 5;
+        if is_full && !(is_server && own <= SERVER_CONNECTIONS) {
+            return Err(Fault::Refused("this server is near its limit on open files".into()));
+        }
+        Ok(Share { total: total.clone(), _counted: self.connections.clone(), received: 0, unsent: 0 })
     }
 }
 
 /// What one connection has in its buffers. The replies that it has spent credit on count as unsent already.
 pub(crate) struct Share {
     total: Arc<AtomicUsize>,
+    _counted: Arc<()>,
     received: usize,
     unsent: usize,
 }
@@ -75,18 +99,27 @@ mod tests {
 
     #[test]
     fn one_credential_has_only_so_many_connections_and_keeps_no_other_out() {
-        let mut quotas = Quotas::default();
-        let mut shares: Vec<Share> = std::iter::from_fn(|| quotas.admit(1).ok()).collect();
+        let mut quotas = Quotas::new(usize::MAX);
+        let mut shares: Vec<Share> = std::iter::from_fn(|| quotas.admit(1, false).ok()).collect();
         assert_eq!(shares.len(), CONNECTIONS_MAX);
-        assert!(quotas.admit(2).is_ok());
+        assert!(quotas.admit(2, false).is_ok());
         shares.pop();
-        assert!(quotas.admit(1).is_ok());
+        assert!(quotas.admit(1, false).is_ok());
+    }
+
+    #[test]
+    fn clients_leave_descriptors_for_the_store_and_for_other_servers() {
+        let mut quotas = Quotas::new(1024);
+        let mut fill =
+            |account, is_server| Vec::from_iter(std::iter::from_fn(|| quotas.admit(account, is_server).ok()));
+        let shares = [fill(1, false), fill(2, false), fill(3, false), fill(4, true)];
+        assert_eq!(shares.each_ref().map(Vec::len), [512, 128, 0, SERVER_CONNECTIONS]);
     }
 
     #[test]
     fn full_buffers_cost_only_a_credentials_large_connections() {
-        let mut quotas = Quotas::default();
-        let [mut hog, mut small, mut large] = [(); 3].map(|()| quotas.admit(1).unwrap());
+        let mut quotas = Quotas::new(usize::MAX);
+        let [mut hog, mut small, mut large] = [(); 3].map(|()| quotas.admit(1, false).unwrap());
         hog.set_received(BUFFERED_BYTES_MAX).unwrap();
         assert!(small.set_unsent(FAIR_BYTES).is_ok() && large.set_unsent(FAIR_BYTES + 1).is_err());
         drop(hog);

@@ -102,3 +102,8 @@ pub(crate) fn raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
+
+/// How many files this process may have open.
+pub(crate) fn file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}

@@ -4,17 +4,18 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use sixfold_cluster::{Access, Connection, Options, Runtime};
 use sixfold_fs::LogError;
 use sixfold_fs::{Client, Config, Error};
-use sixfold_protocol::InodeId;
 use sixfold_protocol::access::Role;
-use sixfold_transport::SystemClock;
+use sixfold_protocol::{InodeId, ServerId};
+use sixfold_transport::{Policy, SystemClock};
 
-use crate::support::{BASE_PORT, Cluster, Node, eventually, noise, sixfold};
+use crate::support::{BASE_PORT, Cluster, Node, PROGRAM, Ran, eventually, noise, sixfold};
 
 /// Reads a file in the top directory.
 async fn read(client: &Client, name: String) -> sixfold_fs::Result<Vec<u8>> {
@@ -163,4 +164,24 @@ fn a_crowd_of_strangers_is_bounded_and_keeps_nobody_out() {
     eventually("the strangers are dropped", || descriptors() < 100);
     assert!(cluster.log(Node::Server(0)).lines().count() < 200);
     drop(crowd);
+}
+
+#[test]
+fn callers_leave_a_server_the_descriptors_that_its_store_needs() {
+    let cluster = Cluster::planned();
+    let up = format!("dev up --sets 1 --mounts 1 --host {} --base-port {BASE_PORT}", cluster.host);
+    let script = format!(r#"ulimit -n 1024 && exec "$0" {up} --dir "$1""#);
+    Ran::new(Command::new("sh").args(["-c", &script, PROGRAM]).arg(&cluster.dir)).succeeded();
+    // Listening lifts this process's limit on open files.
+    drop(sixfold_transport::listen("127.0.0.1:0"));
+    let (reader, pid) =
+        (cluster.access(Role::ReadOnly), cluster.pid(Node::Server(0)).unwrap().as_raw_nonzero());
+    let _readers = Vec::from_iter((0..1100).filter_map(|_| reader.call(ServerId(0)).ok()));
+    let _strangers =
+        Vec::from_iter((0..1100).map(|_| TcpStream::connect((cluster.host, BASE_PORT)).unwrap()));
+    // The server takes callers in order, so it has seen all the others once this one is through.
+    cluster.access(Role::Admin).offer(ServerId(0)).unwrap();
+    assert!(fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() < 900);
+    cluster.kill([Node::Server(1)]);
+    fs::write(cluster.path(0, "file"), "this needs server 0").unwrap();
 }

@@ -155,3 +155,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-readers-stop-a-writer](bug-readers-stop-a-writer.md) | Two read-only sessions kept a writer from its lock for good |
 | [bug-requests-outside-every-quota](bug-requests-outside-every-quota.md) | Requests that waited for a busy home took memory without limit |
 | [bug-callers-use-up-descriptors](bug-callers-use-up-descriptors.md) | With a low limit on open files, strangers made servers exit |
+| [bug-small-openings](bug-small-openings.md) | Escape sequences in names, a readable log, and two leaks in the transport |

@@ -670,6 +670,17 @@ fn each_client_gets_the_delegates_messages_in_order_whichever_threads_run_it() {
     });
 }
 
+#[test]
+fn a_caller_that_never_opens_a_session_is_dropped_whatever_it_asks_of_the_home() {
+    let (_server, address) = Node::server();
+    let (client, began) = (Node::start(&access(volume(&address), Role::ReadOnly), None), SystemClock.now());
+    client.act([Action::Connect(SERVER)]);
+    while !matches!(client.events.recv_timeout(Duration::from_millis(500)), Ok(Event::Lost(SERVER))) {
+        assert!(SystemClock.now() - began < PATIENCE);
+        client.act([Action::Send(SERVER, Request::RenewReadLeases(Instant(0)))]);
+    }
+}
+
 /// Notes how many requests it has been given in one run, at most.
 #[derive(Default)]
 struct Tally {

@@ -51,6 +51,17 @@ pub enum Request {
     BulkFetch(BulkFetch),
 }
 
+impl Request {
+    /// Whether this goes to a server's home, and not to its replica.
+    pub fn is_for_home(&self) -> bool {
+        matches!(
+            self,
+            Self::RenewReadLeases(_)
+                | Self::Inode(_, InodeRequest::Forward(_) | InodeRequest::ReturnLease(..))
+        )
+    }
+}
+
 /// Asks for a stream's fragments. The answer is [`InodeReply::Fetched`].
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct BulkFetch {

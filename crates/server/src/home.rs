@@ -73,12 +73,7 @@ impl Home {
 
     /// Whether an event from one of the server's links is for its home instead.
     pub fn wants(event: &Event) -> bool {
-        let Event::Request(_, request) = event else { return false };
-        matches!(
-            request,
-            Request::RenewReadLeases(_)
-                | Request::Inode(_, InodeRequest::Forward(_) | InodeRequest::ReturnLease(..))
-        )
+        matches!(event, Event::Request(_, request) if request.is_for_home())
     }
 
     fn handle_forward(&mut self, link: LinkId, inode: InodeId, forward: Forward) {

@@ -17,6 +17,8 @@ use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::registry::LookupSpan;
 
+use crate::words::printable;
+
 /// A statement may write this many lines at once, and earns another at every [`LINE_EVERY`].
 const BURST: u32 = 100;
 const LINE_EVERY: Duration = Duration::from_secs(1);
@@ -55,7 +57,7 @@ where
         let Some(suppressed) = taken else { return Ok(()) };
         let mut line = String::new();
         self.format.format_event(cx, Writer::new(&mut line), event)?;
-        out.write_str(line[..line.floor_char_boundary(LINE_BYTES_MAX)].trim_end())?;
+        out.write_str(&printable(line[..line.floor_char_boundary(LINE_BYTES_MAX)].trim_end()))?;
         if suppressed > 0 {
             write!(out, " suppressed={suppressed}")?;
         }

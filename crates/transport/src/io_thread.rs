@@ -46,6 +46,8 @@ pub(crate) struct Received<P: Policy> {
     pub(crate) announced: Option<P>,
     /// The links that have begun or ceased to stream, and so belong with the other kind of I/O thread.
     pub(crate) misplaced: Vec<LinkId>,
+    /// The links that have failed since the last pass.
+    pub(crate) failed: Vec<LinkId>,
     /// Whether some socket has more to read already.
     pub(crate) has_more: bool,
 }
@@ -109,6 +111,7 @@ impl<P: Policy> IoThread<P> {
             bytes: links.batch_bytes(),
             announced: links.take_announced(),
             misplaced,
+            failed: links.take_failed(),
             has_more,
         }
     }

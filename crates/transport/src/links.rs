@@ -22,6 +22,7 @@ use self::bulk::Bulk;
 use self::standby::Standbys;
 use crate::channel::TURN_BYTES;
 use crate::credit::Credit;
+use crate::io_thread::admitted_by;
 use crate::pipe::Pipe;
 use crate::policy::{Reply, ServerId};
 use crate::quota::Share;
@@ -56,7 +57,8 @@ pub(crate) struct Link<P: Policy> {
     peer: Peer<P>,
     pipe: Pipe,
     /// The ticks since a caller was admitted, until its first request reaches the machine. Bulk requests only start the
-    /// count again, because the machine keeps nothing for their link, and so would never close it.
+    /// count again, because the machine keeps nothing for their link, and so would never close it. For the same reason,
+    /// requests that presume a session do not count at all.
     silent_ticks: Option<u8>,
     in_readable: bool,
     in_unflushed: bool,
@@ -82,6 +84,8 @@ pub(crate) struct Links<P: Policy> {
     unflushed: Vec<LinkId>,
     /// An event for each link that has failed, until the machine is given it.
     ended: Vec<Event<P::Messages>>,
+    /// The callers' links that have failed, whether or not the machine had heard of them. Only an I/O thread keeps this.
+    failed: Vec<LinkId>,
 }
 
 fn token(id: LinkId) -> Token {
@@ -106,6 +110,7 @@ impl<P: Policy> Links<P> {
             batch_bytes: 0,
             unflushed: Vec::new(),
             ended: Vec::new(),
+            failed: Vec::new(),
         }
     }
 
@@ -166,7 +171,10 @@ impl<P: Policy> Links<P> {
                                 if let Some(cost) = P::cost(&request) {
                                     credit.spend(cost, P::CREDIT_BYTES, sent)?;
                                 }
-                                link.silent_ticks = link.silent_ticks.and(P::is_bulk(&request).then_some(0));
+                                if !P::presumes_session(&request) {
+                                    link.silent_ticks =
+                                        link.silent_ticks.and(P::is_bulk(&request).then_some(0));
+                                }
                                 self.batch_bytes += REQUEST_BYTES + frame.len();
                                 handle(Event::Request(id, request));
                             }
@@ -284,6 +292,10 @@ impl<P: Policy> Links<P> {
 
     pub(crate) fn drain_ended(&mut self) -> impl Iterator<Item = Event<P::Messages>> {
         self.ended.drain(..)
+    }
+
+    pub(crate) fn take_failed(&mut self) -> Vec<LinkId> {
+        std::mem::take(&mut self.failed)
     }
 
     /// Shrinks quiet buffers, and drops silent callers and quiet bulk links.
@@ -432,6 +444,7 @@ impl<P: Policy> Links<P> {
             }
             Peer::Caller(address, ..) => {
                 fault.log(address);
+                self.failed.extend(admitted_by(id).map(|_| id));
                 self.ended.extend(link.silent_ticks.is_none().then_some(Event::Closed(id)));
                 if let Fault::Refused(reason) = fault {
                     link.pipe.push(|buffer| self.policy.encode(Outgoing::Refusal(reason.clone()), buffer));

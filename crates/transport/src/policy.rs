@@ -58,6 +58,9 @@ pub trait Policy: Clone + Send + Sync + 'static {
     /// Whether a request that has a cost may go on a connection of its own, out of order and more than once.
     fn is_bulk(request: &Request<Self>) -> bool;
 
+    /// Whether a request is good only in a session that an earlier one has opened, and may never reach the main machine.
+    fn presumes_session(request: &Request<Self>) -> bool;
+
     /// Appends the contents of one frame to `buffer`.
     fn encode(&self, message: Outgoing<Self::Messages>, buffer: &mut Vec<u8>);
 

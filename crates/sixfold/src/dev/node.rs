@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -108,7 +109,7 @@ impl Node {
 
     fn spawn(&self, mut command: Command) -> Result<Child> {
         fs::create_dir_all(&self.folder)?;
-        let log = File::options().create(true).append(true).open(self.folder.join("log"))?;
+        let log = File::options().create(true).append(true).mode(0o600).open(self.folder.join("log"))?;
         // In a process group of its own, the node is not ended by Ctrl-C at the terminal.
         command.arg(&self.subject).current_dir("/").process_group(0);
         // The child writes its own pid. If this process did, being killed just before would leave a node that holds

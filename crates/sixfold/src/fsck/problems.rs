@@ -10,6 +10,7 @@ use sixfold_protocol::{InodeId, Version};
 
 use super::census::{Census, Stored};
 use crate::words::name_servers;
+use crate::words::printable;
 
 #[derive(Clone, Serialize)]
 pub(super) struct Problem {
@@ -160,7 +161,7 @@ impl<'a> Tree<'a> {
             names.insert(0, String::from_utf8_lossy(name));
             inode = *dir;
         }
-        Some(format!("/{}", names.join("/")))
+        Some(printable(&format!("/{}", names.join("/"))))
     }
 
     /// Checks that an inode is named where it should be. Of a lost subtree, only the top is reported.
@@ -204,7 +205,7 @@ impl<'a> Tree<'a> {
             found.push((Kind::WrongEntryCount, detail));
         }
         for listed in entries {
-            let (name, to) = (String::from_utf8_lossy(&listed.name), listed.entry);
+            let (name, to) = (printable(&String::from_utf8_lossy(&listed.name)), listed.entry);
             let target = self.census.inodes().get(&to.inode).and_then(Stored::attrs);
             if target.is_none_or(|target| target.kind != to.kind) {
                 let detail =

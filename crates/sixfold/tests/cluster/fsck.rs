@@ -68,6 +68,14 @@ fn report(cluster: &Cluster, flags: &str) -> Value {
 }
 
 #[test]
+fn a_name_cannot_steer_the_administrators_terminal() {
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    let (dir, vandal) = (make(&cluster, "\x1b[2J/"), Vandal::new(&cluster));
+    vandal.point(dir, "\x1b[H", None, Some(InodeId::new(1, SetId(99), false)));
+    cluster.tool("fsck --wait 0").failed_with(&["/?[2J", "?[H"]);
+}
+
+#[test]
 fn every_planted_fault_is_reported_and_nothing_else() {
     let cluster = Cluster::up("--mounts 1");
     let names =

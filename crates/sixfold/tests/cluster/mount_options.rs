@@ -45,3 +45,8 @@ fn a_remount_takes_effect_or_fails() {
 fn the_generic_options_in_fstab_are_honoured() {
     assert_eq!(run("user,relatime,sync,noexec", "works at/program; works touch at/file"), "no yes ");
 }
+
+#[test]
+fn the_log_is_for_root_alone() {
+    assert_eq!(run("defaults", "stat --format=%a /var/log/sixfold-mount.log"), "600\n");
+}

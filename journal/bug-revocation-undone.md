@@ -9,6 +9,9 @@ installed with. The thief reached it before its peers did, with a description of
 description that drops a revocation. Waiting for three peers before believing anybody was the cheaper idea, but it would still have let a thief who moves first undo
 everything. What a thief can do at a server that has not heard yet was already small: that server takes no log entry until three peers have greeted it, and each sends its description first.
 
+Those peers may all have started from the same old file, if the set is new. So a server that starts asks another set at once, and does not wait for gossip. A description that its disk has refused is now
+saved at a later try.
+
 Older volumes have no signature until an administrator's next command. A node that has never seen one believes an unsigned description that three servers agree on,
 so a replaced disk still learns its revocations, and one stolen credential still cannot forge any.
 

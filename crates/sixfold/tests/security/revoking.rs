@@ -7,7 +7,9 @@ use std::process::Command;
 use rustix::process::Signal;
 use sixfold_cluster::{Access, Credential, Volume};
 use sixfold_protocol::access::Role;
-use sixfold_protocol::{SET_SIZE, ServerId};
+use sixfold_protocol::machine::{Action, Event, Machine, Sixfold};
+use sixfold_protocol::{Instant, SET_SIZE, ServerId};
+use sixfold_transport::{ServerIo, listen};
 
 use crate::support::{Cluster, Node, Ran, eventually, sixfold};
 
@@ -137,4 +139,44 @@ fn revocations_that_two_copies_of_the_folder_made_unawares_are_merged() {
     cluster.dev("start --servers").succeeded();
     in_copy("volume show").succeeded();
     eventually("both are refused", || thieves.iter().all(|thief| is_refused_by_all(thief, 0..6)));
+}
+
+/// Stands for a server, but only answers: it never calls another.
+struct Mute;
+
+impl Machine<Sixfold> for Mute {
+    fn handle(&mut self, _: Event) {}
+
+    fn run(&mut self, _: &mut Vec<Action>) -> Instant {
+        Instant(u64::MAX)
+    }
+}
+
+#[test]
+fn a_set_that_starts_from_an_old_file_asks_another_set_for_revocations() {
+    let cluster = Cluster::up("--sets 2 --mounts 0");
+    let (installed, thief) = (fs::read(cluster.volume_file()).unwrap(), cluster.access(Role::Client));
+    cluster.dev("down").succeeded();
+    cluster.tool("credential revoke client --force").failed_with(&["version 2"]);
+    let informed = cluster.access(Role::Server(ServerId(0)));
+    let listener = listen(&informed.volume().addresses()[0]).unwrap();
+    let _server = ServerIo::new(listener).start(Mute, &informed).unwrap();
+    fs::write(cluster.volume_file(), installed).unwrap();
+    // Server 0's port is taken, and no other server of its set can start on a file.
+    for server in 1..SET_SIZE {
+        fs::remove_dir_all(cluster.data(server)).and_then(|()| fs::write(cluster.data(server), "")).unwrap();
+    }
+    cluster.dev("start --servers").failed_with(&["server 0"]);
+    eventually("set 1 refuses the thief", || is_refused_by_all(&thief, 6..12));
+}
+
+#[test]
+fn a_description_that_the_disk_refused_is_saved_later() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let obstacle = cluster.data(0).join("sixfold-volume.toml");
+    fs::create_dir(&obstacle).unwrap();
+    cluster.tool("credential revoke client").succeeded();
+    eventually("it fails", || cluster.log(Node::Server(0)).contains("cannot use the volume file"));
+    fs::remove_dir(obstacle).unwrap();
+    eventually("it is saved", || kept(&cluster, 0).is_some_and(|kept| kept.version() == 2));
 }

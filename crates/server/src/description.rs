@@ -1,0 +1,100 @@
+//! A server's copy of the volume's description, and how that reaches servers which it does not otherwise talk to.
+//!
+//! A set's servers tell each other of changes at once. But sets need not talk at all, so a set that was away as a whole,
+//! or had yet to start, would never hear.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::thread;
+
+use sixfold_cluster::{Access, Volume};
+use sixfold_protocol::timing::GOSSIP_EVERY;
+use sixfold_protocol::{ServerId, SetId};
+use sixfold_transport::random;
+
+const KEPT_VOLUME: &str = "sixfold-volume.toml";
+
+/// Uses the copy of the volume file in a server's data folder, if that is newer than the one in `access`, or has a
+/// revocation that the other lacks. If the copy is lost, the other servers supply it again.
+pub fn with_kept_volume(access: &Access, folder: &Path) -> Access {
+    let given = access.volume();
+    let kept = Volume::load(&folder.join(KEPT_VOLUME)).ok().filter(|kept| {
+        kept.supersedes(given) || kept.id() == given.id() && !given.keeps_revocations_of(kept)
+    });
+    kept.map_or_else(|| access.clone(), |kept| access.with_volume(kept))
+}
+
+/// Keeps the newest description in the data folder, and passes it on, until the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Keeper(Arc<Mutex<Kept>>);
+
+struct Kept {
+    access: Access,
+    file: PathBuf,
+    is_saved: bool,
+}
+
+impl Keeper {
+    /// The folder must hold this server's store.
+    pub(crate) fn start(access: &Access, folder: &Path) -> Self {
+        let file = folder.join(KEPT_VOLUME);
+        // The file that the server was started with may later be exchanged for an older one.
+        let is_saved =
+            access.volume().version() == 1 || Volume::load(&file).is_ok_and(|kept| kept == *access.volume());
+        let keeper = Self(Arc::new(Mutex::new(Kept { access: access.clone(), file, is_saved })));
+        keeper.lock().save();
+        let watched = Arc::downgrade(&keeper.0);
+        thread::spawn(move || gossip(&watched));
+        keeper
+    }
+
+    /// Syncs a newer description before the server announces it. An administrator who has been told that this server has
+    /// a revocation relies on that, also after a restart. Changes are rare, so the server may stand still for the sync.
+    pub(crate) fn keep(&self, access: &Access) {
+        let mut kept = self.lock();
+        (kept.access, kept.is_saved) = (access.clone(), false);
+        kept.save();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Kept> {
+        self.0.lock().expect("the server has panicked")
+    }
+}
+
+impl Kept {
+    fn save(&mut self) {
+        if !self.is_saved {
+            let saved = self.access.volume().save(&self.file);
+            self.is_saved = saved
+                .inspect_err(|error| tracing::error!(%error, "cannot keep the volume's description yet"))
+                .is_ok();
+        }
+    }
+}
+
+/// Offers the description to a random server now and then, and saves it if that has failed before.
+fn gossip(kept: &Weak<Mutex<Kept>>) {
+    loop {
+        thread::sleep(GOSSIP_EVERY);
+        let Some(keeper) = kept.upgrade().map(Keeper) else { return };
+        keeper.lock().save();
+        let access = keeper.lock().access.clone();
+        drop(keeper);
+        if access.volume().version() > 1 {
+            let _ = access.offer(ServerId((random() % access.volume().addresses().len() as u64) as u16));
+        }
+    }
+}
+
+/// Asks another set for its description, and offers any newer one to `own`, which has just started and serves nobody yet.
+/// Its peers may all have started from the same old file.
+pub(crate) fn ask_another_set(access: &Access, own: ServerId) {
+    let other = SetId(u16::from(own.set() == SetId(0)));
+    for server in other.servers().filter(|&server| access.volume().address(server).is_some()) {
+        let access = access.clone();
+        thread::spawn(move || {
+            let newer = access.offer(server).ok().filter(|theirs| theirs.supersedes(access.volume()));
+            newer.map(|newer| access.with_volume(newer).offer(own))
+        });
+    }
+}

@@ -1,6 +1,7 @@
 //! The files and directories that are open, and the paths by which the log names them.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ pub(crate) struct Handle {
     path: Arc<str>,
     /// A file lock on the inode was lost while this was open, so pages mapped through this handle must not be committed.
     outlived_a_lock: bool,
+    /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
+    caught_up_at: Instant,
     _open: Open,
 }
 
@@ -39,7 +42,13 @@ impl Handles {
     pub(crate) fn open(&self, inode: InodeId) -> FileHandle {
         let (_open, table) = (self.client.open(inode), &mut *self.table.lock());
         table.opened += 1;
-        let handle = Handle { inode, path: table.paths.of(inode), outlived_a_lock: false, _open };
+        let handle = Handle {
+            inode,
+            path: table.paths.of(inode),
+            outlived_a_lock: false,
+            caught_up_at: Instant::now(),
+            _open,
+        };
         table.open.insert(FileHandle(table.opened), handle);
         FileHandle(table.opened)
     }
@@ -57,6 +66,19 @@ impl Handles {
 
     pub(crate) fn may_write_back(&self, id: FileHandle) -> bool {
         self.table.lock().open.get(&id).is_none_or(|handle| !handle.outlived_a_lock)
+    }
+
+    pub(crate) fn note_caught_up(&self, id: FileHandle) {
+        self.table
+            .lock()
+            .open
+            .get_mut(&id)
+            .into_iter()
+            .for_each(|handle| handle.caught_up_at = Instant::now());
+    }
+
+    pub(crate) fn caught_up_at(&self, id: FileHandle) -> Option<Instant> {
+        self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
     }
 
     pub(crate) fn note_name(&self, place: &Place, inode: InodeId) {

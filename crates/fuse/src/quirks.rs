@@ -5,6 +5,7 @@
 //! changed the file. [`KernelTree`] guards the tree, [`KernelAttrs`] the attributes, and [`Pages`] the page cache.
 
 mod attributes;
+mod ends;
 mod history;
 mod link_count;
 mod nodes;
@@ -17,8 +18,9 @@ mod submounts;
 mod syscall;
 mod tree;
 mod twins;
+mod waking;
 
-pub(crate) use attributes::KernelAttrs;
+pub(crate) use attributes::{KernelAttrs, Landing};
 pub(crate) use pages::{Pages, page_bytes};
 pub(crate) use syscall::{IS_PROC_OURS, is_opening_to_read};
 pub(crate) use tree::KernelTree;

@@ -170,7 +170,7 @@ impl Filesystem for Mount {
     ) {
         let changes = attrs::set_attrs(changes, drop_set_id, handle.is_some());
         self.serve.on_inode("setattr", request, ino, reply, |inode| {
-            self.files.clone().set_attrs(inode, ino, changes, Caller::of(request))
+            self.files.clone().set_attrs(inode, ino, changes, handle, Caller::of(request))
         });
     }
 
@@ -179,6 +179,7 @@ impl Filesystem for Mount {
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        self.attrs.note_getxattr(ino, name.as_encoded_bytes(), room, request.pid());
         self.serve.on_inode("getxattr", request, ino, reply, |inode| {
             self.xattrs.clone().get(Caller::of(request), inode, bytes(name), room)
         });
@@ -236,7 +237,7 @@ impl Filesystem for Mount {
         let mode = if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             WriteMode::WriteBack(handle)
         } else {
-            WriteMode::Direct { has_o_append: flags.0 & libc::O_APPEND != 0 }
+            WriteMode::Direct { handle, has_o_append: flags.0 & libc::O_APPEND != 0 }
         };
         self.attrs.note_write_request(ino);
         self.serve.on_inode("write", request, ino, reply, |inode| {
@@ -249,6 +250,7 @@ impl Filesystem for Mount {
         offset: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
     ) {
         let from = Position { inode: self.tree.inode(from), node: from, offset: from_offset };
+        self.attrs.take_announcement(to, request.pid());
         self.serve.on_inode("copy", request, to, reply, |inode| {
             self.files.clone().copy(from, Position { inode, node: to, offset }, length, Caller::of(request))
         });
@@ -258,6 +260,7 @@ impl Filesystem for Mount {
         &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        self.attrs.take_announcement(ino, request.pid());
         self.serve.on_inode("fallocate", request, ino, reply, |inode| {
             self.files.clone().allocate(Position { inode, node: ino, offset }, length, mode, Caller::of(request))
         });

@@ -167,6 +167,31 @@ impl Operation for Write {
     }
 }
 
+/// Like [`Write`], but fails with [`Error::NotAtEnd`] unless the write is an append as well.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct WriteAtEnd(pub Write);
+
+impl Operation for WriteAtEnd {
+    type Output = u64;
+    const PROPERTIES: Properties = Write::PROPERTIES;
+
+    fn properties(&self) -> Properties {
+        self.0.properties()
+    }
+
+    fn validate(&self, sender: Sender) -> Checked {
+        self.0.validate(sender)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<u64> {
+        let size = inode.file()?.size;
+        if self.0.offset.is_some_and(|offset| offset != size) {
+            return Err(Error::NotAtEnd.into());
+        }
+        self.0.apply(inode)
+    }
+}
+
 /// The most bytes that a [`Patch`] spans. With its mask it is then smaller than a [`Write`] may be.
 pub const PATCH_BYTES_MAX: usize = IO_BYTES_MAX / 2;
 

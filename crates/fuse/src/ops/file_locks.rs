@@ -169,6 +169,7 @@ impl FileLocks {
         self.take(request, interrupt).await?;
         if is_shared() {
             self.attrs.catch_up(inode, node).await?;
+            self.handles.note_caught_up(handle);
         }
         Ok(())
     }

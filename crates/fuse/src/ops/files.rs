@@ -10,11 +10,11 @@ use sixfold_protocol::{IO_BYTES_MAX, InodeId};
 
 use super::write_back::WriteBacks;
 use crate::caller::{Caller, Callers};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::handles::Handles;
 use crate::kernel;
 use crate::meter::Meter;
-use crate::quirks::{KernelAttrs, KernelTree, page_bytes};
+use crate::quirks::{KernelAttrs, KernelTree, Landing, page_bytes};
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of a program that is to be run.
 const OPEN_TO_RUN: i32 = 0x20;
@@ -30,7 +30,7 @@ pub(crate) struct Position {
 /// Where a write comes from.
 pub(crate) enum WriteMode {
     /// From a program's `write`, or the like.
-    Direct { has_o_append: bool },
+    Direct { handle: FileHandle, has_o_append: bool },
     /// From pages that were mapped through this handle.
     WriteBack(FileHandle),
 }
@@ -63,18 +63,22 @@ impl Files {
         self: Arc<Self>,
         to: Position,
         mode: WriteMode,
-        mut write: Write,
+        write: Write,
         caller: Caller,
     ) -> Result<u32> {
         let length = write.data.len() as u32;
         match mode {
-            WriteMode::Direct { has_o_append } => {
-                if self.attrs.is_append(to.node, to.offset, has_o_append, caller.thread).await {
-                    write.offset = None;
-                }
-                let start = self.commit(to.inode, write, caller).await?;
+            WriteMode::Direct { handle, has_o_append } => {
+                let landing = self.attrs.landing(to, handle, has_o_append, caller.thread).await;
+                let start = match self.commit(landing, to.inode, write, caller).await {
+                    Ok(start) => start,
+                    Err(error) => return Err(self.refuse_write(to, error, caller).await),
+                };
                 let [end, kernel_end] = [start, to.offset].map(|at| at.saturating_add(length.into()));
                 self.attrs.note_written(to, end, kernel_end, caller.thread).await;
+                if landing == Landing::Unknown {
+                    self.attrs.note_possible_append(to.node, end);
+                }
                 Ok(length)
             }
             WriteMode::WriteBack(handle) => {
@@ -85,11 +89,30 @@ impl Files {
     }
 
     /// Returns the offset at which the bytes start.
-    async fn commit(&self, inode: InodeId, write: Write, caller: Caller) -> Result<u64> {
-        let start =
-            self.callers.act(caller, async |client| client.write_with(inode, write.clone()).await).await?;
+    async fn commit(
+        &self,
+        landing: Landing,
+        inode: InodeId,
+        write: Write,
+        caller: Caller,
+    ) -> sixfold_fs::Result<u64> {
+        let commit = async |client: Client| match landing {
+            Landing::AtOffset => client.write_with(inode, write.clone()).await,
+            Landing::AtEnd => client.write_with(inode, Write { offset: None, ..write.clone() }).await,
+            Landing::Unknown => client.write_at_end(inode, write.clone()).await,
+        };
+        let start = self.callers.act(caller, &commit).await?;
         self.meter.note(|usage| usage.written_bytes += write.data.len() as u64);
         Ok(start)
+    }
+
+    async fn refuse_write(&self, to: Position, error: Error, caller: Caller) -> Failure {
+        // A rollback may follow, and must not pass for a truncation that was announced and never made.
+        while self.attrs.take_announcement(to.node, caller.thread) {}
+        match error {
+            Error::NotAtEnd => self.attrs.correct_end(to.inode, to.node).await,
+            error => error.into(),
+        }
     }
 
     pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
@@ -121,13 +144,17 @@ impl Files {
     ) -> Result<u32> {
         let data = self.clone().read(from, length.try_into().unwrap_or(u32::MAX)).await?;
         let length = data.len() as u32;
+        if length == 0 {
+            return Ok(0);
+        }
         let end = to.offset.saturating_add(length.into());
         let pages = self.attrs.pages();
         if !(to.offset | end).is_multiple_of(page_bytes()) && pages.may_have_stores(to.node) {
             pages.drop_all(from.node).await;
             return Err(Errno::EOPNOTSUPP.into());
         }
-        self.commit(to.inode, Write { offset: Some(to.offset), data, drop_set_id: true }, caller).await?;
+        let write = Write { offset: Some(to.offset), data, drop_set_id: true };
+        self.commit(Landing::AtOffset, to.inode, write, caller).await?;
         self.attrs.note_growth(to.node, end).await;
         // A program may have opened and mapped the file meanwhile.
         pages.drop_edges(to.node, to.offset..end).await;
@@ -165,9 +192,29 @@ impl Files {
         inode: InodeId,
         node: INodeNo,
         changes: SetAttrs,
+        handle: Option<FileHandle>,
         caller: Caller,
     ) -> Result<FileAttr> {
-        let change = self.callers.act(caller, async |client| client.set_attrs(inode, changes).await);
+        let was_announced = self.attrs.take_announcement(node, caller.thread);
+        let change = async {
+            if let Some((size, handle)) = changes.size.zip(handle)
+                && self
+                    .attrs
+                    .may_be_rollback(
+                        Position { inode, node, offset: size },
+                        handle,
+                        was_announced,
+                        caller.thread,
+                    )
+                    .await
+            {
+                // The kernel ignores the answer to its rollback. A program is refused only if its truncation would matter.
+                return Some(self.client.stat(inode).await?)
+                    .filter(|attrs| attrs.size == size)
+                    .ok_or(Errno::ESTALE.into());
+            }
+            Ok(self.callers.act(caller, async |client| client.set_attrs(inode, changes).await).await?)
+        };
         self.attrs.set_attrs(inode, node, caller.thread, change).await
     }
 
@@ -219,7 +266,8 @@ impl Files {
         self.callers
             .act(caller, async |client| client.check_access(inode, &attrs, rights_to_open(flags)))
             .await?;
-        if !inode.is_directory() && flags.acc_mode() != OpenAccMode::O_WRONLY {
+        let only_appends = flags.acc_mode() == OpenAccMode::O_WRONLY && flags.0 & libc::O_APPEND != 0;
+        if !inode.is_directory() && !only_appends {
             self.attrs.open_to_read(inode, node, caller.thread).await?;
         }
         Ok(())

@@ -5,6 +5,8 @@
 //! before it replies, the mount makes sure that the kernel's copy of the size (`sizes`), the permissions
 //! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
+mod intentions;
+
 use std::os::fd::OwnedFd;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -25,11 +27,13 @@ use sixfold_protocol::timing::{
     FOLLOW_MAX, FOLLOW_OPEN_MAX, PERMISSION_REFRESH_MAX, SIZE_REFRESH_MAX, THREAD_POLL, THREAD_WAIT_MAX,
 };
 
+pub(crate) use self::intentions::Landing;
 use super::notifications::Notifications;
 use super::permissions::{KernelPermissions, ReplyKind};
 use super::refresher::{Goal, Refresher};
 use super::sizes::Sizes;
 use super::syscall::Syscall;
+use super::waking::Watchers;
 use super::{KernelTree, Pages};
 use crate::attrs::file_attr;
 use crate::failure::{Failure, Result};
@@ -80,9 +84,10 @@ impl KernelAttrs {
     ) {
         self.tree.attach(mount_point.device);
         _ = self.refresher.set(Refresher::new(mount_point, connection.clone()));
+        let watchers = Arc::new(Watchers::new(connection.clone()));
         let notifications = Arc::new(Notifications::new(device.into(), notifier, connection));
-        self.pages.attach(notifications.clone());
-        self.sizes.attach(notifications);
+        self.pages.attach(notifications.clone(), watchers.clone());
+        self.sizes.attach(notifications, watchers);
     }
 
     pub(crate) fn pages(&self) -> &Arc<Pages> {
@@ -248,7 +253,7 @@ impl KernelAttrs {
         inode: InodeId,
         node: INodeNo,
         thread: u32,
-        change: impl Future<Output = sixfold_fs::Result<Attrs>>,
+        change: impl Future<Output = Result<Attrs>>,
     ) -> Result<FileAttr> {
         let _under_way = self.sizes.begin_setattr(node);
         let shared_before = self.sizes.times_shared(node);
@@ -364,7 +369,7 @@ impl KernelAttrs {
 
     /// Notes a finished write, copy or allocation, after which the kernel extends its size to `end`.
     pub(crate) async fn note_growth(&self, node: INodeNo, end: u64) {
-        self.sizes.note_growth(node, end);
+        self.sizes.note_written(node, end, end);
         self.pages.drop_tail(node, end).await;
     }
 
@@ -388,25 +393,6 @@ impl KernelAttrs {
         } else {
             self.pages.drop_tail(node, kernel_end).await;
         }
-    }
-
-    /// Whether a write must land at the end of the file as its leader knows it, and not at the kernel's `offset`.
-    ///
-    /// A request has the `O_APPEND` of its descriptor, but neither `RWF_APPEND` nor `RWF_NOAPPEND`
-    /// (`fuse_write_flags`). `/proc` shows those among the arguments of the caller's `pwritev2`. A plain write below
-    /// the kernel's size is surely no append, and only such a write is spared the read of `/proc`.
-    pub(crate) async fn is_append(
-        &self,
-        node: INodeNo,
-        offset: u64,
-        has_o_append: bool,
-        thread: u32,
-    ) -> bool {
-        if !has_o_append && self.sizes.is_surely_inside(node, offset) {
-            return false;
-        }
-        let flags = Syscall::of(thread, &self.client).await.and_then(|call| call.write_flags()).unwrap_or(0);
-        if has_o_append { flags & libc::RWF_NOAPPEND == 0 } else { flags & libc::RWF_APPEND != 0 }
     }
 
     async fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: Attrs, began: Instant) -> FileAttr {

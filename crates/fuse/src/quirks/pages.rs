@@ -22,8 +22,8 @@ use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::timing::{SPLICE_GRACE, THREAD_POLL, THREAD_WAIT_MAX};
 
 use super::notifications::Notifications;
-use super::syscall::{Progress, Waking};
 use super::twins::Twins;
+use super::waking::{Progress, Waking, Watchers};
 
 /// The memory for twins. Beyond it the kernel is made to drop the pages that were read longest ago.
 const TWIN_BYTES_MAX: usize = 256 << 20;
@@ -34,6 +34,7 @@ pub(crate) struct Pages {
     files: Mutex<HashMap<INodeNo, Cached>>,
     twins: Mutex<Twins>,
     notifications: OnceLock<Arc<Notifications>>,
+    watchers: OnceLock<Arc<Watchers>>,
 }
 
 #[derive(Default)]
@@ -79,10 +80,17 @@ impl PageRead {
 
 impl Pages {
     pub(super) fn new(client: Client) -> Self {
-        Self { client, files: Mutex::default(), twins: Mutex::default(), notifications: OnceLock::new() }
+        Self {
+            client,
+            files: Mutex::default(),
+            twins: Mutex::default(),
+            notifications: OnceLock::new(),
+            watchers: OnceLock::new(),
+        }
     }
 
-    pub(super) fn attach(&self, notifications: Arc<Notifications>) {
+    pub(super) fn attach(&self, notifications: Arc<Notifications>, watchers: Arc<Watchers>) {
+        _ = self.watchers.set(watchers);
         _ = self.notifications.set(notifications);
     }
 
@@ -230,9 +238,9 @@ impl Pages {
 
     /// The thread that has read a tail may still be waiting for a processor, with that page in hand.
     async fn wait_for_reader(&self, tail: Tail) {
-        let mut waking = Waking::default();
+        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
         while tail.noted_at.elapsed() < THREAD_WAIT_MAX
-            && matches!(waking.progress(tail.reader), Progress::Runnable)
+            && watchers.progress(tail.reader, &mut waking).await == Progress::Runnable
         {
             self.client.sleep(THREAD_POLL).await;
         }

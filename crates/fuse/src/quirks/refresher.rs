@@ -148,10 +148,9 @@ impl Shared {
             Goal::Size | Goal::SizeWhileLocked => {
                 // Once the copy matches a reply, the kernel discards every older reply that is still on its way.
                 let mut size = seen.stx_size;
-                for _ in 0..SIZE_TRIES_MAX {
-                    if look(AtFlags::STATX_DONT_SYNC)?.1.stx_size == size {
-                        break;
-                    }
+                let mut tries = 0..SIZE_TRIES_MAX;
+                while look(AtFlags::STATX_DONT_SYNC)?.1.stx_size != size {
+                    tries.next().ok_or(io::ErrorKind::TimedOut)?;
                     size = look(AtFlags::STATX_FORCE_SYNC)?.1.stx_size;
                 }
             }

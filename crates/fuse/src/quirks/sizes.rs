@@ -24,14 +24,19 @@ use sixfold_protocol::timing::{THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Pages;
+use super::ends::Ends;
 use super::notifications::Notifications;
-use super::syscall::{Progress, Waking};
+use super::waking::{Progress, Waking, Watchers};
+
+/// Only callers that `/proc` hides, which all count as one thread, or a flood of `getxattr` can have this many.
+const ANNOUNCEMENTS_MAX: usize = 64;
 
 pub(super) struct Sizes {
     client: Client,
     files: Mutex<HashMap<INodeNo, Told>>,
     pages: Arc<Pages>,
     notifications: OnceLock<Arc<Notifications>>,
+    watchers: OnceLock<Arc<Watchers>>,
 }
 
 /// The kernel discards a reply that has raced with another, so it may have any size that it was told.
@@ -53,15 +58,24 @@ struct Told {
     lowered_at: Option<Instant>,
     /// The most that any raise is trying for.
     goal: u64,
-    /// The thread whose `SETATTR` was answered last, and when. On waking, that thread sets the kernel's size to the
-    /// size in its reply, whatever has happened since.
-    setter: Option<(u32, Instant)>,
+    ends: Ends,
+    /// The threads that have announced a change, oldest first.
+    announcements: Vec<u32>,
+    setter: Option<Setter>,
     /// The setter's reply may be below the size that the kernel had.
     setter_lowers: bool,
     /// A `SETATTR` has arrived, and has not been answered.
     is_being_set: bool,
     lock: Arc<RwLock<()>>,
     times_shared: u64,
+}
+
+/// The thread whose `SETATTR` was answered last. On waking, it sets the kernel's size to `size`, whatever has happened since.
+#[derive(Clone, Copy)]
+struct Setter {
+    thread: u32,
+    size: u64,
+    answered_at: Instant,
 }
 
 /// A task replies before any other task runs, so it need only keep the guard until it returns.
@@ -82,10 +96,17 @@ impl Drop for Setattr<'_> {
 
 impl Sizes {
     pub(super) fn new(client: Client, pages: Arc<Pages>) -> Self {
-        Self { client, files: Mutex::default(), pages, notifications: OnceLock::new() }
+        Self {
+            client,
+            files: Mutex::default(),
+            pages,
+            notifications: OnceLock::new(),
+            watchers: OnceLock::new(),
+        }
     }
 
-    pub(super) fn attach(&self, notifications: Arc<Notifications>) {
+    pub(super) fn attach(&self, notifications: Arc<Notifications>, watchers: Arc<Watchers>) {
+        _ = self.watchers.set(watchers);
         _ = self.notifications.set(notifications);
     }
 
@@ -101,7 +122,10 @@ impl Sizes {
 
     /// Notes the size in a reply that the kernel cannot discard.
     pub(super) fn note_exact(&self, node: INodeNo, size: u64) {
-        self.with(node, |told| (told.most, told.exact_at) = (size, Some(Instant::now())));
+        self.with(node, |told| {
+            (told.most, told.exact_at, told.ends) = (size, Some(Instant::now()), Ends::default());
+            told.ends.note_told(size);
+        });
     }
 
     /// Notes that the kernel may cut its size down to `end`, where a read for the page cache has stopped short.
@@ -123,7 +147,27 @@ impl Sizes {
             told.grow(end.min(kernel_end));
             told.most = told.most.max(kernel_end);
             told.least_written = told.least_written.max(kernel_end);
+            told.ends.note_written(kernel_end);
         });
+    }
+
+    pub(super) fn with_ends<R>(&self, node: INodeNo, work: impl FnOnce(&mut Ends) -> R) -> Option<R> {
+        self.with(node, |told| work(&mut told.ends))
+    }
+
+    pub(super) fn note_announcement(&self, node: INodeNo, thread: u32) {
+        self.with(node, |Told { announcements, .. }| {
+            announcements.retain(|&other| other != thread || thread == 0);
+            announcements.push(thread);
+            announcements.drain(..announcements.len().saturating_sub(ANNOUNCEMENTS_MAX));
+        });
+    }
+
+    pub(super) fn take_announcement(&self, node: INodeNo, thread: u32) -> bool {
+        let take = |Told { announcements, .. }: &mut Told| {
+            announcements.iter().position(|&other| other == thread).map(|place| announcements.remove(place))
+        };
+        self.with(node, take).flatten().is_some()
     }
 
     /// Notes that the size last told came from a thread's `GETATTR`.
@@ -147,7 +191,7 @@ impl Sizes {
 
     /// Must come just before a `SETATTR` is answered with `size`, under the exclusive lock.
     pub(super) fn note_setter(&self, node: INodeNo, thread: u32, size: u64) {
-        let setter = Some((thread, Instant::now()));
+        let setter = Some(Setter { thread, size, answered_at: Instant::now() });
         self.with(node, |told| (told.setter, told.setter_lowers) = (setter, told.most > size));
     }
 
@@ -195,8 +239,10 @@ impl Sizes {
 
     /// Makes the kernel's size at least `size`. The caller must hold the lock, which keeps further setters away.
     pub(super) async fn raise(&self, node: INodeNo, size: u64) {
-        let Some(notifications) = self.notifications.get() else { return };
-        self.wait_for_setter(node).await;
+        let Some(notifications) = self.notifications.get().filter(|_| size > 0) else { return };
+        if self.with(node, |told| told.setter).flatten().is_some_and(|setter| setter.size < size) {
+            self.wait_for_setter(node).await;
+        }
         let Some(lowered_at) = self.with(node, |told| told.begin_raise(size)) else { return };
         let mut raising = pin!(async {
             self.pages.drop_tail(node, size).await;
@@ -222,13 +268,17 @@ impl Sizes {
     }
 
     async fn wait_for_setter(&self, node: INodeNo) {
-        let mut waking = Waking::default();
-        while let Some((thread, answered_at)) = self.with(node, |told| told.setter).flatten() {
-            match waking.progress(thread) {
+        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
+        while let Some(Setter { thread, answered_at, .. }) = self.with(node, |told| told.setter).flatten() {
+            match watchers.progress(thread, &mut waking).await {
                 Progress::Unknown if answered_at.elapsed() < THREAD_WAIT_MAX => {}
                 // The setter needs nothing from the mount, so this wait needs no limit.
                 Progress::Runnable => {}
-                Progress::Unknown | Progress::Finished => return self.note_next_request(node),
+                Progress::Unknown | Progress::Finished => {
+                    // Another setter may have been answered meanwhile.
+                    self.with(node, |told| told.setter.take_if(|setter| setter.answered_at == answered_at));
+                    continue;
+                }
             }
             self.client.sleep(THREAD_POLL).await;
         }
@@ -255,6 +305,7 @@ impl Told {
 
     fn lower_bounds(&mut self, size: u64) {
         self.reader = None;
+        self.ends.note_told(size);
         self.least_written = self.least_written.min(size);
         if size < self.least.max(self.goal) {
             (self.least, self.goal, self.lowered_at) = (self.least.min(size), 0, Some(Instant::now()));
@@ -264,11 +315,14 @@ impl Told {
     /// Returns what `end_raise` will need.
     fn begin_raise(&mut self, size: u64) -> Option<Instant> {
         self.goal = self.goal.max(size);
+        self.ends.note_told(size);
         self.lowered_at
     }
 
     fn end_raise(&mut self, size: u64, lowered_at: Option<Instant>) {
+        self.ends.note_told(size);
         if self.lowered_at == lowered_at {
+            self.ends.note_raised(size, Instant::now());
             self.least = self.least.max(size);
         }
     }

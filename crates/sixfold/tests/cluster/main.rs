@@ -1,6 +1,7 @@
 //! Tests with real processes, sockets, disks and mounts. `support` starts clusters and hurts them.
 
 mod appends;
+mod asynchronous_io;
 mod budgets;
 mod changes;
 mod commands;

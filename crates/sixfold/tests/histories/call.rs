@@ -249,6 +249,13 @@ pub(crate) struct Caller {
     pub(crate) user: User,
 }
 
+impl Caller {
+    /// Whether it reads and writes through `io_submit`.
+    pub(crate) fn is_asynchronous(self) -> bool {
+        self.process % 3 == 2
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub(crate) caller: Caller,
@@ -338,7 +345,9 @@ impl fmt::Display for Record {
         };
         let name: String = format!("{:?}", self.call).chars().take_while(char::is_ascii_alphabetic).collect();
         write!(f, "{start:9.3} to {end:9.3} ms  mount {mount} process {process:<2} uid {:<4}  ", user.uid)?;
-        write!(f, "{name}({arguments}) = {}", self.outcome)
+        let is_transfer = matches!(self.call, Pwrite(..) | Append(_) | Pread(_) | PreadByte(..));
+        let manner = if is_transfer && self.caller.is_asynchronous() { "asynchronous " } else { "" };
+        write!(f, "{manner}{name}({arguments}) = {}", self.outcome)
     }
 }
 

@@ -5,6 +5,9 @@
 //! (`model`), or else the test prints the calls that show it has none (`witness`). Some rounds are
 //! drawn to put read leases at stake (`leases`).
 
+#[allow(dead_code, reason = "the cluster tests use the rest")]
+#[path = "../cluster/asynchronous_io.rs"]
+mod asynchronous_io;
 mod call;
 mod examples;
 mod leases;

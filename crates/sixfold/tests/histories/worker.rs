@@ -15,11 +15,12 @@ use std::time::Duration;
 use std::{io, ptr, thread};
 
 use rustix::fs::{self, AtFlags, FileType, FlockOperation, Gid, Mode, OFlags, RenameFlags, StatxFlags, Uid};
-use rustix::io::{Errno, Result};
+use rustix::io::{Errno, Result, retry_on_intr};
 use rustix::process::{Pid, Signal, WaitOptions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::asynchronous_io::Interface;
 use crate::call::*;
 
 /// The most calls that one process makes in one span of a race.
@@ -336,19 +337,17 @@ impl Worker {
             Call::Chgrp(path, gid) => self.chown(path, None, Some(Gid::from_raw(*gid)))?,
             Call::Truncate(slot, size) => fs::ftruncate(self.fd(*slot), u64::from(*size) * scale as u64)?,
             Call::Pwrite(slot, offset, byte) => {
-                return write(self.fd(*slot), Some(*offset), &vec![*byte; scale]);
+                return self.write(*slot, Some(*offset), &vec![*byte; scale]);
             }
-            Call::Append(slot) => return write(self.fd(*slot), None, &vec![APPENDED; scale]),
+            Call::Append(slot) => return self.write(*slot, None, &vec![APPENDED; scale]),
             Call::Store(slot, offset, byte) => return store(self.fd(*slot), *offset, *byte),
             Call::CopyRange(slot, offset) => return copy(self.fd(*slot), *offset),
             Call::Pread(slot) => {
                 let count = if scale == 1 { FILE_SIZE_MAX } else { HEAD };
-                return read(self.fd(*slot), 0, count, scale, |bytes| contents(bytes, true));
+                return self.read(*slot, 0, count, |bytes| contents(bytes, true));
             }
             Call::PreadByte(slot, offset) => {
-                return read(self.fd(*slot), *offset, 1, scale, |bytes| {
-                    Outcome::Byte(bytes.first().copied())
-                });
+                return self.read(*slot, *offset, 1, |bytes| Outcome::Byte(bytes.first().copied()));
             }
             Call::SetXattr(slot, Some(byte)) => {
                 fs::fsetxattr(self.fd(*slot), XATTR, &[*byte], fs::XattrFlags::empty())?
@@ -415,6 +414,53 @@ impl Worker {
         Ok(Outcome::Opened(number))
     }
 
+    /// `bytes` stand for one byte of the model's.
+    fn write(&self, slot: Slot, offset: Option<u8>, bytes: &[u8]) -> Result<Outcome> {
+        let (file, offset) = (self.fd(slot), offset.map(|offset| u64::from(offset) * bytes.len() as u64));
+        let is_asynchronous = self.caller.is_asynchronous();
+        fs::fcntl_setfl(
+            file,
+            if offset.is_none() && !is_asynchronous { OFlags::APPEND } else { OFlags::empty() },
+        )?;
+        let written = match offset {
+            _ if is_asynchronous => self.submit_write(file, offset, bytes)?,
+            Some(offset) => rustix::io::pwrite(file, bytes, offset)?,
+            None => rustix::io::write(file, bytes)?,
+        };
+        Ok(if written == bytes.len() {
+            Outcome::Done
+        } else {
+            Outcome::Nonsense(format!("{written} bytes written"))
+        })
+    }
+
+    /// Some of these writes follow one that fails. Neither that nor a refusal with `EINTR` may change anything.
+    fn submit_write(&self, file: &OwnedFd, offset: Option<u64>, bytes: &[u8]) -> Result<usize> {
+        if self.records.len().is_multiple_of(3) {
+            Interface::Native.append_from_nowhere(file).unwrap_err();
+        }
+        let flags = if offset.is_none() { libc::RWF_APPEND } else { 0 };
+        retry_on_intr(|| Interface::Native.write(file, bytes, offset.unwrap_or(0), flags))
+    }
+
+    /// Reads `count` of the model's bytes in one call.
+    fn read(&self, slot: Slot, offset: u8, count: usize, outcome: fn(&[u8]) -> Outcome) -> Result<Outcome> {
+        let (file, scale) = (self.fd(slot), self.scale);
+        let (mut bytes, offset) = (vec![0; count * scale], u64::from(offset) * scale as u64);
+        let size = if self.caller.is_asynchronous() {
+            // Such a read is only promised what was there at the last `stat`.
+            fs::fstat(file)?;
+            Interface::Native.read(file, &mut bytes, offset)?
+        } else {
+            rustix::io::pread(file, &mut bytes, offset)?
+        };
+        let runs = bytes[..size].chunks(scale);
+        if runs.clone().any(|run| run.len() < scale || run[1..] != run[..scale - 1]) {
+            return Ok(Outcome::Nonsense(format!("{size} bytes, with a part of a write")));
+        }
+        Ok(outcome(&Vec::from_iter(runs.map(|run| run[0]))))
+    }
+
     fn chown(&self, path: &Path, uid: Option<Uid>, gid: Option<Gid>) -> Result<()> {
         fs::chownat(self.fd(path.from), path.relative(), uid, gid, AtFlags::EMPTY_PATH)
     }
@@ -477,20 +523,6 @@ fn list(directory: &OwnedFd) -> Result<Outcome> {
     Ok(Outcome::Listing(listed))
 }
 
-/// `bytes` stand for one byte of the model's.
-fn write(file: &OwnedFd, offset: Option<u8>, bytes: &[u8]) -> Result<Outcome> {
-    fs::fcntl_setfl(file, if offset.is_none() { OFlags::APPEND } else { OFlags::empty() })?;
-    let written = match offset {
-        Some(offset) => rustix::io::pwrite(file, bytes, u64::from(offset) * bytes.len() as u64)?,
-        None => rustix::io::write(file, bytes)?,
-    };
-    Ok(if written == bytes.len() {
-        Outcome::Done
-    } else {
-        Outcome::Nonsense(format!("{written} bytes written"))
-    })
-}
-
 /// The kernel makes the store, from a pipe, so that a truncation causes an error and no signal.
 fn store(file: &OwnedFd, offset: u8, byte: u8) -> Result<Outcome> {
     if fs::fstat(file)?.st_size <= offset.into() {
@@ -512,23 +544,6 @@ fn copy(file: &OwnedFd, offset: u8) -> Result<Outcome> {
     fs::fstat(file)?;
     let copied = fs::copy_file_range(file, Some(&mut COPIED.into()), file, Some(&mut offset.into()), 1)?;
     Ok(if copied == 0 { Outcome::Byte(None) } else { Outcome::Done })
-}
-
-/// Reads `count` of the model's bytes in one call.
-fn read(
-    file: &OwnedFd,
-    offset: u8,
-    count: usize,
-    scale: usize,
-    outcome: fn(&[u8]) -> Outcome,
-) -> Result<Outcome> {
-    let mut bytes = vec![0; count * scale];
-    let size = rustix::io::pread(file, &mut bytes, u64::from(offset) * scale as u64)?;
-    let runs = bytes[..size].chunks(scale);
-    if runs.clone().any(|run| run.len() < scale || run[1..] != run[..scale - 1]) {
-        return Ok(Outcome::Nonsense(format!("{size} bytes, with a part of a write")));
-    }
-    Ok(outcome(&Vec::from_iter(runs.map(|run| run[0]))))
 }
 
 /// A read that is not atomic can meet the zeros with which a truncation clears a page.

@@ -15,7 +15,9 @@ mod permissions;
 mod programs;
 mod races;
 mod scenarios;
+mod setters;
 mod stale_copies;
+mod stale_ends;
 mod unlinked;
 mod writes;
 

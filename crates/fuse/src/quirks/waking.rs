@@ -1,0 +1,118 @@
+//! Watches a thread that we have answered, to tell when it has finished with the answer.
+//!
+//! Such a thread may have gone on to `execve` or `exit`. Reading its `stat` in `/proc` can then wait for its files to be
+//! closed, and so for the mount. So no task reads that file itself.
+
+use std::fs;
+use std::pin::pin;
+
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use sixfold_cluster::Connection;
+use sixfold_fs::Client;
+use sixfold_protocol::timing::THREAD_WAIT_MAX;
+use sixfold_transport::Pool;
+
+use super::syscall::MAY_READ_PROC;
+
+const THREADS_MAX: usize = 16;
+/// A thread needs microseconds to finish with an answer. One tick may be charged to it for less than that.
+const TICKS_MIN: u64 = 2;
+
+/// The threads that read `/proc`.
+pub(super) struct Watchers {
+    client: Client,
+    pool: Mutex<Pool<Look>>,
+}
+
+struct Look {
+    thread: u32,
+    line: oneshot::Sender<Option<String>>,
+}
+
+/// What has been seen of one thread.
+#[derive(Default)]
+pub(super) struct Waking {
+    first_ticks: Option<u64>,
+}
+
+/// How far a thread has got.
+#[derive(Debug, PartialEq)]
+pub(super) enum Progress {
+    /// The thread is gone, or asleep again, or has run for a while. A thread cannot sleep before it has set the size
+    /// (`fuse_do_setattr`).
+    Finished,
+    /// The thread has a processor or is waiting for one.
+    Runnable,
+    Unknown,
+}
+
+impl Watchers {
+    pub(super) fn new(connection: Connection) -> Self {
+        let client = connection.client().clone();
+        let pool = Pool::new("watcher", THREADS_MAX, move |Look { thread, line }| {
+            if !line.is_canceled() {
+                // The file one level up adds the times of all the process's threads.
+                let text = fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok();
+                let text = text.map(|text| String::from_utf8_lossy(&text).into_owned());
+                // A task that is woken from outside the client would not be run.
+                connection.spawn(async move { _ = line.send(text) });
+            }
+        });
+        Self { client, pool: Mutex::new(pool) }
+    }
+
+    pub(super) async fn progress(&self, thread: u32, waking: &mut Waking) -> Progress {
+        if !*MAY_READ_PROC || thread == 0 {
+            return Progress::Unknown;
+        }
+        let (line, read) = oneshot::channel();
+        self.pool.lock().submit(Look { thread, line });
+        match select(read, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
+            Either::Left((Ok(Some(line)), _)) => waking.judge(&line),
+            Either::Left(_) => Progress::Finished,
+            Either::Right(_) => Progress::Unknown,
+        }
+    }
+}
+
+impl Waking {
+    fn judge(&mut self, line: &str) -> Progress {
+        match state_and_ticks(line) {
+            Some(("R", ticks)) if ticks < *self.first_ticks.get_or_insert(ticks) + TICKS_MIN => {
+                Progress::Runnable
+            }
+            Some(_) => Progress::Finished,
+            None => Progress::Unknown,
+        }
+    }
+}
+
+/// The ticks are those in the program's own code and those in the kernel's.
+fn state_and_ticks(line: &str) -> Option<(&str, u64)> {
+    let mut fields = line.rsplit_once(") ")?.1.split(' ');
+    let (state, user, system) = (fields.next()?, fields.nth(10)?, fields.next()?);
+    Some((state, user.parse::<u64>().ok()? + system.parse::<u64>().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn line(user_ticks: u64, system_ticks: u64) -> String {
+        format!("7 (a) S b) R 1 7 7 0 -1 4194304 90 0 0 0 {user_ticks} {system_ticks} 0 0")
+    }
+
+    #[test]
+    fn a_threads_name_cannot_pass_for_its_state() {
+        assert_eq!(state_and_ticks(&line(12, 34)), Some(("R", 46)));
+    }
+
+    #[test]
+    fn a_thread_that_works_only_in_the_kernel_is_seen_to_finish() {
+        let mut waking = Waking::default();
+        let seen = [34, 35, 36].map(|ticks| waking.judge(&line(12, ticks)));
+        assert_eq!(seen, [Progress::Runnable, Progress::Runnable, Progress::Finished]);
+    }
+}

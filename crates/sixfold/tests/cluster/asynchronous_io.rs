@@ -1,0 +1,124 @@
+//! One call at a time through Linux's two interfaces for asynchronous I/O, waiting for each.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd};
+use std::sync::LazyLock;
+use std::sync::atomic::{Ordering, fence};
+
+use libc::{c_long, syscall};
+use memmap2::MmapOptions;
+use rustix::io::{Errno, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Interface {
+    /// `io_submit`, which runs the call on the caller's thread.
+    Native,
+    /// `io_uring`, which runs it on a worker thread.
+    Ring,
+}
+
+/// The arguments of a read or a write.
+#[derive(Clone, Copy)]
+struct Transfer {
+    is_write: bool,
+    address: usize,
+    length: usize,
+    offset: u64,
+    flags: i32,
+}
+
+impl Interface {
+    /// Those that this kernel lets us use.
+    pub(crate) fn all() -> Vec<Self> {
+        let has_rings = new_ring().inspect_err(|error| eprintln!("skipped io_uring: {error}")).is_ok();
+        [Self::Native].into_iter().chain(has_rings.then_some(Self::Ring)).collect()
+    }
+
+    pub(crate) fn read(self, file: impl AsFd, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        let (address, length) = (buffer.as_mut_ptr().expose_provenance(), buffer.len());
+        self.run(file, Transfer { is_write: false, address, length, offset, flags: 0 })
+    }
+
+    pub(crate) fn write(self, file: impl AsFd, bytes: &[u8], offset: u64, flags: i32) -> Result<usize> {
+        let (address, length) = (bytes.as_ptr().expose_provenance(), bytes.len());
+        self.run(file, Transfer { is_write: true, address, length, offset, flags })
+    }
+
+    /// Appends from an address at which nothing is mapped.
+    pub(crate) fn append_from_nowhere(self, file: impl AsFd) -> Result<usize> {
+        self.run(file, Transfer { is_write: true, address: 8, length: 1, offset: 0, flags: libc::RWF_APPEND })
+    }
+
+    fn run(self, file: impl AsFd, transfer: Transfer) -> Result<usize> {
+        let Transfer { is_write, address, length, offset, flags } = transfer;
+        let (fd, address, length) = (file.as_fd().as_raw_fd() as u64, address as u64, length as u64);
+        let (is_write, flags) = (u64::from(is_write), flags as u64);
+        match self {
+            Self::Native => submit([0, flags << 32, is_write | fd << 32, address, length, offset, 0, 0]),
+            Self::Ring => {
+                enter([(22 + is_write) | fd << 32, offset, address, length | flags << 32, 0, 0, 0, 0])
+            }
+        }
+    }
+}
+
+/// `ftruncate` through `io_uring`, which Linux has had since 6.9.
+pub(crate) fn truncate_through_ring(file: impl AsFd, size: u64) -> Result<usize> {
+    enter([55 | (file.as_fd().as_raw_fd() as u64) << 32, size, 0, 0, 0, 0, 0, 0])
+}
+
+/// Runs an `iocb`. Each thread keeps its context, because destroying one takes tens of milliseconds.
+fn submit(request: [u64; 8]) -> Result<usize> {
+    thread_local!(static CONTEXT: LazyLock<u64> = LazyLock::new(|| {
+        let mut context = 0;
+        // SAFETY: the kernel writes one word.
+        checked(unsafe { syscall(libc::SYS_io_setup, 1, &raw mut context) }).unwrap();
+        context
+    }));
+    let (context, requests, mut event) = (CONTEXT.with(|it| **it), [&raw const request], [0_i64; 4]);
+    // SAFETY: the request has the layout of an `iocb` and the event that of an `io_event`, and the buffer outlives the wait.
+    unsafe {
+        checked(syscall(libc::SYS_io_submit, context, 1_u64, &raw const requests))?;
+        while checked(syscall(libc::SYS_io_getevents, context, 1_u64, 1_u64, &raw mut event, 0_u64)) != Ok(1)
+        {
+        }
+    }
+    completed(event[2])
+}
+
+/// Gives a ring of one entry, and its `io_uring_params`.
+fn new_ring() -> Result<(File, [u32; 30])> {
+    let mut parameters = [0; 30];
+    // SAFETY: the array is as large as the parameters, and the descriptor has no other owner.
+    unsafe {
+        let ring = checked(syscall(libc::SYS_io_uring_setup, 1, &raw mut parameters))?;
+        Ok((File::from_raw_fd(ring as i32), parameters))
+    }
+}
+
+/// Runs an `io_uring_sqe` on a new ring.
+fn enter(request: [u64; 8]) -> Result<usize> {
+    const REQUESTS_AT: u64 = 0x1000_0000;
+    const WAIT: u32 = 1;
+    let (ring, parameters) = new_ring()?;
+    let [submitted_at, first_completion_at] = [parameters[11], parameters[25]].map(|at| at as usize);
+    let map = |offset| MmapOptions::new().offset(offset).len(4096).map_raw(&ring).unwrap();
+    let (queues, requests) = (map(0), map(REQUESTS_AT));
+    // SAFETY: the kernel has given these offsets, and the buffer outlives the wait.
+    unsafe {
+        requests.as_mut_ptr().cast::<[u64; 8]>().write_volatile(request);
+        queues.as_mut_ptr().add(submitted_at).cast::<u32>().write_volatile(1);
+        fence(Ordering::SeqCst);
+        checked(syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 1, 1, WAIT, 0_u64, 0_u64))?;
+        completed(queues.as_ptr().add(first_completion_at + 8).cast::<i32>().read_volatile().into())
+    }
+}
+
+fn checked(result: c_long) -> Result<usize> {
+    usize::try_from(result).map_err(|_| Errno::from_io_error(&io::Error::last_os_error()).unwrap())
+}
+
+fn completed(result: i64) -> Result<usize> {
+    usize::try_from(result).map_err(|_| Errno::from_raw_os_error(-result as i32))
+}

@@ -1,0 +1,215 @@
+//! Calls in which the kernel uses its own size for a file destroy nothing that another machine has appended since.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, IoSlice, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2, retry_on_intr};
+use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::Signal;
+
+use super::{may_switch_user, together};
+use crate::asynchronous_io::{Interface, truncate_through_ring};
+use crate::support::{Cluster, Node, PROGRAM, eventually, unshare};
+
+/// A file that one machine has open, with "old." in it as far as that machine's kernel knows.
+struct Log {
+    file: File,
+    elsewhere: PathBuf,
+}
+
+impl Log {
+    /// `mount` is the first machine's, and the other machine is mount 1.
+    fn new(cluster: &Cluster, mount: PathBuf) -> Self {
+        let name = fastrand::u64(..).to_string();
+        fs::write(mount.join(&name), "old.").unwrap();
+        let file = File::options().read(true).write(true).open(mount.join(&name)).unwrap();
+        Self { file, elsewhere: cluster.path(1, &name) }
+    }
+
+    /// The same, after the other machine has appended "new.".
+    fn grown(cluster: &Cluster, mount: PathBuf) -> Self {
+        let log = Self::new(cluster, mount);
+        log.append_elsewhere();
+        log
+    }
+
+    fn append_elsewhere(&self) {
+        File::options().append(true).open(&self.elsewhere).unwrap().write_all(b"new.").unwrap();
+    }
+
+    fn text(&self) -> String {
+        fs::read_to_string(&self.elsewhere).unwrap()
+    }
+}
+
+/// A further mount in a PID namespace of its own, from which `/proc` hides every caller.
+struct BlindMount(PathBuf);
+
+impl BlindMount {
+    fn new(cluster: &Cluster) -> Self {
+        let (at, mut command) = (cluster.dir.join("blind"), unshare("--pid --fork"));
+        fs::create_dir(&at).unwrap();
+        command.args([PROGRAM, "mount", "--volume"]).arg(cluster.volume_file()).arg(&at);
+        let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        BufReader::new(process.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+        std::thread::spawn(move || process.wait());
+        Self(at)
+    }
+}
+
+impl Drop for BlindMount {
+    fn drop(&mut self) {
+        unmount(&self.0, UnmountFlags::DETACH).unwrap();
+    }
+}
+
+/// Runs `check` with each interface, on an ordinary mount and, for root, on a blind one.
+fn in_every_way(check: impl Fn(&Cluster, Interface, PathBuf)) {
+    let cluster = Cluster::up("--sets 1");
+    let blind = may_switch_user().then(|| BlindMount::new(&cluster));
+    for mount in blind.iter().map(|it| it.0.clone()).chain([cluster.path(0, "")]) {
+        for interface in Interface::all() {
+            eprintln!("{interface:?} on {mount:?}");
+            check(&cluster, interface, mount.clone());
+        }
+    }
+}
+
+#[test]
+fn an_asynchronous_write_from_a_bad_address_leaves_the_size_alone() {
+    in_every_way(|cluster, interface, mount| {
+        let log = Log::grown(cluster, mount.clone());
+        assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
+        assert_eq!(log.text(), "old.new.");
+
+        // The kernel announces an allocation as it does a truncation.
+        let log = Log::grown(cluster, mount.clone());
+        fallocate(&log.file, FallocateFlags::empty(), 0, 1).unwrap();
+        assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
+        assert_eq!(log.text(), "old.new.");
+
+        let log = Log::new(cluster, mount);
+        fs::write(&log.elsewhere, "").unwrap();
+        assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
+        assert_eq!(log.text(), "");
+    });
+}
+
+#[test]
+fn an_asynchronous_append_that_fails_in_an_outage_leaves_the_size_alone() {
+    let cluster = Cluster::up("--sets 1");
+    let log = Log::grown(&cluster, cluster.path(0, ""));
+    [0, 1].into_iter().for_each(|server| cluster.pause(Node::Server(server)));
+    together(2, |role| match role {
+        0 => drop(Interface::Native.write(&log.file, b"mine.", 1 << 20, 0).unwrap_err()),
+        _ => {
+            eventually("the write fails", || cluster.log(Node::Client(0)).contains("write of"));
+            [0, 1].into_iter().for_each(|server| cluster.signal(Node::Server(server), Signal::CONT));
+        }
+    });
+    assert!(log.text().starts_with("old.new."));
+}
+
+#[test]
+fn a_program_may_truncate_to_the_size_that_its_kernel_has() {
+    in_every_way(|cluster, interface, mount| {
+        let log = Log::grown(cluster, mount.clone());
+        if interface == Interface::Native || truncate_through_ring(&log.file, 4) == Err(Errno::INVAL) {
+            log.file.set_len(4).unwrap();
+        }
+        assert_eq!(log.text(), "old.");
+
+        // After an allocation the kernel announces no truncation.
+        let log = Log::new(cluster, mount);
+        fallocate(&log.file, FallocateFlags::empty(), 0, 100).unwrap();
+        log.file.set_len(4).unwrap();
+        assert_eq!(log.text(), "old.");
+    });
+}
+
+#[test]
+fn an_asynchronous_write_at_an_old_end_lands_where_it_was_meant_to() {
+    in_every_way(|cluster, interface, mount| {
+        let write = |log: &Log, offset, flags| {
+            let write = || interface.write(&log.file, b"me", offset, flags);
+            assert_eq!(
+                write().or_else(|errno| if errno == Errno::INTR { write() } else { Err(errno) }),
+                Ok(2)
+            );
+            log.text()
+        };
+        assert_eq!(write(&Log::grown(cluster, mount.clone()), 0, libc::RWF_APPEND), "old.new.me");
+        assert_eq!(write(&Log::grown(cluster, mount.clone()), 4, 0), "old.mew.");
+        for (flags, expected) in [(libc::RWF_APPEND, "me"), (0, "\0\0\0\0me")] {
+            let log = Log::new(cluster, mount.clone());
+            fs::write(&log.elsewhere, "").unwrap();
+            assert_eq!(write(&log, 4, flags), expected);
+        }
+    });
+}
+
+#[test]
+fn an_asynchronous_write_is_not_refused_unless_it_is_in_doubt() {
+    in_every_way(|cluster, interface, mount| {
+        let log = Log::new(cluster, mount.clone());
+        assert_eq!(interface.write(&log.file, b"a", 0, libc::RWF_APPEND), Ok(1));
+        assert_eq!(interface.write(&log.file, b"b", 5, 0), Ok(1));
+        log.append_elsewhere();
+        assert_eq!(interface.write(&log.file, b"c", 7, 0), Ok(1));
+        log.append_elsewhere();
+        let reopened =
+            File::options().write(true).open(mount.join(log.elsewhere.file_name().unwrap())).unwrap();
+        assert_eq!(interface.write(&reopened, b"d", 8, 0), Ok(1));
+        assert_eq!(interface.write(&reopened, b"e", 9, 0), Ok(1));
+        assert_eq!(log.text(), "old.abncdenew.");
+    });
+}
+
+#[test]
+fn a_hidden_callers_append_overwrites_nothing() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1");
+    let blind = BlindMount::new(&cluster);
+    let log = Log::grown(&cluster, blind.0.clone());
+    retry_on_intr(|| pwritev2(&log.file, &[IoSlice::new(b"me")], 0, ReadWriteFlags::APPEND)).unwrap();
+    log.append_elsewhere();
+    log.file.write_all_at(b"N", 10).unwrap();
+    assert_eq!(log.text(), "old.new.meNew.");
+}
+
+/// Each `stat` raises the kernel's size, also between the moment at which an append reads that size and its request.
+#[test]
+fn asynchronous_appends_all_survive_a_race_with_another_machine_and_with_stat() {
+    const APPENDS: usize = 150;
+    in_every_way(|cluster, interface, mount| {
+        let log = Log::new(cluster, mount);
+        together(3, |role| {
+            for _ in 0..APPENDS {
+                match role {
+                    0 => log.append_elsewhere(),
+                    1 => (0..3).for_each(|_| _ = log.file.metadata().unwrap()),
+                    _ => {
+                        assert_eq!(interface.append_from_nowhere(&log.file), Err(Errno::FAULT));
+                        retry_on_intr(|| interface.write(&log.file, b"own.", 0, libc::RWF_APPEND)).unwrap();
+                    }
+                }
+            }
+        });
+        assert_eq!(["new.", "own."].map(|line| log.text().matches(line).count()), [APPENDS; 2]);
+    });
+}
+
+/// The kernel ends such a read by its own size, and sends no request.
+#[test]
+#[ignore = "known issue: mount-16"]
+fn an_asynchronous_read_sees_what_another_machine_has_appended() {
+    in_every_way(|cluster, interface, mount| {
+        assert_eq!(interface.read(&Log::grown(cluster, mount).file, &mut [0; 4], 4), Ok(4));
+    });
+}

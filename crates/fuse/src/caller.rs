@@ -32,7 +32,7 @@ static OWN_UID_MAP: LazyLock<Option<String>> =
 /// The thread that made a request, and its ids for file access.
 #[derive(Clone, Copy)]
 pub(crate) struct Caller {
-    uid: u32,
+    pub(crate) uid: u32,
     gid: u32,
     /// Zero for a thread outside our PID namespace.
     pub(crate) thread: u32,

@@ -3,6 +3,7 @@
 mod directories;
 mod file_locks;
 mod files;
+mod lock_shares;
 mod names;
 mod write_back;
 mod xattrs;

@@ -325,9 +325,9 @@ impl Filesystem for Mount {
         kind: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let (owner, bytes) = (self.locks.owner(owner, false), first..last.saturating_add(1));
-        let wait = wait.then(|| request.request_id());
+        let (user, wait) = (Caller::of(request).uid, wait.then(|| request.request_id()));
         self.serve.on_inode("fcntl", request, ino, reply, |inode| {
-            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes, kind, pid, wait })
+            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes, kind, pid, user, wait })
         });
     }
 
@@ -336,8 +336,9 @@ impl Filesystem for Mount {
         pid: u32, wait: bool, reply: ReplyEmpty,
     ) {
         let (owner, wait) = (self.locks.owner(owner, true), wait.then(|| request.request_id()));
+        let user = Caller::of(request).uid;
         self.serve.on_inode("flock", request, ino, reply, |inode| {
-            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes: WHOLE_FILE, kind, pid, wait })
+            self.locks.clone().set(SetLock { inode, node: ino, handle, owner, bytes: WHOLE_FILE, kind, pid, user, wait })
         });
     }
 }

@@ -20,6 +20,7 @@ use sixfold_fs::{Client, Error, Unlocked};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::{HashMap, HashSet};
 
+use super::lock_shares::LockShares;
 use crate::failure::Result;
 use crate::handles::Handles;
 use crate::meter::Meter;
@@ -50,6 +51,7 @@ struct Local {
     owners: HashMap<InodeId, HashMap<FileLockOwner, HashSet<FileHandle>>>,
     /// Each request that may wait, until a signal interrupts it. Dropping the sender ends the wait.
     waits: HashMap<RequestId, oneshot::Sender<()>>,
+    shares: LockShares,
 }
 
 impl Local {
@@ -82,6 +84,7 @@ pub(crate) struct SetLock {
     pub(crate) bytes: Range<u64>,
     pub(crate) kind: LockType,
     pub(crate) pid: u32,
+    pub(crate) user: u32,
     /// The request, if it is to wait for the lock.
     pub(crate) wait: Option<RequestId>,
 }
@@ -150,7 +153,7 @@ impl FileLocks {
     }
 
     async fn change(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, node, handle, owner, .. } = request;
+        let SetLock { inode, node, handle, owner, user, .. } = request;
         // No other machine uses a file that this one has claimed.
         let is_shared = || !self.client.holds_file_lock(inode, self.owner(WHOLE_MOUNT, true));
         // A new lock can let others in too, by replacing a stronger one.
@@ -163,7 +166,8 @@ impl FileLocks {
         if request.kind == LockType::Unlock {
             return self.free(inode, owner, request.bytes).await;
         }
-        if self.is_shared_memory(inode, &request.bytes) && !self.claim(inode, handle).await? {
+        let has_room = self.local.lock().shares.has_room_for((inode, owner), user);
+        if !has_room || self.is_shared_memory(inode, &request.bytes) && !self.claim(inode, handle).await? {
             return Err(Errno::ENOLCK.into());
         }
         self.take(request, interrupt).await?;
@@ -193,16 +197,25 @@ impl FileLocks {
 
     /// Takes a lock, and waits for it if there is an `interrupt` to end the wait.
     async fn take(&self, request: SetLock, interrupt: Option<oneshot::Receiver<()>>) -> Result<()> {
-        let SetLock { inode, node: _, handle, owner, bytes, kind, pid, wait } = request;
+        let SetLock { inode, node: _, handle, owner, bytes, kind, pid, user, wait } = request;
         let lock = FileLock { owner, bytes, exclusive: kind == LockType::Write, pid, serial: 0 };
         let _waiting = wait.map(|_| self.meter.note_wait(inode, pid));
         // From here on, a late release of the owner's earlier file leaves its locks alone.
         self.local.lock().note(inode, owner, handle);
+        self.local.lock().shares.add((inode, owner), user);
         // This always runs to its end. If it were dropped halfway, it might take a lock that nobody frees.
         let result = self.acquire(inode, lock, interrupt).await;
         // The owner is noted again, because another thread's close may have removed the owner meanwhile.
         self.local.lock().note(inode, owner, handle);
+        self.local.lock().shares.add((inode, owner), user);
+        self.return_share_if_unused(inode, owner);
         result
+    }
+
+    fn return_share_if_unused(&self, inode: InodeId, owner: FileLockOwner) {
+        if !self.client.holds_file_lock(inode, owner) {
+            self.local.lock().shares.remove((inode, owner));
+        }
     }
 
     async fn acquire(
@@ -237,6 +250,7 @@ impl FileLocks {
 
     async fn free(&self, inode: InodeId, owner: FileLockOwner, bytes: Range<u64>) -> Result<()> {
         let result = self.client.free_file_lock(inode, owner, bytes).await;
+        self.return_share_if_unused(inode, owner);
         // The client stops fencing the file once a lost lock is unlocked, but the kernel may still have mapped
         // pages that were changed under that lock.
         if !matches!(result, Ok(Unlocked::Cleanly) | Err(Error::TooManyFileLocks)) {

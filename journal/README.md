@@ -161,3 +161,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-busy-setter-blocks-stat](bug-busy-setter-blocks-stat.md) | One user's busy thread held up everybody's `stat` of a file |
 | [bug-reading-proc-deadlocks](bug-reading-proc-deadlocks.md) | Reading a thread's state in `/proc` could deadlock the mount |
 | [bug-one-user-takes-all-locks](bug-one-user-takes-all-locks.md) | One user could take all of a mount's file locks |
+| [bug-moved-directory](bug-moved-directory.md) | After another machine's move, `..` was the old parent, and a look at the old path detached the mounts beneath |

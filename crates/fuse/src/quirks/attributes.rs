@@ -6,6 +6,7 @@
 //! (`permissions`) and the link count (`link_count`) will not mislead that call.
 
 mod intentions;
+mod moves;
 
 use std::os::fd::OwnedFd;
 use std::pin::pin;
@@ -217,7 +218,8 @@ impl KernelAttrs {
             (self.client.is_changing(inode) && !is_for_open_file).then(|| Syscall::at_once(thread)).flatten();
         let open_mode = call.as_ref().filter(|_| !inode.is_directory()).and_then(Syscall::open_mode);
         let mut guard = self.sizes.lock_shared(node).await;
-        let mut attrs = if inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs()) {
+        let needs_only_permissions = inode.is_directory() && call.is_some_and(|call| call.shows_no_attrs());
+        let mut attrs = if needs_only_permissions {
             self.client.permissions(inode).await?
         } else if open_mode == Some(libc::O_RDONLY) {
             self.client.apply(inode, StatToRead).await?
@@ -228,6 +230,9 @@ impl KernelAttrs {
             drop(guard);
             guard = self.sizes.lock_exclusive(node).await;
             attrs = self.client.stat(inode).await?;
+        }
+        if inode.is_directory() && attrs.links > 0 {
+            self.ensure_parent(node, (!needs_only_permissions).then_some(attrs.parent), thread).await;
         }
         let attr = self.note_reply(node, inode, &attrs, began);
         self.sizes.note_reader(node, thread);

@@ -36,6 +36,8 @@ pub(super) struct Nodes {
     by_inode: HashMap<InodeId, Vec<Node>>,
     aliases: HashMap<INodeNo, InodeId>,
     aliases_made: u64,
+    /// By the hash of a name, the directory's node that was put there last.
+    directories: HashMap<u64, INodeNo>,
 }
 
 struct Node {
@@ -65,6 +67,8 @@ struct Directory {
     place: Place,
     /// The kernel has since been asked to move the directory to another parent, and may have done so.
     may_have_moved: bool,
+    /// The refresher has failed to move the node away from `place`.
+    is_stranded: bool,
     /// When this machine last renamed the directory. A lookup that began earlier is no news of its place.
     renamed_at: Option<Instant>,
     /// When the kernel last handed back a lookup of the node.
@@ -133,10 +137,47 @@ impl Nodes {
             return (number, false);
         }
         dir.may_have_moved = dir.needs_move(found.place);
-        if !dir.may_have_moved {
-            dir.place = found.place.clone();
+        let is_moving = dir.may_have_moved;
+        if !is_moving {
+            self.put(number, found.place);
         }
-        (number, dir.may_have_moved)
+        (number, is_moving)
+    }
+
+    /// Notes that the kernel has a directory's node at this place for certain.
+    fn put(&mut self, number: INodeNo, place: &Place) {
+        self.unlist(number);
+        let Some(dir) = self.directory_mut(number) else { return };
+        (dir.place, dir.may_have_moved, dir.is_stranded) = (place.clone(), false, false);
+        self.directories.insert(hash_of(place), number);
+    }
+
+    fn unlist(&mut self, number: INodeNo) {
+        let name = self.get(number).and_then(Node::directory).map(|dir| hash_of(&dir.place));
+        name.filter(|name| self.directories.get(name) == Some(&number))
+            .inspect(|name| _ = self.directories.remove(name));
+    }
+
+    pub(super) fn directory_at(&self, place: &Place) -> Option<INodeNo> {
+        let number = *self.directories.get(&hash_of(place))?;
+        (self.place_to_follow_from(number) == Some(place)).then_some(number)
+    }
+
+    pub(super) fn note_dropped(&mut self, place: &Place) {
+        self.directories.remove(&hash_of(place));
+    }
+
+    /// Where the kernel has a directory's node, if a lookup of the directory elsewhere may move that node.
+    pub(super) fn place_to_follow_from(&self, number: INodeNo) -> Option<&Place> {
+        let first = self.of(self.inode(number)).iter().find(|node| !node.is_retired)?;
+        first.directory().filter(|dir| first.number == number && !dir.is_stranded).map(|dir| &dir.place)
+    }
+
+    pub(super) fn note_tried(&mut self, number: INodeNo, from: &Place) -> bool {
+        self.directory_mut(number).is_some_and(|dir| {
+            dir.is_stranded |= dir.place == *from;
+            dir.place != *from
+        })
     }
 
     fn choose(
@@ -182,6 +223,7 @@ impl Nodes {
             NodeKind::Directory(Directory {
                 place: place.clone(),
                 may_have_moved: false,
+                is_stranded: false,
                 renamed_at: None,
                 forgotten_at: None,
                 opens: 0,
@@ -211,6 +253,7 @@ impl Nodes {
             self.directory_mut(number).into_iter().for_each(|dir| dir.forgotten_at = Some(Instant::now()));
             return false;
         }
+        self.unlist(number);
         self.aliases.remove(&number);
         let nodes = self.by_inode.entry(inode).or_default();
         nodes.retain(|node| node.number != number);
@@ -227,9 +270,7 @@ impl Nodes {
     }
 
     pub(super) fn confirm_move(&mut self, Lookup { place, node, .. }: Lookup) {
-        if let Some(dir) = self.directory_mut(node) {
-            (dir.place, dir.may_have_moved) = (place, false);
-        }
+        self.put(node, &place);
     }
 
     /// Follows a rename on this machine, after which the kernel moves the node that it had found.
@@ -238,7 +279,8 @@ impl Nodes {
         node.hidden_at.take_if(|name| **name == *from);
         match &mut node.kind {
             NodeKind::Directory(dir) => {
-                (dir.place, dir.may_have_moved, dir.renamed_at) = (to.clone(), false, Some(Instant::now()));
+                dir.renamed_at = Some(Instant::now());
+                self.put(number, to);
             }
             NodeKind::Other(file) => file.only_name = file.only_name.map(|_| hash_of(to)),
         }

@@ -40,7 +40,7 @@ pub(super) enum Goal {
     SizeWhileLocked,
     /// Nothing new. The refresh only looks at the kernel's size, and fails unless that is above this one.
     SizeAbove(u64),
-    /// The node of the subdirectory with this name. A program gets two tries at the locks for that, and the refresher
+    /// The node of the directory at this relative path. A program gets two tries at the locks for that, and the refresher
     /// goes on trying for as long as it is waited for.
     Child(Name),
 }

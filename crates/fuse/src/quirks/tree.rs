@@ -6,7 +6,7 @@ use std::time::Instant;
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use sixfold_fs::inode::Attrs;
-use sixfold_fs::item::DirEntry;
+use sixfold_fs::item::{DirEntry, Name};
 use sixfold_fs::{Client, Error, Rename};
 use sixfold_protocol::InodeId;
 use sixfold_protocol::timing::THREAD_POLL;
@@ -47,7 +47,7 @@ impl KernelTree {
         &self,
         place: &Place,
         thread: u32,
-        search: impl Future<Output = sixfold_fs::Result<sixfold_fs::Found>>,
+        search: impl Future<Output = Result<sixfold_fs::Found>>,
     ) -> Result<(INodeNo, sixfold_fs::Found)> {
         let (began, context) = (Instant::now(), &self.history.lock().begin_lookup(thread, place));
         context.source.iter().for_each(|source| self.note_use(thread, source.node));
@@ -109,6 +109,32 @@ impl KernelTree {
         let lookup = risk.pending_move.take_if(|lookup| Some(&lookup.place) != unless_to)?;
         history.set_risk(thread, Some(risk));
         Some((lookup.place, self.nodes.lock().is_open_directory(lookup.node)))
+    }
+
+    /// Where the kernel has a directory that the thread has come to by some other way than its name, if it could still follow a move.
+    pub(super) fn place_to_check(&self, node: INodeNo, thread: u32) -> Option<Place> {
+        let has_walked_there = self.history.lock().has_walked_there(thread);
+        (!has_walked_there).then(|| self.nodes.lock().place_to_follow_from(node).cloned())?
+    }
+
+    /// Notes that the refresher has tried to move a directory's node away from this place, and says whether the node has left.
+    pub(super) fn note_tried(&self, node: INodeNo, from: &Place) -> bool {
+        self.nodes.lock().note_tried(node, from)
+    }
+
+    /// The directory's node that the kernel may have under this name.
+    pub(super) fn directory_at(&self, place: &Place) -> Option<INodeNo> {
+        self.nodes.lock().directory_at(place)
+    }
+
+    /// Notes that the kernel is about to drop whatever directory it has under this name.
+    pub(super) fn note_dropped(&self, place: &Place) {
+        self.nodes.lock().note_dropped(place);
+    }
+
+    /// The name under which the kernel last had a directory.
+    pub(super) fn last_name(&self, dir: InodeId) -> Option<Name> {
+        self.nodes.lock().path_up(INodeNo(dir.0)).next().map(|(_, place)| place.name.clone())
     }
 
     /// Lets the thread's next lookup ask for a move, although an earlier one has failed.
@@ -228,9 +254,22 @@ impl KernelTree {
             Err(Error::Gone(_)) => {}
             result => return Ok(result?),
         }
+        self.note_estale(thread).await;
+        Err(Errno::ESTALE.into())
+    }
+
+    async fn note_estale(&self, thread: u32) {
         let call = Syscall::of(thread, &self.client).await;
         self.history.lock().set_risk(thread, Some(Risk { call, at: Instant::now(), pending_move: None }));
-        Err(Errno::ESTALE.into())
+    }
+
+    /// Whether the kernel would still repeat the thread's call after `ESTALE`. If so, the call must now be given that error.
+    pub(super) async fn take_repeat(&self, thread: u32) -> bool {
+        let is_left = !self.is_repeat(thread).await;
+        if is_left {
+            self.note_estale(thread).await;
+        }
+        is_left
     }
 
     async fn is_any_live(&self, names: &[Option<Lookup>]) -> bool {
@@ -311,14 +350,14 @@ impl KernelTree {
         Ok(None)
     }
 
-    async fn leads_to(&self, place: &Place, inode: InodeId) -> sixfold_fs::Result<bool> {
+    pub(super) async fn leads_to(&self, place: &Place, inode: InodeId) -> sixfold_fs::Result<bool> {
         match self.client.entry(place.dir, &place.name).await {
             Err(Error::NotFound) => Ok(false),
             entry => Ok(entry?.is_some_and(|entry| entry.inode == inode)),
         }
     }
 
-    fn has_submounts(&self) -> bool {
+    pub(super) fn has_submounts(&self) -> bool {
         self.device.get().is_some_and(|device| submounts::exist_on(*device))
     }
 }

@@ -155,6 +155,43 @@ fn a_working_directory_follows_a_move_whatever_first_uses_its_new_path() {
 
 /// The kernel follows a move only if nobody holds the lock of the old parent.
 #[test]
+fn the_parent_of_a_working_directory_is_its_new_one_at_once() {
+    let cluster =
+        cluster("mkdir -p queue/job running/today; echo queue >queue/state; echo today >running/today/state");
+    let elsewhere = cluster.path(1, "");
+    let script = format!(
+        "there={elsewhere:?}; cd queue/job
+        mv $there/queue/job $there/running/today/renamed; cat ../state
+        touch $there/running/today/renamed/busy; mv $there/running/today/renamed $there/queue/; cat ../state
+        basename $(readlink /proc/self/cwd)"
+    );
+    assert_eq!(shell(&cluster.path(0, ""), &script), "today\nqueue\nrenamed\n");
+}
+
+#[test]
+fn a_look_at_the_old_path_of_a_moved_directory_detaches_no_mount_beneath_it() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = cluster("mkdir -p queue/job/scratch running");
+    let container = Container::start(&cluster.path(0, "queue/job/scratch"));
+    let held = hold(&cluster.path(0, "queue/job"));
+    for (from, to, is_replaced) in [
+        ("queue/job", "running/job", false),
+        ("running/job", "running/done", false),
+        ("running/done", "old", true),
+    ] {
+        rename(cluster.path(1, from), cluster.path(1, to)).unwrap();
+        if is_replaced {
+            fs::create_dir(cluster.path(1, from)).unwrap();
+        }
+        assert_eq!(cluster.path(0, from).try_exists().unwrap(), is_replaced);
+        assert!(container.has_its_mount(&cluster), "after the move to {to}");
+        assert_eq!(shown_path(&held), cluster.path(0, to).canonicalize().unwrap());
+    }
+}
+
+#[test]
 fn an_open_directory_can_be_opened_at_its_new_path_while_its_old_parent_is_busy() {
     let cluster = cluster("mkdir -p 0/job 1 2");
     let _opened = File::open(cluster.path(0, "0/job")).unwrap();

@@ -4,6 +4,9 @@ use sixfold_protocol::message::Space;
 
 use crate::disk::Disk;
 
+/// A disk that can hold fewer more files than this is down to its reserve, since the index needs some to free any.
+const RESERVED_FILES: u64 = 32;
+
 /// The disk's room when it was last measured, less what the store has written since.
 ///
 /// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. The last quarter
@@ -20,8 +23,11 @@ impl Capacity {
     }
 
     pub(crate) fn measure(&mut self, disk: &dyn Disk) {
-        match disk.space() {
-            Ok(space) => self.space = space,
+        match disk.space().and_then(|space| Ok((space, disk.free_files()?))) {
+            Ok((space, RESERVED_FILES..)) => self.space = space,
+            Ok((space, _)) => {
+                self.space = Space { free_bytes: space.free_bytes.min(self.reserve_bytes() / 2), ..space }
+            }
             Err(error) => tracing::warn!(%error, "cannot measure the disk's free space"),
         }
     }

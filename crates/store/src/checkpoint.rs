@@ -14,6 +14,7 @@ use sixfold_protocol::InodeId;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::query::bucket_of;
 
+use crate::Options;
 use crate::disk::{BLOCK, Batch, FileName};
 use crate::error::Result;
 use crate::extent_store::Pack;
@@ -30,7 +31,7 @@ use crate::storage::Storage;
 use crate::tombstones::QueueChange;
 use crate::wal_batch::Start;
 
-/// The mark is one row, and deleting a huge file can free more ranges than a row holds. The ranges beyond this many are
+/// The mark is one row, and while punching lags there can be more freed ranges than a row holds. The ranges beyond this many are
 /// punched too, but keep their space if the server stops first.
 const FREED_NOTED_MAX: usize = 2 << 20;
 
@@ -55,7 +56,12 @@ pub(crate) struct Mark {
     pub scrub_cursor: Vec<u8>,
     /// The [seal](crate::wal_batch::Seal) of the batches from `start` on. A new store has none, and nor has format 7.
     pub wal_secret: Option<u64>,
+    /// The holes under which the index still has spans. They go back into the memtable, below all that is newer.
+    pub carried_holes: Vec<Hole>,
 }
+
+/// Stripes of an inode that have been deleted.
+pub(crate) type Hole = (InodeId, Range<u64>);
 
 pub(crate) struct Checkpoint {
     memtable: Arc<Memtable>,
@@ -68,7 +74,7 @@ pub(crate) struct Checkpoint {
     room: Range<u64>,
     /// As of when the checkpoint began. Running it adds what it frees.
     mark: Mark,
-    wal_kept_bytes: u64,
+    options: Options,
     outcome: Option<Outcome>,
 }
 
@@ -79,6 +85,7 @@ pub(crate) struct Outcome {
     /// The blocks that it left wholly dead.
     pub freed: Vec<Range<u64>>,
     pub stranded_bytes: u64,
+    pub carried_holes: Vec<Hole>,
 }
 
 impl Checkpoint {
@@ -89,10 +96,10 @@ impl Checkpoint {
         lookups: Lookups,
         room: Range<u64>,
         mark: Mark,
-        wal_kept_bytes: u64,
+        options: Options,
     ) -> Self {
         assert_eq!(memtable.deltas().len(), changed.len());
-        Self { memtable, changed, tombstones, lookups, room, mark, wal_kept_bytes, outcome: None }
+        Self { memtable, changed, tombstones, lookups, room, mark, options, outcome: None }
     }
 
     /// All bulk fragments below this address must be synced before the checkpoint runs, since its rows name them.
@@ -103,8 +110,15 @@ impl Checkpoint {
     /// After an error it can be run again.
     pub(crate) fn run(&mut self, storage: &Storage) -> Result<()> {
         let (pack, dead) = (Pack::at(self.room.start), self.memtable.dead().clone());
-        let mut writes =
-            Writes { storage, batch: Batch::new(), pack, dead, segments: SegmentChanges::default() };
+        let mut writes = Writes {
+            storage,
+            batch: Batch::new(),
+            pack,
+            dead,
+            segments: SegmentChanges::default(),
+            deletable_spans: self.options.deleted_spans,
+            carried_holes: Vec::new(),
+        };
         for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
             writes.add_items(inode, delta)?;
@@ -113,7 +127,7 @@ impl Checkpoint {
         writes.change_queue(&self.tombstones);
         assert!(writes.pack.end() <= self.room.end, "the addresses beyond the room belong to later writes");
         writes.dead.extend(not_empty(Some(writes.pack.end()..self.room.end)));
-        let mut mark = self.mark.clone();
+        let mut mark = Mark { carried_holes: std::mem::take(&mut writes.carried_holes), ..self.mark.clone() };
         let freed = writes.count_dead(&mut mark.stranded_bytes)?;
         mark.freed.extend(freed.iter().cloned());
         mark.freed.truncate(FREED_NOTED_MAX);
@@ -123,11 +137,14 @@ impl Checkpoint {
         writes.pack.write(storage)?;
         self.lookups.complete(storage)?;
         storage.commit(writes.batch)?;
-        if let Err(error) = storage.disk().shorten(FileName::Wal(!mark.start.file), self.wal_kept_bytes) {
+        if let Err(error) =
+            storage.disk().shorten(FileName::Wal(!mark.start.file), self.options.wal_kept_bytes())
+        {
             tracing::warn!(%error, "cannot shorten the WAL");
         }
         let (inodes, written_bytes) = (self.changed.len() as u64, writes.pack.bytes());
-        self.outcome = Some(Outcome { inodes, written_bytes, freed, stranded_bytes: mark.stranded_bytes });
+        let Mark { stranded_bytes, carried_holes, .. } = mark;
+        self.outcome = Some(Outcome { inodes, written_bytes, freed, stranded_bytes, carried_holes });
         Ok(())
     }
 
@@ -149,6 +166,9 @@ struct Writes<'a> {
     pack: Pack,
     dead: Dead,
     segments: SegmentChanges,
+    /// How many more spans holes may remove.
+    deletable_spans: usize,
+    carried_holes: Vec<Hole>,
 }
 
 impl Writes<'_> {
@@ -197,16 +217,11 @@ impl Writes<'_> {
 
     /// Replaces each row that the delta overlaps by what is left of it, and adds the delta's own spans.
     fn add_spans(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
-        let covered: RangeSet<u64> = match delta.older() {
-            Older::Shown => delta.spans().iter().map(|span| span.stripes).collect(),
-            Older::Cleared => RangeSet::from_iter(Some(0..u64::MAX)),
-            Older::Absent => RangeSet::new(),
-        };
         let mut spans = Spans::default();
-        self.storage.spans_in(inode, &covered, |old| {
+        for old in self.overlapped_spans(inode, delta)? {
             self.batch.insert(row::span(inode, old.stripes.end), None);
             spans.cover(old, drop);
-        })?;
+        }
         let cleared = (delta.older() == Older::Cleared).then(|| Span::hole(0..u64::MAX));
         for span in cleared.into_iter().chain(delta.spans().iter()) {
             let span = self.pack.add(inode, span);
@@ -220,6 +235,28 @@ impl Writes<'_> {
             self.batch.extend(span_rows(inode, &span));
         }
         Ok(())
+    }
+
+    /// The spans in the index that a delta overlaps. One may come twice. A hole may hide any number, so those beyond
+    /// this checkpoint's share stay where they are, and that part of the hole is carried over.
+    fn overlapped_spans(&mut self, inode: InodeId, delta: &Delta) -> Result<Vec<Span>> {
+        let stripes_of = |are_holes| -> RangeSet<u64> {
+            let spans = delta.spans().iter().filter(|span| (span.place == Place::Hole) == are_holes);
+            spans.map(|span| span.stripes).collect()
+        };
+        let (written, mut holes) = match delta.older() {
+            Older::Absent => return Ok(Vec::new()),
+            Older::Shown => (stripes_of(false), stripes_of(true)),
+            Older::Cleared => (stripes_of(false), stripes_of(false).gaps(&(0..u64::MAX)).collect()),
+        };
+        let mut spans = self.storage.spans_in(inode, &holes, self.deletable_spans + 1)?;
+        if let Some(first_left) = spans.split_off(self.deletable_spans.min(spans.len())).pop() {
+            not_empty(Some(0..first_left.stripes.start)).for_each(|done| holes.remove(done));
+            self.carried_holes.extend(holes.into_iter().map(|stripes| (inode, stripes)));
+        }
+        self.deletable_spans -= spans.len();
+        spans.extend(self.storage.spans_in(inode, &written, usize::MAX)?);
+        Ok(spans)
     }
 
     /// Returns the blocks that are now wholly dead. Each that is partly dead keeps a count in the index.

@@ -84,6 +84,8 @@ pub trait Disk: Send + Sync + 'static {
     fn discard_aside(&self) -> io::Result<()>;
     /// The size of the disk, and all that is free on it.
     fn space(&self) -> io::Result<Space>;
+    /// How many more files the disk can hold.
+    fn free_files(&self) -> io::Result<u64>;
 }
 
 /// Rows to set, or to remove.

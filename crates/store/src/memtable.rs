@@ -41,6 +41,7 @@ pub(crate) struct Memtable {
     deleted_stripes: u64,
     /// Some change hides fragments, if the index has any there. Only the checkpoint finds out whether it has.
     may_free: bool,
+    has_carried_holes: bool,
 }
 
 /// The changes to one inode. A fragment that is written again replaces the last, so a hot file stays small.
@@ -96,6 +97,24 @@ impl Memtables {
         active.bulk_fragments += bulk_fragments;
         active.may_free |=
             delta.older == Older::Cleared || !delta.spans.is_empty() || !active.dead.is_empty();
+    }
+
+    /// Puts a hole that the last checkpoint has not finished with below an inode's delta in the active memtable.
+    pub(crate) fn carry_hole(&mut self, inode: InodeId, stripes: Range<u64>) {
+        self.active.has_carried_holes = true;
+        self.edit(inode, 0, |delta, _| {
+            if delta.older == Older::Shown {
+                delta
+                    .spans
+                    .gaps(&stripes)
+                    .into_iter()
+                    .for_each(|gap| delta.spans.cover(Span::hole(gap), drop));
+            } else {
+                // Even if the inode is new, the index has spans of the one that was erased before it.
+                delta.older = Older::Cleared;
+            }
+            0
+        });
     }
 
     /// The bytes of the extent store that the next checkpoint is to free.
@@ -165,6 +184,10 @@ impl Memtable {
     pub(crate) fn may_free(&self) -> bool {
         self.may_free
     }
+
+    pub(crate) fn has_carried_holes(&self) -> bool {
+        self.has_carried_holes
+    }
 }
 
 impl Delta {
@@ -184,9 +207,9 @@ impl Delta {
         self.older != Older::Shown || self.spans.within(stripes).next().is_some()
     }
 
-    /// Notes that the store had no trace of the inode. If the delta erased it, the index still has rows to delete.
+    /// Notes that the store had no trace of the inode. If the delta erased it or has a carried hole, the index still has rows to delete.
     pub(crate) fn mark_new(&mut self) {
-        if self.older == Older::Shown {
+        if self.older == Older::Shown && self.spans.is_empty() {
             self.older = Older::Absent;
         }
     }

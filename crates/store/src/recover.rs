@@ -136,6 +136,7 @@ impl Recovered {
             superblock,
             mark,
         };
+        recovered.replicas.carry_holes(recovered.mark.carried_holes.clone(), &mut recovered.memtables)?;
         recovered.replay(&replay.records, &files)?;
         recovered.load_bulk_fragments(&files)?;
         Ok(recovered)

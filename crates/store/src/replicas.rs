@@ -14,10 +14,11 @@ use sixfold_protocol::inventory::{Page, Scope};
 use sixfold_protocol::metadata::Life;
 use sixfold_protocol::query::{BUCKETS, bucket_of};
 
-use crate::checkpoint::Mark;
+use crate::checkpoint::{Hole, Mark};
 use crate::error::{Result, StoreError};
 use crate::format::{self, row};
 use crate::lookup::Deferred;
+use crate::memtable::Memtables;
 use crate::prefetch::{Prefetch, Prefetcher};
 use crate::state::{InodeRow, Rows, State};
 use crate::storage::Storage;
@@ -225,6 +226,13 @@ impl Replicas {
             self.tombstones.push(inode);
         }
         Ok(())
+    }
+
+    /// Leaves the holes that a checkpoint has carried over to the next one.
+    pub(crate) fn carry_holes(&mut self, holes: Vec<Hole>, memtables: &mut Memtables) -> Result<()> {
+        holes
+            .into_iter()
+            .try_for_each(|(inode, stripes)| self.update(inode, |_| memtables.carry_hole(inode, stripes)))
     }
 
     pub(crate) fn poll_unsettled(&mut self) -> Option<(InodeId, bool)> {

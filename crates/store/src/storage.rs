@@ -81,7 +81,7 @@ impl Storage {
         spans.take_while(move |span| !matches!(span, Ok(span) if span.stripes.start >= stripes.end))
     }
 
-    /// Gives `found` the whole of each span in the index that has any of `stripes`, once.
+    /// The whole of each span in the index that has any of `stripes`, once, up to a `limit` of spans.
     ///
     /// A search passes the deleted rows up to the next live one. The next search begins where that one has ended, so that
     /// many ranges close together do not each pass the same rows.
@@ -89,22 +89,22 @@ impl Storage {
         &self,
         inode: InodeId,
         stripes: &RangeSet<u64>,
-        mut found: impl FnMut(Span),
-    ) -> Result<()> {
-        let mut searched = 0;
+        limit: usize,
+    ) -> Result<Vec<Span>> {
+        let (mut found, mut searched) = (Vec::new(), 0);
         for range in stripes.iter() {
             let keys = row::spans(inode, &(searched.max(range.start)..range.end));
             searched = range.end.saturating_add(row::SPAN_STRIPES_MAX);
-            for span in self.values::<format::Span>(keys) {
+            for span in self.values::<format::Span>(keys).take(limit - found.len()) {
                 let span = span?;
                 if span.stripes.start >= range.end {
                     searched = span.stripes.end - 1;
                     break;
                 }
-                found(span);
+                found.push(span);
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     pub(crate) fn commit(&self, batch: Batch) -> Result<()> {

@@ -138,7 +138,7 @@ impl Store {
         store.reclaimer.handle_checkpoint(mark.freed, mark.extent_store_end);
         let mut checkpoint = store.freeze();
         checkpoint.run(&store.storage)?;
-        store.finish_checkpoint(checkpoint);
+        store.finish_checkpoint(checkpoint)?;
         segments::check(&store.storage, &mut store.superblock)?;
         store.begin_run()?;
         store.stats = Stats::default();
@@ -467,7 +467,7 @@ impl Store {
                 self.wal.release(&self.extent_store);
                 self.count_extent_store_bytes(pack.bytes());
             }
-            Work::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint),
+            Work::Checkpoint(checkpoint) => self.finish_checkpoint(*checkpoint)?,
             Work::Compact(_) => self.jobs.handle_compacted(),
             Work::Prefetch(prefetch) => {
                 self.prefetcher.handle_done(&prefetch);
@@ -497,6 +497,7 @@ impl Store {
         let free_bytes = self.unclaimed().free_bytes();
         self.wal.bytes() >= self.options.wal_bytes
             || self.memtables.active().deltas().len() >= self.options.changed_inodes
+            || self.memtables.active().has_carried_holes()
             // Bulk fragments take next to no room in the WAL, but may replace as many that only a checkpoint frees.
             || self.memtables.active().bulk_bytes() > free_bytes / 4
             || free_bytes == 0 && self.memtables.active().may_free() && !self.repacker.is_running()
@@ -525,6 +526,7 @@ impl Store {
             queued_tombstones: tombstones.rows.clone(),
             scrub_cursor: self.scrubber.cursor().to_vec(),
             wal_secret: Some(self.wal.secret()),
+            carried_holes: Vec::new(),
         };
         self.timer.handle_checkpoint_begun();
         Checkpoint::new(
@@ -534,11 +536,11 @@ impl Store {
             std::mem::take(&mut self.lookups),
             room,
             mark,
-            self.options.wal_kept_bytes(),
+            self.options,
         )
     }
 
-    fn finish_checkpoint(&mut self, checkpoint: Checkpoint) {
+    fn finish_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
         let (extent_store_end, outcome) = (checkpoint.extent_store_end(), checkpoint.into_outcome());
         self.jobs.push(Work::Compact(self.memtables.take_frozen()));
         self.replicas.finish_checkpoint();
@@ -548,6 +550,7 @@ impl Store {
         self.stats.checkpoints += 1;
         self.stats.index_writes += outcome.inodes;
         self.count_extent_store_bytes(outcome.written_bytes);
+        self.replicas.carry_holes(outcome.carried_holes, &mut self.memtables)
     }
 
     /// A checkpoint that finishes during a step of repacking wastes the step, so the two take turns.

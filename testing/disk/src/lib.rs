@@ -1,8 +1,8 @@
 //! A disk in memory that fails on request, for tests and the simulator. A seed decides every fault.
 //!
-//! [`Ext4`] is for the faults that only a real file system has.
+//! [`LoopDisk`] is for the faults that only a real file system has.
 
-mod ext4;
+mod loop_disk;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use sixfold_protocol::message::Space;
 use sixfold_store::{BLOCK, Batch, Cache, Disk, FileName, Index, Scan, StoreError};
 
-pub use crate::ext4::Ext4;
+pub use crate::loop_disk::LoopDisk;
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -292,6 +292,10 @@ impl Disk for MemoryDisk {
 
     fn space(&self) -> io::Result<Space> {
         Ok(self.0.lock().space())
+    }
+
+    fn free_files(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
     }
 }
 

@@ -366,7 +366,7 @@ mod tests {
     /// Stops a commit and a compaction at each of their syncs, with all before it written.
     #[test]
     fn no_power_cut_on_ext4_is_taken_for_damage_or_loses_a_row() {
-        let Some(ext4) = sixfold_disk::Ext4::new(&[]) else { return };
+        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&[]) else { return };
         let row = |key: u8| Batch::from([(vec![key], Some(Bytes::from(vec![key])))]);
         for op in [FaultOp::SyncData, FaultOp::SyncAll, FaultOp::SyncDirectory] {
             for skip in 0.. {

@@ -134,6 +134,7 @@ fn list_rows(listing: &mut Listing) {
         queued_tombstones: 14..15,
         scrub_cursor: vec![16],
         wal_secret: Some(17),
+        carried_holes: vec![(INODE, 18..19)],
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());

@@ -3,7 +3,7 @@
 use sixfold_disk::MemoryDisk;
 use sixfold_protocol::Instant;
 use sixfold_protocol::entry::Change;
-use sixfold_store::{Options, WalRecord};
+use sixfold_store::{BLOCK, Index, Job, Options, Store, WalRecord};
 
 use crate::support::*;
 
@@ -43,4 +43,38 @@ fn a_store_takes_no_more_while_many_bulk_fragments_wait_for_a_slow_disk() {
     }
     run_jobs(&mut store);
     assert!(store.has_room());
+}
+
+/// Whichever checkpoint the power fails after, what has been deleted stays so, and its space comes back.
+#[test]
+fn a_file_of_many_spans_is_deleted_a_few_at_a_time() {
+    let options = Options { deleted_spans: 100, ..Options::default() };
+    for checkpoints in 1..5 {
+        let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+        let mut store = open_with(disk.clone(), options);
+        sync(&mut store, FILE, sparse(1, 1000));
+        rest(&mut store, &mut now);
+        sync(&mut store, FILE, WalRecord::Erase);
+        let (rows, finished) = (disk.scan(vec![0]..vec![u8::MAX]).count(), store.stats().checkpoints);
+        while store.stats().checkpoints < finished + checkpoints {
+            now = now + options.age;
+            store.tick(now);
+            store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+        }
+        assert!(rows - disk.scan(vec![0]..vec![u8::MAX]).count() < 110 * checkpoints as usize);
+
+        sync_wal(&mut store, WalRecord::Learn(write(1, 1500..1501)));
+        let mut store = open_with(disk.clone(), options);
+        for _ in 0..2 {
+            assert_eq!(joined(&read(&mut store, FILE, 0..2000)), fragments(1500..1501, 1));
+            rest(&mut store, &mut now);
+        }
+        assert_eq!(disk.used_bytes(is_extent_store), BLOCK);
+    }
+}
+
+/// Syncs a record, and runs no job in the background.
+fn sync_wal(store: &mut Store, record: WalRecord) {
+    store.log(FILE, record).unwrap();
+    std::iter::from_fn(|| store.poll_job()).filter(Job::is_urgent).for_each(|job| drop(job.run()));
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use sixfold_disk::MemoryDisk;
+use sixfold_disk::{LoopDisk, MemoryDisk};
 use sixfold_protocol::entry::{Change, LogEntry, Redundancy};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::{InodeId, Instant, ServerId, Version, VolumeId};
@@ -202,4 +202,30 @@ fn ten_of_the_largest_recovery_entries_on_one_inode_cost_the_store_nothing() {
     assert_eq!(store.superblock().loss, None);
     assert_eq!(store.replica(inode).unwrap().replica_state.last.epoch, 10);
     assert!(inodes().all(|inode| committed(&mut store, inode) == version(1)));
+}
+
+#[test]
+fn a_disk_with_no_free_inodes_has_no_room_for_data_and_still_takes_deletions() {
+    let Some(disk) = LoopDisk::ext4(&["-N", "128"]) else { return };
+    let mut store = open_with(FolderDisk::open(disk.top().join("data")).unwrap(), Options::default());
+    store.tick(Instant(0));
+    assert!(store.space().free_bytes > 0);
+    (0..)
+        .take_while(|number: &u32| fs::write(disk.top().join(number.to_string()), "").is_ok())
+        .for_each(drop);
+    store.tick(Instant(0));
+    assert!(store.space().free_bytes == 0 && store.has_room());
+    sync(&mut store, FILE, delete(1));
+    assert!(store.position(FILE).is_none());
+}
+
+#[test]
+fn a_segment_on_xfs_takes_no_more_room_than_its_fragments() {
+    let Some(disk) = LoopDisk::xfs() else { return };
+    let mut store = open_with(FolderDisk::open(disk.top().join("data")).unwrap(), Options::default());
+    for seq in 1..=20 {
+        sync(&mut store, FILE, WalRecord::Learn(write(seq, seq * 1000..(seq + 1) * 1000)));
+        let segment = disk.top().join("data/sixfold-store/extents-00000000").metadata().unwrap();
+        assert!(segment.blocks() * 512 < segment.len() + (1 << 20));
+    }
 }

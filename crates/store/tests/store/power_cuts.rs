@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use sixfold_disk::{Ext4, MemoryDisk};
+use sixfold_disk::{LoopDisk, MemoryDisk};
 use sixfold_protocol::generation::{Loss, Superblock};
 use sixfold_store::{FolderDisk, Format, Options, Store, StoreError, WalRecord};
 
@@ -36,7 +36,7 @@ fn stripes_of_write(seq: u64) -> std::ops::Range<u64> {
 }
 
 /// Opens a store and writes until the disk fails. Tells `synced` of each write, as a server would tell its client.
-fn write_until_it_fails(ext4: &Ext4, synced: &mpsc::Sender<u64>) -> Result<(), StoreError> {
+fn write_until_it_fails(ext4: &LoopDisk, synced: &mpsc::Sender<u64>) -> Result<(), StoreError> {
     let disk = FolderDisk::open(ext4.top().join("data"))?;
     let mut store = Store::open_or_format(disk, IDENTITY, Options::tiny(), Format::New)?;
     loop {
@@ -56,7 +56,7 @@ fn write_until_it_fails(ext4: &Ext4, synced: &mpsc::Sender<u64>) -> Result<(), S
 /// differs from run to run, and every moment must do.
 #[test]
 fn what_was_synced_survives_power_cuts_on_ext4() {
-    let Some(ext4) = Ext4::new(&[]) else { return };
+    let Some(ext4) = LoopDisk::ext4(&[]) else { return };
     let (mut rng, mut acknowledged) = (fastrand::Rng::with_seed(1), 0);
     for _ in 0..std::env::var("STORE_CUTS").map_or(12, |count| count.parse().unwrap()) {
         let (sender, synced) = mpsc::channel();

@@ -1,4 +1,4 @@
-//! A real ext4 on a loop device, whose power can be cut.
+//! A real file system on a loop device, whose power can be cut.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
@@ -12,25 +12,34 @@ use tempfile::TempDir;
 const SHUTDOWN: libc::Ioctl = 0x8004_587d;
 const NO_LOG_FLUSH: u32 = 2;
 
-/// A mounted file system. Only the thread that made it, and the threads that it starts, can see the mount.
-pub struct Ext4(TempDir);
+/// The smallest XFS has 300 MB.
+const IMAGE_BYTES: u64 = 320 << 20;
 
-impl Ext4 {
-    /// Formats 128 MiB with these options of `mkfs.ext4`. Returns `None` unless this is root, with loop devices.
-    pub fn new(options: &[&str]) -> Option<Self> {
+/// A mounted file system. Only the thread that made it, and the threads that it starts, can see the mount.
+pub struct LoopDisk(TempDir);
+
+impl LoopDisk {
+    /// An ext4, made with these options. Returns `None` unless this is root, with loop devices.
+    pub fn ext4(options: &[&str]) -> Option<Self> {
+        Self::new(Command::new("mkfs.ext4").args(["-q", "-b", "4096"]).args(options))
+    }
+
+    /// An XFS. Returns `None` also on a machine that has no support for that.
+    pub fn xfs() -> Option<Self> {
+        Self::new(Command::new("mkfs.xfs").arg("-q"))
+    }
+
+    fn new(mkfs: &mut Command) -> Option<Self> {
         if !rustix::process::geteuid().is_root() || !Path::new("/dev/loop-control").exists() {
             return None;
         }
         // SAFETY: the table of descriptors stays shared.
         unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.ok()?;
         assert!(succeeds(Command::new("mount").args(["--make-rprivate", "/"])));
-        let ext4 = Self(tempfile::tempdir().unwrap());
-        File::create(ext4.image()).unwrap().set_len(128 << 20).unwrap();
-        assert!(succeeds(
-            Command::new("mkfs.ext4").args(["-q", "-b", "4096"]).args(options).arg(ext4.image())
-        ));
-        fs::create_dir(ext4.top()).unwrap();
-        ext4.mount().then_some(ext4)
+        let disk = Self(tempfile::tempdir().unwrap());
+        File::create(disk.image()).unwrap().set_len(IMAGE_BYTES).unwrap();
+        fs::create_dir(disk.top()).unwrap();
+        (succeeds(mkfs.arg(disk.image())) && disk.mount()).then_some(disk)
     }
 
     /// Where it is mounted.
@@ -71,7 +80,7 @@ impl Ext4 {
     }
 }
 
-impl Drop for Ext4 {
+impl Drop for LoopDisk {
     fn drop(&mut self) {
         self.unmount();
     }

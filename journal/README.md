@@ -162,3 +162,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-reading-proc-deadlocks](bug-reading-proc-deadlocks.md) | Reading a thread's state in `/proc` could deadlock the mount |
 | [bug-one-user-takes-all-locks](bug-one-user-takes-all-locks.md) | One user could take all of a mount's file locks |
 | [bug-moved-directory](bug-moved-directory.md) | After another machine's move, `..` was the old parent, and a look at the old path detached the mounts beneath |
+| [bug-deleting-takes-memory](bug-deleting-takes-memory.md) | Deleting a fragmented file took memory without limit |
+| [bug-no-inodes](bug-no-inodes.md) | A disk without free inodes gave `EIO`, and not `ENOSPC` |
+| [bug-xfs-false-enospc](bug-xfs-false-enospc.md) | Small XFS disks gave a false `ENOSPC` |

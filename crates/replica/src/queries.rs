@@ -1,18 +1,14 @@
 //! What a server tells a peer that is healing. None of it needs a lock, and none of it changes anything.
 
-use sixfold_protocol::item::Key;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::{Answer, BUCKETS, Inspected, Query};
 use sixfold_protocol::wire::{self, MESSAGE_BYTES_MAX};
-use sixfold_protocol::{InodeId, Version};
 use sixfold_store::{InventoryRows, Store};
 
 use crate::context::Context;
 use crate::sync_point::SyncPoint;
 use crate::{Result, invariants};
-
-/// An inode's advisory locks take less than this, unless a faulty writer has made them up.
-const LOCK_BYTES_MAX: usize = 512 << 10;
 
 /// What must be synced before a query's answer may leave.
 pub(crate) fn shown_by(query: &Query, store: &Store) -> SyncPoint {
@@ -64,7 +60,11 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
     let (replica_state, metadata) = (copy.replica_state, copy.metadata.clone());
     let recovery_entry_metadata = copy.recovery_entry().map(|entry| entry.change.metadata.clone());
     let locks = if metadata.is_locked {
-        advisory_locks(cx.store, inode, replica_state.committed)?
+        cx.store
+            .lock_keys(inode, replica_state.committed)?
+            .iter()
+            .filter_map(AdvisoryLockId::from_key)
+            .collect()
     } else {
         Vec::new()
     };
@@ -82,20 +82,6 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
         given_up: locks.iter().copied().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
         locks,
     })
-}
-
-fn advisory_locks(store: &mut Store, inode: InodeId, at: Version) -> Result<Vec<AdvisoryLockId>> {
-    let (mut keys, mut locks, mut bytes) = (Key::family(Key::ADVISORY_LOCKS), Vec::new(), 0);
-    while !keys.is_empty()
-        && bytes < LOCK_BYTES_MAX
-        && let Some(page) = store.items(inode, at, keys.clone())?
-    {
-        let page = page.load()?;
-        bytes += page.items.iter().map(|(key, value)| key.0.len() + value.len()).sum::<usize>();
-        locks.extend(page.items.iter().filter_map(|(key, _)| AdvisoryLockId::from_key(key)));
-        keys.start = page.end;
-    }
-    Ok(locks)
 }
 
 /// The start of a list, as far as it fits in half a message. A larger message would end the asker's connection.

@@ -22,6 +22,7 @@ use crate::format::{
     self,
     row::{self, Kind},
 };
+use crate::lock_keys;
 use crate::lookup::Lookups;
 use crate::memtable::{Delta, Memtable, Older};
 use crate::replicas::{Changed, Counts};
@@ -122,6 +123,7 @@ impl Checkpoint {
         for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
             writes.add_items(inode, delta)?;
+            lock_keys::update(storage, inode, delta, &mut writes.batch)?;
             writes.add_spans(inode, delta)?;
         }
         writes.change_queue(&self.tombstones);

@@ -8,7 +8,7 @@ pub(crate) mod row;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sixfold_format::{Blob, Flaw, Form, Map, Reader, Shared, Sink, forms};
+use sixfold_format::{Blob, Flaw, Form, Map, Reader, Set, Shared, Sink, forms};
 use sixfold_protocol::{FRAGMENT, STRIPE, entry, generation, id, item, metadata, runs};
 
 use crate::disk::Disk;
@@ -31,7 +31,7 @@ forms! {
     pub(crate) struct InodeId(u64) for id::InodeId;
     struct TermId(u64) for id::TermId;
     struct BootId(u32) for id::BootId;
-    struct Key(Blob) for item::Key;
+    pub(crate) struct Key(Blob) for item::Key;
     struct Version for id::Version { 0 epoch: u64, 1 seq: u64, 2 term: TermId }
     struct GrantId for id::GrantId { 0 boot: BootId, 1 serial: u64 }
 
@@ -101,6 +101,9 @@ forms! {
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
 }
+
+/// The row that lists the keys of an inode's advisory locks.
+pub(crate) type LockKeys = Set<Key>;
 
 /// A span in a row or a WAL record. It is never a hole or in memory, and has no place if its fragments are lost.
 pub(crate) enum Span {}

@@ -18,6 +18,7 @@ mod extent_store;
 mod format;
 mod identity;
 mod job;
+mod lock_keys;
 mod lookup;
 mod memtable;
 mod migrate;

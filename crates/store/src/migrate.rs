@@ -2,18 +2,22 @@
 
 use std::sync::Arc;
 
+use sixfold_protocol::InodeId;
+
 use crate::Identity;
 use crate::checkpoint::span_rows;
 use crate::disk::{Batch, Disk};
 use crate::error::Result;
 use crate::format::{self, row};
+use crate::lock_keys;
 use crate::segments::SegmentChanges;
 use crate::storage::Storage;
 
 /// A migration commits about this many rows at a time.
 const BATCH_ROWS: usize = 100_000;
 
-/// Cuts long spans into parts, and makes the segments' rows. The WAL needs nothing: the store's first checkpoint seals it.
+/// Cuts long spans into parts, and makes the rows of segments and of locks' keys.
+/// The WAL needs nothing: the store's first checkpoint seals it.
 pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()> {
     let storage = Storage::open(disk.clone(), identity.seed())?;
     // The segments' rows are the last commit, and must not be counted twice.
@@ -37,6 +41,12 @@ pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()
         if batch.len() >= BATCH_ROWS {
             storage.commit(std::mem::take(&mut batch))?;
         }
+    }
+    // A file's locks keep it unsettled, unless it is in quarantine.
+    for kind in [row::Kind::Unsettled, row::Kind::Quarantined] {
+        storage
+            .inodes(kind, InodeId(0))
+            .try_for_each(|inode| lock_keys::rebuild(&storage, inode?, &mut batch))?;
     }
     segments.write(&storage, &mut batch)?;
     if batch.is_empty() { Ok(()) } else { storage.commit(batch) }

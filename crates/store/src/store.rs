@@ -1,5 +1,6 @@
 //! The store as its server sees it. It owns the parts, and orders the calls to them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -264,6 +265,11 @@ impl Store {
         });
         let spans = newer.within(stripes).map(|span| self.extent_store.readable(span)).collect();
         Ok(Some(Read::new(self.storage.clone(), inode, spans, lookup, self.reclaimer.guard())))
+    }
+
+    /// The keys of an inode's advisory locks at a version that the replica holds. This reads one more row, and scans nothing.
+    pub fn lock_keys(&mut self, inode: InodeId, at: Version) -> Result<BTreeSet<Key>> {
+        self.view(inode, at)?.map_or(Ok(BTreeSet::new()), |(view, _)| view.lock_keys())
     }
 
     fn view(&mut self, inode: InodeId, at: Version) -> Result<Option<(View<'_>, &mut Lookups)>> {

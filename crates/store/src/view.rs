@@ -3,7 +3,7 @@
 //! A checkpoint may commit the frozen memtable to the index in the middle of a read. The read still sees the same,
 //! because it lays that memtable over the index in either case, and a memtable laid over itself is unchanged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use sixfold_protocol::item::{Key, Page};
 
 use crate::error::Result;
 use crate::format::row;
+use crate::lock_keys;
 use crate::lookup::{Deferred, Lookups};
 use crate::memtable::{Delta, Memtables, Older};
 use crate::span::{Dead, Place, Span, Spans};
@@ -67,6 +68,11 @@ impl<'a> View<'a> {
             take_page(items.into_iter().filter(|(_, value)| value.is_some()), &mut page, &mut end);
             Ok(Page { items: page.into_iter().filter_map(|(key, value)| Some((key, value?))).collect(), end })
         })
+    }
+
+    pub(crate) fn lock_keys(&self) -> Result<BTreeSet<Key>> {
+        let (deltas, shows_index) = self.deltas();
+        lock_keys::read(self.storage, self.inode, &deltas, shows_index)
     }
 
     /// The spans in `stripes` that are not holes, and the stripe up to which that is all of them. It

@@ -37,6 +37,8 @@ pub(crate) enum Kind {
     Quarantined = 11,
     /// A segment that spans refer to: its [`SegmentRow`](super::SegmentRow).
     Segment = 12,
+    /// An inode that has advisory locks: [their keys](crate::lock_keys).
+    LockKeys = 13,
 }
 
 /// A longer span is stored as several. So a search for the spans of some stripes knows at which key to stop, and does

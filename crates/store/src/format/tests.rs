@@ -139,9 +139,11 @@ fn list_rows(listing: &mut Listing) {
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());
     listing.value::<format::SegmentRow>("segment", &SegmentRow { number: 1, live_bytes: 2, length: 3 });
+    listing.value::<format::LockKeys>("lock keys", &[Key("lock".into())].into());
     listing.value::<format::Span>("span", &span());
     listing.value::<format::Span>("lost span", &Span { place: Place::Lost, ..span() });
-    let by_inode = [Kind::Unsettled, Kind::Bulk, Kind::Quarantined].map(|kind| row::of(kind, INODE));
+    let by_inode =
+        [Kind::Unsettled, Kind::Bulk, Kind::Quarantined, Kind::LockKeys].map(|kind| row::of(kind, INODE));
     let others = [
         row::mark(),
         row::digest(1),

@@ -1,8 +1,11 @@
 //! The work and the memory of a store are bounded, whatever has been written and deleted before.
 
+use std::ops::Range;
+
 use sixfold_disk::MemoryDisk;
 use sixfold_protocol::Instant;
 use sixfold_protocol::entry::Change;
+use sixfold_protocol::item::Key;
 use sixfold_store::{BLOCK, Index, Job, Options, Store, WalRecord};
 
 use crate::support::*;
@@ -30,6 +33,26 @@ fn neither_a_checkpoint_nor_a_read_of_a_hole_passes_all_the_deleted_spans_of_a_f
     sync(&mut store, FILE, sparse(3, 2000));
     rest(&mut store, &mut now);
     assert!(disk.deleted_rows_passed() - before < 3000);
+}
+
+#[test]
+fn listing_a_files_locks_passes_none_that_are_gone() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let mut store = open_with(disk.clone(), Options::default());
+    let key = |number: u64| Key::new(Key::ADVISORY_LOCKS, &number.to_be_bytes());
+    let mut change = |seq, taken: Range<u64>, given_up: Range<u64>, expected: Range<u64>| {
+        let taken = taken.map(|number| (key(number), Some("lock".into())));
+        sync(&mut store, FILE, set_items(seq, taken.chain(given_up.map(|number| (key(number), None)))));
+        for _ in 0..2 {
+            let before = disk.deleted_rows_passed();
+            assert!(store.lock_keys(FILE, version(seq)).unwrap().into_iter().eq(expected.clone().map(key)));
+            assert_eq!(disk.deleted_rows_passed(), before);
+            rest(&mut store, &mut now);
+        }
+    };
+    change(1, 0..1000, 0..0, 0..1000);
+    change(2, 1000..1010, 0..995, 995..1010);
+    change(3, 0..0, 995..1010, 0..0);
 }
 
 #[test]

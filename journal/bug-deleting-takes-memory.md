@@ -1,0 +1,14 @@
+# Deleting a fragmented file took memory without limit
+
+**How it showed.** Deleting 1.5 million runs raised every server by up to 200 MiB at once. A file of 100 GB that was written 4 KiB at a time would have taken 3 GB, and again at each restart.
+
+**The cause.** One checkpoint removed all the rows under a hole, in one batch.
+
+**The fix.** A checkpoint removes at most 100,000 such rows. It notes the rest of each hole in its mark, and the store puts that back into the memtable, below anything newer. So reads see the hole as
+before, the next checkpoint begins at once, and a restart finds it in the mark.
+
+An inode's items are still removed in one batch. Only a directory has many, and it is empty when it is deleted, unless the copy was out of date.
+
+**The cost.** A field in format 8, and more checkpoints for a large deletion.
+
+**The tests.** `a_file_of_many_spans_is_deleted_a_few_at_a_time`. The store's random tests and the simulator run with a limit of three rows.

@@ -1,0 +1,11 @@
+# Small XFS disks gave a false `ENOSPC`
+
+**How it showed.** On disks of 500 MB, overwriting a file that took 70% of the volume failed. The segments took 399 MiB for 247 MiB of fragments.
+
+**The cause.** XFS sets blocks aside beyond the end of a file that grows by appends. The store counted them as used, and never punched them.
+
+**The fix.** Before a write to a segment, the store allocates its last block. That lengthens the file, so the write is no append. Unlike setting the length, it cannot cut off a second write that is under way.
+
+**The cost.** A system call for each write to the extent store.
+
+**The test.** `a_segment_on_xfs_takes_no_more_room_than_its_fragments`, which is skipped where there is no XFS.

@@ -165,3 +165,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-deleting-takes-memory](bug-deleting-takes-memory.md) | Deleting a fragmented file took memory without limit |
 | [bug-no-inodes](bug-no-inodes.md) | A disk without free inodes gave `EIO`, and not `ENOSPC` |
 | [bug-xfs-false-enospc](bug-xfs-false-enospc.md) | Small XFS disks gave a false `ENOSPC` |
+| [bug-writes-crowd-out-pings](bug-writes-crowd-out-pings.md) | A mount's own writes cost it its open files, its file locks and its connections |

@@ -79,7 +79,11 @@ impl Node {
     }
 
     fn next(&self) -> Event {
-        self.events.recv_timeout(PATIENCE).expect("an event")
+        // On a busy machine any large request may be slow to arrive.
+        match self.events.recv_timeout(PATIENCE).expect("an event") {
+            Event::Receiving(_) => self.next(),
+            event => event,
+        }
     }
 
     fn next_caller(&self) -> LinkId {

@@ -7,7 +7,9 @@ mod credits;
 mod latency;
 mod liveness;
 mod window;
+mod write_credit;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,9 +19,9 @@ use sixfold_protocol::message::{
     Hello, InodeReply, InodeRequest, Lease, Mode, Participation, Reply, Request, Space,
 };
 use sixfold_protocol::timing::{
-    CLOSE_AFTER, CUT_OFF_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX, OUTAGE_GRACE,
-    PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER, SUSPECT_MORE_AFTER, Timeout,
-    WITNESS_AFTER, surely_within,
+    CLOSE_AFTER, CUT_OFF_AFTER, DRAINED_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX,
+    OUTAGE_GRACE, PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER,
+    SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
@@ -31,6 +33,8 @@ use self::credits::{Credit, Turns};
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
 use self::window::Window;
+use self::write_credit::WriteCredit;
+pub(crate) use self::write_credit::{FREE_WRITE_BYTES, Spent};
 use crate::Config;
 use crate::outgoing::{Header, Outgoing};
 
@@ -57,6 +61,10 @@ pub(crate) struct Session {
     serial: u64,
     connected_at: Instant,
     lease_until: Instant,
+    /// When the latest ping went out that has been answered. All that was sent before it has arrived.
+    arrived_through: Instant,
+    /// When the server last said that a large request was still arriving.
+    receiving_at: Option<Instant>,
     /// The deadline of all the read leases from the server's home.
     read_leases_until: Instant,
     /// From then on, a use of one of those leases asks for a renewal. Absent while one has been asked for.
@@ -149,6 +157,7 @@ pub(crate) struct Sessions {
     /// When `run` next has something to do.
     wake_at: Instant,
     turns: Turns,
+    write_credit: BTreeMap<(SetId, Class), WriteCredit>,
     outbox: Vec<Outgoing>,
 }
 
@@ -170,6 +179,7 @@ impl Sessions {
             changed: false,
             wake_at: Instant(u64::MAX),
             turns: Turns::default(),
+            write_credit: BTreeMap::new(),
             outbox: Vec::new(),
         }
     }
@@ -247,6 +257,38 @@ impl Sessions {
     fn has_credit(&self, set: SetId, class: Class) -> bool {
         let with_room = self.answering(set).filter(|session| session.credit.has_room(class));
         with_room.count() >= self.answering(set).count().min(DATA_FRAGMENTS)
+    }
+
+    /// Spends credit on one of this client's own writes. Without any, the inode is advanced when its turn comes.
+    pub(crate) fn admit_write(&mut self, inode: InodeId, bytes: usize, now: Instant) -> Option<Spent> {
+        self.write_credit.entry((inode.set(), Class::of_write(bytes))).or_default().spend(inode, bytes, now)
+    }
+
+    pub(crate) fn refund_write(&mut self, set: SetId, spent: Spent, now: Instant) {
+        let sync_time = self.latency(set).sync_time();
+        self.write_credit.entry((set, spent.class)).or_default().refund(spent, sync_time, now);
+    }
+
+    /// An inode whose turn it is to begin a write.
+    pub(crate) fn poll_writing_turn(&mut self) -> Option<InodeId> {
+        let mut credit = std::mem::take(&mut self.write_credit);
+        let turn =
+            credit.iter_mut().find_map(|(&(set, _), it)| it.poll_turn(|since| self.has_drained(set, since)));
+        self.write_credit = credit;
+        turn
+    }
+
+    /// Whether five servers have quickly answered a ping that went out well after a write began at `since`.
+    fn has_drained(&self, set: SetId, since: Instant) -> bool {
+        let after = since + self.allow(DRAINED_AFTER, set, since);
+        let drained = self.answering(set).filter(|it| it.arrived_through >= after && it.latency.is_quick());
+        drained.count() >= WRITE_QUORUM
+    }
+
+    /// The last moment at which what was sent at `sent_at` is known to have been on its way to a set, over a slow link.
+    pub(crate) fn in_transit_at(&self, set: SetId, sent_at: Instant) -> Instant {
+        let behind = self.answering(set).filter(|session| session.arrived_through <= sent_at);
+        behind.filter_map(|session| session.receiving_at).fold(sent_at, Instant::max)
     }
 
     /// Spends credit at a home on as many of an inode's `calls` as may go now, and returns how many.
@@ -484,9 +526,12 @@ impl Sessions {
         {
             return Some(reply);
         }
-        self.handle_heard(server, now);
+        if reply != Reply::Receiving || !self.is_slow_alone(server, now) {
+            self.handle_heard(server, now);
+        }
         let session = self.get(server);
         match reply {
+            Reply::Receiving => session.receiving_at = Some(now),
             Reply::Inode(_, InodeReply::Leased(ref lease)) => {
                 self.handle_renewal(server, lease.renewal, now);
                 return Some(reply);
@@ -500,6 +545,7 @@ impl Sessions {
             }
             Reply::Pong { lease, clock, ticket, disk_time, sync_age } => {
                 let was_leased = session.is_leased(now);
+                session.arrived_through = lease.from.min(now);
                 session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
                 if session.their_time(now) < Some(clock) {
@@ -528,6 +574,14 @@ impl Sessions {
             }
         }
         None
+    }
+
+    /// Whether the rest of a server's set keeps up with this client. The slow link is then that server's, and the set is
+    /// better off without it.
+    fn is_slow_alone(&self, server: ServerId, now: Instant) -> bool {
+        let keeps_up =
+            |it: &Session| it.is_answering() && it.receiving_at.is_none_or(|at| now - at >= CUT_OFF_AFTER);
+        server.set().servers().all(|other| other == server || keeps_up(&self[other]))
     }
 
     /// A renewal replaces the deadline, even by an earlier one. The old deadline may rest on a session of the home's that

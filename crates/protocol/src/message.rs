@@ -335,6 +335,8 @@ pub enum Reply {
     Answer(u64, Answer),
     /// Replaces the deadline of all the client's read leases from this server's home.
     Renewal(Lease),
+    /// A request is arriving slowly, and any pings are behind it.
+    Receiving,
 }
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.

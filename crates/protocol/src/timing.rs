@@ -128,6 +128,8 @@ pub const WITNESS_AFTER: Duration = millis(200);
 pub const RECHECK_AFTER: Duration = millis(20);
 /// A connection under check has this long to come back, because a new session costs the client its grants.
 pub const CHECK_GRACE: Duration = millis(400);
+/// A write has usually sent its data this long after it began, unless it waits for something other than the link.
+pub const DRAINED_AFTER: Timeout = Timeout::new(200, 1);
 /// How often a busy mount reports.
 pub const ACTIVITY_REPORT_EVERY: Duration = secs(1);
 /// How long a [`Peak`](crate::time::Peak) is remembered.

@@ -129,6 +129,14 @@ impl ReplicaServer {
         self.unless_failed(|node| node.handle_request(link, request));
     }
 
+    /// Notes that a client's request is arriving slowly.
+    pub fn handle_receiving(&mut self, link: LinkId) {
+        self.unless_failed(|node| {
+            node.handle_receiving(link);
+            Ok(())
+        });
+    }
+
     /// Notes that a client's connection has broken.
     pub fn handle_closed(&mut self, link: LinkId) {
         self.node.lock().handle_closed(link);

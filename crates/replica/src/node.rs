@@ -104,7 +104,16 @@ impl Node {
         self.failure.take().map_or(Ok(()), Err)
     }
 
+    /// Neither end may take the other for dead while the client's pings wait behind its data.
+    pub(crate) fn handle_receiving(&mut self, link: LinkId) {
+        if self.sessions.is_open(link) {
+            self.sessions.note_heard(link, self.now);
+            self.outbox.reply(link, Reply::Receiving);
+        }
+    }
+
     pub(crate) fn handle_request(&mut self, link: LinkId, request: Request) -> Result<()> {
+        self.sessions.note_heard(link, self.now);
         let Some((earlier, request)) = self.parked.offer(&mut self.store, link, request) else {
             return Ok(());
         };

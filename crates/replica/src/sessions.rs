@@ -47,7 +47,8 @@ pub(crate) struct Sessions {
 struct Session {
     hello: Hello,
     state: State,
-    pinged_at: Instant,
+    /// When anything last came from the client. Its pings may be queued behind its own log entries.
+    heard_at: Instant,
     /// By then every lease that the session has been given is over.
     expires_at: Instant,
     /// The inodes that the client has open. A hash table would keep its largest size after they were closed.
@@ -72,7 +73,7 @@ enum State {
 impl Session {
     /// Whether the client's open references and advisory locks still count. They outlast its connection and its lease.
     fn is_present(&self, now: Instant) -> bool {
-        now - self.pinged_at < OPEN_REF_LEASE
+        now - self.heard_at < OPEN_REF_LEASE
     }
 
     fn stop_awaiting(&mut self) -> BTreeSet<InodeId> {
@@ -108,11 +109,11 @@ impl Sessions {
     /// Adds a session, which waits until [`open_if_ready`](Self::open_if_ready) opens it.
     pub(crate) fn add(&mut self, link: LinkId, hello: Hello, now: Instant) {
         let (referenced, awaited, awaited_locks, advisory_locks, usage) = Default::default();
-        let (state, pinged_at, expires_at) = (State::Waiting, now, now);
+        let (state, heard_at, expires_at) = (State::Waiting, now, now);
         let session = Session {
             hello,
             state,
-            pinged_at,
+            heard_at,
             expires_at,
             referenced,
             awaited,
@@ -139,13 +140,19 @@ impl Sessions {
         true
     }
 
+    /// Notes a sign of life, which keeps the client's open references and advisory locks, but extends no lease.
+    pub(crate) fn note_heard(&mut self, link: LinkId, now: Instant) {
+        if let Some(session) = self.by_link.get_mut(&link).filter(|session| session.state != State::Closed) {
+            session.heard_at = now;
+        }
+    }
+
     /// Extends a session's lease. Returns false if the session has ended.
     pub(crate) fn renew(&mut self, link: LinkId, lease: Lease, now: Instant) -> bool {
         let Some(session) = self.by_link.get_mut(&link).filter(|session| session.state != State::Closed)
         else {
             return false;
         };
-        session.pinged_at = now;
         session.expires_at = session.expires_at.max(now + outlasting(lease.lasts));
         true
     }
@@ -168,7 +175,7 @@ impl Sessions {
         }
         self.links(|session| match session.state {
             State::Closed => !session.is_present(now),
-            State::Waiting | State::Open => now - session.pinged_at >= SILENCE_MAX,
+            State::Waiting | State::Open => now - session.heard_at >= SILENCE_MAX,
         })
     }
 
@@ -335,11 +342,11 @@ impl Sessions {
     }
 
     pub(crate) fn callers(&self, now: Instant) -> impl Iterator<Item = Caller> {
-        self.by_link.values().map(move |Session { hello, pinged_at, usage, .. }| Caller {
+        self.by_link.values().map(move |Session { hello, heard_at, usage, .. }| Caller {
             client: hello.client,
             name: hello.name.clone(),
             host: hello.host,
-            silent: now - *pinged_at,
+            silent: now - *heard_at,
             usage: usage
                 .as_ref()
                 .filter(|(at, _)| now - *at < ACTIVITY_REPORT_EVERY * 3 / 2)
@@ -355,11 +362,11 @@ impl Sessions {
 
     /// Says whether a session's client is still heard from.
     pub(crate) fn liveness(&self, link: LinkId, now: Instant) -> String {
-        let Some(Session { state, pinged_at, expires_at, .. }) = self.by_link.get(&link) else {
+        let Some(Session { state, heard_at, expires_at, .. }) = self.by_link.get(&link) else {
             return "is gone".into();
         };
         let connection = if *state == State::Closed { " on a connection that is now closed" } else { "" };
-        let (silent, left) = (now - *pinged_at, *expires_at.max(&now) - now);
-        format!("last pinged {silent:.1?} ago{connection}, with {left:.1?} of its lease left")
+        let (silent, left) = (now - *heard_at, *expires_at.max(&now) - now);
+        format!("was last heard {silent:.1?} ago{connection}, with {left:.1?} of its lease left")
     }
 }

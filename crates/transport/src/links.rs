@@ -13,6 +13,7 @@ mod standby;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use mio::{Registry, Token};
 use sixfold_machine::hash::HashMap;
@@ -27,7 +28,7 @@ use crate::pipe::Pipe;
 use crate::policy::{Reply, ServerId};
 use crate::quota::Share;
 use crate::read_ahead::ReadAhead;
-use crate::timing::SILENT_TICKS_MAX;
+use crate::timing::{RECEIVING_EVERY, SILENT_TICKS_MAX};
 use crate::{Channel, Fault, Incoming, Outgoing, Policy};
 
 /// About what a decoded request takes in memory, besides the bytes of its frame.
@@ -60,8 +61,23 @@ pub(crate) struct Link<P: Policy> {
     /// count again, because the machine keeps nothing for their link, and so would never close it. For the same reason,
     /// requests that presume a session do not count at all.
     silent_ticks: Option<u8>,
+    /// Since when bytes have been coming from a caller without the machine hearing of it.
+    untold_since: Option<Instant>,
     in_readable: bool,
     in_unflushed: bool,
+}
+
+impl<P: Policy> Link<P> {
+    /// Notes a read that has brought no whole request. Returns whether to tell the machine that the caller is not silent.
+    fn note_partial_request(&mut self) -> bool {
+        let (now, is_known) = (Instant::now(), self.silent_ticks.is_none());
+        let since = self.untold_since.get_or_insert(now);
+        let is_due = is_known && now - *since >= RECEIVING_EVERY;
+        if is_due {
+            *since = now;
+        }
+        is_due
+    }
 }
 
 pub(crate) struct Links<P: Policy> {
@@ -144,8 +160,9 @@ impl<P: Policy> Links<P> {
                     self.announced = Some(policy);
                 }
             };
-            let sent = link.pipe.progress().start;
+            let (sent, mut has_frame) = (link.pipe.progress().start, false);
             let more = link.pipe.receive(&mut self.scratch, |frame| {
+                (has_frame, link.untold_since) = (true, None);
                 match &mut link.peer {
                     &mut Peer::Server(server) => match self.policy.decode_reply(server, frame)? {
                         Incoming::Message(reply) => {
@@ -193,6 +210,13 @@ impl<P: Policy> Links<P> {
                 }
                 Ok(more)
             });
+            if !has_frame
+                && more.is_ok()
+                && matches!(link.peer, Peer::Caller(..))
+                && link.note_partial_request()
+            {
+                handle(Event::Receiving(id));
+            }
             match more {
                 Ok(true) => self.readable.push_back(id),
                 Ok(false) => link.in_readable = false,
@@ -381,8 +405,14 @@ impl<P: Policy> Links<P> {
 
     fn add(&mut self, peer: Peer<P>, silent_ticks: Option<u8>) -> LinkId {
         let id = self.new_id();
-        let link =
-            Link { peer, pipe: Pipe::default(), silent_ticks, in_readable: false, in_unflushed: false };
+        let link = Link {
+            peer,
+            pipe: Pipe::default(),
+            silent_ticks,
+            untold_since: None,
+            in_readable: false,
+            in_unflushed: false,
+        };
         self.links.insert(id, link);
         id
     }

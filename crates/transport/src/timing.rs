@@ -11,6 +11,9 @@ pub(crate) const HANDSHAKE_MAX: Duration = Duration::from_secs(5);
 /// A caller that sends no valid request for this many ticks is dropped. The machine never hears of such a caller.
 pub(crate) const SILENT_TICKS_MAX: u8 = 10;
 
+/// How often the machine is told that a caller's request is still arriving.
+pub(crate) const RECEIVING_EVERY: Duration = Duration::from_millis(100);
+
 /// A bulk link is closed after this many ticks without use, so that an idle client has none.
 pub(crate) const BULK_IDLE_TICKS_MAX: u8 = 8;
 

@@ -79,6 +79,6 @@ fn describe(event: &Event) -> String {
         Event::Request(_, request) => format!("{request:?}"),
         Event::Reply(_, reply) => format!("{reply:?}"),
         Event::Lost(_) | Event::Closed(_) => "connection lost".into(),
-        Event::Reconfigured(_) => format!("{event:?}"),
+        Event::Receiving(_) | Event::Reconfigured(_) => format!("{event:?}"),
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sixfold_protocol::message::{Forwarded, Mode};
 use sixfold_protocol::timing::{BACK_OFF, FAILED_ATTEMPTS_MAX, FAILURE_STREAK_GAP, START_WITHIN, rest_after};
-use sixfold_protocol::{ClientId, InodeId, Instant, LogError, ServerId};
+use sixfold_protocol::{ClientId, InodeId, Instant, LogError, ServerId, WRITE_QUORUM};
 
 use super::Results;
 use crate::StateMachine;
@@ -22,6 +22,8 @@ use crate::slow::Wait;
 pub(super) struct Queue<S: StateMachine> {
     inode: InodeId,
     calls: VecDeque<Call<S>>,
+    /// The writes that have yet to spend credit. Until they have, they are not among the `calls`.
+    throttled: VecDeque<Call<S>>,
     /// Until then, the lock is not asked for and no call is forwarded.
     paused_until: Instant,
     /// From the first to the last of the latest run of failed attempts.
@@ -39,7 +41,33 @@ pub(crate) struct Undecided {
 
 impl<S: StateMachine> Queue<S> {
     pub(super) fn new(inode: InodeId) -> Self {
-        Self { inode, calls: VecDeque::new(), paused_until: Instant(0), failures: None, undecided: None }
+        let (calls, throttled) = Default::default();
+        Self { inode, calls, throttled, paused_until: Instant(0), failures: None, undecided: None }
+    }
+
+    /// Takes a call that has not been tried yet.
+    pub(super) fn submit(&mut self, call: Call<S>) {
+        if call.needs_write_credit() { self.throttled.push_back(call) } else { self.push(call) }
+    }
+
+    /// Lets in the writes that there is credit for, and those that are to [fail](Self::expire). The wait for credit counts
+    /// towards no deadline, since the writes that have the credit have deadlines of their own.
+    pub(super) fn admit_writes(&mut self, cx: &mut Context) {
+        let set = self.inode.set();
+        if self.has_throttled() && cx.sessions.working(set) < WRITE_QUORUM {
+            self.note_failed_attempt(cx.now);
+        }
+        while let Some(mut call) = self.throttled.pop_front() {
+            call.renew_wait(cx.now);
+            if !(self.must_fail(cx, &call) || call.spend_write_credit(cx)) {
+                return self.throttled.push_front(call);
+            }
+            self.push(call);
+        }
+    }
+
+    pub(super) fn has_throttled(&self) -> bool {
+        !self.throttled.is_empty()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -209,16 +237,12 @@ impl<S: StateMachine> Queue<S> {
         if self.iter().any(lacks_servers) {
             self.note_failed_attempt(cx.now);
         }
-        let outage =
-            |cx: &Context, call: &Call<S>| cx.sessions.outage(set, call.mode(), call.arrived_at, cx.now);
-        while let Some(index) = self.calls.iter().position(|call| {
-            (cx.now >= self.deadline(call, cx.now) || outage(cx, call).is_some())
-                && cx.now >= call.forwarded_until
-        }) && let Some(call) = self.calls.remove(index)
+        while let Some(index) = self.calls.iter().position(|call| self.must_fail(cx, call))
+            && let Some(call) = self.calls.remove(index)
         {
             let down = cx.sessions.down(set);
             let disks_hang = cx.has_quorum(inode, call.mode()) && lacks_servers(&call);
-            let error = match outage(cx, &call) {
+            let error = match self.outage(cx, &call) {
                 _ if call.in_doubt => LogError::Unknown { inode, down },
                 Some(error) => error,
                 None if disks_hang || cx.now >= call.deadline => LogError::Stalled(inode),
@@ -226,6 +250,15 @@ impl<S: StateMachine> Queue<S> {
             };
             call.answer(cx, Err(error.into()), None, &[]);
         }
+    }
+
+    fn must_fail(&self, cx: &Context, call: &Call<S>) -> bool {
+        (cx.now >= self.deadline(call, cx.now) || self.outage(cx, call).is_some())
+            && cx.now >= call.forwarded_until
+    }
+
+    fn outage(&self, cx: &Context, call: &Call<S>) -> Option<LogError> {
+        cx.sessions.outage(self.inode.set(), call.mode(), call.arrived_at, cx.now)
     }
 
     /// What keeps the calls from even being tried, if anything does.
@@ -242,5 +275,6 @@ impl<S: StateMachine> Queue<S> {
         for call in &mut self.calls {
             call.record_wait(cx, call.blocked_by.map_or(wait, Wait::Transaction));
         }
+        self.throttled.iter_mut().for_each(|call| call.record_wait(cx, Wait::Local("waiting for credit")));
     }
 }

@@ -23,6 +23,8 @@ pub(super) struct Recovery {
     promises: Option<Box<Promises>>,
     /// When the requests for promises, or else the recovery entry, went out.
     sent_at: Instant,
+    /// The last moment at which that is known to have been on its way.
+    in_transit_at: Instant,
 }
 
 impl Recovery {
@@ -44,7 +46,7 @@ impl Recovery {
         for (slot, grant) in (0..SET_SIZE).filter_map(|slot| Some((slot, members[slot]?))) {
             cx.sessions.send_about(inode, slot, InodeRequest::RequestPromise { grant, epoch });
         }
-        Ok(Self { epoch, members, promises: Some(Box::default()), sent_at: cx.now })
+        Ok(Self { epoch, members, promises: Some(Box::default()), sent_at: cx.now, in_transit_at: cx.now })
     }
 
     pub(super) fn members(&self) -> Members {
@@ -58,7 +60,8 @@ impl Recovery {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, inode: InodeId, grants: &Grants) -> Progress {
-        let is_stalled = cx.is_overdue(STALL_MAX, inode, self.sent_at);
+        self.in_transit_at = self.in_transit_at.max(cx.sessions.in_transit_at(inode.set(), self.sent_at));
+        let is_stalled = cx.is_overdue(STALL_MAX, inode, self.in_transit_at);
         let Some(promises) = &self.promises else {
             let may_accept = (grants.answering(cx))
                 .filter(|(slot, held)| self.members[*slot] == Some(held.id) || grants.is_in_sync(*slot));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use sixfold_protocol::hash::HashMap;
 use sixfold_protocol::message::CREDIT_BYTES;
-use sixfold_protocol::{FRAGMENT, InodeId, SetId};
+use sixfold_protocol::{DATA_FRAGMENTS, FRAGMENT, InodeId, SetId};
 
 /// Each [`Class`] has half of the credit.
 const CLASS_BYTES: usize = CREDIT_BYTES / 2;
@@ -17,7 +17,7 @@ const WINDOW_BYTES: usize = CLASS_BYTES / 2;
 /// A fetch of more than 128 KiB of a file.
 const SMALL_BYTES_MAX: usize = 32 * FRAGMENT;
 
-/// The two kinds of fetch, which never wait for each other.
+/// The two kinds of fetch, or of write, which never wait for each other.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
     Small,
@@ -28,6 +28,11 @@ impl Class {
     /// The class of a fetch that asks each server for this many bytes.
     pub(crate) fn of(bytes: usize) -> Self {
         if bytes > SMALL_BYTES_MAX { Self::Stream } else { Self::Small }
+    }
+
+    /// The class of a write of this many bytes.
+    pub(super) fn of_write(bytes: usize) -> Self {
+        Self::of(bytes / DATA_FRAGMENTS)
     }
 }
 

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use sixfold_protocol::time::Peak;
-use sixfold_protocol::timing::{QUEUE_MAX, QUICK_PING, SPIKE_MIN, Timeout};
+use sixfold_protocol::timing::{HANGS_AFTER, QUEUE_MAX, QUICK_PING, SPIKE_MIN, Timeout};
 use sixfold_protocol::{Instant, SET_SIZE, WRITE_QUORUM};
 
 /// In a busy set, the home of the hottest inode may have a queue this many times as long as the other servers'.
@@ -26,6 +26,8 @@ pub(crate) struct Latency {
     sustained: Peak,
     /// The round trip plus a wait for the server's disk.
     with_disk: Peak,
+    /// The wait for the disk alone, as the latest pong gave it.
+    disk: Duration,
     /// The latest round trip.
     last: Duration,
     /// The latest round trip that ended before the present run of overlapping pings, and when that run's first pong came.
@@ -38,6 +40,7 @@ pub(crate) struct Latency {
 impl Latency {
     /// Notes a pong. Returns whether it starts a spike, which one more ping will show to be a hiccup or a queue.
     pub(super) fn note(&mut self, round_trip: Duration, disk: Duration, now: Instant) -> bool {
+        self.disk = disk.min(HANGS_AFTER);
         self.round_trip.note(round_trip, now);
         self.with_disk.note(round_trip.saturating_add(disk), now);
         if now - self.run_at >= round_trip {
@@ -99,6 +102,11 @@ impl<'a> SetLatency<'a> {
     /// A timeout that follows only standing queues, and ignores pongs that a partition held up.
     pub(super) fn for_queue(&self, timeout: Timeout, server: &Latency) -> Duration {
         timeout.under(server.queue().max(self.fifth(Latency::queue)))
+    }
+
+    /// What a sync takes, with its round trip, if no message is queued ahead of it.
+    pub(super) fn sync_time(&self) -> Duration {
+        self.fifth(|latency| latency.disk + latency.shortest.unwrap_or_default())
     }
 
     fn for_server(

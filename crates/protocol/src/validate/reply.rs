@@ -21,6 +21,7 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
     match reply {
         Reply::Welcome
         | Reply::Evicted
+        | Reply::Receiving
         | Reply::Participation(_)
         | Reply::Space(Space { total_bytes: _, free_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),

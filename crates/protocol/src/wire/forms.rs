@@ -79,7 +79,7 @@ forms! {
         3 Pong { 0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
-        8 Renewal(0 lease: Lease),
+        8 Renewal(0 lease: Lease), 9 Receiving,
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool }

@@ -69,7 +69,7 @@ fn a_slow_lock_names_its_holder_and_says_that_it_was_recalled_and_is_silent() {
         r#"slow lock: "mount 2""#,
         "has waited 700.0ms",
         r#""mount 1""#,
-        "has held it (exclusive) for 800.0ms, was recalled 700.0ms ago, and last pinged 800.0ms ago",
+        "has held it (exclusive) for 800.0ms, was recalled 700.0ms ago, and was last heard 800.0ms ago",
     ]);
     rig.pass(SLOW);
     assert_eq!(slow_lines(), [""; 0]);

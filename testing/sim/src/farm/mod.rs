@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use rayon::prelude::*;
-use sixfold_fs::inode::Kind;
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Locking, NewInode, Result};
 use sixfold_log::Stats;
 use sixfold_protocol::timing::LEASE_MAX;
@@ -207,6 +207,13 @@ impl Farm {
             client.permissions(file).await?;
             client.read(file, 0, LINE.len()).await
         })
+    }
+
+    /// Whether a mount gets an exclusive `flock` without waiting.
+    fn try_lock(&mut self, node: NodeId, file: InodeId) -> bool {
+        let owner = FileLockOwner { client: self.client(node).id(), token: 1, flock: true };
+        let lock = FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 };
+        self.call(node, async move |client| client.try_file_lock(file, lock).await).0.is_none()
     }
 
     fn of_mounts(&mut self, mounts: &[NodeId]) -> Stats {

@@ -23,6 +23,9 @@ use super::node::node_of;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 
+/// As in the transport.
+const RECEIVING_EVERY: Duration = Duration::from_millis(100);
+
 /// One end of a connection. The caller's has an even number, and the server's the next.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct SocketId(usize);
@@ -74,12 +77,14 @@ pub(crate) struct Network {
     blocked: FxHashMap<(NodeId, NodeId), Duration>,
     /// The nodes that have a slow link: the bytes that it brings in a second, and when its one queue will be empty.
     downlinks: FxHashMap<NodeId, (u32, Duration)>,
+    /// The nodes that send slowly: the bytes that each of their connections carries in a second.
+    uplinks: FxHashMap<NodeId, u32>,
     arrivals: Agenda<SocketId>,
 }
 
 impl Network {
     pub(super) fn new(time: TrueTime, rng: Rng, delay_micros: u64) -> Self {
-        let (calls, blocked, downlinks) = Default::default();
+        let (calls, blocked, downlinks, uplinks) = Default::default();
         Self {
             time,
             rng,
@@ -88,6 +93,7 @@ impl Network {
             calls,
             blocked,
             downlinks,
+            uplinks,
             arrivals: Agenda::new(),
         }
     }
@@ -199,6 +205,23 @@ impl Network {
         self.downlinks.insert(node, (bytes_per_second, Duration::ZERO));
     }
 
+    /// Gives each of a node's connections to one set an equal share of a slow link.
+    #[cfg(test)]
+    pub(crate) fn limit_uplink(&mut self, node: NodeId, bytes_per_second: u32) {
+        self.uplinks.insert(node, bytes_per_second / sixfold_protocol::SET_SIZE as u32);
+    }
+
+    /// The most bytes that wait on any one of a node's connections.
+    #[cfg(test)]
+    pub(crate) fn longest_queue(&self, node: NodeId) -> usize {
+        let size = |packet: &Packet| match &packet.event {
+            Event::Request(_, request) => wire::size(request),
+            _ => 0,
+        };
+        let own = self.sockets.chunks(2).filter(|ends| ends[0].node == node);
+        own.map(|ends| ends[1].inbound.iter().map(size).sum()).max().unwrap_or(0)
+    }
+
     /// How many connections a node has ever opened.
     #[cfg(test)]
     pub(crate) fn count_calls(&self, node: NodeId) -> usize {
@@ -294,8 +317,22 @@ impl Network {
         let slowness = if self.rng.one_in(100) { 10 } else { 1 };
         let delay = self.rng.micros(self.delay_micros / 8..self.delay_micros) * slowness;
         if self.sockets[from.0].open {
+            let delay = self.transmit(from, &event).map_or(delay, |time| time.max(delay));
             self.enqueue(from.peer(), delay, event);
         }
+    }
+
+    /// How long from now a request takes over a slow uplink, if it has one. Its server is told meanwhile that it is arriving.
+    fn transmit(&mut self, from: SocketId, event: &Event) -> Option<Duration> {
+        let Event::Request(link, request) = event else { return None };
+        let rate = *self.uplinks.get(&self.sockets[from.0].node)?;
+        let ahead = self.sockets[from.peer().0].inbound.back();
+        let start = ahead.map_or(Duration::ZERO, |packet| packet.due.saturating_sub(self.time.get()));
+        let takes = Duration::from_secs(wire::size(request) as u64) / rate;
+        for after in (1..).map(|count| count * RECEIVING_EVERY).take_while(|after| *after < takes) {
+            self.enqueue(from.peer(), start + after, Event::Receiving(*link));
+        }
+        Some(start + takes)
     }
 
     fn enqueue(&mut self, to: SocketId, delay: Duration, event: Event) {

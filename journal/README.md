@@ -166,3 +166,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-no-inodes](bug-no-inodes.md) | A disk without free inodes gave `EIO`, and not `ENOSPC` |
 | [bug-xfs-false-enospc](bug-xfs-false-enospc.md) | Small XFS disks gave a false `ENOSPC` |
 | [bug-writes-crowd-out-pings](bug-writes-crowd-out-pings.md) | A mount's own writes cost it its open files, its file locks and its connections |
+| [bug-pause-deletes-open-file](bug-pause-deletes-open-file.md) | A pause of the servers, or a short one of the mount, deleted an open file |

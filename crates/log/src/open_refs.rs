@@ -1,7 +1,7 @@
 //! Which inodes this client has open.
 //!
-//! An open costs no round trip. The servers hear of it with the next ping, and they wait longer than
-//! that before they delete an inode that has lost its last name.
+//! An open costs no round trip. The servers hear of it with the next ping, and they wait for every client's
+//! pings before they delete an inode that has lost its last name.
 
 use std::collections::{BTreeMap, BTreeSet};
 

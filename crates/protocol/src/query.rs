@@ -1,6 +1,7 @@
 //! Questions that need no lock. Servers ask them of each other to heal, and operators to see.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +116,8 @@ pub struct Inspected {
     pub recovery_entry_metadata: Option<Metadata>,
     /// Some client has the inode open, or the server has not been up long enough to know.
     pub referenced: bool,
+    /// Every present client has sent a ping within this time. One may have opened any inode since.
+    pub report_lag: Duration,
     /// The advisory locks that are held or waited for at `replica_state.committed`.
     pub locks: Vec<AdvisoryLockId>,
     /// The clients that have advisory locks on the inode, and from which the server has long heard nothing.

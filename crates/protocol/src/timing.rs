@@ -83,8 +83,20 @@ pub const READ_ONLY_DEAF_MAX: Duration = millis(500);
 /// Read-only clients get no grant on an inode for at least this long after a writer has asked for its lock or released it.
 /// That outlasts any pause between two of the writer's tries.
 pub const WRITERS_FIRST_FOR: Duration = secs(3);
-/// How long a silent client keeps its unlinked files and its file locks.
-pub const OPEN_REF_LEASE: Duration = secs(6);
+/// The longest time between two of a client's pings. Any change to its open references goes with the next.
+pub const PING_GAP_MAX: Duration = LEASE_MAX.checked_div(PINGS_PER_LEASE).unwrap();
+/// How long a client may be paused or cut off, and still keep its unlinked files and its file locks.
+pub const SILENT_CLIENT_MAX: Duration = secs(6);
+/// How long those last after a server has last heard from their client.
+pub const OPEN_REF_LEASE: Duration = outlasting(SILENT_CLIENT_MAX.saturating_add(PING_GAP_MAX));
+/// A server that has not run for this long was paused, and could not have heard its clients.
+pub const SERVER_PAUSE_MIN: Duration = secs(1);
+/// A file that is opened this soon after a lookup has found it is kept, even if it has lost its name in between.
+pub const OPEN_WITHIN: Timeout = Timeout::new(750, 6);
+/// An orphan is collected only once every client has sent a ping this long after the last name went.
+pub const OPEN_REPORTED_WITHIN: Duration = outlasting(OPEN_WITHIN.least.saturating_add(PING_GAP_MAX));
+/// The longest that a client whose pings lag can hold that up.
+pub const REPORT_LAG_MAX: Duration = secs(60);
 
 // Sessions and the failure detector.
 
@@ -402,6 +414,8 @@ const _: () = {
     assert!(ms(outlasting(LEASE_MAX)) < ms(GC_GRACE.least));
     assert!(ms(GC_GRACE.least) + (SET_SIZE as u128 - 1) * ms(GC_STAGGER) < ms(FREED_WITHIN));
     assert!(ms(FREED_WITHIN) < ms(ROOM_WAIT_MAX));
+    // Clients that ping on time do not make an orphan wait for a second grace period.
+    assert!(ms(OPEN_REPORTED_WITHIN) + ms(PING_GAP_MAX) + ms(REPLICA_IDLE_TICK) < ms(GC_GRACE.least));
     // A call is traced from its first tick, and an ordinary tick is not taken for a stopped process.
     assert!(ms(TRACE_AFTER) <= ms(LEADER_TICK) && ms(LEADER_TICK) < ms(TICK_GAP_MAX));
     // A server explains a wait for a lock before the call counts as slow.

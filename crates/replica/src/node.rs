@@ -101,6 +101,7 @@ impl Node {
     /// Reads the clock, and returns any error that a healing task has met. Call it before each piece of work.
     pub(crate) fn wake(&mut self) -> Result<()> {
         self.now = self.clock.now();
+        self.sessions.note_running(self.now);
         self.failure.take().map_or(Ok(()), Err)
     }
 

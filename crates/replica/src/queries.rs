@@ -74,6 +74,7 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
         metadata,
         recovery_entry_metadata,
         referenced: cx.sessions.may_be_referenced(inode, cx.now),
+        report_lag: cx.sessions.report_lag(cx.now),
         absent: locks
             .iter()
             .map(|lock| lock.client)

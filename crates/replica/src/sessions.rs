@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sixfold_protocol::access::CredentialPrefix;
@@ -17,7 +18,10 @@ use sixfold_protocol::machine::LinkId;
 use sixfold_protocol::message::{HeldAdvisoryLocks, Hello, Lease};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Answer;
-use sixfold_protocol::timing::{ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, SILENCE_MAX, outlasting};
+use sixfold_protocol::timing::{
+    ACTIVITY_REPORT_EVERY, LEASE_MAX, OPEN_REF_LEASE, PING_GAP_MAX, REPORT_LAG_MAX, SERVER_PAUSE_MIN,
+    SILENCE_MAX, outlasting,
+};
 use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, VolumeId};
 
 /// The client of each open session. The server's home reads this from its own thread.
@@ -35,6 +39,12 @@ pub(crate) struct Sessions {
     volume: VolumeId,
     server: ServerId,
     started_at: Instant,
+    /// When the server last ran.
+    ran_at: Instant,
+    /// By then the clients from before a restart have had their time to come back.
+    knows_all_at: Instant,
+    /// At the last tick, the earliest of the present clients' [`Session::pinged_at`].
+    reported_through: Instant,
     by_link: BTreeMap<LinkId, Session>,
     open: OpenSessions,
     open_refs: BTreeSet<(InodeId, LinkId)>,
@@ -49,6 +59,10 @@ struct Session {
     state: State,
     /// When anything last came from the client. Its pings may be queued behind its own log entries.
     heard_at: Instant,
+    /// When the client sent its latest ping, by this server's clock.
+    pinged_at: Instant,
+    /// The same by the client's clock.
+    ping_stamp: Option<Instant>,
     /// By then every lease that the session has been given is over.
     expires_at: Instant,
     /// The inodes that the client has open. A hash table would keep its largest size after they were closed.
@@ -76,6 +90,12 @@ impl Session {
         now - self.heard_at < OPEN_REF_LEASE
     }
 
+    /// A ping that arrives later after the last one than it was sent has been queued, and is news only as of its sending.
+    fn note_ping(&mut self, stamp: Instant, now: Instant) {
+        let gap = self.ping_stamp.replace(stamp).map(|last| outlasting(stamp - last));
+        self.pinged_at = gap.map_or(now, |gap| self.pinged_at + gap.min(now - self.pinged_at));
+    }
+
     fn stop_awaiting(&mut self) -> BTreeSet<InodeId> {
         self.awaited_locks.clear();
         std::mem::take(&mut self.awaited)
@@ -85,7 +105,33 @@ impl Session {
 impl Sessions {
     pub(crate) fn new(volume: VolumeId, server: ServerId, evictions_max: usize, started_at: Instant) -> Self {
         let (by_link, open, open_refs, closed, evicted) = Default::default();
-        Self { volume, server, started_at, by_link, open, open_refs, closed, evicted, evictions_max }
+        let (ran_at, knows_all_at, reported_through) = (started_at, started_at + OPEN_REF_LEASE, started_at);
+        Self {
+            volume,
+            server,
+            started_at,
+            ran_at,
+            knows_all_at,
+            reported_through,
+            by_link,
+            open,
+            open_refs,
+            closed,
+            evicted,
+            evictions_max,
+        }
+    }
+
+    /// Takes a pause of this server out of its clients' silence. Call it whenever the server has read the clock.
+    pub(crate) fn note_running(&mut self, now: Instant) {
+        let ran_at = std::mem::replace(&mut self.ran_at, now);
+        let pause = now - ran_at;
+        if pause >= SERVER_PAUSE_MIN {
+            self.by_link.values_mut().for_each(|session| session.heard_at = session.heard_at + pause);
+            if ran_at < self.knows_all_at {
+                self.knows_all_at = self.knows_all_at + pause;
+            }
+        }
     }
 
     /// Says why a hello must be refused, if it must.
@@ -114,6 +160,8 @@ impl Sessions {
             hello,
             state,
             heard_at,
+            pinged_at: now,
+            ping_stamp: None,
             expires_at,
             referenced,
             awaited,
@@ -153,6 +201,7 @@ impl Sessions {
         else {
             return false;
         };
+        session.note_ping(lease.from, now);
         session.expires_at = session.expires_at.max(now + outlasting(lease.lasts));
         true
     }
@@ -173,6 +222,9 @@ impl Sessions {
         for session in self.by_link.values_mut().filter(|session| !session.is_present(now)) {
             self.closed.extend(session.stop_awaiting());
         }
+        // The clients inside servers open no files.
+        let openers = self.by_link.values().filter(|it| it.hello.host.is_none() && it.is_present(now));
+        self.reported_through = openers.map(|session| session.pinged_at).min().unwrap_or(now);
         self.links(|session| match session.state {
             State::Closed => !session.is_present(now),
             State::Waiting | State::Open => now - session.heard_at >= SILENCE_MAX,
@@ -281,11 +333,16 @@ impl Sessions {
 
     /// Clients that were here before a restart get as long to come back as they would have had without it.
     fn knows_all_clients(&self, now: Instant) -> bool {
-        now - self.started_at >= OPEN_REF_LEASE
+        now >= self.knows_all_at
     }
 
     pub(crate) fn may_be_referenced(&self, inode: InodeId, now: Instant) -> bool {
         !self.knows_all_clients(now) || self.openers(inode, now).next().is_some()
+    }
+
+    /// See [`Inspected::report_lag`](sixfold_protocol::query::Inspected::report_lag).
+    pub(crate) fn report_lag(&self, now: Instant) -> Duration {
+        (now - self.reported_through).clamp(PING_GAP_MAX, REPORT_LAG_MAX)
     }
 
     pub(crate) fn is_absent(&self, client: ClientId, now: Instant) -> bool {

@@ -20,6 +20,7 @@ use sixfold_fs::ops::{CollectOrphan, Hold, RevokeFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
+use sixfold_protocol::timing::OPEN_REPORTED_WITHIN;
 use sixfold_protocol::{InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
 use sixfold_replica::{Abandoned, Collector, View};
 
@@ -89,7 +90,7 @@ impl GarbageCollector {
         self.allowance.spend_on(inode, intents.len() + records.len(), step).await
     }
 
-    async fn collect(&self, Abandoned { inode, then, now }: &Abandoned, views: &[View]) -> u64 {
+    async fn collect(&self, Abandoned { inode, then, now, watched_for }: &Abandoned, views: &[View]) -> u64 {
         let (client, inode) = (&self.client, *inode);
         let (before, after) = (state(inode, then), state(inode, now));
         let (mut done, mut steps) = (0, Vec::new());
@@ -108,7 +109,11 @@ impl GarbageCollector {
             return done;
         }
         // A client's open reference may have reached only some of the servers, so any one of them can keep the file.
-        if stays_nameless(&before, &after) && !now.referenced && peers().all(|view| !view.referenced) {
+        // Or it may have reached none yet, if that client is paused or its link is slow.
+        let is_closed = |it: &Inspected| {
+            !it.referenced && it.report_lag <= watched_for.saturating_sub(OPEN_REPORTED_WITHIN)
+        };
+        if stays_nameless(&before, &after) && is_closed(now) && peers().all(is_closed) {
             let was_born = after.life != Life::Unborn;
             steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(inode, was_born)));
         }

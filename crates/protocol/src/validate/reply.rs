@@ -133,6 +133,7 @@ fn inspected<P: Payloads>(
         metadata: committed,
         recovery_entry_metadata,
         referenced: _,
+        report_lag: _,
         locks: _,
         absent: _,
         given_up: _,

@@ -65,6 +65,17 @@ pub struct Abandoned {
     pub then: Inspected,
     /// Its second inspection.
     pub now: Inspected,
+    /// The time since the first inspection, or since the earliest one that showed the same version.
+    pub watched_for: Duration,
+}
+
+/// An inode's first inspection.
+struct Watch {
+    /// When its wait began.
+    since: Instant,
+    inspection: Inspected,
+    /// When an inspection first showed this version.
+    first_seen_at: Instant,
 }
 
 fn inodes_of(batch: &[Abandoned]) -> Vec<InodeId> {
@@ -74,8 +85,7 @@ fn inodes_of(batch: &[Abandoned]) -> Vec<InodeId> {
 /// The inodes that have had one inspection, and wait for the next.
 struct Queue {
     collector: Arc<dyn Collector>,
-    /// By inode, when its wait began and what the inspection showed.
-    inspections: BTreeMap<InodeId, (Instant, Inspected)>,
+    inspections: BTreeMap<InodeId, Watch>,
     /// Ordered by the start of the wait and not its end, because an overload lengthens the grace period meanwhile.
     order: BTreeSet<(Instant, InodeId)>,
     /// How far the queue has read through the inodes that were unsettled before this server started.
@@ -115,36 +125,39 @@ impl Queue {
             if self.collector.will_free_space(inode, &inspection) {
                 local.expect_room();
             }
-            self.insert(local, inode, since, inspection);
+            self.insert(local, inode, Watch { since, inspection, first_seen_at: since });
         }
         Ok(())
     }
 
     fn inspect_again(&mut self, local: &mut Local, inode: InodeId) -> Result<Option<Abandoned>> {
-        let then = self.remove(inode).expect("an inode in the order has had an inspection");
+        let Watch { inspection: then, first_seen_at, .. } =
+            self.remove(inode).expect("an inode in the order has had an inspection");
         local.stats().gc_inspections += 1;
         let now = local.inspect(inode)?;
         let is_abandoned = now.replica_state.partial || self.collector.is_abandoned(inode, &then, &now);
-        let is_at_rest = !is_abandoned && then.replica_state == now.replica_state;
-        let abandoned = is_abandoned.then(|| Abandoned { inode, then, now: now.clone() });
-        if !(is_at_rest && local.await_close(inode, &now.locks)) {
-            self.insert(local, inode, local.now(), now);
+        let (is_unchanged, since) = (then.replica_state == now.replica_state, local.now());
+        let watched_for = since - first_seen_at;
+        let abandoned = is_abandoned.then(|| Abandoned { inode, then, now: now.clone(), watched_for });
+        if is_abandoned || !is_unchanged || !local.await_close(inode, &now.locks) {
+            let first_seen_at = if is_unchanged { first_seen_at } else { since };
+            self.insert(local, inode, Watch { since, inspection: now, first_seen_at });
         }
         Ok(abandoned)
     }
 
-    fn insert(&mut self, local: &Local, inode: InodeId, since: Instant, inspection: Inspected) {
+    fn insert(&mut self, local: &Local, inode: InodeId, watch: Watch) {
         let before_us =
             inode.group().homes().into_iter().take_while(|slot| *slot != local.peering().id().slot());
-        let since = since + GC_STAGGER * before_us.count() as u32;
+        let since = watch.since + GC_STAGGER * before_us.count() as u32;
         self.order.insert((since, inode));
-        self.inspections.insert(inode, (since, inspection));
+        self.inspections.insert(inode, Watch { since, ..watch });
     }
 
-    fn remove(&mut self, inode: InodeId) -> Option<Inspected> {
-        let (since, inspection) = self.inspections.remove(&inode)?;
-        self.order.remove(&(since, inode));
-        Some(inspection)
+    fn remove(&mut self, inode: InodeId) -> Option<Watch> {
+        let watch = self.inspections.remove(&inode)?;
+        self.order.remove(&(watch.since, inode));
+        Some(watch)
     }
 }
 

@@ -157,6 +157,7 @@ impl Rig {
             recovery_entry_metadata: replica_state.recovery_entry.then_some(prepared),
             metadata: Metadata::initial(inode),
             referenced: false,
+            report_lag: Duration::ZERO,
             locks: Vec::new(),
             absent: Vec::new(),
             given_up: Vec::new(),

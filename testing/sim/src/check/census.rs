@@ -171,6 +171,7 @@ mod tests {
                 metadata,
                 recovery_entry_metadata: None,
                 referenced: false,
+                report_lag: Default::default(),
                 locks: vec![],
                 absent: vec![],
                 given_up: vec![],

@@ -372,25 +372,6 @@ fn the_rmdir_of_a_name_that_always_leads_to_an_empty_directory_succeeds() {
     });
 }
 
-/// A machine may be silent for 6 s before it loses its open files.
-#[test]
-#[ignore = "known issue: known-B10"]
-fn a_file_that_has_just_been_opened_outlives_its_name_and_a_pause_of_five_seconds() {
-    on_cases(10, |seed| {
-        let mut farm = Farm::new(seed);
-        let (file, mounts) = (farm.make_file(), farm.mounts(2));
-        farm.call(mounts[0], async move |client| client.append(file, LINE).await);
-        farm.pass_some_of(SECOND);
-        let _open = farm.client(mounts[0]).open(file);
-        farm.call(mounts[0], async move |client| client.stat(file).await);
-        farm.world.pause(mounts[0]);
-        farm.call(mounts[1], async |client| client.unlink(InodeId::ROOT, "file".into()).await);
-        farm.pass(5 * SECOND + SECOND / 4);
-        farm.world.resume(mounts[0]);
-        farm.attempt(mounts[0], async move |client| client.read(file, 0, LINE.len()).await).map(drop)
-    });
-}
-
 /// A reader begins a recovery on four servers, as one does whose other two connections are a moment late. One of the four begins a
 /// repair just before it is asked for its promise. Then nothing is amiss any more. Seed 5016566 met this with no fault at all.
 #[test]

@@ -6,6 +6,7 @@ mod failover;
 mod known_faults;
 mod lock_moves;
 mod rebuilds;
+mod pauses;
 mod recalls;
 mod streams;
 

@@ -174,7 +174,6 @@ fn a_stat_of_a_busy_directory_takes_under_a_second() {
 
 /// The machine is never silent. It is the servers that do not listen, as when their host is suspended.
 #[test]
-#[ignore = "known issue: names-7"]
 fn an_open_file_without_a_name_outlives_a_pause_of_all_servers() {
     let is_lost = |&seed: &u64| {
         let mut scene = Scene::new(seed);

@@ -1,0 +1,82 @@
+//! Pauses that must cost a mount neither its open files nor its file locks.
+
+use std::ops::Range;
+
+use sixfold_protocol::timing::SILENT_CLIENT_MAX;
+
+use super::*;
+
+impl Farm {
+    fn read_line(&mut self, node: NodeId, file: InodeId) -> Bytes {
+        self.call(node, async move |client| client.read(file, 0, LINE.len()).await).0
+    }
+
+    fn unlink_file(&mut self, node: NodeId) {
+        self.call(node, async |client| client.unlink(InodeId::ROOT, "file".into()).await);
+    }
+}
+
+/// The servers have not heard of the `open` yet, because it goes with the next ping.
+#[test]
+fn a_file_that_has_just_been_opened_outlives_its_name_and_a_pause_of_five_seconds() {
+    for seed in 0..10 {
+        let mut farm = Farm::new(seed);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        farm.call(mounts[0], async move |client| client.append(file, LINE).await);
+        farm.pass_some_of(SECOND);
+        let _open = farm.client(mounts[0]).open(file);
+        farm.call(mounts[0], async move |client| client.stat(file).await);
+        farm.world.pause(mounts[0]);
+        farm.unlink_file(mounts[1]);
+        farm.pass(5 * SECOND + SECOND / 4);
+        farm.world.resume(mounts[0]);
+        assert_eq!(farm.read_line(mounts[0], file), LINE);
+    }
+}
+
+/// The `open` is told of behind a write that takes 20 s to send.
+#[test]
+fn a_file_that_is_opened_behind_a_slow_write_outlives_its_name() {
+    let mut farm = Farm::new(1);
+    let (file, mounts) = (farm.make_file(), farm.mounts(2));
+    let large = farm.make(async |client| create(&client, InodeId::ROOT, "large", Kind::File).await);
+    farm.call(mounts[1], async move |client| client.append(file, LINE).await);
+    farm.world.network.limit_uplink(mounts[0], 125_000);
+    let _write =
+        farm.begin(mounts[0], async move |client| client.write(large, 0, vec![1; 1_000_000].into()).await);
+    farm.pass(SECOND);
+    let _open = farm.client(mounts[0]).open(file);
+    farm.unlink_file(mounts[1]);
+    farm.pass(30 * SECOND);
+    assert_eq!(farm.read_line(mounts[0], file), LINE);
+}
+
+/// Pauses `nodes`, or else the mount, while that has a locked file open which has no name.
+fn keeps_file_and_lock(seed: u64, nodes: Option<Range<NodeId>>, pause: Duration) {
+    let mut farm = Farm::new(seed);
+    let (file, mounts) = (farm.make_file(), farm.mounts(2));
+    let _open = farm.client(mounts[0]).open(file);
+    assert!(farm.try_lock(mounts[0], file));
+    farm.call(mounts[0], async move |client| client.append(file, LINE).await);
+    farm.unlink_file(mounts[0]);
+    farm.pass(10 * SECOND);
+    farm.pass_some_of(10 * SECOND);
+    let nodes = nodes.unwrap_or(mounts[0]..mounts[0] + 1);
+    nodes.clone().for_each(|node| farm.world.pause(node));
+    farm.pass(pause);
+    nodes.for_each(|node| farm.world.resume(node));
+    farm.pass(10 * SECOND);
+    assert_eq!(farm.read_line(mounts[0], file), LINE, "seed {seed}");
+    assert!(!farm.try_lock(mounts[1], file), "seed {seed}");
+}
+
+/// The silence that the servers see begins at the last ping before the pause.
+#[test]
+fn a_mount_that_is_paused_for_almost_six_seconds_keeps_its_open_file_and_its_lock() {
+    (0..20).for_each(|seed| keeps_file_and_lock(seed, None, SILENT_CLIENT_MAX - 50 * MILLISECOND));
+}
+
+#[test]
+fn a_mount_that_waits_out_a_pause_of_all_servers_keeps_its_open_file_and_its_lock() {
+    (0..20).for_each(|seed| keeps_file_and_lock(seed, Some(0..SET_SIZE), (7 + 3 * seed as u32) * SECOND));
+}

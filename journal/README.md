@@ -167,3 +167,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-xfs-false-enospc](bug-xfs-false-enospc.md) | Small XFS disks gave a false `ENOSPC` |
 | [bug-writes-crowd-out-pings](bug-writes-crowd-out-pings.md) | A mount's own writes cost it its open files, its file locks and its connections |
 | [bug-pause-deletes-open-file](bug-pause-deletes-open-file.md) | A pause of the servers, or a short one of the mount, deleted an open file |
+| [bug-cache-outgrows-its-limit](bug-cache-outgrows-its-limit.md) | The cache held up to 256 times what it counted |
+| [bug-readers-starve-truncation](bug-readers-starve-truncation.md) | Readers starved the truncation of a large sparse file |

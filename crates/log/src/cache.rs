@@ -18,6 +18,10 @@ use crate::StateMachine;
 
 /// What an item costs in memory besides its key and value.
 const ITEM_OVERHEAD: usize = 128;
+/// What a range of stripes costs in a set, whose tree is about half full.
+const RANGE_BYTES: usize = 40;
+/// The metadata is held encoded and decoded, and once more as it was last committed.
+const METADATA_COPIES: usize = 3;
 
 #[derive(Clone, Default)]
 pub(crate) struct Cache<S> {
@@ -36,8 +40,12 @@ pub(crate) struct Cache<S> {
     items: BTreeMap<Key, Bytes>,
     /// Keys that are known. Those not in `items` are absent.
     known_keys: RangeSet<Key>,
-    /// Roughly the memory in use.
-    pub(crate) bytes: usize,
+    /// Roughly the memory of `items` and `known_keys`.
+    item_bytes: usize,
+    /// The length of all the runs in `stripes`.
+    stripe_bytes: usize,
+    /// At least the bytes that have been cut off those runs. A run is a slice, and keeps its whole buffer alive.
+    slack_bytes: usize,
 }
 
 impl<S: StateMachine> Cache<S> {
@@ -71,11 +79,29 @@ impl<S: StateMachine> Cache<S> {
         self.version == Version::ZERO && self.metadata == Metadata::default()
     }
 
-    /// Forgets all items, and all stripes but `kept`.
-    pub(crate) fn shed(&mut self, kept: Range<u64>) {
+    /// Roughly the memory in use.
+    pub(crate) fn bytes(&self) -> usize {
+        let rest = self.metadata.state.len() * METADATA_COPIES + self.known_stripes.len() * RANGE_BYTES;
+        self.stripe_bytes + self.slack_bytes + self.item_bytes + self.allocation_bytes() + rest
+    }
+
+    /// The part of that which records where the holes are.
+    pub(crate) fn allocation_bytes(&self) -> usize {
+        (self.allocated.len() + self.known_allocation.len()) * RANGE_BYTES
+    }
+
+    /// Forgets all items, all stripes but `kept`, and where the holes are unless it `keeps_allocation`.
+    pub(crate) fn shed(&mut self, kept: Range<u64>, keeps_allocation: bool) {
+        self.forget_stripes(0..kept.start);
+        self.forget_stripes(kept.end..u64::MAX);
         let old = std::mem::take(self);
         *self = Self::with_state(old.version, old.metadata, old.state);
-        old.stripes.within(kept).for_each(|(first, bytes)| self.write_stripes(first, bytes));
+        old.stripes.spans().for_each(|span| self.known_stripes.insert(span));
+        (self.stripes, self.stripe_bytes, self.slack_bytes) =
+            (old.stripes, old.stripe_bytes, old.slack_bytes);
+        if keeps_allocation {
+            (self.allocated, self.known_allocation) = (old.allocated, old.known_allocation);
+        }
     }
 
     /// Forgets these stripes, and nothing else.
@@ -111,22 +137,40 @@ impl<S: StateMachine> Cache<S> {
         out.into()
     }
 
+    /// `bytes` must have their buffer to themselves.
     pub(crate) fn write_stripes(&mut self, first: u64, bytes: Bytes) {
-        self.bytes += bytes.len();
+        self.stripe_bytes += bytes.len();
         self.punch(first..first + (bytes.len() / STRIPE) as u64);
         self.stripes.insert(first, bytes);
     }
 
     pub(crate) fn punch(&mut self, stripes: Range<u64>) {
-        self.bytes -= self.stripes.within(stripes.clone()).map(|(_, run)| run.len()).sum::<usize>();
+        for (first, removed) in self.stripes.within(stripes.clone()) {
+            let is_whole_run =
+                self.stripes.by_first_stripe().get(&first).map(Bytes::len) == Some(removed.len());
+            self.stripe_bytes -= removed.len();
+            self.slack_bytes += if is_whole_run { 0 } else { removed.len() };
+        }
         self.stripes.remove(stripes.clone());
         self.known_stripes.insert(stripes);
+        self.trim_slack();
     }
 
     pub(crate) fn fill_stripes(&mut self, first: u64, bytes: Bytes) {
         let offset = |stripe: u64| (stripe - first) as usize * STRIPE;
         for gap in self.gaps(first..first + (bytes.len() / STRIPE) as u64) {
-            self.write_stripes(gap.start, bytes.slice(offset(gap.start)..offset(gap.end)));
+            let part = bytes.slice(offset(gap.start)..offset(gap.end));
+            let own = if part.len() == bytes.len() { part } else { Bytes::copy_from_slice(&part) };
+            self.write_stripes(gap.start, own);
+        }
+    }
+
+    /// Gives each run a buffer of its own, once that copies less than has been cut off since the last time.
+    fn trim_slack(&mut self) {
+        if self.slack_bytes > self.stripe_bytes {
+            self.stripes =
+                self.stripes.iter().map(|(first, run)| (first, Bytes::copy_from_slice(run))).collect();
+            self.slack_bytes = 0;
         }
     }
 
@@ -182,25 +226,26 @@ impl<S: StateMachine> Cache<S> {
     pub(crate) fn write_item(&mut self, key: Key, value: Option<Bytes>) {
         if !self.known_keys.contains(&key) {
             self.known_keys.insert(key.clone()..key.next());
-            self.bytes += ITEM_OVERHEAD;
+            self.item_bytes += 2 * key.0.len() + ITEM_OVERHEAD;
         }
-        let cost = |value: &Bytes| value.len() + ITEM_OVERHEAD;
-        self.bytes += value.as_ref().map_or(0, cost);
+        let overhead = key.0.len() + ITEM_OVERHEAD;
+        let cost = |value: &Bytes| value.len() + overhead;
+        self.item_bytes += value.as_ref().map_or(0, cost);
         let old = match value {
             Some(value) => self.items.insert(key, value),
             None => self.items.remove(&key),
         };
-        self.bytes -= old.as_ref().map_or(0, cost);
+        self.item_bytes -= old.as_ref().map_or(0, cost);
     }
 
     pub(crate) fn fill_items(&mut self, start: Key, page: Page) {
         for (key, value) in page.items.into_iter().filter(|(key, _)| !self.known_keys.contains(key)) {
-            self.bytes += value.len() + ITEM_OVERHEAD;
+            self.item_bytes += key.0.len() + value.len() + ITEM_OVERHEAD;
             self.items.insert(key, value);
         }
         if start < page.end {
+            self.item_bytes += start.0.len() + page.end.0.len() + ITEM_OVERHEAD;
             self.known_keys.insert(start..page.end);
-            self.bytes += ITEM_OVERHEAD;
         }
     }
 }

@@ -61,6 +61,14 @@ impl<'a> Source<'a> {
     }
 }
 
+/// The calls that have yet to run on a cache.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Awaits {
+    Nothing,
+    Reads,
+    Write,
+}
+
 struct Fetch {
     serial: u64,
     at: Version,
@@ -269,19 +277,29 @@ impl Fetches {
     }
 
     /// Empties a cache that has outgrown `limit`, except for what a reader that is not idle will want next.
+    ///
+    /// A truncation or a hole takes many fetches to count the stripes that it frees. So while the cache `awaits` a write,
+    /// what those have brought is kept, or the readers' data would push it out again and again.
     pub(super) fn shed<S: StateMachine>(
         &mut self,
         cache: &mut Cache<S>,
         limit: usize,
         is_idle: bool,
-        has_calls: bool,
+        awaits: Awaits,
     ) {
         if is_idle {
             self.streak = FILE_BYTES_MAX..FILE_BYTES_MAX;
         }
         // A waiting call may need the results of several fetches at once.
-        if cache.bytes > limit + if has_calls { 2 * READ_AHEAD_MAX as usize } else { 0 } {
-            cache.shed(stripes_of(self.streak.end..self.streak.end.saturating_add(READ_AHEAD_MAX)));
+        let for_calls = 2 * READ_AHEAD_MAX as usize;
+        let allowance = match awaits {
+            Awaits::Nothing => 0,
+            Awaits::Reads => for_calls,
+            Awaits::Write => for_calls + cache.allocation_bytes(),
+        };
+        if cache.bytes() > limit + allowance {
+            let ahead = stripes_of(self.streak.end..self.streak.end.saturating_add(READ_AHEAD_MAX));
+            cache.shed(ahead, awaits == Awaits::Write);
             // A fetch of an older version would now fill gaps that this client's own writes used to cover.
             self.under_way.retain(|fetch| fetch.at == cache.version);
         }

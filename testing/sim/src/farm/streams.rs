@@ -1,6 +1,7 @@
 //! A mount that reads streams as fast as its link allows, and the small calls beside them.
 
 mod bad_disks;
+mod caches;
 mod writers;
 
 use super::*;

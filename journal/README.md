@@ -169,3 +169,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-pause-deletes-open-file](bug-pause-deletes-open-file.md) | A pause of the servers, or a short one of the mount, deleted an open file |
 | [bug-cache-outgrows-its-limit](bug-cache-outgrows-its-limit.md) | The cache held up to 256 times what it counted |
 | [bug-readers-starve-truncation](bug-readers-starve-truncation.md) | Readers starved the truncation of a large sparse file |
+| [bug-hung-disk-stops-reads](bug-hung-disk-stops-reads.md) | One hung disk made reads of a busy file hang for 100 s |

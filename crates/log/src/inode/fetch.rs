@@ -244,11 +244,15 @@ impl Fetches {
     ///
     /// It fails if too few servers can give the cache's version although the log `is_settled`. A fetch that has only
     /// been overtaken by this client's own entries is dropped, and its call asks again.
+    ///
+    /// Nor does it wait for a slow server because the others have moved on. A client that `has_lock` asks again for the
+    /// present version. One that reads under a lease knows no later version, and fails.
     pub(super) fn collect<S: StateMachine>(
         &mut self,
         cx: &mut Context,
         cache: &mut Cache<S>,
         is_settled: bool,
+        has_lock: bool,
     ) -> Result<(), Failed> {
         for mut fetch in std::mem::take(&mut self.under_way) {
             if fetch.fill(cache) {
@@ -260,6 +264,13 @@ impl Fetches {
             };
             let is_slow = fetch.hedge_at.is_some_and(|at| cx.now >= at)
                 && cx.is_overdue(HEDGE_AFTER, self.inode, sent_at);
+            if is_slow && fetch.is_left_to_the_slow() {
+                match has_lock {
+                    true if fetch.at != cache.version => fetch.start_again(cx, cache.version),
+                    true => {}
+                    false => return Err(Failed),
+                }
+            }
             if is_slow || !fetch.awaits(cx, self.inode) {
                 for slot in 0..SET_SIZE {
                     if matches!(fetch.asked[slot], Asked::Not) {
@@ -348,6 +359,23 @@ impl Fetch {
         slots[..servers].iter().for_each(|&slot| self.ask(cx, inode, slot));
     }
 
+    /// Whether enough servers have answered, but some of those no longer had the version.
+    fn is_left_to_the_slow(&self) -> bool {
+        let needed = if self.want.credit().is_some() { DATA_FRAGMENTS } else { 1 };
+        self.count_answers() >= needed && self.asked.iter().any(|asked| matches!(asked, Asked::InVain))
+    }
+
+    /// Forgets who has been asked, so that all can be asked together for the version `at`. That happens on their sessions,
+    /// where no later log entry can overtake the fetch. Each try gets twice as long, in case a slow server is needed.
+    fn start_again(&mut self, cx: &mut Context, at: Version) {
+        self.hedge_at = self.sent_at.replace(cx.now).map(|sent_at| cx.now + (cx.now - sent_at) * 2);
+        (self.serial, self.at, self.is_bulk, self.asked) = (cx.ids.serial(), at, false, Default::default());
+    }
+
+    fn count_answers(&self) -> usize {
+        self.asked.iter().filter(|asked| matches!(asked, Asked::Gave(_) | Asked::InVain)).count()
+    }
+
     /// Does nothing if the session has no credit left.
     fn ask(&mut self, cx: &mut Context, inode: InodeId, slot: usize) {
         let (serial, at, server) = (self.serial, self.at, inode.set().server(slot));
@@ -367,8 +395,7 @@ impl Fetch {
     /// If all of a stream's servers are slow, the client's own link is full, and more requests would only fill it
     /// further. So the two spare servers are asked only once two others have answered, in half the time so far.
     fn note_answer(&mut self, now: Instant) {
-        let answers = self.asked.iter().filter(|asked| matches!(asked, Asked::Gave(_) | Asked::InVain));
-        if answers.count() == DATA_FRAGMENTS - (SET_SIZE - DATA_FRAGMENTS) {
+        if self.count_answers() == DATA_FRAGMENTS - (SET_SIZE - DATA_FRAGMENTS) {
             self.hedge_at = self.hedge_at.or(self.sent_at.map(|sent_at| now + (now - sent_at)));
         }
     }

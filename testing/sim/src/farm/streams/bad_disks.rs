@@ -18,7 +18,6 @@ fn outcome(farm: &mut Farm, call: Program) -> (Option<Result<()>>, Duration) {
 }
 
 #[test]
-#[ignore = "known issue: log-3"]
 fn a_file_that_is_being_appended_to_can_be_read_while_one_disk_hangs() {
     let mut failures = Vec::new();
     for server in 0..SET_SIZE {
@@ -47,7 +46,6 @@ fn a_file_that_is_being_appended_to_can_be_read_while_one_disk_hangs() {
 }
 
 #[test]
-#[ignore = "known issue: log-3"]
 fn a_busy_directory_can_be_searched_while_one_disk_hangs() {
     let mut failures = Vec::new();
     for server in 0..SET_SIZE {

@@ -170,3 +170,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-cache-outgrows-its-limit](bug-cache-outgrows-its-limit.md) | The cache held up to 256 times what it counted |
 | [bug-readers-starve-truncation](bug-readers-starve-truncation.md) | Readers starved the truncation of a large sparse file |
 | [bug-hung-disk-stops-reads](bug-hung-disk-stops-reads.md) | One hung disk made reads of a busy file hang for 100 s |
+| [bug-recovery-awaits-dropped-promise](bug-recovery-awaits-dropped-promise.md) | A recovery held the lock for 3 s, waiting for a promise that had been dropped |

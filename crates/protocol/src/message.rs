@@ -390,6 +390,8 @@ pub enum InodeReply {
     Released,
     /// The promise for a recovery's epoch.
     Promised(GrantId, Box<Promise>),
+    /// The server cannot give that promise, because its copy is under repair.
+    CannotPromise(GrantId),
     /// This log entry, and all before it, are synced here.
     Accepted(Version),
     /// Answers the fetch with this number; `None` if the server does not have that version.

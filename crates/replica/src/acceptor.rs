@@ -330,7 +330,7 @@ impl Acceptor {
     }
 
     /// The first phase of a recovery: promises the lock's exclusive holder to accept nothing from before `epoch`, and
-    /// shows it the prepared entries. A request that cannot be granted gets no answer.
+    /// shows it the prepared entries. A request that is over a limit gets no answer.
     pub(crate) fn promise(
         &mut self,
         cx: &mut Context,
@@ -340,8 +340,12 @@ impl Acceptor {
         epoch: u64,
     ) -> Result<()> {
         let state = cx.replica_state(inode)?;
+        if state.partial {
+            cx.outbox.reply_about(link, inode, InodeReply::CannotPromise(grant));
+            return Ok(());
+        }
         let is_backed_up = self.unsynced.get(&inode).is_some_and(|unsynced| unsynced.len() >= UNSYNCED_MAX);
-        if epoch <= state.promised || is_backed_up || state.partial {
+        if epoch <= state.promised || is_backed_up {
             return Ok(());
         }
         if state == ReplicaState::default() && !self.admit_bare_promise(cx, link, inode)? {

@@ -157,6 +157,11 @@ impl Lock {
                     recovery.handle_promise(slot, id, *promise);
                 }
             }
+            InodeReply::CannotPromise(id) => {
+                if let Phase::Recovering(recovery) = &mut term.phase {
+                    recovery.handle_refusal(slot, id);
+                }
+            }
             reply => grants.handle_reply(slot, &reply),
         }
         // The read leases must be recalled before the pong that follows a revocation can lead to a renewal.

@@ -21,6 +21,8 @@ pub(super) struct Recovery {
     members: Members,
     /// The promises so far. `None` once the recovery entry has been sent.
     promises: Option<Box<Promises>>,
+    /// The members that have said that they cannot promise.
+    has_refused: [bool; SET_SIZE],
     /// When the requests for promises, or else the recovery entry, went out.
     sent_at: Instant,
     /// The last moment at which that is known to have been on its way.
@@ -46,7 +48,14 @@ impl Recovery {
         for (slot, grant) in (0..SET_SIZE).filter_map(|slot| Some((slot, members[slot]?))) {
             cx.sessions.send_about(inode, slot, InodeRequest::RequestPromise { grant, epoch });
         }
-        Ok(Self { epoch, members, promises: Some(Box::default()), sent_at: cx.now, in_transit_at: cx.now })
+        Ok(Self {
+            epoch,
+            members,
+            promises: Some(Box::default()),
+            has_refused: [false; SET_SIZE],
+            sent_at: cx.now,
+            in_transit_at: cx.now,
+        })
     }
 
     pub(super) fn members(&self) -> Members {
@@ -57,6 +66,10 @@ impl Recovery {
         if let Some(promises) = self.promises.as_mut().filter(|_| self.members[slot] == Some(grant)) {
             promises[slot] = Some(promise);
         }
+    }
+
+    pub(super) fn handle_refusal(&mut self, slot: usize, grant: GrantId) {
+        self.has_refused[slot] |= self.members[slot] == Some(grant);
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, inode: InodeId, grants: &Grants) -> Progress {
@@ -71,7 +84,9 @@ impl Recovery {
                 _ => Progress::Waiting,
             };
         };
-        let is_awaited = |(slot, _): (usize, _)| self.members[slot].is_some() && promises[slot].is_none();
+        let is_awaited = |(slot, _): (usize, _)| {
+            self.members[slot].is_some() && promises[slot].is_none() && !self.has_refused[slot]
+        };
         let expects_more = !is_stalled && grants.answering(cx).any(is_awaited);
         if expects_more && cx.now - self.sent_at < PROMISES_GRACE {
             return Progress::Waiting;

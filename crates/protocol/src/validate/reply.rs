@@ -42,7 +42,10 @@ fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
         InodeReply::Leased(given) => read_lease::<P>(given),
         InodeReply::RecallLease(recalled, _) => part(recalled),
         InodeReply::Recall(_, _) | InodeReply::WritersFirst(_) | InodeReply::Revoked(_) => Ok(()),
-        InodeReply::TicketTooOld(_, _) | InodeReply::Released | InodeReply::Accepted(_) => Ok(()),
+        InodeReply::TicketTooOld(_, _)
+        | InodeReply::Released
+        | InodeReply::CannotPromise(_)
+        | InodeReply::Accepted(_) => Ok(()),
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),
         InodeReply::Fetched(_, given) => given.iter().try_for_each(data),

@@ -90,6 +90,7 @@ forms! {
         7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>), 9 Accepted(0 version: Version),
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
         12 WritersFirst(0 term: TermId),
+        13 CannotPromise(0 grant: GrantId),
     }
     enum Waiter for message::Waiter { 0 Older, 1 Younger }
     struct Grant for message::Grant {

@@ -5,9 +5,10 @@
 mod failover;
 mod known_faults;
 mod lock_moves;
-mod rebuilds;
 mod pauses;
+mod rebuilds;
 mod recalls;
+mod recoveries;
 mod streams;
 
 use std::sync::mpsc::{self, Receiver};

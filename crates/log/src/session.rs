@@ -20,7 +20,7 @@ use sixfold_protocol::message::{
 };
 use sixfold_protocol::timing::{
     CLOSE_AFTER, CUT_OFF_AFTER, DRAINED_AFTER, FIRST_PONG_WITHIN, HANGS_AFTER, HOSTED_LEASE, LEASE_MAX,
-    OUTAGE_GRACE, PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER,
+    LIMPS_FROM, OUTAGE_GRACE, PROBE_AFTER, REAPPLY_AFTER, RECHECK_AFTER, RECONNECT_AFTER, SILENT_AFTER,
     SUSPECT_MORE_AFTER, Timeout, WITNESS_AFTER, surely_within,
 };
 use sixfold_protocol::validate::Invalid;
@@ -79,6 +79,8 @@ pub(crate) struct Session {
     window: Window,
     participation: Participation,
     disk_hangs: bool,
+    /// What a sync at this server takes with its round trip, as the last pong showed.
+    delay: Duration,
     /// Why the server last turned this client away.
     rejected: Option<String>,
     space: Option<Space>,
@@ -397,6 +399,13 @@ impl Sessions {
         self.answering(set).filter(|session| !session.disk_hangs).count()
     }
 
+    /// Whether a server is full, or far slower than all others of its set.
+    pub(crate) fn is_limping(&self, server: ServerId) -> bool {
+        let others = server.set().servers().filter(|&other| other != server);
+        let slowest = others.map(|other| self[other].delay).max().unwrap_or_default();
+        !self[server].has_room() || self[server].delay > LIMPS_FROM.under(slowest)
+    }
+
     /// How long a timeout lasts for work that may need a set's disks, by the worst latency `since` the work began.
     pub(crate) fn allow(&self, timeout: Timeout, set: SetId, since: Instant) -> Duration {
         self.latency(set).for_work(timeout, since)
@@ -548,6 +557,7 @@ impl Sessions {
                 session.arrived_through = lease.from.min(now);
                 session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
                 (session.ticket_clock, session.disk_hangs) = (Some((ticket, now)), sync_age >= HANGS_AFTER);
+                session.delay = (now - lease.from).saturating_add(disk_time.max(sync_age));
                 if session.their_time(now) < Some(clock) {
                     session.clocks = Some((clock, now));
                 }

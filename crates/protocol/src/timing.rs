@@ -192,8 +192,11 @@ pub const TURN_MAX: Timeout = Timeout::new(300, 3);
 /// The limit on all phases of a recalled term together. Under high latency their own timeouts add up to more than the
 /// servers allow.
 pub const IN_THE_WAY_MAX: Duration = DEAF_MAX.saturating_sub(secs(1));
-/// How long grants that disagree wait for the rest, which usually make a recovery needless.
+/// How long a quorum of grants waits for the rest. Those usually make a recovery needless, and let a write do without
+/// any one disk.
 pub const GRANTS_GRACE: Timeout = Timeout::new(50, 2);
+/// A writer does not wait for the grant of a server that is slower than this, by the latency of the other five.
+pub const LIMPS_FROM: Timeout = Timeout::new(5, 2);
 /// The furthest that a client dates a ticket ahead, to make up for the time that its request takes to arrive.
 pub const TICKET_LEAD_MAX: Duration = secs(5);
 /// A call that has taken this long may be waiting for a server that has stopped.

@@ -7,7 +7,7 @@
 use sixfold_protocol::entry::ReplicaState;
 use sixfold_protocol::message::{InodeReply, InodeRequest, Lock, Mode, Waiter};
 use sixfold_protocol::timing::PROMPT_EVERY;
-use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version};
+use sixfold_protocol::{GrantId, InodeId, Instant, SET_SIZE, TermId, Ticket, Version, WRITE_QUORUM};
 
 use crate::engine::Context;
 
@@ -183,6 +183,18 @@ impl Grants {
     /// The grants of the servers that are answering.
     pub(super) fn answering<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (usize, &'a Held)> {
         self.held().filter(|(slot, _)| cx.session(self.inode, *slot).is_answering())
+    }
+
+    /// Whether a writer with five grants should wait a moment for the last. A log entry can commit only on servers that had
+    /// granted when it was sent, and one of the five may have a disk that is slow, hung or full.
+    pub(super) fn expects_sixth(&self, cx: &Context) -> bool {
+        let is_expected = |slot| {
+            let server = self.inode.set().server(slot);
+            self.get(slot).is_none() && cx.sessions[server].is_answering() && !cx.sessions.is_limping(server)
+        };
+        self.mode() == Mode::Exclusive
+            && self.held().count() == WRITE_QUORUM
+            && (0..SET_SIZE).any(is_expected)
     }
 
     pub(super) fn is_recalled(&self) -> bool {

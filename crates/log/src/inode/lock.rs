@@ -51,8 +51,8 @@ struct Asking {
     /// The metadata at each version that a grant has shown.
     metadata: Vec<(Version, Metadata)>,
     offers: Offers,
-    /// Since when there have been enough grants, but grants that disagree.
-    disagreeing_since: Option<Instant>,
+    /// Since when there have been enough grants, and the term has been waiting for the rest.
+    quorum_since: Option<Instant>,
 }
 
 /// What [`Lock::advance`] has brought about.
@@ -396,6 +396,10 @@ impl Asking {
         grants: &Grants,
         needs_recovery: bool,
     ) -> Option<Progress> {
+        let may_wait = !cx.is_overdue(GRANTS_GRACE, inode, *self.quorum_since.get_or_insert(cx.now));
+        if may_wait && grants.expects_sixth(cx) {
+            return None;
+        }
         let states: Vec<ReplicaState> = grants.leased(cx).map(|(_, held)| held.state).collect();
         // Blank logs have nothing to recover. A recovery would delete the inode, whose birth may be yet to come.
         let is_blank = states.iter().all(|state| state.partial || *state == ReplicaState::default());
@@ -411,8 +415,7 @@ impl Asking {
             return Some(Progress::Agreed { version, metadata, offers, is_committed, servers_know });
         }
         let all_in = grants.answering(cx).count() == SET_SIZE - cx.sessions.down(inode.set()).len();
-        (all_in || cx.is_overdue(GRANTS_GRACE, inode, *self.disagreeing_since.get_or_insert(cx.now)))
-            .then_some(Progress::Disagreed(grants.mode()))
+        (all_in || !may_wait).then_some(Progress::Disagreed(grants.mode()))
     }
 
     /// Deletion is final, so one server that has seen it committed is proof enough.

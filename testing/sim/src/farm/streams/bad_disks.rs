@@ -74,18 +74,28 @@ fn a_busy_directory_can_be_searched_while_one_disk_hangs() {
     );
 }
 
-/// An entry can commit only on its members, and a term's first entry has only the five that granted first.
-#[test]
-#[ignore = "known issue: log-6"]
-fn one_full_disk_holds_no_create_up() {
+/// An entry can commit only on its members, and a server with a bad disk is as quick as any to grant a new inode's lock.
+fn no_create_is_held_up(spoil: impl FnOnce(&mut Farm)) {
     let mut farm = Farm::new(1);
     let mount = farm.mounts(1)[0];
-    farm.world.drive(2).leave_only(0);
+    spoil(&mut farm);
     farm.pass(SECOND);
     for name in 0..20 {
         let make = async move |client| create(&client, InodeId::ROOT, name.to_string(), Kind::File).await;
         let took = farm.call(mount, make).1;
         assert!(took < SECOND, "create {name} took {took:?}");
+    }
+}
+
+#[test]
+fn one_full_disk_holds_no_create_up() {
+    no_create_is_held_up(|farm| farm.world.drive(2).leave_only(0));
+}
+
+#[test]
+fn one_slow_or_hung_disk_holds_no_create_up() {
+    for (server, sync) in (0..SET_SIZE).zip([2 * SECOND, 1000 * SECOND].into_iter().cycle()) {
+        no_create_is_held_up(|farm| farm.world.drive(server).slow_down(sync));
     }
 }
 

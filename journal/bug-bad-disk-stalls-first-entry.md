@@ -1,0 +1,12 @@
+# One slow, hung or full disk made creates and renames take 3 s
+
+**How it showed.** With one disk full, about four creates in ten took 3 s, though none waited with that server down. A slow or hung disk did the same.
+
+**Cause.** A lock term began at its fifth grant, and its first entry could commit only on those five servers. A server with a bad disk grants a quiet inode's lock as quickly as any, so the entry waited for `STALL_MAX`.
+
+**Fix.** A writer with five grants waits up to `GRANTS_GRACE` for the sixth. It does not wait for a server that is down, full, or over twice as slow as each of the others. That server is the one to do without, and a lock
+that goes round forty writers would otherwise wait for it forty times.
+
+**Cost.** A write lock takes as long as the slowest of six healthy servers, instead of the second slowest. That is at most 50 ms more on a set that is not overloaded.
+
+**Tests.** `one_full_disk_holds_no_create_up` and `one_slow_or_hung_disk_holds_no_create_up`, in the simulator.

@@ -12,9 +12,6 @@ use sixfold_protocol::message::{InodeRequest, Request};
 use sixfold_protocol::runs::Fragments;
 use sixfold_protocol::{GrantId, InodeId, SET_SIZE, ServerId, Version, code};
 
-/// An entry with a run of more stripes than this is too large to send twice, and carries no redundant fragments.
-const REDUNDANT_RUN_MAX: u64 = 15;
-
 pub(crate) enum Outgoing {
     Ready(Action),
     /// A server's share of a log entry: the fragments with this index.
@@ -36,7 +33,7 @@ pub(crate) struct Header {
 pub(crate) struct WholeEntry {
     header: Header,
     batch: Batch,
-    /// By index. The data fragments of a small entry go to two servers, and are encoded once.
+    /// By index. The data fragments go to two servers, and are encoded once.
     fragments: [OnceLock<Fragments>; SET_SIZE],
 }
 
@@ -72,8 +69,6 @@ impl WholeEntry {
             |index: usize| self.fragments[index].get_or_init(|| code::encode(runs, index)).clone();
         let redundancy = if is_recovery_entry {
             Redundancy::Whole(runs.clone())
-        } else if runs.spans().any(|span| span.end - span.start > REDUNDANT_RUN_MAX) {
-            Redundancy::None
         } else {
             Redundancy::in_ring(index, fragments)
         };

@@ -74,11 +74,11 @@ pub struct LogEntry {
 
 /// What lets a recovery decode a prepared entry from fewer than four servers.
 ///
-/// For a small entry, the four servers with data fragments form a ring, and each has the next one's fragments too. Any
+/// The four servers with data fragments form a ring, and each has the next one's fragments too. Any
 /// three servers of the six include one to three of the ring, so one of those has fragments that are not the three's own.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub enum Redundancy {
-    /// Nothing: this server has parity fragments, or the log entry is too large to send twice.
+    /// Nothing: this server has parity fragments.
     None,
     /// The fragments with the next index.
     Neighbour(Fragments),
@@ -90,7 +90,7 @@ pub enum Redundancy {
 }
 
 impl Redundancy {
-    /// What a small entry adds for the server that has the fragments with `index`. `fragments` gives those of any index.
+    /// What a log entry adds for the server that has the fragments with `index`. `fragments` gives those of any index.
     pub fn in_ring(index: usize, fragments: impl FnOnce(usize) -> Fragments) -> Self {
         match index + 1 {
             next @ ..DATA_FRAGMENTS => Self::Neighbour(fragments(next)),

@@ -131,7 +131,7 @@ impl<'a> Copies<'a> {
         let entry = self.holders().nth(KEEP_QUORUM - 1)?;
         let mut fragments: [Option<&Fragments>; SET_SIZE] = [None; SET_SIZE];
         for (slot, promise) in promises.iter().enumerate() {
-            // Three holders of a bulk entry need the fragments of a fourth server, which may not be a member.
+            // A large entry from an earlier release has no ring, and needs a fourth server, which may not be a member.
             let mut shares =
                 promise.iter().flat_map(|promise| promise.prepared.iter().chain(&promise.buffered));
             let Some(share) = shares.find(|share| share.version == entry.version) else { continue };

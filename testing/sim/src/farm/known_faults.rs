@@ -200,30 +200,6 @@ fn a_lock_moves_within_a_second_between_mounts_that_miss_different_servers() {
     });
 }
 
-/// The power fails while a write of 100 kB has reached three disks. Five servers come back, with all that they had synced.
-/// All five agree on the last acknowledged version, and the write in flight was never acknowledged.
-#[test]
-#[ignore = "known issue: known-B2"]
-fn five_servers_that_are_back_after_a_power_cut_can_read_a_file_that_was_being_written() {
-    on_cases(SET_SIZE as u64, |dead| {
-        let mut farm = Farm::new(0);
-        let (file, writer) = (farm.make_file(), farm.mounts(1)[0]);
-        farm.call(writer, async move |client| client.write(file, 0, Bytes::from_static(&MEGABYTE)).await);
-        farm.call(writer, async move |client| client.append(file, LINE).await);
-        farm.pass(2 * SECOND);
-        farm.world.trap = Some(Trap { bait: Bait::LogEntry, spared: 3 });
-        farm.begin(writer, async move |client| {
-            client.append(file, Bytes::from_static(&MEGABYTE[..100_000])).await
-        });
-        farm.pass(20 * MILLISECOND);
-        (0..SET_SIZE).chain([writer]).for_each(|node| farm.world.stop(node, Stop::PowerCut));
-        (0..SET_SIZE).filter(|server| *server != dead as usize).for_each(|server| farm.world.start(server));
-        farm.pass(60 * SECOND);
-        let reader = farm.mounts(1)[0];
-        farm.attempt(reader, async move |client| client.read(file, 0, 100).await).map(drop)
-    });
-}
-
 /// `replacers` mounts keep renaming new files over one name, and `exchangers` keep exchanging it with names of their own.
 fn contend(replacers: (usize, Locking), exchangers: (usize, Locking)) {
     on_cases(4, |seed| {

@@ -42,3 +42,35 @@ fn a_recovery_does_not_wait_for_the_promise_of_a_server_that_was_repairing() {
         assert!(took < SECOND, "another mount's append took {took:.2?}");
     }
 }
+
+/// The power fails while a write of 100 kB has reached three disks. Then the servers that are not `dead` come back, with all
+/// that they had synced. The write was never acknowledged, but they cannot know that.
+fn is_readable_after_a_power_cut_without(dead: &[NodeId]) {
+    let mut farm = Farm::new(0);
+    let (file, writer) = (farm.make_file(), farm.mounts(1)[0]);
+    farm.call(writer, async move |client| client.write(file, 0, vec![7; 1_000_000].into()).await);
+    farm.call(writer, async move |client| client.append(file, LINE).await);
+    farm.pass(2 * SECOND);
+    farm.world.trap = Some(Trap { bait: Bait::LogEntry, spared: 3 });
+    farm.begin(writer, async move |client| client.append(file, vec![7; 100_000].into()).await);
+    farm.pass(20 * MILLISECOND);
+    // With two dead, only those lose their power. A third that had restarted might have lost the write.
+    let is_cut = |server: &NodeId| dead.len() == 1 || dead.contains(server);
+    (0..SET_SIZE).filter(is_cut).chain([writer]).for_each(|node| farm.world.stop(node, Stop::PowerCut));
+    (0..SET_SIZE).filter(|server| !dead.contains(server)).for_each(|server| farm.world.start(server));
+    farm.pass(60 * SECOND);
+    let reader = farm.mounts(1)[0];
+    assert_eq!(farm.call(reader, async move |client| client.read(file, 0, LINE.len()).await).0, LINE);
+}
+
+#[test]
+fn five_servers_that_are_back_after_a_power_cut_can_read_a_file_that_was_being_written() {
+    (0..SET_SIZE).for_each(|dead| is_readable_after_a_power_cut_without(&[dead]));
+}
+
+#[test]
+fn four_servers_can_read_a_file_whose_writer_died_with_the_other_two() {
+    for first in 0..SET_SIZE {
+        (0..first).for_each(|second| is_readable_after_a_power_cut_without(&[first, second]));
+    }
+}

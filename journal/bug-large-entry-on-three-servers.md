@@ -10,6 +10,9 @@ it, or with two silent ones, it may have been on five. A home that merged small 
 **Cost.** A large write sends 2.5 times its size instead of 1.5 times, so a mount whose link is the limit writes 40% less: at most 50 MB/s on 1 Gbit/s, where it was 83. Four of the six servers also put
 a quarter of the write's size in their WAL. No format changes. A share is at most half of a batch of about 3 MiB, far below a frame, and the limit on prepared entries had counted whole stripes already.
 
+The shares are now unequal, and at 1 Mbit/s the two parity servers had theirs 12 s before the others. Garbage collection took such an entry for abandoned, and its recovery failed the write. It now leaves
+an entry for up to a minute to a writer that is alive and still holds the lock.
+
 **What remains.** With only four servers, of which two hold an entry and a third has restarted, the entry may have been acknowledged, and cannot be decoded. Any answer could be wrong, so the file waits for a fifth.
 
 **Tests.** `five_servers_that_are_back_after_a_power_cut_can_read_a_file_that_was_being_written` and `four_servers_can_read_a_file_whose_writer_died_with_the_other_two`, in the simulator.

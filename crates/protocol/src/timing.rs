@@ -288,6 +288,8 @@ pub const GC_ROUND: Duration = millis(250);
 pub const GC_STAGGER: Duration = millis(400);
 /// How long garbage collection leaves an unsettled inode to its client.
 pub const GC_GRACE: Timeout = Timeout::new(2500, 16);
+/// How long it leaves a prepared entry to a writer that is alive and still holds the lock.
+pub const SLOW_ENTRY_MAX: Duration = secs(60);
 /// How long a job that found the disk full waits before it is tried again.
 pub const DISK_FULL_RETRY_AFTER: Duration = secs(1);
 /// A step of the scrub reads this much time's share of bytes.

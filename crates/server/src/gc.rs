@@ -20,7 +20,7 @@ use sixfold_fs::ops::{CollectOrphan, Hold, RevokeFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
-use sixfold_protocol::timing::OPEN_REPORTED_WITHIN;
+use sixfold_protocol::timing::{OPEN_REPORTED_WITHIN, SLOW_ENTRY_MAX};
 use sixfold_protocol::{InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
 use sixfold_replica::{Abandoned, Collector, View};
 
@@ -90,12 +90,16 @@ impl GarbageCollector {
         self.allowance.spend_on(inode, intents.len() + records.len(), step).await
     }
 
-    async fn collect(&self, Abandoned { inode, then, now, watched_for }: &Abandoned, views: &[View]) -> u64 {
+    async fn collect(&self, abandoned: &Abandoned, views: &[View]) -> u64 {
+        let Abandoned { inode, then, now, watched_for, has_live_writer } = abandoned;
         let (client, inode) = (&self.client, *inode);
         let (before, after) = (state(inode, then), state(inode, now));
         let (mut done, mut steps) = (0, Vec::new());
         let peers = || views.iter().map(|(_, view)| view);
+        // Over a slow link, the larger shares of an entry arrive long after the smaller ones.
+        let may_be_arriving = *has_live_writer && *watched_for < SLOW_ENTRY_MAX;
         if has_stuck_tail(then, now)
+            && !may_be_arriving
             && let Some(recovery) = self.begin(
                 inode,
                 Step::Recover,

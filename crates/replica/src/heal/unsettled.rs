@@ -67,6 +67,8 @@ pub struct Abandoned {
     pub now: Inspected,
     /// The time since the first inspection, or since the earliest one that showed the same version.
     pub watched_for: Duration,
+    /// The writer of its last prepared entry is alive, and still holds the lock.
+    pub has_live_writer: bool,
 }
 
 /// An inode's first inspection.
@@ -137,8 +139,9 @@ impl Queue {
         let now = local.inspect(inode)?;
         let is_abandoned = now.replica_state.partial || self.collector.is_abandoned(inode, &then, &now);
         let (is_unchanged, since) = (then.replica_state == now.replica_state, local.now());
-        let watched_for = since - first_seen_at;
-        let abandoned = is_abandoned.then(|| Abandoned { inode, then, now: now.clone(), watched_for });
+        let (watched_for, has_live_writer) = (since - first_seen_at, local.has_live_writer(inode)?);
+        let abandoned =
+            is_abandoned.then(|| Abandoned { inode, then, now: now.clone(), watched_for, has_live_writer });
         if is_abandoned || !is_unchanged || !local.await_close(inode, &now.locks) {
             let first_seen_at = if is_unchanged { first_seen_at } else { since };
             self.insert(local, inode, Watch { since, inspection: now, first_seen_at });

@@ -29,6 +29,10 @@ impl OpenRefs {
         }
     }
 
+    pub(crate) fn is_open(&self, inode: InodeId) -> bool {
+        self.opens.contains_key(&inode)
+    }
+
     pub(crate) fn tell_changes(&mut self, sessions: &mut Sessions) {
         let open: BTreeSet<InodeId> = self.opens.keys().copied().collect();
         let mut changes: BTreeMap<SetId, (Vec<InodeId>, Vec<InodeId>)> = BTreeMap::new();

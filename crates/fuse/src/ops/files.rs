@@ -234,23 +234,22 @@ impl Files {
         flags: OpenFlags,
         caller: Caller,
     ) -> Result<(FileHandle, FopenFlags)> {
-        if !inode.is_directory() {
-            // From here on, an append keeps the kernel's size right for the new reader.
-            self.attrs.pages().note_open(node, flags);
-        }
-        match self.prepare_open(inode, node, flags, caller).await {
-            // The file has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use up the
-            // kernel's one retry.
-            Ok(()) | Err(Error::Gone(_)) => {}
-            Err(error) => {
-                self.attrs.pages().note_release(node, flags);
-                return Err(error.into());
-            }
-        }
         if inode.is_directory() {
+            match self.prepare_open(inode, node, flags, caller).await {
+                // The directory has been replaced since the lookup, and has nothing left to protect. `ESTALE` would use
+                // up the kernel's one retry.
+                Ok(()) | Err(Error::Gone(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
             self.tree.open_directory(node, caller.thread)?;
             return Ok((self.handles.open(inode), FopenFlags::empty()));
         }
+        // This keeps the file while the checks take their time. After `ESTALE`, the kernel looks the name up again.
+        let _open = self.client.open_found(inode, self.tree.age_of_lookup(caller.thread, node)).await?;
+        // From here on, an append keeps the kernel's size right for the new reader.
+        self.attrs.pages().note_open(node, flags);
+        let prepared = self.prepare_open(inode, node, flags, caller).await;
+        prepared.inspect_err(|_| self.attrs.pages().note_release(node, flags))?;
         Ok((self.handles.open(inode), kernel::OPEN_FLAGS))
     }
 

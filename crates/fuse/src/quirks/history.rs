@@ -11,7 +11,7 @@
 //! `ESTALE` in the first try and not in the second, and keeps a [`Risk`] for a call that has taken that risk.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use rustix::io::Errno;
@@ -152,6 +152,12 @@ impl RequestHistory {
     pub(super) fn has_just_found(&self, thread: u32, node: INodeNo) -> bool {
         let last = self.by_thread.get(&thread).and_then(|history| history.lookups.front());
         last.is_some_and(|lookup| lookup.node == node && lookup.began.elapsed() < ESTALE_REPEAT_MAX)
+    }
+
+    /// How long ago the thread's last lookup of this node began, if that is among its latest.
+    pub(super) fn age_of_lookup(&self, thread: u32, node: INodeNo) -> Option<Duration> {
+        let found = self.by_thread.get(&thread)?.lookups.iter().find(|lookup| lookup.node == node);
+        found.map(|lookup| lookup.began.elapsed())
     }
 
     /// What the kernel has in hand for a name that this thread is removing or renaming.

@@ -1,7 +1,7 @@
 //! Answers each lookup with a node from which the kernel will draw no wrong conclusion.
 
 use std::sync::OnceLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
@@ -185,6 +185,11 @@ impl KernelTree {
         let file = self.history.lock().last_file(thread)?;
         (file.links > 0 && self.with_link_count(file.node, |count| count.may_be_below(file.links))?)
             .then_some(file)
+    }
+
+    /// How long ago the thread came to this node by a name, if it did.
+    pub(crate) fn age_of_lookup(&self, thread: u32, node: INodeNo) -> Option<Duration> {
+        self.history.lock().age_of_lookup(thread, node)
     }
 
     /// Runs an `unlink` or an `rmdir`. `remove` is given the directory that it must find at `place`, if any.

@@ -1,11 +1,13 @@
 //! An open file outlives its last name, and no longer than it must.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Command, Stdio};
 use std::thread;
 
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal, kill_process};
 use sixfold_cluster::Connection;
 use sixfold_fs::Error;
@@ -69,6 +71,27 @@ fn a_removed_file_is_deleted_when_the_machine_that_has_it_open_dies() {
     let file = open_elsewhere(&cluster, "file");
     fs::remove_file(cluster.path(0, "file")).unwrap();
     is_deleted_after(&cluster, file, |_still_open| cluster.kill([Node::Client(1)]));
+}
+
+/// An `O_PATH` descriptor lets the `open` come as long after its lookup as the test likes.
+#[test]
+fn a_late_open_of_a_file_without_a_name_fails_unless_the_file_is_open_already() {
+    let cluster = Cluster::up("--sets 1");
+    let [named, held, lost] = ["named", "held", "lost"].map(|name| {
+        fs::write(cluster.path(0, name), "saved").unwrap();
+        rustix::fs::open(cluster.path(1, name), OFlags::PATH, Mode::empty()).unwrap()
+    });
+    let reopen = |file: &OwnedFd| {
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        thread::spawn(|| File::open(path)).join().unwrap()
+    };
+    let _holder = reopen(&held).unwrap();
+    shell(&cluster.path(0, ""), "rm held lost");
+
+    assert_eq!(reopen(&lost).unwrap_err().kind(), io::ErrorKind::StaleNetworkFileHandle);
+    for file in [named, held] {
+        assert_eq!(io::read_to_string(reopen(&file).unwrap()).unwrap(), "saved");
+    }
 }
 
 #[test]

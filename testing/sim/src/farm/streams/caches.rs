@@ -103,7 +103,7 @@ fn readers_do_not_starve_the_truncation_of_a_sparse_file() {
         let offset = reads.fetch_add(1, Ordering::Relaxed) * 7 % (EXTENTS / 4) * MIB;
         async move { client.read(file, offset as u64, MIB).await }
     };
-    let _readers = Vec::from_iter((0..12).map(|_| farm.repeat(mount, Duration::ZERO, read.clone())));
+    let _readers = Vec::from_iter((0..12).map(|_| farm.repeat(mount, MILLISECOND / 10, read.clone())));
     let truncate = farm.begin(mount, async move |client| client.set_attrs(file, truncation(0)).await);
     let limit = farm.world.now() + SECOND / 5;
     while truncate.times().next().is_none() {

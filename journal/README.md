@@ -174,3 +174,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-bad-disk-stalls-first-entry](bug-bad-disk-stalls-first-entry.md) | One slow, hung or full disk made creates and renames take 3 s |
 | [bug-large-entry-on-three-servers](bug-large-entry-on-three-servers.md) | With five servers back, a file that was getting large writes stayed unreadable |
 | [bug-open-of-a-doomed-file](bug-open-of-a-doomed-file.md) | An `open` could succeed on a file that was deleted, or about to be |
+| [bug-overloaded-home-loses-its-lease](bug-overloaded-home-loses-its-lease.md) | An overloaded home asked for too short a lease, and lost its grants |

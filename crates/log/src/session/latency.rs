@@ -94,9 +94,15 @@ impl<'a> SetLatency<'a> {
     }
 
     /// The lease for a client inside `host`. A lease counts from its ping, so it must outlast the round trip. A hiccup
-    /// does not lengthen it, because a home that was lost next would keep the others out for all of that lease.
+    /// does not lengthen it, because a home that was lost next would keep the others out for all of that lease. Once a
+    /// queue stands, the slowest round trips count too, since the next ping may be as late.
     pub(super) fn for_lease(&self, timeout: Timeout, host: &Latency, now: Instant) -> Duration {
-        self.for_server(timeout, host, |latency| latency.sustained.at(now))
+        let lease = self.for_server(timeout, host, |latency| latency.sustained.at(now));
+        if lease > timeout.least() {
+            self.for_server(timeout, host, |latency| latency.round_trip.at(now))
+        } else {
+            lease
+        }
     }
 
     /// A timeout that follows only standing queues, and ignores pongs that a partition held up.

@@ -14,7 +14,7 @@ use sixfold_protocol::{InodeId, SET_SIZE};
 use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases, outcome};
 use crate::Verdict;
 use crate::dice::Dice;
-use crate::world::{Bait, NodeId, Stop, Trap};
+use crate::world::{Bait, NodeId, Trap};
 
 static MEGABYTE: [u8; 1_000_000] = [7; _];
 

@@ -14,7 +14,7 @@ opened was deleted under a mount that was paused for 5.25 s (10 of 10), where 6 
 1. A server that finds that it has not run for a second or more takes that time out of every client's silence.
 2. A server works out from the stamps on pings when each was sent, and an inspection says how far the slowest present client lags. An orphan is collected only when every client
    has pinged 1.5 s or more after the last name went, or has lost its open references by its silence.
-3. The lease of open references is 6.9 s.
+3. The lease of open references is 6.9 s. To stay within the 10 s for a dead machine, a locked file that keeps changing is now inspected as soon as that lease ends, instead of at its next turn.
 
 **Cost.** One field in an inspection. A dead machine's file locks last 0.9 s longer. When any client dies, orphans wait for up to 7 s more. One that is heard but whose pings lag can
 delay them by up to a minute.

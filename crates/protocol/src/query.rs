@@ -12,6 +12,7 @@ use crate::inventory::{Page, Scope};
 use crate::message::{Data, Participation, Space, Want};
 use crate::metadata::{AdvisoryLockId, Metadata};
 use crate::salvage::{Plan, Step};
+use crate::timing::OPEN_REPORTED_WITHIN;
 use crate::{BootId, ClientId, GroupId, InodeId, Version};
 
 /// A set's inodes fall into this many buckets, so that two servers can find where they differ.
@@ -124,6 +125,13 @@ pub struct Inspected {
     pub absent: Vec<ClientId>,
     /// The advisory locks whose clients have told the server that they no longer hold them.
     pub given_up: Vec<AdvisoryLockId>,
+}
+
+impl Inspected {
+    /// Whether `referenced` covers every `open` of an inode that has had no name for so long.
+    pub fn has_all_opens_of(&self, nameless_for: Duration) -> bool {
+        self.report_lag <= nameless_for.saturating_sub(OPEN_REPORTED_WITHIN)
+    }
 }
 
 /// One server's state of repair, and how full it is.

@@ -50,6 +50,8 @@ pub(crate) struct Sessions {
     open_refs: BTreeSet<(InodeId, LinkId)>,
     /// Inodes whose close [`Sessions::await_close`] was waiting for.
     closed: VecDeque<InodeId>,
+    /// See [`Sessions::take_lapsed`].
+    lapsed: BTreeSet<ClientId>,
     evicted: BTreeSet<ClientId>,
     evictions_max: usize,
 }
@@ -59,6 +61,8 @@ struct Session {
     state: State,
     /// When anything last came from the client. Its pings may be queued behind its own log entries.
     heard_at: Instant,
+    /// Whether the client was present at the last tick.
+    was_present: bool,
     /// When the client sent its latest ping, by this server's clock.
     pinged_at: Instant,
     /// The same by the client's clock.
@@ -104,7 +108,7 @@ impl Session {
 
 impl Sessions {
     pub(crate) fn new(volume: VolumeId, server: ServerId, evictions_max: usize, started_at: Instant) -> Self {
-        let (by_link, open, open_refs, closed, evicted) = Default::default();
+        let (by_link, open, open_refs, closed, lapsed, evicted) = Default::default();
         let (ran_at, knows_all_at, reported_through) = (started_at, started_at + OPEN_REF_LEASE, started_at);
         Self {
             volume,
@@ -117,6 +121,7 @@ impl Sessions {
             open,
             open_refs,
             closed,
+            lapsed,
             evicted,
             evictions_max,
         }
@@ -160,6 +165,7 @@ impl Sessions {
             hello,
             state,
             heard_at,
+            was_present: true,
             pinged_at: now,
             ping_stamp: None,
             expires_at,
@@ -219,8 +225,12 @@ impl Sessions {
 
     /// Returns the sessions that have been silent so long that the caller must remove them.
     pub(crate) fn tick(&mut self, now: Instant) -> Vec<LinkId> {
-        for session in self.by_link.values_mut().filter(|session| !session.is_present(now)) {
-            self.closed.extend(session.stop_awaiting());
+        for session in self.by_link.values_mut() {
+            let is_present = session.is_present(now);
+            if std::mem::replace(&mut session.was_present, is_present) && !is_present {
+                self.closed.extend(session.stop_awaiting());
+                self.lapsed.insert(session.hello.client);
+            }
         }
         // The clients inside servers open no files.
         let openers = self.by_link.values().filter(|it| it.hello.host.is_none() && it.is_present(now));
@@ -379,6 +389,11 @@ impl Sessions {
 
     pub(crate) fn poll_closed(&mut self) -> Option<InodeId> {
         self.closed.pop_front()
+    }
+
+    /// The clients of the sessions that have fallen silent for too long since this was last asked.
+    pub(crate) fn take_lapsed(&mut self) -> BTreeSet<ClientId> {
+        std::mem::take(&mut self.lapsed)
     }
 
     pub(crate) fn count_open_refs(&self) -> usize {

@@ -20,7 +20,7 @@ use sixfold_fs::ops::{CollectOrphan, Hold, RevokeFileLocks};
 use sixfold_fs::transaction::{conclude, resolve_abandoned};
 use sixfold_log::recovery::is_in_sync;
 use sixfold_protocol::query::Inspected;
-use sixfold_protocol::timing::{OPEN_REPORTED_WITHIN, SLOW_ENTRY_MAX};
+use sixfold_protocol::timing::SLOW_ENTRY_MAX;
 use sixfold_protocol::{InodeId, OpId, READ_QUORUM, WRITE_QUORUM};
 use sixfold_replica::{Abandoned, Collector, View};
 
@@ -114,9 +114,7 @@ impl GarbageCollector {
         }
         // A client's open reference may have reached only some of the servers, so any one of them can keep the file.
         // Or it may have reached none yet, if that client is paused or its link is slow.
-        let is_closed = |it: &Inspected| {
-            !it.referenced && it.report_lag <= watched_for.saturating_sub(OPEN_REPORTED_WITHIN)
-        };
+        let is_closed = |it: &Inspected| !it.referenced && it.has_all_opens_of(*watched_for);
         if stays_nameless(&before, &after) && is_closed(now) && peers().all(is_closed) {
             let was_born = after.life != Life::Unborn;
             steps.extend(self.begin(inode, Step::CollectOrphan, self.collect_orphan(inode, was_born)));
@@ -157,7 +155,7 @@ impl Collector for GarbageCollector {
             || lasting(&before.tx_records, &after.tx_records, |record| record.tx).next().is_some()
     }
 
-    fn may_delete(&self, Abandoned { inode, then, now }: &Abandoned) -> bool {
+    fn may_delete(&self, Abandoned { inode, then, now, .. }: &Abandoned) -> bool {
         !now.referenced && stays_nameless(&state(*inode, then), &state(*inode, now))
     }
 

@@ -113,10 +113,28 @@ impl Queue {
             let Some(inode) = local.poll_closed() else { break };
             self.watch(local, inode, waited_since)?;
         }
+        self.hasten_for_lapsed_clients(local, waited_since);
         let is_due = |(since, _): &&(Instant, InodeId)| *since + grace_period <= now;
         let inodes: Vec<InodeId> =
             self.order.iter().take_while(is_due).take(DUE_MAX).map(|it| it.1).collect();
         inodes.into_iter().filter_map(|inode| self.inspect_again(local, inode).transpose()).collect()
+    }
+
+    /// Ends the wait of the inodes on which a client that has just become absent holds advisory locks. An inode that keeps
+    /// changing never leaves the queue, and its locks would outlast their client by another grace period.
+    fn hasten_for_lapsed_clients(&mut self, local: &mut Local, waited_since: Instant) {
+        let lapsed = local.take_lapsed();
+        if lapsed.is_empty() {
+            return;
+        }
+        let is_locked =
+            |watch: &Watch| watch.inspection.locks.iter().any(|lock| lapsed.contains(&lock.client));
+        let locked = self.inspections.iter().filter(|(_, watch)| is_locked(watch));
+        for inode in Vec::from_iter(locked.map(|(inode, _)| *inode)) {
+            if let Some(watch) = self.remove(inode) {
+                self.insert(local, inode, Watch { since: waited_since, ..watch });
+            }
+        }
     }
 
     /// Gives an unsettled inode its first inspection, unless it has had one.
@@ -140,6 +158,10 @@ impl Queue {
         let is_abandoned = now.replica_state.partial || self.collector.is_abandoned(inode, &then, &now);
         let (is_unchanged, since) = (then.replica_state == now.replica_state, local.now());
         let (watched_for, has_live_writer) = (since - first_seen_at, local.has_live_writer(inode)?);
+        // Writers on a full set must go on waiting for an orphan that is only held up by a client's silence.
+        if !now.has_all_opens_of(watched_for) && self.collector.will_free_space(inode, &now) {
+            local.expect_room();
+        }
         let abandoned =
             is_abandoned.then(|| Abandoned { inode, then, now: now.clone(), watched_for, has_live_writer });
         if is_abandoned || !is_unchanged || !local.await_close(inode, &now.locks) {

@@ -3,6 +3,7 @@
 //! A task can read the store, and can change it only by WAL records that go through the
 //! [`invariants`](crate::invariants). It cannot grant a lock, accept a log entry, or reply to a client.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::channel::oneshot::Receiver;
@@ -13,7 +14,7 @@ use sixfold_protocol::item::{Key, Page};
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::query::Inspected;
 use sixfold_protocol::salvage::{Plan, Step};
-use sixfold_protocol::{InodeId, Instant, ServerId, Version};
+use sixfold_protocol::{ClientId, InodeId, Instant, ServerId, Version};
 use sixfold_store::{Deferred, Extents, InventoryRows, Replica, Store, TombstoneBatch, WalRecord};
 
 use super::Node;
@@ -205,6 +206,10 @@ impl<'a> Local<'a> {
 
     pub(crate) fn poll_closed(&mut self) -> Option<InodeId> {
         self.0.sessions.poll_closed()
+    }
+
+    pub(crate) fn take_lapsed(&mut self) -> BTreeSet<ClientId> {
+        self.0.sessions.take_lapsed()
     }
 
     pub(crate) fn expect_room(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use sixfold_protocol::timing::SILENT_CLIENT_MAX;
+use sixfold_protocol::timing::{OPEN_REF_LEASE, SILENT_CLIENT_MAX};
 
 use super::*;
 
@@ -79,4 +79,20 @@ fn a_mount_that_is_paused_for_almost_six_seconds_keeps_its_open_file_and_its_loc
 #[test]
 fn a_mount_that_waits_out_a_pause_of_all_servers_keeps_its_open_file_and_its_lock() {
     (0..20).for_each(|seed| keeps_file_and_lock(seed, Some(0..SET_SIZE), (7 + 3 * seed as u32) * SECOND));
+}
+
+/// Such a file never leaves the queue of garbage collection, whose grace period must not add to the lease.
+#[test]
+fn a_dead_mount_soon_loses_its_lock_on_a_file_that_keeps_changing() {
+    for seed in 0..10 {
+        let mut farm = Farm::new(seed);
+        let (file, mounts) = (farm.make_file(), farm.mounts(2));
+        let _open = farm.client(mounts[0]).open(file);
+        assert!(farm.try_lock(mounts[0], file));
+        let _writer = farm.keep_appending(mounts[1], 200 * MILLISECOND, file);
+        farm.pass_some_of(10 * SECOND);
+        farm.world.stop(mounts[0], Stop::PowerCut);
+        farm.pass(OPEN_REF_LEASE + SECOND);
+        assert!(farm.try_lock(mounts[1], file), "seed {seed}");
+    }
 }

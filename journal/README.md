@@ -175,3 +175,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-large-entry-on-three-servers](bug-large-entry-on-three-servers.md) | With five servers back, a file that was getting large writes stayed unreadable |
 | [bug-open-of-a-doomed-file](bug-open-of-a-doomed-file.md) | An `open` could succeed on a file that was deleted, or about to be |
 | [bug-overloaded-home-loses-its-lease](bug-overloaded-home-loses-its-lease.md) | An overloaded home asked for too short a lease, and lost its grants |
+| [bug-kernels-size-and-owner](bug-kernels-size-and-owner.md) | Copies and asynchronous reads stop at the kernel's old size, and a new owner's `fchmod` is refused (partly open) |
+| [bug-large-write-tears-a-stripe](bug-large-write-tears-a-stripe.md) | A write of over 1020 KiB from an unaligned buffer can show a torn stripe (open) |

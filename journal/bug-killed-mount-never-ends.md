@@ -11,7 +11,7 @@ outside. The fd keeper now gets a parent-death signal, from a thread that does n
 `abort` file, which the mount opened at its start. This frees any thread, whatever it waits for.
 
 Root gets that file from a detached instance of `fusectl` if need be. Other users need `/sys/fs/fuse/connections`, and the mount warns if it is missing. There, or
-if the keeper is killed together with the mount, the hang is still possible, and `umount -f` ends it.
+if the keeper is killed together with the mount (it has a process group of its own, but the same cgroup), the hang is still possible, and `umount -f` ends it.
 
 **Cost.** One idle thread.
 

@@ -75,6 +75,8 @@ fn command(device: OwnedFd, number: Device) -> Command {
         .stdin(Stdio::piped())
         .stdout(device)
         .stderr(abort.map_or(Stdio::null(), Stdio::from));
+    // A signal for the mount's whole process group must spare the keeper.
+    shell.process_group(0);
     // SAFETY: this is one system call, which neither allocates nor locks.
     unsafe { shell.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::USR1))?)) };
     shell

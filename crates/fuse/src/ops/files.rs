@@ -115,7 +115,16 @@ impl Files {
         }
     }
 
+    /// Reads past the page cache.
     pub(crate) async fn read(self: Arc<Self>, from: Position, length: u32) -> Result<Bytes> {
+        let data = self.fetch(from, length).await?;
+        if data.len() == IO_BYTES_MAX.min(length as usize) {
+            self.attrs.ensure_sequel(from.inode, from.node, from.offset + data.len() as u64).await;
+        }
+        Ok(data)
+    }
+
+    async fn fetch(&self, from: Position, length: u32) -> Result<Bytes> {
         let data = self.client.read(from.inode, from.offset, IO_BYTES_MAX.min(length as usize)).await?;
         self.meter.note(|usage| usage.read_bytes += data.len() as u64);
         Ok(data)
@@ -128,7 +137,7 @@ impl Files {
         length: u32,
         thread: u32,
     ) -> Result<Bytes> {
-        self.attrs.read_pages(from, length, thread, || self.clone().read(from, length)).await
+        self.attrs.read_pages(from, length, thread, || self.fetch(from, length)).await
     }
 
     /// Copies as many of `length` bytes as one read gives.

@@ -321,6 +321,21 @@ impl KernelAttrs {
         Ok(())
     }
 
+    /// Must come before the reply to a copy or a direct read that has got all it asked for, up to `end`. If the kernel takes the
+    /// file to stop there, it would tell the next copy or asynchronous read so, without asking.
+    pub(crate) async fn ensure_sequel(&self, inode: InodeId, node: INodeNo, end: u64) {
+        if self.sizes.is_surely_inside(node, end) || !self.sizes.may_be_below(node, end.saturating_add(1)) {
+            return;
+        }
+        let _guard = self.sizes.lock_shared(node).await;
+        if let Ok(Attrs { size, .. }) = self.client.stat(inode).await
+            && size > end
+        {
+            self.sizes.note_growth(node, size);
+            self.sizes.raise(node, size).await;
+        }
+    }
+
     /// Answers a read for the page cache with what `read` gives.
     ///
     /// If the read stops short, the kernel fills the pages up with zeroes, and `sendfile` sends those as far as the kernel's

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2, retry_on_intr};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
@@ -202,6 +202,20 @@ fn asynchronous_appends_all_survive_a_race_with_another_machine_and_with_stat() 
             }
         });
         assert_eq!(["new.", "own."].map(|line| log.text().matches(line).count()), [APPENDS; 2]);
+    });
+}
+
+#[test]
+fn a_copy_or_an_asynchronous_reader_that_starts_inside_a_file_goes_on_to_its_true_end() {
+    in_every_way(|cluster, interface, mount| {
+        let (log, mut buffer) = (Log::grown(cluster, mount.clone()), [0; 4]);
+        assert_eq!(
+            [0, 4, 8].map(|offset| interface.read(&log.file, &mut buffer, offset)),
+            [Ok(4), Ok(4), Ok(0)]
+        );
+        let (copy, log) = (Log::new(cluster, mount.clone()), Log::grown(cluster, mount));
+        while copy_file_range(&log.file, None, &copy.file, None, 100).unwrap() > 0 {}
+        assert_eq!(copy.text(), "old.new.");
     });
 }
 

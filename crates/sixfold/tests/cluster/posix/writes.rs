@@ -4,9 +4,10 @@ use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
+use memmap2::MmapMut;
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
-use super::open;
+use super::{open, together};
 use crate::support::Cluster;
 
 #[test]
@@ -47,6 +48,27 @@ fn an_append_just_after_an_open_ends_at_the_true_position() {
         log.write_all(b"line").unwrap();
         assert_eq!(log.stream_position().unwrap(), 4 * (round as u64 + 1));
     }
+}
+
+#[test]
+#[ignore = "known issue: mount-19"]
+fn a_large_write_from_an_unaligned_buffer_tears_no_stripe() {
+    const LENGTH: usize = 1 << 20;
+    let cluster = Cluster::up("--sets 1");
+    let files = [open(&cluster, 0), open(&cluster, 1)];
+    files[0].set_len(LENGTH as u64).unwrap();
+    together(2, |role| {
+        let (mut buffer, mut stripe) = (MmapMut::map_anon(2 * LENGTH).unwrap(), [0; 4096]);
+        for round in 0..[500, 5000][role] {
+            if role == 0 {
+                buffer.fill(round as u8);
+                files[0].write_all_at(&buffer[16..][..LENGTH], 0).unwrap();
+            } else {
+                files[1].read_exact_at(&mut stripe, (LENGTH - 4096) as u64).unwrap();
+                assert!(stripe.iter().all(|&byte| byte == stripe[0]), "a stripe is torn");
+            }
+        }
+    });
 }
 
 #[test]

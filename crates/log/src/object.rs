@@ -68,6 +68,11 @@ impl<'a, S: StateMachine> Object<'a, S> {
         Self { term, ..self }
     }
 
+    /// What the operations since the last call need to have fetched.
+    pub(crate) fn drain_wants(&mut self) -> impl Iterator<Item = Want> {
+        self.wants.drain(..)
+    }
+
     /// Ends the batch. Returns what it has changed, if anything, and what its waiting operations need.
     pub(crate) fn finish(self) -> (Option<Batch>, Vec<Want>) {
         if self.batch.is_some() {

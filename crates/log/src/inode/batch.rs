@@ -38,7 +38,8 @@ pub(super) struct Ran<S: StateMachine> {
     pub(super) is_urgent: bool,
     /// The reads that wait for an item to change.
     pub(super) parked: Vec<(Key, Call<S>)>,
-    /// What the calls that are still in the queue need to have fetched.
+    /// What the calls that are still in the queue need to have fetched. The writes' wants come first, because only so
+    /// many are fetched at once, and a flood of reads must not keep a write from its turn.
     pub(super) wants: Vec<Want>,
 }
 
@@ -56,6 +57,7 @@ pub(super) fn run<S: StateMachine>(
         Object::new(inode, (cx.now, cx.wall), cx.sessions, committed.seq, cache).in_term(limits.term);
     let (mut results, mut deferrable, mut too_old) = (Vec::new(), Vec::new(), Vec::new());
     let (mut parked, mut bytes, mut is_urgent) = (Vec::new(), 0, false);
+    let (mut wants, mut wants_of_reads) = (Vec::new(), Vec::new());
     let (has_blocked, may_unblock) = (Cell::new(false), Cell::new(false));
     let mut try_call = |mut call: Call<S>| {
         // Nothing can change a deleted inode, so a write to one needs no log entry.
@@ -69,7 +71,10 @@ pub(super) fn run<S: StateMachine>(
         if remote.is_none() {
             call.note_seen(Some(committed.seq));
         }
-        let answer = match run_once(&mut object, &mut call, remote.unwrap_or(own)) {
+        let tried = run_once(&mut object, &mut call, remote.unwrap_or(own));
+        let list = if call.is_write() { &mut wants } else { &mut wants_of_reads };
+        list.extend(object.drain_wants());
+        let answer = match tried {
             Tried::Waiting => {
                 has_blocked.set(has_blocked.get() || call.blocked_by.is_some());
                 return Some(call);
@@ -101,7 +106,8 @@ pub(super) fn run<S: StateMachine>(
     while has_blocked.take() & may_unblock.take() {
         queue.offer_each(|call| if call.blocked_by.is_some() { try_call(call) } else { Some(call) });
     }
-    let (changes, wants) = object.finish();
+    let (changes, _) = object.finish();
+    wants.append(&mut wants_of_reads);
     too_old.into_iter().for_each(|call| call.hand_back(cx, Forwarded::BelowLowWaterMark(committed.seq), &[]));
     Ran { results, deferrable, changes, is_urgent, parked, wants }
 }

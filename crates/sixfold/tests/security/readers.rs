@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -59,34 +59,6 @@ fn one_burst_of_forwarded_reads_freezes_no_server() {
     writer.join().unwrap();
     println!("writes work again after {:.0?}", began.elapsed());
     assert!(errors.is_empty() && slowest < Duration::from_secs(5) && revoked.status.success());
-}
-
-/// A write to a part of a stripe needs a fetch, like each of the reads that wait ahead of it.
-#[test]
-fn a_steady_flood_of_reads_holds_a_writer_up_for_ten_seconds_at_most() {
-    let cluster = Cluster::up("--sets 1 --mounts 1");
-    let file = File::create(cluster.path(0, "large")).unwrap();
-    file.set_len(1 << 50).unwrap();
-    let (inode, reader) =
-        (InodeId(file.metadata().unwrap().ino()), Peer::open(&cluster.access(Role::ReadOnly)));
-    let home = inode.group().homes()[0] as u16;
-    let write = |_| {
-        thread::sleep(Duration::from_secs(2));
-        let began = Instant::now();
-        file.write_all_at(b"x", fastrand::u64(..1 << 50)).unwrap();
-        began.elapsed()
-    };
-    let took = thread::scope(|scope| {
-        let (writer, mut serials) = (scope.spawn(|| [(); 2].map(write)), 1..);
-        while !writer.is_finished() {
-            let read = |serial: u64| reader.forward(serial, Read(serial << 20..(serial << 20) + 1));
-            reader.send(home, inode, serials.by_ref().take(5000).map(read));
-            thread::sleep(Duration::from_millis(100));
-        }
-        writer.join().unwrap()
-    });
-    println!("the writes took {took:.1?}");
-    assert!(took.iter().all(|took| *took < Duration::from_secs(10)));
 }
 
 /// Two sessions take turns to ask servers 0, 1 and a third for shared grants. If that recalled the writer at the third, it

@@ -1,6 +1,7 @@
 //! What each operation costs in messages, and what comes of events in one exact order. Both use [`lockstep`].
 
 mod budgets;
+mod fetches;
 mod file_locks;
 mod hostile_lessee;
 mod lockstep;

@@ -12,7 +12,7 @@ rewrites the index. An index that opens estimates this from its markers, so exis
 The freeze itself came from scanning a file's locks under the server's mutex. Their keys are now listed in one row, which a checkpoint rebuilds when it changes a lock, so the server makes a point read.
 
 **What is left.** A purge needs room for the rows that stay. On a full disk whose index is larger than half the reserve, room comes back only once most rows, or some file data, have been deleted. The library lets no caller
-choose which files to merge, and its own choice can move markers to the last level without dropping them.
+choose which files to merge, and its own choice can move markers to the last level without dropping them. `deleted_rows_give_their_room_back_on_a_disk_that_has_none_for_a_copy_of_the_rest` shows this, and is expected to fail.
 
 **The cost.** A kind of row in format 8. A point read for each deleted row, and a rewrite of the index for each sixteenth that is deleted, both in the background. Reads search more runs during a long purge.
 

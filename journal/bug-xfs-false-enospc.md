@@ -4,8 +4,8 @@
 
 **The cause.** XFS sets blocks aside beyond the end of a file that grows by appends. The store counted them as used, and never punched them.
 
-**The fix.** Before a write to a segment, the store allocates its last block. That lengthens the file, so the write is no append. Unlike setting the length, it cannot cut off a second write that is under way.
+**The fix.** On XFS, the store allocates the blocks of each write to a segment first. That lengthens the file, so the write is no append. Unlike setting the length, it cannot cut off a second write that is under way.
 
-**The cost.** A system call for each write to the extent store.
+**The cost.** A system call for each write to the extent store, on XFS.
 
 **The test.** `a_segment_on_xfs_takes_no_more_room_than_its_fragments`, which is skipped where there is no XFS.

@@ -132,7 +132,9 @@ impl WalFiles {
     /// `synced_below` is what the superblock has noted, if anything: the files exist, and all batches below that number
     /// were synced.
     pub(crate) fn replay(&self, start: Start, synced_below: Option<u64>) -> Result<Replay<'_>> {
-        if self.batch_at(start.file, 0).is_some_and(|(number, _)| number > start.number) {
+        // A forged number could make format 7 count from 0 or 1 again. The index is none the older for that.
+        let has_wrapped = matches!(self.seal, Seal::Public(_)) && start.number < 2;
+        if !has_wrapped && self.batch_at(start.file, 0).is_some_and(|(number, _)| number > start.number) {
             return Err(StoreError::Damaged("the index is older than the WAL".into()));
         }
         let (mut records, mut next) = (Vec::new(), start.number);
@@ -189,5 +191,25 @@ impl WalFiles {
         let batch = bytes.get(..HEADER.checked_add(length as usize)?)?;
         let good = seal == self.seal.word() && checksum == self.seal.checksum(batch, offset);
         good.then(|| (number, &batch[HEADER..]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::FolderDisk;
+
+    #[test]
+    fn a_format_7_store_whose_numbers_a_forger_has_wrapped_round_keeps_its_index() {
+        let folder = tempfile::tempdir().unwrap();
+        let storage = Storage::open(Arc::new(FolderDisk::open(&folder).unwrap()), 7).unwrap();
+        let seal = Seal::Public(storage.seed());
+        let old = WalBatch { seal, file: true, offset: 0, number: 500, records: Vec::new(), length: BLOCK };
+        old.write(&storage).unwrap();
+        let files = WalFiles::read(&storage, None).unwrap();
+        assert!(files.replay(Start { file: true, number: 1 }, None).unwrap().next.number > 500);
+        assert!(matches!(files.replay(Start { file: true, number: 2 }, None), Err(StoreError::Damaged(_))));
     }
 }

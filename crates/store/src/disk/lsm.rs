@@ -310,6 +310,16 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known issue: a purge needs room for the rows that stay"]
+    fn deleted_rows_give_their_room_back_on_a_disk_that_has_none_for_a_copy_of_the_rest() {
+        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&[]) else { return };
+        let index = LsmIndex::open(&ext4.top().join("index")).unwrap();
+        index.commit(numbered(0..4000, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
+        index.commit(numbered(0..2000, None)).and_then(|()| index.compact()).unwrap();
+        assert!(index.tree.disk_space() < 3000 * 60_000);
+    }
+
+    #[test]
     fn commits_do_not_wait_for_a_purge() {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let index = LsmIndex::open(folder.path()).unwrap();

@@ -170,21 +170,24 @@ fn a_file_heals_under_steady_scattered_writes() {
     let mut farm = Farm::new(0);
     let (file, writer, reader) = (farm.make_file(), farm.mount(), farm.mount());
     farm.world.stop(5, Stop::Crash);
-    farm.world.limits(5).buffered_bytes = 64 << 10;
+    farm.world.limits(5).buffered_bytes = 512 << 10;
     let count = Arc::new(AtomicU64::new(0));
     let data = |count: u64| Bytes::from(count.to_le_bytes().repeat(1000));
-    let (written, offset) = (count.clone(), |count: u64| (count * 7 % PLACES) << 20);
-    let program = farm.repeat(writer, MILLISECOND, move |client| {
-        let count = written.fetch_add(1, Ordering::Relaxed);
-        async move { client.write(file, offset(count), data(count)).await }
+    let offset = |count: u64| (count * 7 % PLACES) << 20;
+    let programs = [(); 6].map(|()| {
+        let written = count.clone();
+        farm.repeat(writer, MILLISECOND, move |client| {
+            let count = written.fetch_add(1, Ordering::Relaxed);
+            async move { client.write(file, offset(count), data(count)).await }
+        })
     });
-    farm.pass(3 * SECOND);
+    farm.pass(SECOND);
     farm.world.start(5);
-    farm.pass(12 * SECOND);
+    farm.pass(8 * SECOND);
     let health = farm.world.server(5).health();
-    assert!(health.repaired_inodes > 0, "{health:?}");
+    assert!(health.is_in_sync() && health.repaired_inodes > 0, "{health:?}");
 
-    drop(program);
+    drop(programs);
     farm.pass(SECOND);
     [0, 1].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
     let end = count.load(Ordering::Relaxed);

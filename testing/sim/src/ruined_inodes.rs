@@ -15,10 +15,12 @@ use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Locking, NewInode, Rename};
 use sixfold_protocol::access::Role;
 
+use crate::Verdict;
+use crate::fault::some_of_set;
 use crate::hostile::{Attacker, Forge};
 use crate::plan::{Plan, Scenario};
 use crate::trace::{Detail, Trace};
-use crate::world::World;
+use crate::world::{Damage, Stop, World};
 
 /// Any call on the attacker's inodes. It gives whether it succeeded.
 fn any_call(client: Client, forge: &mut Forge) -> Pin<Box<dyn Future<Output = bool> + Send>> {
@@ -74,4 +76,47 @@ fn run(seed: u64) -> usize {
 fn no_client_panics_or_loses_its_session_over_what_a_hostile_writer_has_stored() {
     let succeeded: usize = (0..60).into_par_iter().map(run).sum();
     assert!(succeeded > 100, "only {succeeded} calls found an inode that they could use");
+}
+
+/// Has a hostile writer do its worst, also during the first rebuild, and then replaces two more disks in turn.
+fn replace_disks(seed: u64) -> Verdict {
+    let mut rng = Rng::with_seed(seed);
+    let plan = Plan { scenario: Scenario::Attack(Role::Client), sets: 1, ..Plan::draw(&mut rng) };
+    let mut world = World::new(&plan, rng.fork(), Trace::new(Detail::Silent));
+    let pass = |world: &mut World, millis| {
+        let end = world.now() + Duration::from_millis(millis);
+        while world.step(end) {}
+    };
+    let attack = |world: &mut World| {
+        for _ in 0..400 {
+            world.attack(Role::Client);
+            pass(world, 10);
+        }
+    };
+    pass(&mut world, 3000);
+    attack(&mut world);
+    for (turn, server) in some_of_set(0, 3, &mut rng).into_iter().enumerate() {
+        world.damage(server, Damage::Empty);
+        world.stop(server, Stop::Crash);
+        world.start(server);
+        if turn == 0 {
+            attack(&mut world);
+            world.attack_with(Role::Client, |attacker, _| attacker.leave());
+        }
+        let has_caught_up = (0..180).any(|_| {
+            pass(&mut world, 1000);
+            world.server(server).health().loss.is_none()
+        });
+        if !has_caught_up {
+            return Err(format!("server {server} has not caught up: {:?}", world.server(server).health()));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn replaced_disks_catch_up_beside_whatever_a_hostile_writer_has_stored() {
+    let failure = |seed| Some((seed, replace_disks(seed).err()?));
+    let failures: Vec<_> = (0..30).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -26,6 +26,7 @@ use crate::identity::Identity;
 use crate::listings::Listings;
 use crate::numbers::InodeNumbers;
 use crate::ops::{Op, Operation, Output, Request};
+use crate::retries::Retries;
 use crate::transaction::{self, Coordinator};
 use crate::{Conflict, Error, InodeState, Result, Stats};
 
@@ -96,7 +97,7 @@ impl Client {
     /// Runs a request, clearing away any abandoned transaction that blocks it, and waiting for room that is on its
     /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
     pub(crate) async fn send(&self, inode: InodeId, request: Request) -> Result<Output> {
-        let mut waited = Duration::ZERO;
+        let (mut waited, mut retries) = (Duration::ZERO, Retries::default());
         loop {
             match self.send_once(inode, request.clone()).await {
                 Err(Error::Conflict(Conflict::Blocked(intent))) => {
@@ -105,6 +106,7 @@ impl Client {
                     {
                         return Ok(output);
                     }
+                    retries.next(self, inode).await?;
                 }
                 Err(Error::Log(LogError::Reclaiming(set))) if waited >= ROOM_WAIT_MAX => {
                     return Err(LogError::Full(set).into());

@@ -57,6 +57,8 @@ pub enum Error {
     Conflict(Conflict),
     #[error(transparent)]
     Log(LogError),
+    #[error("a call on inode {0} met a conflict at every try, and has changed nothing; run `sixfold fsck`")]
+    TooManyRetries(InodeId),
 }
 
 /// What another operation has put in the way of this one. The client deals with these, and programs never see them.

@@ -66,7 +66,7 @@ impl Family {
 
 /// The key of a directory entry. It starts with a hash of the name, the entry's **position**, so that a listing can
 /// resume from a number however the directory has changed.
-pub(crate) fn entry_key(name: &[u8]) -> Key {
+pub fn entry_key(name: &[u8]) -> Key {
     Family::DirEntry.key(&[&position_of(name).to_be_bytes(), name].concat())
 }
 

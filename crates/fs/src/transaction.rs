@@ -24,6 +24,7 @@ use self::holds::Holds;
 pub(crate) use self::pause::Pause;
 use crate::item::{DirEntry, Name};
 use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
+use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
 /// Ranks must stop rising, or three calls in a ring could each overtake the next for ever.
@@ -114,9 +115,11 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let OpId { client: seed, counter } = client.new_id();
     let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0) as u32;
     let mut lessons = Lessons { tie_break, ..Lessons::default() };
+    let (mut retries, mut dir) = (Retries::default(), names.first().map_or(InodeId::ROOT, |(dir, _)| *dir));
     loop {
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
+            dir = transaction.target.0;
             Attempt::new(client, transaction, &lessons).run().await.map_err(Error::not_found_if_gone)
         };
         let (conflict, refusal) = match attempt.await {
@@ -130,6 +133,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             }
             Err(error) => return Err(error),
         };
+        retries.next(client, dir).await?;
         let was_outdated = conflict == Conflict::Outdated;
         lessons.learn(client, conflict).await?;
         if was_outdated && lessons.outdated >= HOLD_AFTER {

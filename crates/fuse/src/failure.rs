@@ -62,6 +62,6 @@ fn errno(error: &Error) -> Errno {
         Error::Gone(_) => Errno::ESTALE,
         Error::NoInodeNumbers | Error::Log(LogError::Full(_) | LogError::Reclaiming(_)) => Errno::ENOSPC,
         Error::Log(LogError::ReadOnly { .. } | LogError::LostData { is_readable: true, .. }) => Errno::EROFS,
-        Error::FileLockLost(_) | Error::Conflict(_) | Error::Log(_) => Errno::EIO,
+        Error::FileLockLost(_) | Error::Conflict(_) | Error::TooManyRetries(_) | Error::Log(_) => Errno::EIO,
     }
 }

@@ -64,6 +64,12 @@ fn key_of(client: ClientId) -> Key {
     Key::new(Key::REPLY_CACHE, &client.0.to_be_bytes())
 }
 
+/// Lets a test make up a client's item, with encoded `answers` by the counters of their operations.
+#[doc(hidden)]
+pub fn forge_replies(client: ClientId, answers: Vec<(u64, Bytes)>) -> (Key, Bytes) {
+    (key_of(client), wire::encode(&Replies { answers, ..Replies::default() }).into())
+}
+
 /// Runs a call, unless it has run before or may have.
 pub(crate) fn run_once<S: StateMachine>(
     object: &mut Object<S>,

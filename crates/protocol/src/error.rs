@@ -31,7 +31,9 @@ pub enum LogError {
     Unknown { inode: InodeId, down: Vec<ServerId> },
     #[error("a step on inode {inode} was cut short, and nothing has changed ({})", silent(.down))]
     Interrupted { inode: InodeId, down: Vec<ServerId> },
-    #[error("inode {0} holds an item that cannot be decoded; see the log, and run `sixfold fsck`")]
+    #[error(
+        "inode {0} holds something that no honest client could have stored; see the log, and run `sixfold fsck`"
+    )]
     Damaged(InodeId),
     #[error("server {0} does not answer")]
     Silent(ServerId),

@@ -20,11 +20,15 @@ pub mod hostile;
 mod impaired_homes;
 mod ink;
 #[cfg(test)]
+mod limits;
+#[cfg(test)]
 mod outage;
 mod plan;
 #[cfg(test)]
 mod ruined_inodes;
 mod run;
+#[cfg(test)]
+mod scene;
 #[cfg(test)]
 mod stuck_garbage;
 mod tally;

@@ -3,6 +3,8 @@
 //! No answer about such an inode is wrong, so the seeds keep their clients away from them. Here any answer will do. No
 //! node may panic, and the world checks that no server ends an honest client's session.
 
+mod planted;
+
 use std::pin::Pin;
 use std::sync::mpsc;
 use std::time::Duration;

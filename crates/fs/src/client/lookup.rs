@@ -5,6 +5,7 @@ use sixfold_protocol::InodeId;
 use crate::inode::{Attrs, Kind};
 use crate::item::{DirEntry, NAME_BYTES_MAX, Name};
 use crate::ops::{Lookup, StatToRead};
+use crate::retries::Retries;
 use crate::{Client, Error, Result};
 
 /// What a name leads to.
@@ -46,6 +47,7 @@ impl Client {
         if !self.is_cached(entry.inode) {
             Box::pin(self.shared.listings.fetch_page(self, dir, &name)).await;
         }
+        let mut retries = Retries::default();
         loop {
             let DirEntry { inode, kind } = entry;
             let has_only_permissions = permissions_suffice(inode);
@@ -63,6 +65,7 @@ impl Client {
                     if std::mem::replace(&mut entry, self.existing(dir, &name).await?) == entry {
                         return Err(gone);
                     }
+                    retries.next(self, dir).await?;
                 }
                 attrs => return Ok(Found { inode, attrs: attrs?, has_only_permissions }),
             }

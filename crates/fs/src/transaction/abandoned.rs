@@ -5,6 +5,7 @@ use sixfold_protocol::{InodeId, OpId};
 
 use crate::inode::{Intent, TxRecord};
 use crate::ops::{Decide, Forget, HasVoted, Operation, Output, Request, Resolve};
+use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
 /// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction. It leaves
@@ -70,6 +71,7 @@ async fn read_past(
 ) -> Result<Option<Output>> {
     client.count(|stats| stats.reads_past_intents += 1);
     let (mut intents, mut last_round) = (vec![intent], None);
+    let mut retries = Retries::default();
     loop {
         let ask = async |intent: &Intent| {
             Ok::<_, Error>((intent.tx, verdict(client, inode, intent, |question| question).await?))
@@ -85,6 +87,7 @@ async fn read_past(
                 _ => {}
             },
         }
+        retries.next(client, inode).await?;
     }
 }
 

@@ -8,16 +8,22 @@
 use sixfold_protocol::InodeId;
 
 use crate::ops::Parent;
-use crate::{Client, Conflict, Error, Result};
+use crate::retries::Retries;
+use crate::{Client, Conflict, Error, LogError, Result};
+
+/// The deepest that a new parent may lie, which is twice as deep as a path can reach. The walk must end before garbage
+/// collection takes the move for abandoned. If a first walk is too slow, the cache holds all of it for the second.
+const DEPTH_MAX: usize = 4096;
 
 /// Checks a move that has its directory's vote.
 pub(super) async fn check(client: &Client, moved: InodeId, parent: InodeId, rank: u64) -> Result<()> {
-    let mut seen = None;
+    let (mut seen, mut retries) = (None, Retries::default());
     // Each step was true at another moment, so a refusal needs the same path twice.
     while let Some(path) = path_to_loop(client, moved, parent, rank).await? {
         if seen.replace(path.clone()) == Some(path) {
             return Err(Error::Invalid);
         }
+        retries.next(client, parent).await?;
     }
     Ok(())
 }
@@ -35,14 +41,28 @@ async fn path_to_loop(
         if ancestor == moved || path.contains(&ancestor) {
             return Ok(Some(path));
         }
-        path.push(ancestor);
-        ancestor = match client.apply(ancestor, Parent { waits_below: rank }).await {
-            // The directory below has been moved since it was asked, and this one then removed.
-            Err(Error::NotFound | Error::Gone(_)) if path.len() > 1 => {
-                return Err(Error::Conflict(Conflict::Outdated));
-            }
-            parent => parent?,
-        };
+        if path.len() == DEPTH_MAX {
+            return Err(Error::NameTooLong);
+        }
+        let parent = client.apply(ancestor, Parent { waits_below: rank }).await;
+        if let (Err(Error::NotFound | Error::Gone(_) | Error::NotDirectory), Some(&child)) =
+            (&parent, path.last())
+        {
+            return Err(explain_missing_parent(client, child, ancestor, rank).await);
+        }
+        path.push(std::mem::replace(&mut ancestor, parent?));
     }
     Ok(None)
+}
+
+/// A directory can be removed only once its `child` has left it. So a child that still names it is damaged.
+async fn explain_missing_parent(client: &Client, child: InodeId, missing: InodeId, rank: u64) -> Error {
+    match client.apply(child, Parent { waits_below: rank }).await {
+        Ok(parent) if parent == missing => {
+            tracing::error!(inode = %child, %parent, "a directory's parent is no directory that exists");
+            LogError::Damaged(child).into()
+        }
+        Ok(_) | Err(Error::NotFound | Error::Gone(_)) => Error::Conflict(Conflict::Outdated),
+        Err(error) => error,
+    }
 }

@@ -213,6 +213,12 @@ impl<'a> Attempt<'a> {
 
     /// Goes on after the directory has given the transaction a place in the queue, and named its victim.
     async fn take_turn(&mut self, victim: Option<DirEntry>) -> Result<()> {
+        // The answer may have come from the directory's reply cache, which any writer can fill.
+        let arrival = self.transaction.target.1.to.map(|entry| entry.inode);
+        let is_impossible = |victim: DirEntry| victim.inode.is_directory() || Some(victim.inode) == arrival;
+        if self.turn != Turn::Join || victim.is_some_and(is_impossible) {
+            return Err(self.false_ballot());
+        }
         self.client.count(|stats| stats.transactions_queued += 1);
         let guess = std::mem::replace(&mut self.transaction.target.1.from, victim);
         if let Some(guess) = guess.filter(|guess| self.laid.remove(&guess.inode)) {
@@ -230,8 +236,13 @@ impl<'a> Attempt<'a> {
         self.ask_first(victim.map(|entry| entry.inode).as_slice()).await.map_err(forecast_refused)?;
         match self.ask_directory().await? {
             Ballot::Voted => Ok(()),
-            Ballot::Queued(_) => Err(Error::Invalid),
+            Ballot::Queued(_) => Err(self.false_ballot()),
         }
+    }
+
+    fn false_ballot(&self) -> Error {
+        tracing::error!(inode = %self.directory(), "a directory has answered a vote in a way that no leader would");
+        LogError::Damaged(self.directory()).into()
     }
 
     async fn ask(&self, inode: InodeId) -> Result<Ballot> {

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sixfold_fs::InodeState;
 use sixfold_fs::inode::{Attrs, Kind, Life, TxRecord};
@@ -24,7 +24,6 @@ fn file_state() -> InodeState {
 }
 
 #[test]
-#[ignore = "known issue: security-6"]
 fn a_false_cached_reply_crashes_no_mount() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     fs::write(cluster.path(0, "a"), "").unwrap();
@@ -114,9 +113,8 @@ fn a_large_recovery_entry_ends_no_session() {
     assert!(lost == 0 && errors.is_empty());
 }
 
-/// The walk up from `ruined` meets an inode that does not exist, takes that for a race, and begins again for ever.
+/// The walk up from `ruined` meets an inode that does not exist, and must not take that for a race.
 #[test]
-#[ignore = "known issue: security-5"]
 fn a_directory_with_a_false_parent_stops_no_other_rename() {
     let cluster = Cluster::up("--sets 1 --mounts 1");
     ["ruined", "moved", "one", "other"]
@@ -139,8 +137,11 @@ fn a_directory_with_a_false_parent_stops_no_other_rename() {
         thread::sleep(Duration::from_secs(1));
         thread::spawn(move || println!("{:?}", fs::rename(from, to)))
     });
-    thread::sleep(Duration::from_secs(30));
-    let have_ended = renames.each_ref().map(|rename| rename.is_finished());
+    let (began, have_ended) = (Instant::now(), || renames.each_ref().map(|rename| rename.is_finished()));
+    while have_ended() != [true; 2] && began.elapsed() < Duration::from_secs(30) {
+        thread::sleep(Duration::from_millis(100));
+    }
+    let have_ended = have_ended();
     cluster.kill([Node::Client(0)]);
     assert_eq!(have_ended, [true; 2], "the rename into the ruined directory, and an unrelated one");
 }

@@ -172,6 +172,13 @@ impl Attacker {
     /// Forwards an operation on an inode that nobody has used, to a server that may take as long as it likes.
     #[cfg(test)]
     pub(crate) fn forward_to_new_inode(&mut self, server: ServerId, op: Op) {
+        let inode = InodeId::new(2 * FIRST_NUMBER + self.serial + 1, SetId(0), false);
+        self.forward_to(server, inode, None, op);
+    }
+
+    /// Forwards an operation, in a request that is otherwise honest.
+    #[cfg(test)]
+    pub(crate) fn forward_to(&mut self, server: ServerId, inode: InodeId, seen: Option<u64>, op: Op) {
         self.serial += 1;
         let forward = Forward {
             serial: self.serial,
@@ -183,10 +190,9 @@ impl Attacker {
             reaches_five: true,
             is_clean: false,
             park_for: Default::default(),
-            seen: None,
+            seen,
             start_by: Instant(u64::MAX),
         };
-        let inode = InodeId::new(2 * FIRST_NUMBER + self.serial, SetId(0), false);
         self.send(server, Request::Inode(inode, InodeRequest::Forward(Box::new(forward))));
     }
 
@@ -199,8 +205,19 @@ impl Attacker {
         slots: std::ops::Range<usize>,
         state: &InodeState,
     ) {
+        self.plant_change(inode, term, slots, Change { metadata: state.encode(), ..Change::default() });
+    }
+
+    /// Like [`plant`](Self::plant), with items too.
+    #[cfg(test)]
+    pub(crate) fn plant_change(
+        &mut self,
+        inode: InodeId,
+        term: u64,
+        slots: std::ops::Range<usize>,
+        change: Change<{ sixfold_protocol::FRAGMENT }>,
+    ) {
         let version = Version { epoch: 0, seq: 1, term: TermId(term) };
-        let change = Change { metadata: state.encode(), ..Change::default() };
         let (prev, members, redundancy) = (Version::ZERO, [None; SET_SIZE], Redundancy::None);
         let entry = Arc::new(LogEntry { version, prev, members, change, redundancy });
         let append = Request::Inode(inode, InodeRequest::Append { entry, committed: version });

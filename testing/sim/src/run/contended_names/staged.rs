@@ -1,6 +1,5 @@
 //! Calls on names that meet a crowd, a pause or a short outage at just the wrong moment.
 
-use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,74 +7,14 @@ use fastrand::Rng;
 use sixfold_fs::identity::{Identity, KnownPrivileges, Privileges};
 use sixfold_fs::inode::Kind;
 use sixfold_fs::ops::{SetAttrs, SetTime};
-use sixfold_fs::{Client, Error, Locking, NewInode, Rename};
+use sixfold_fs::{Error, NewInode, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::fault::some_of_set;
-use crate::plan::{Plan, Scenario};
-use crate::trace::{Detail, Trace};
-use crate::world::{NodeId, Stop, World};
-
-const ROOT: InodeId = InodeId::ROOT;
-const SECOND: Duration = Duration::from_secs(1);
-
-struct Scene(World);
+use crate::scene::{ROOT, SECOND, Scene, new};
+use crate::world::{NodeId, Stop};
 
 impl Scene {
-    /// One set, whose messages take up to a millisecond and whose syncs take up to two.
-    fn new(seed: u64) -> Self {
-        let mut rng = Rng::with_seed(seed).fork();
-        let (scenario, cache_bytes, drawn) = (Scenario::Calm, 64 << 20, Plan::draw(&mut rng));
-        let plan = Plan { scenario, sets: 1, cache_bytes, network_micros: 1000, disk_micros: 2000, ..drawn };
-        let mut scene = Self(World::new(&plan, rng.fork(), Trace::new(Detail::Silent)));
-        scene.pass(8 * SECOND);
-        scene
-    }
-
-    fn mount(&mut self) -> NodeId {
-        self.0.add_node(None, Locking::Home)
-    }
-
-    fn pass(&mut self, time: Duration) {
-        let end = self.0.now() + time;
-        while self.0.step(end) {}
-    }
-
-    fn start<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> Receiver<T> {
-        let client = self.0.client(node).expect("the client is running");
-        let (call, (answer, answered)) = (call(client.clone()), mpsc::channel());
-        client.spawn(async move { _ = answer.send(call.await) });
-        answered
-    }
-
-    /// The answer, if it comes in time.
-    fn wait<T>(&mut self, answered: Receiver<T>, time: Duration) -> Option<T> {
-        let end = self.0.now() + time;
-        loop {
-            match answered.try_recv() {
-                Err(_) if self.0.step(end) => {}
-                answer => return answer.ok(),
-            }
-        }
-    }
-
-    fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(Client) -> F,
-    ) -> T {
-        let answered = self.start(node, call);
-        self.wait(answered, 60 * SECOND).expect("the call ends")
-    }
-
-    fn create(&mut self, node: NodeId, dir: InodeId, name: &'static str, new: NewInode) -> InodeId {
-        self.call(node, async move |client| client.create(dir, name.into(), new).await).unwrap().0
-    }
-
     /// The directory `busy`, which is never empty, and in which twenty machines keep making and removing names.
     fn with_busy_directory(kind: Kind) -> (Self, NodeId, InodeId) {
         let mut scene = Self::new(0);
@@ -98,10 +37,6 @@ impl Scene {
         scene.pass(SECOND);
         (scene, caller, dir)
     }
-}
-
-fn new(kind: Kind) -> NewInode {
-    NewInode { kind, mode: 0o777, uid: 0, gid: 0, device: 0, target: "".into() }
 }
 
 /// Rule 11. No client is paused. Two servers crash during the two moves, and are started again half a second later.

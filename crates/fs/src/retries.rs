@@ -1,0 +1,36 @@
+//! The deadline of every loop that tries a call again.
+//!
+//! Honest clients give way to each other, so such a loop soon ends by itself. But a faulty writer can leave an inode in a
+//! state that refuses every try, and the kernel may be holding a lock for the call that other programs need.
+
+use sixfold_protocol::timing::{WAIT_MAX, rest_after};
+use sixfold_protocol::{InodeId, Instant};
+
+use crate::{Client, Error, Result};
+
+/// So many retries are always made, and at once. Time alone would fail a call whose machine was paused, or whose servers are
+/// overloaded.
+const FREE_RETRIES: u32 = 32;
+
+/// The retries of one call.
+#[derive(Default)]
+pub(crate) struct Retries {
+    count: u32,
+    first: Option<Instant>,
+}
+
+impl Retries {
+    /// Waits until the call on `inode` may be tried again, or fails. The try before must have changed nothing.
+    pub(crate) async fn next(&mut self, client: &Client, inode: InodeId) -> Result<()> {
+        let now = client.now();
+        let failing_for = now - *self.first.get_or_insert(now);
+        if self.count < FREE_RETRIES {
+            self.count += 1;
+        } else if failing_for < WAIT_MAX {
+            client.sleep(rest_after(failing_for)).await;
+        } else {
+            return Err(Error::TooManyRetries(inode));
+        }
+        Ok(())
+    }
+}

@@ -180,3 +180,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-false-parent](bug-false-parent.md) | A directory with a false parent hung every rename between directories on a mount |
 | [bug-false-cached-reply](bug-false-cached-reply.md) | A made-up cached reply crashed another machine's mount |
 | [bug-move-into-deep-tree](bug-move-into-deep-tree.md) | A move into a very deep tree never ended |
+| [bug-idle-lock-waiters](bug-idle-lock-waiters.md) | Thousands of idle waiters for file locks saturated a home |
+| [bug-lock-keys](bug-lock-keys.md) | Each lock and unlock left a deleted key in the index |

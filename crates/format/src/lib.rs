@@ -84,8 +84,8 @@ pub trait Form {
     }
 }
 
-/// Declares forms. Fields are listed in the order of their numbers, and optional fields that are never encoded are
-/// listed after `; without`.
+/// Declares forms. Fields are listed in the order of their numbers, and fields that are never encoded are listed
+/// after `; without`. Those are read as their defaults.
 ///
 /// ```
 /// mod live {
@@ -163,7 +163,7 @@ macro_rules! forms {
             fn read(reader: &mut $crate::Reader) -> ::std::result::Result<$live, $crate::Flaw> {
                 type Live = $live;
                 $crate::forms!(@read reader; $($(#[$default])? $number $field: $form,)*);
-                Ok(Live { $($field,)* $($($transient: None),+)? })
+                Ok(Live { $($field,)* $($($transient: Default::default()),+)? })
             }
         }
         $crate::forms!($($rest)*);

@@ -10,7 +10,7 @@ use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
 use sixfold_protocol::wire::{self, Malformed};
 use sixfold_protocol::{ClientId, InodeId, OpId, STRIPE, WallTime};
 
-use crate::ops::{Edit, Queued};
+use crate::ops::{DecodedLocks, Edit, Queued};
 
 /// The most ranges that may be locked or waited for on one file. Each lock and unlock looks at them all.
 pub const FILE_LOCKS_MAX: usize = 4096;
@@ -31,6 +31,9 @@ pub struct InodeState {
     /// The `seq` after which this leader last changed the mode, owner or group. It is not stored.
     #[serde(skip)]
     pub permissions_changed_after: Option<u64>,
+    /// The [`LockRecord`]s, if this leader has decoded them. It is not stored.
+    #[serde(skip)]
+    pub decoded_locks: DecodedLocks,
 }
 
 impl InodeState {
@@ -229,7 +232,7 @@ pub struct FileLock {
     pub exclusive: bool,
     /// The holder's process id on its own machine.
     pub pid: u32,
-    /// Numbers its owner's latest lock or unlock on this file. The client fills it in.
+    /// Numbers one of its owner's latest locks or unlocks on this file. The client fills it in.
     pub serial: u64,
 }
 

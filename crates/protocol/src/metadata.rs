@@ -66,15 +66,15 @@ pub enum Life {
     Gone,
 }
 
-/// Names the advisory locks that one owner holds on one object, until that owner next locks or unlocks. It may also name
-/// a lock that the owner waits for.
+/// Names the advisory locks that one owner holds on one object. It may also name a lock that the owner waits for.
 ///
-/// Each change takes a new serial, so an order to revoke that arrives late cannot free a lock taken since.
+/// A change takes a new serial unless the old one is too young to have been revoked for silence, and has not been given up.
+/// So an order to revoke that arrives late cannot free a lock taken since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AdvisoryLockId {
     /// The client in which the owner runs.
     pub client: ClientId,
-    /// The number that the client gave to the owner's latest lock or unlock.
+    /// The number that the client gave to one of the owner's latest locks or unlocks.
     pub serial: u64,
 }
 

@@ -304,6 +304,8 @@ pub const ROOM_WAIT_MAX: Duration = secs(30);
 /// An unlock that has not been committed after this long is left to the servers. The call itself may go on trying for
 /// much longer than other machines may be kept out. So is a place in a file lock's queue, if news of it is this late.
 pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
+/// The longest that an owner of file locks which keeps locking and unlocking goes on under one serial.
+pub const LOCK_SERIAL_USED_FOR: Duration = secs(4);
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
@@ -409,6 +411,8 @@ const _: () = {
     assert!(
         ms(outlasting(LEASE_MAX)) < ms(OPEN_REF_LEASE) && ms(outlasting(OPEN_REF_LEASE)) < ms(SILENCE_MAX)
     );
+    // A client that comes back from a silence does not lock under a serial that is about to be revoked for that silence.
+    assert!(ms(outlasting(LOCK_SERIAL_USED_FOR)) < ms(OPEN_REF_LEASE));
     // A run of failed attempts ends a call before the limit on unexplained waits does.
     assert!(ms(STALL_MAX.least) < ms(FAILURE_STREAK_GAP) && ms(FAILED_ATTEMPTS_MAX) < ms(WAIT_MAX));
     // A rest does not end such a run.

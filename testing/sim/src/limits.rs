@@ -1,7 +1,12 @@
 //! What an ordinary user can make very large, with no fault.
 
-use sixfold_fs::inode::Kind;
-use sixfold_fs::{Error, Rename};
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::ops::Range;
+
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::{Client, Error, Rename, Unlocked};
+use sixfold_protocol::SET_SIZE;
 
 use crate::plan::Plan;
 use crate::scene::{ROOT, SECOND, Scene, new};
@@ -33,4 +38,70 @@ fn a_call_whose_every_attempt_is_aborted_ends_at_its_deadline() {
         client.rename(ROOT, "moved".into(), deepest, "moved".into(), Rename::Replace).await
     });
     assert_eq!(scene.wait(rename, 1000 * SECOND), Some(Err(Error::TooManyRetries(deepest))));
+}
+
+fn lock_of(client: &Client, token: u64, bytes: Range<u64>) -> FileLock {
+    let owner = FileLockOwner { client: client.id(), token, flock: false };
+    FileLock { owner, bytes, exclusive: true, pid: 0, serial: 0 }
+}
+
+/// The record's key, as another owner is told of it, after each of the holder's calls.
+#[test]
+fn an_owner_that_keeps_locking_and_unlocking_seldom_gets_a_new_key() {
+    let mut scene = Scene::new(0);
+    let mount = scene.mount();
+    let file = scene.create(mount, ROOT, "file", new(Kind::File));
+    let keys = scene.call(mount, async move |client| {
+        let (held, flipped) = (lock_of(&client, 1, 0..1), lock_of(&client, 1, 5..6));
+        client.try_file_lock(file, held).await.unwrap();
+        let mut keys = BTreeSet::new();
+        for _ in 0..100 {
+            client.try_file_lock(file, flipped.clone()).await.unwrap();
+            client.free_file_lock(file, flipped.owner, flipped.bytes.clone()).await.unwrap();
+            keys.insert(client.test_file_lock(file, lock_of(&client, 2, 0..1)).await.unwrap().unwrap().id());
+        }
+        keys
+    });
+    assert!(keys.len() <= 4, "200 calls have used {} keys", keys.len());
+}
+
+/// The unlock is so slow that the client gives its serial up.
+#[test]
+fn the_rest_of_an_owners_locks_outlive_an_unlock_that_waits_for_paused_servers() {
+    let mut scene = Scene::new(0);
+    let mount = scene.mount();
+    let file = scene.create(mount, ROOT, "file", new(Kind::File));
+    let lock = lock_of(&scene.0.client(mount).unwrap(), 1, 0..2);
+    let owner = lock.owner;
+    for lock in vec![lock; 10] {
+        scene.call(mount, async move |client| client.try_file_lock(file, lock).await).unwrap();
+    }
+    (0..SET_SIZE).for_each(|server| scene.0.pause(server));
+    let unlock = scene.start(mount, async move |client| client.free_file_lock(file, owner, 0..1).await);
+    scene.pass(5 * SECOND / 2);
+    (0..SET_SIZE).for_each(|server| scene.0.resume(server));
+    assert_eq!(scene.wait(unlock, 10 * SECOND), Some(Ok(Unlocked::Cleanly)));
+    scene.pass(20 * SECOND);
+    scene.call(mount, async move |client| client.write(file, 1, "still locked".into()).await).unwrap();
+}
+
+/// Decoding a record allocates, so the allocations show how many are decoded. The simulator runs on one thread.
+#[test]
+fn idle_waiters_for_a_file_lock_cost_in_proportion_to_their_number() {
+    let [few, many] = [100, 800].map(|waiters| {
+        let mut scene = Scene::new(0);
+        let (holder, waiter) = (scene.mount(), scene.mount());
+        let file = scene.create(holder, ROOT, "file", new(Kind::File));
+        scene
+            .call(holder, async move |client| client.try_file_lock(file, lock_of(&client, 0, 0..1)).await)
+            .unwrap();
+        for token in 0..waiters {
+            scene.start(waiter, async move |client| {
+                client.wait_for_file_lock(file, lock_of(&client, token, 0..1), pending::<()>()).await
+            });
+        }
+        scene.pass(5 * SECOND);
+        allocation_counter::measure(|| scene.pass(4 * SECOND)).count_total
+    });
+    assert!(many < 8 * few, "eight times the waiters make {many} allocations in place of {few}");
 }

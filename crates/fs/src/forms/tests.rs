@@ -78,6 +78,7 @@ fn states() -> Vec<u8> {
         tx_records: vec![TxRecord { tx: TX, others: vec![INODE] }],
         file_locks: 2,
         permissions_changed_after: Some(3),
+        decoded_locks: Default::default(),
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
 }

@@ -12,6 +12,7 @@ use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::AdvisoryLockId;
 use sixfold_protocol::validate::{Checked, Sender, count, range};
 
+pub use self::table::DecodedLocks;
 pub(super) use self::table::check_tokens;
 use self::table::{Table, record};
 use super::view::{refuse, wait_for};
@@ -33,7 +34,7 @@ impl Operation for TestFileLock {
 
     fn apply(&self, inode: &mut View) -> Step<Option<FileLock>> {
         inode.attrs()?;
-        Ok(Table::load(inode)?.lowest_conflict(&self.0).cloned())
+        Ok(Table::of(inode)?.lowest_conflict(&self.0).cloned())
     }
 
     fn reads(&self, state: &InodeState) -> Reads {
@@ -116,7 +117,7 @@ impl Operation for AwaitFileLock {
         let Some(record) = record(inode, self.0)? else { return Ok(Standing::Absent) };
         let Some(place) = record.place else { return Ok(granted(inode)) };
         inode.park_until_changed(self.0.key())?;
-        Ok(Table::load(inode)?.obstacle(&record.locks[0], place).unwrap_or(Standing::Reserved))
+        Ok(Table::of(inode)?.obstacle(&record.locks[0], place).unwrap_or(Standing::Reserved))
     }
 }
 

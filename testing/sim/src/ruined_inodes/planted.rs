@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use sixfold_fs::inode::{Attrs, Kind, Life};
 use sixfold_fs::item::{DirEntry, entry_key};
 use sixfold_fs::ops::{Ballot, Output, SetAttrs};
-use sixfold_fs::{Conflict, Error, InodeState, LogError, Rename, Result};
+use sixfold_fs::{Error, InodeState, LogError, Rename, Result};
 use sixfold_log::{StateMachine, forge_replies};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::entry::Change;

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use sixfold_log::Object;
@@ -17,7 +18,14 @@ use crate::inode::{FILE_LOCKS_MAX, FileLock, InodeState, LockRecord, Standing};
 use crate::ops::Step;
 use crate::{Error, validate};
 
-#[derive(Default)]
+/// A file's table as its leader last read or wrote it. Every waiter asks for news every few seconds, and to decode all
+/// the records for each would keep the leader from its other inodes.
+///
+/// It lives in the cached state, and so is dropped whenever another leader may have changed the records.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DecodedLocks(OnceLock<Arc<Table>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Table {
     holders: Vec<LockRecord>,
     /// The locks that are waited for, by their places.
@@ -27,7 +35,11 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub(super) fn load(inode: &mut Object<InodeState>) -> Step<Self> {
+    /// The table, to be read.
+    pub(super) fn of(inode: &mut Object<InodeState>) -> Step<Arc<Self>> {
+        if let Some(table) = inode.state().decoded_locks.0.get() {
+            return Ok(table.clone());
+        }
         let mut table = Self::default();
         for record in records(inode, Key::family(Key::ADVISORY_LOCKS))? {
             match record.place {
@@ -35,7 +47,12 @@ impl Table {
                 None => table.holders.push(record),
             }
         }
-        Ok(table)
+        Ok(inode.state().decoded_locks.0.get_or_init(|| table.into()).clone())
+    }
+
+    /// A copy of the table, to be changed and [stored](Self::store).
+    pub(super) fn load(inode: &mut Object<InodeState>) -> Step<Self> {
+        Self::of(inode).map(Arc::unwrap_or_clone)
     }
 
     /// Grants what can now be granted, and writes the changes. So a lock is handed on by the log entry that frees it.
@@ -45,16 +62,28 @@ impl Table {
             return Err(Error::TooManyFileLocks.into());
         }
         self.serve_queue();
-        let mut changed: BTreeMap<_, _> = self.changed.into_iter().map(|id| (id, None)).collect();
-        if !changed.is_empty() {
-            inode.state_mut().file_locks = (self.holders.len() + self.queue.len()) as u32;
+        if self.changed.is_empty() {
+            return Ok(());
         }
-        let waiters = self.queue.into_iter().map(|(place, lock)| LockRecord::first(lock, Some(place)));
-        for record in self.holders.into_iter().chain(waiters) {
-            changed.entry(record.id()).and_modify(|value| *value = Some(wire::encode(&record).into()));
+        for (id, value) in self.take_changes() {
+            inode.store_item(id.key(), value);
         }
-        changed.into_iter().for_each(|(id, value)| inode.store_item(id.key(), value));
+        let state = inode.state_mut();
+        state.file_locks = (self.holders.len() + self.queue.len()) as u32;
+        state.decoded_locks = DecodedLocks(Arc::new(self).into());
         Ok(())
+    }
+
+    /// The records that have changed, each encoded unless it has been removed.
+    fn take_changes(&mut self) -> BTreeMap<AdvisoryLockId, Option<Bytes>> {
+        let changed = std::mem::take(&mut self.changed);
+        let holders = self.holders.iter().filter(|record| changed.contains(&record.id())).cloned();
+        let waiters = self.queue.iter().filter(|(_, lock)| changed.contains(&lock.id()));
+        let records =
+            holders.chain(waiters.map(|(place, lock)| LockRecord::first(lock.clone(), Some(*place))));
+        let mut changes = BTreeMap::from_iter(changed.iter().map(|id| (*id, None)));
+        changes.extend(records.map(|record| (record.id(), Some(wire::encode(&record).into()))));
+        changes
     }
 
     fn serve_queue(&mut self) {
@@ -165,9 +194,11 @@ fn conflict(a: &FileLock, b: &FileLock) -> bool {
 
 /// Fails unless each of one client's fencing tokens still has a lock.
 pub(in crate::ops) fn check_tokens(inode: &mut Object<InodeState>, tokens: &[AdvisoryLockId]) -> Step<()> {
-    let Some(first) = tokens.first() else { return Ok(()) };
-    let own = records(inode, AdvisoryLockId::keys_of(first.client))?;
-    let stand = tokens.iter().all(|token| own.iter().any(|record| record.has_token(*token)));
+    if tokens.is_empty() {
+        return Ok(());
+    }
+    let table = Table::of(inode)?;
+    let stand = tokens.iter().all(|token| table.holders.iter().any(|record| record.has_token(*token)));
     if stand { Ok(()) } else { Err(Error::FileLockLost(inode.id()).into()) }
 }
 

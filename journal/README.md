@@ -182,3 +182,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-move-into-deep-tree](bug-move-into-deep-tree.md) | A move into a very deep tree never ended |
 | [bug-idle-lock-waiters](bug-idle-lock-waiters.md) | Thousands of idle waiters for file locks saturated a home |
 | [bug-lock-keys](bug-lock-keys.md) | Each lock and unlock left a deleted key in the index |
+| [bug-colliding-names](bug-colliding-names.md) | A listing left out names that have the same hash |

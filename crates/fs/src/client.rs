@@ -21,6 +21,7 @@ pub use self::file::{Capacity, Open};
 pub use self::lookup::Found;
 pub use self::names::NewInode;
 pub use self::rename::Rename;
+use crate::bookmarks::Bookmarks;
 use crate::file_locks::FileLocks;
 use crate::identity::Identity;
 use crate::listings::Listings;
@@ -48,6 +49,7 @@ struct Shared {
     numbers: InodeNumbers,
     file_locks: FileLocks,
     listings: Listings,
+    bookmarks: Bookmarks,
     coordinator: Coordinator,
     stats: Mutex<Stats>,
 }

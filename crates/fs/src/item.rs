@@ -19,6 +19,9 @@ pub const XATTR_BYTES_MAX: usize = 64 << 10;
 /// The most bytes in a symlink's target.
 pub const TARGET_BYTES_MAX: usize = 4095;
 
+/// Positions must fit a signed offset. The first few are left for `.` and `..`, and the upper half for bookmarks.
+pub(crate) const POSITIONS: Range<u64> = 16..(1 << 62) + 16;
+
 /// What a name in a directory leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct DirEntry {
@@ -70,9 +73,9 @@ pub fn entry_key(name: &[u8]) -> Key {
     Family::DirEntry.key(&[&position_of(name).to_be_bytes(), name].concat())
 }
 
-/// Where a name comes in a listing. Positions must fit a signed offset, and the first few are left for `.` and `..`.
+/// Where a name comes in a listing. Anybody can make names that have the same position.
 pub(crate) fn position_of(name: &[u8]) -> u64 {
-    (xxhash_rust::xxh3::xxh3_64(name) >> 2) + 16
+    (xxhash_rust::xxh3::xxh3_64(name) >> 2) + POSITIONS.start
 }
 
 /// The keys of all directory entries whose positions lie after `position`.

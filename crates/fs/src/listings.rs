@@ -54,7 +54,7 @@ impl Listings {
     /// the calls that need those attributes to meet.
     pub(crate) async fn fetch_page(&self, client: &Client, dir: InodeId, name: &[u8]) {
         let Some(after) = self.take_page(dir, position_of(name)) else { return };
-        let listed = client.apply(dir, List(after)).await.unwrap_or_default();
+        let listed = client.apply(dir, List::AfterPosition(after)).await.unwrap_or_default();
         let uncached = Vec::from_iter(
             listed.iter().map(|line| line.entry.inode).filter(|inode| !client.is_cached(*inode)),
         );

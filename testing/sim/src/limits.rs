@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::future::pending;
 use std::ops::Range;
 
+use bytes::Bytes;
 use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
 use sixfold_fs::{Client, Error, Rename, Unlocked};
 use sixfold_protocol::SET_SIZE;
@@ -104,4 +105,42 @@ fn idle_waiters_for_a_file_lock_cost_in_proportion_to_their_number() {
         allocation_counter::measure(|| scene.pass(4 * SECOND)).count_total
     });
     assert!(many < 8 * few, "eight times the waiters make {many} allocations in place of {few}");
+}
+
+/// The hash multiplies the first eight bytes, xored with a public constant, by the next eight.
+fn colliding_name(number: usize) -> Bytes {
+    [&b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe"[..], format!("{number:08}-frame-of-a-shot").as_bytes()]
+        .concat()
+        .into()
+}
+
+/// The lister takes only a part of each page, as the kernel does, and may remove what it has seen, as `rm -r` does.
+#[test]
+fn a_listing_shows_every_name_of_many_that_have_the_same_position() {
+    let mut scene = Scene::new(0);
+    let (maker, lister) = (scene.mount(), scene.mount());
+    let others = (0..50).map(|number| Bytes::from(number.to_string()));
+    let names = BTreeSet::from_iter((0..600).map(colliding_name).chain(others));
+    for name in names.clone() {
+        scene.call(maker, async move |client| client.create(ROOT, name, new(Kind::File)).await).unwrap();
+    }
+    for (taken, removes) in [(usize::MAX, false), (7, false), (100, true)] {
+        let mut seen = scene.call(lister, async move |client| {
+            let (mut seen, mut after) = (Vec::new(), 0);
+            while let page = client.list(ROOT, after).await.unwrap()
+                && !page.is_empty()
+            {
+                for line in page.into_iter().take(taken) {
+                    if removes {
+                        client.unlink(ROOT, line.name.clone()).await.unwrap();
+                    }
+                    after = line.position;
+                    seen.push(line.name);
+                }
+            }
+            seen
+        });
+        seen.sort();
+        assert!(seen.iter().eq(&names), "{} of {} names were listed", seen.len(), names.len());
+    }
 }

@@ -183,3 +183,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-idle-lock-waiters](bug-idle-lock-waiters.md) | Thousands of idle waiters for file locks saturated a home |
 | [bug-lock-keys](bug-lock-keys.md) | Each lock and unlock left a deleted key in the index |
 | [bug-colliding-names](bug-colliding-names.md) | A listing left out names that have the same hash |
+| [bug-statfs-in-an-outage](bug-statfs-in-an-outage.md) | `statfs` succeeded with zeroes in an outage |

@@ -25,6 +25,8 @@ mod limits;
 mod outage;
 mod plan;
 #[cfg(test)]
+mod room;
+#[cfg(test)]
 mod ruined_inodes;
 mod run;
 #[cfg(test)]

@@ -184,3 +184,6 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-lock-keys](bug-lock-keys.md) | Each lock and unlock left a deleted key in the index |
 | [bug-colliding-names](bug-colliding-names.md) | A listing left out names that have the same hash |
 | [bug-statfs-in-an-outage](bug-statfs-in-an-outage.md) | `statfs` succeeded with zeroes in an outage |
+| [bug-false-enotempty](bug-false-enotempty.md) | `rmdir` gave `ENOTEMPTY` for a name that always led to an empty directory |
+| [bug-no-longer-sticky](bug-no-longer-sticky.md) | A directory that was no longer sticky gave `EPERM` |
+| [bug-refusal-moves-times](bug-refusal-moves-times.md) | A refused `rmdir` moved its parent's times |

@@ -121,7 +121,7 @@ The [model](../testing/model/src/names) was written from the rules by somebody w
 | A mover's walk met an ancestor that had since been emptied and removed, and reported `ENOENT`. The old protocol did so too | The walk starts again. That alone spun for ever, so the walk also waits for a removal |
 | A `stat` of a directory passed a later `mkdir` and showed a later `rmdir`, which gave a count that the directory never had. The old protocol did so too | A `stat` waits again unless its count lies between the true ones at its start and its end |
 
-One doubt is left. An error such as `ENOTEMPTY` stands if the names led to the same inodes before and after it. A name that leaves and comes back in between, by four other calls, could make it false.
+One doubt is left. An error such as `ENOTEMPTY` stands if the names led to the same inodes before and after it. A name that leaves and comes back in between, by four other calls, could make it false. [It did, and has been fixed](bug-false-enotempty.md).
 
 ## Wrong guesses
 

@@ -73,7 +73,7 @@ pub enum Conflict {
     Aborted,
     /// The vote may not wait for this transaction's intent on the inode.
     Outranked { inode: InodeId, tx: OpId },
-    /// This directory is sticky, so the caller must be shown to own what loses a name in it.
+    /// This directory is sticky, so the caller must be shown to own what loses a name in it. Or it no longer is.
     Sticky(InodeId),
     /// The directory no longer hands down the group that the new inode was given.
     GroupChanged,

@@ -23,7 +23,7 @@ use self::hints::Hints;
 use self::holds::Holds;
 pub(crate) use self::pause::Pause;
 use crate::item::{DirEntry, Name};
-use crate::ops::{AwaitResolved, Edit, InheritedGroup, SetName};
+use crate::ops::{AwaitResolved, Edit, HasEntries, InheritedGroup, SetName};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
@@ -70,6 +70,19 @@ impl Transaction {
     pub(crate) fn and(self, place: &Place, from: Option<DirEntry>, to: Option<DirEntry>) -> Self {
         Self { source: Some(Self::new(place, from, to).target), ..self }
     }
+
+    /// Whether one inode will probably refuse, while a directory would vote and so move its times.
+    async fn is_likely_refused(&self, client: &Client) -> Result<bool> {
+        let (dir, SetName { from, to, .. }) = &self.target;
+        let is_kept = from == to || self.source.as_ref().is_some_and(|(_, source)| source.to == *from);
+        match from.filter(|victim| victim.inode.is_directory() && !is_kept) {
+            Some(victim) => match client.apply(victim.inode, HasEntries).await {
+                Err(error @ Error::Log(_)) => Err(error),
+                answer => Ok(answer == Ok(true)),
+            },
+            None => Ok(self.source.is_some() && client.is_full(dir.set())),
+        }
+    }
 }
 
 /// What a call has learnt from its attempts so far.
@@ -82,7 +95,7 @@ struct Lessons {
     /// Orders the calls that have the same seniority.
     tie_break: u32,
     /// The directories that need to know who owns their files. They cannot see that themselves.
-    sticky: Vec<InodeId>,
+    sticky: BTreeSet<InodeId>,
     /// The abort watermarks that it has met. By the next attempt, the leader may have forgotten the inode.
     abort_watermarks: BTreeMap<InodeId, u64>,
 }
@@ -116,11 +129,16 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0) as u32;
     let mut lessons = Lessons { tie_break, ..Lessons::default() };
     let (mut retries, mut dir) = (Retries::default(), names.first().map_or(InodeId::ROOT, |(dir, _)| *dir));
+    let (mut is_first, mut is_in_doubt) = (true, false);
     loop {
+        let (mut is_planned, mut is_rehearsal) = (false, std::mem::take(&mut is_in_doubt));
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
-            dir = transaction.target.0;
-            Attempt::new(client, transaction, &lessons).run().await.map_err(Error::not_found_if_gone)
+            (is_planned, dir) = (true, transaction.target.0);
+            is_rehearsal |= std::mem::take(&mut is_first) && transaction.is_likely_refused(client).await?;
+            let attempt = Attempt::new(client, transaction, &lessons);
+            let outcome = if is_rehearsal { Err(attempt.rehearse().await) } else { attempt.run().await };
+            outcome.map_err(Error::not_found_if_gone)
         };
         let (conflict, refusal) = match attempt.await {
             Ok(transaction) => return Ok(transaction),
@@ -128,6 +146,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
                 client.count(|stats| stats.transactions_retried += 1);
                 (conflict, None)
             }
+            Err(error) if is_planned && is_rehearsal => return Err(error),
             Err(error) if error.may_be_outdated() && (are_hints || matches!(entries[..], [Some(_), ..])) => {
                 (Conflict::Outdated, Some(error))
             }
@@ -140,9 +159,11 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
             holds.lay(client, names, lessons.rank()).await?;
         }
         let before = std::mem::replace(&mut entries, look_up().await?);
-        // A refusal stands only if the names led to what it was about both before and after it.
-        if let Some(error) = refusal.filter(|_| !are_hints && before == entries) {
-            return Err(error);
+        // The plan's refusal stands if the names led to what it was about both before and after it. An inode's needs more.
+        match refusal.filter(|_| before == entries) {
+            Some(_) if is_planned => is_in_doubt = true,
+            Some(error) if !are_hints => return Err(error),
+            _ => {}
         }
         are_hints = false;
     }
@@ -163,7 +184,8 @@ impl Lessons {
                 client.apply(inode, AwaitResolved(tx)).await.map_err(Error::nothing_changed)?
             }
             Conflict::Outdated => self.outdated += 1,
-            Conflict::Sticky(dir) => self.sticky.push(dir),
+            Conflict::Sticky(dir) if self.sticky.contains(&dir) => _ = self.sticky.remove(&dir),
+            Conflict::Sticky(dir) => _ = self.sticky.insert(dir),
             Conflict::BelowAbortWatermark { inode, mark } => _ = self.abort_watermarks.insert(inode, mark),
             _ => {}
         }

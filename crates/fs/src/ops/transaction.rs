@@ -9,7 +9,7 @@ use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure};
 use sixfold_protocol::{ClientId, InodeId, LogError, OpId, TermId, wire};
 
-use super::directory::search;
+use super::directory::{has_entries, search};
 use super::edit::{Edit, Queued, SetName};
 use super::view::{refuse, wait_for};
 use super::{Operation, Step, View};
@@ -46,7 +46,7 @@ pub struct Vote {
 pub struct Conditions {
     /// The caller must own this inode, as a sticky directory demands.
     pub is_owner: bool,
-    /// Whatever loses a name in this directory has voted on its owner.
+    /// Whatever loses a name in this directory votes on its owner. That must be so exactly if the directory demands it.
     pub owners_vote: bool,
     /// The directory must hand this down to a new inode.
     pub inherited_group: Option<InheritedGroup>,
@@ -130,6 +130,10 @@ impl Operation for Vote {
         }
         self.wait_for_turn(inode)?;
         self.give_way_to_holds(inode)?;
+        // A directory in which others keep making names would never be without intents.
+        if matches!(edits[..], [Edit::Unlink(_)]) && has_entries(inode.state()) {
+            return Err(Error::NotEmpty.into());
+        }
         let in_the_way = |laid: &Edit| edits.iter().any(|edit| edit.rules().waits_for(laid, inode.id()));
         wait_by_rank(inode, self.waits_below, in_the_way)?;
         if inode.state().intents.len() >= INTENTS_MAX && self.turn != Turn::Take {
@@ -141,7 +145,8 @@ impl Operation for Vote {
         self.check(inode, edits)?;
 
         // A directory's times move now, so that a stat need not wait for every change of a name.
-        if edits.iter().any(|edit| matches!(edit, Edit::SetName(SetName { from, to, .. }) if from != to)) {
+        let changes_name = |edit: &Edit| matches!(edit, Edit::SetName(it) if it.from != it.to);
+        if !deciders.is_empty() && edits.iter().any(changes_name) {
             let (attrs, mtime) = (inode.attrs()?, inode.wall());
             inode.store_attrs(Attrs { mtime, ..attrs });
         }
@@ -173,13 +178,14 @@ impl Vote {
     }
 
     fn check(&self, inode: &mut View, edits: &[Edit]) -> Step<()> {
-        edits.iter().try_for_each(|edit| edit.rules().check(inode))?;
+        // The names come first, because the other edits follow from what they were taken to lead to.
+        edits.iter().rev().try_for_each(|edit| edit.rules().check(inode))?;
         // A transaction that has the wrong idea of a name must hear that first, for it may need no change at all.
         edits.iter().try_for_each(|edit| edit.rules().check_permission(inode))?;
         let Conditions { is_owner, owners_vote, inherited_group: group, term: _ } = self.conditions;
         let takes_name =
             |edit: &Edit| matches!(edit, Edit::SetName(it) if it.from.is_some() && it.from != it.to);
-        if !owners_vote && edits.iter().any(takes_name) && inode.permission()?.is_restricted_by_sticky_bit() {
+        if edits.iter().any(takes_name) && owners_vote != inode.permission()?.is_restricted_by_sticky_bit() {
             return refuse(Conflict::Sticky(inode.id()));
         }
         if is_owner {
@@ -333,6 +339,20 @@ impl Operation for AwaitResolved {
 
     fn apply(&self, inode: &mut View) -> Step<()> {
         wait_for(inode.state().intents.iter().find(|intent| intent.tx == self.0))
+    }
+}
+
+/// Gives whether a transaction still has an intent here.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct HasIntent(pub OpId);
+
+impl Operation for HasIntent {
+    type Output = bool;
+    const PROPERTIES: Properties = Properties::READ;
+    no_limits!(0);
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        Ok(inode.state().intents.iter().any(|intent| intent.tx == self.0))
     }
 }
 

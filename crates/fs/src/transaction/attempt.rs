@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
-use futures::future::{join, join_all, pending, select};
+use futures::future::{join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::RECALL_AHEAD_AFTER;
 use sixfold_protocol::{InodeId, OpId, TermId};
 
@@ -12,8 +12,8 @@ use super::{Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
 use crate::ops::{
-    Ballot, Conditions, Decide, Edit, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve, SetName,
-    Touch, Turn, Unlink, Vote,
+    Ballot, Conditions, Decide, Edit, HasIntent, HasVoted, LockTerm, Move, Outcome, RecallLeases, Resolve,
+    SetName, Touch, Turn, Unlink, Vote,
 };
 use crate::{Client, Conflict, Error, Locking, LogError, Result};
 
@@ -69,6 +69,36 @@ impl<'a> Attempt<'a> {
         join(vote, ctimes).await.0.map(|()| self.transaction)
     }
 
+    /// Asks for every vote, in an attempt that has no deciders and so changes nothing (rule 13). Gives a refusal that was made
+    /// while the directories held the names as expected, or else a conflict.
+    pub(super) async fn rehearse(mut self) -> Error {
+        self.turn = Turn::Pass;
+        self.find_parts();
+        let refusal = self.find_refusal().await.err();
+        self.client.coordinator().under_way.lock().remove(&self.tx);
+        self.resolve_later(false);
+        refusal.unwrap_or(Error::Conflict(Conflict::Aborted))
+    }
+
+    async fn find_refusal(&mut self) -> Result<()> {
+        let (directories, others): (Vec<_>, Vec<_>) =
+            self.parts.keys().partition(|inode| self.parts[inode].iter().all(|edit| edit.name().is_some()));
+        self.ask_first(&directories).await?;
+        let outcome = async {
+            self.ask_first(&others).await?;
+            self.check_moves().await
+        }
+        .await;
+        if outcome.as_ref().is_err_and(Error::may_be_outdated) {
+            // Somebody may have taken the rehearsal for abandoned, and so have freed the names.
+            let are_held = directories.iter().map(|dir| self.client.apply(*dir, HasIntent(self.tx)));
+            if try_join_all(are_held).await?.contains(&false) {
+                return Ok(());
+            }
+        }
+        outcome
+    }
+
     /// Works out each inode's edits. Returns the inodes that are renamed but cannot refuse, and so do not vote.
     fn find_parts(&mut self) -> Vec<InodeId> {
         let Transaction { target, source, arrival, .. } = &self.transaction;
@@ -111,6 +141,15 @@ impl<'a> Attempt<'a> {
         }
         let first = Vec::from_iter(self.parts.keys().copied().filter(|inode| *inode != self.directory()));
         self.ask_first(&first).await?;
+        self.check_moves().await?;
+        match self.ask_directory().await? {
+            Ballot::Voted => Ok(()),
+            Ballot::Queued(victim) => self.take_turn(victim).await,
+        }
+    }
+
+    /// Rule 11.
+    async fn check_moves(&self) -> Result<()> {
         for (&moved, edits) in self.parts.iter().filter(|(inode, _)| inode.is_directory()) {
             for edit in edits {
                 if let Edit::Move(Move(parent)) = edit {
@@ -118,10 +157,7 @@ impl<'a> Attempt<'a> {
                 }
             }
         }
-        match self.ask_directory().await? {
-            Ballot::Voted => Ok(()),
-            Ballot::Queued(victim) => self.take_turn(victim).await,
-        }
+        Ok(())
     }
 
     /// The directory of the target.
@@ -136,7 +172,10 @@ impl<'a> Attempt<'a> {
             {
                 [Edit::SetName(_)] => Some((inode, Role::Directory)),
                 // A leader that is short of memory may end every lock term before the birth comes.
-                [Edit::Birth(_)] if self.lessons.seniority == 0 => Some((inode, Role::NewInode)),
+                // And a birth that is refused for want of room must not have moved the directory's times.
+                [Edit::Birth(_)] if self.lessons.seniority == 0 && !client.is_full(inode.set()) => {
+                    Some((inode, Role::NewInode))
+                }
                 [Edit::Unlink(_)] => Some((inode, Role::Victim)),
                 _ => None,
             },
@@ -265,7 +304,7 @@ impl<'a> Attempt<'a> {
         };
         match self.client.apply_under_file_locks(inode, vote).await {
             // Rule 6. The directory will refuse, unless its entry is left over from a fault.
-            Err(Error::Gone(_)) if is_victim && self.deciders.len() == 1 => Ok(Ballot::Voted),
+            Err(Error::Gone(_)) if is_victim && self.deciders.len() < 2 => Ok(Ballot::Voted),
             // The directory may have voted long ago, and have dropped that vote before another call emptied the victim.
             Err(Error::Gone(_)) if is_victim => Err(LogError::Unknown { inode, down: Vec::new() }.into()),
             // This client was so slow that garbage collection took the new inode for abandoned.

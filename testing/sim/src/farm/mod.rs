@@ -9,6 +9,7 @@ mod pauses;
 mod rebuilds;
 mod recalls;
 mod recoveries;
+mod refusals;
 mod streams;
 
 use std::sync::mpsc::{self, Receiver};

@@ -130,7 +130,6 @@ fn an_open_file_without_a_name_outlives_a_pause_of_all_servers() {
 
 /// First the user owns the file, and then the directory is no longer sticky. So the unlink is allowed at every moment.
 #[test]
-#[ignore = "known issue: names-8"]
 fn a_directory_that_is_no_longer_sticky_refuses_nobody() {
     let mut scene = Scene::new(0);
     let (user, root) = (scene.mount(), scene.mount());

@@ -39,7 +39,7 @@ mod tasks;
 pub use client::Leader;
 pub use config::{Config, Locking};
 pub use held_locks::HeldLocks;
-pub use object::{Object, Snapshot, ragged_ends, with_detached_object};
+pub use object::{Growth, Object, Snapshot, ragged_ends, with_detached_object};
 pub use reply_cache::{ExpiredReplies, forge_replies};
 pub use state_machine::{Answer, COPY_BYTES, Data, Properties, Reads, StateMachine, Stop};
 pub use stats::Stats;

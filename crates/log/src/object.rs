@@ -21,6 +21,16 @@ use crate::{StateMachine, Stop};
 
 type Step<T, S> = Result<T, Stop<<S as StateMachine>::Error>>;
 
+/// What an operation needs room for.
+#[derive(Clone, Copy)]
+pub enum Growth {
+    /// New data, or a new object.
+    Data,
+    /// Something small that programs need in order to get on with other sets, or to clean up. It may use a part of the
+    /// servers' reserve.
+    Slight,
+}
+
 /// An object under its leader's lock, including the changes of log entries that are still in flight.
 pub struct Object<'a, S> {
     id: InodeId,
@@ -126,9 +136,9 @@ impl<'a, S: StateMachine> Object<'a, S> {
         self.sessions.is_overdue(timeout, set, since, self.now)
     }
 
-    /// Fails if the object's servers have no room for new data.
-    pub fn check_room(&self) -> Result<(), S::Error> {
-        self.sessions.lack_of_room(self.id.set()).map_or(Ok(()), |error| Err(error.into()))
+    /// Fails if the object's servers have no room for such growth.
+    pub fn check_room(&self, growth: Growth) -> Result<(), S::Error> {
+        self.sessions.lack_of_room(self.id.set(), growth).map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Whether the object has no log at all: it is about to be created, or was deleted long ago.

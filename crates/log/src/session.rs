@@ -36,6 +36,7 @@ use self::window::Window;
 use self::write_credit::WriteCredit;
 pub(crate) use self::write_credit::{FREE_WRITE_BYTES, Spent};
 use crate::Config;
+use crate::Growth;
 use crate::outgoing::{Header, Outgoing};
 
 /// The servers needed for each [`Mode`].
@@ -141,8 +142,11 @@ impl Session {
         self.renew_at.is_none()
     }
 
-    fn has_room(&self) -> bool {
-        self.space.is_none_or(|space| space.free_bytes > 0)
+    fn has_room(&self, growth: Growth) -> bool {
+        self.space.is_none_or(|space| match growth {
+            Growth::Data => space.free_bytes > 0,
+            Growth::Slight => space.spare_bytes > 0,
+        })
     }
 }
 
@@ -455,20 +459,21 @@ impl Sessions {
         now < self[home].read_leases_until
     }
 
-    /// Whether full disks would keep new data from reaching five servers.
-    pub(crate) fn is_full(&self, set: SetId) -> bool {
-        let fit = set.servers().filter(|&server| self[server].is_answering() && self[server].has_room());
-        fit.count() < WRITE_QUORUM && set.servers().any(|server| !self[server].has_room())
+    /// Whether full disks would keep such growth from reaching five servers.
+    pub(crate) fn is_full(&self, set: SetId, growth: Growth) -> bool {
+        let fit =
+            set.servers().filter(|&server| self[server].is_answering() && self[server].has_room(growth));
+        fit.count() < WRITE_QUORUM && set.servers().any(|server| !self[server].has_room(growth))
     }
 
-    /// The error for new data, if the set has no room for any.
-    pub(crate) fn lack_of_room(&self, set: SetId) -> Option<LogError> {
+    /// The error for such growth, if the set has no room for it.
+    pub(crate) fn lack_of_room(&self, set: SetId, growth: Growth) -> Option<LogError> {
         let expects_room = |server: &ServerId| {
             let session = &self[*server];
             session.is_answering()
-                && (session.has_room() || session.space.is_some_and(|space| space.reclaiming))
+                && (session.has_room(growth) || session.space.is_some_and(|space| space.reclaiming))
         };
-        self.is_full(set).then(|| match set.servers().filter(expects_room).count() {
+        self.is_full(set, growth).then(|| match set.servers().filter(expects_room).count() {
             WRITE_QUORUM.. => LogError::Reclaiming(set),
             _ => LogError::Full(set),
         })

@@ -357,8 +357,10 @@ pub enum Participation {
 pub struct Space {
     /// The size of the disk.
     pub total_bytes: u64,
-    /// What is left for new data. At 0, only a reserve for recoveries and deletions remains.
+    /// What is left for new data. At 0, only the reserve remains.
     pub free_bytes: u64,
+    /// What is left for names and file locks, which may use a part of the reserve. The rest is for recoveries and deletions.
+    pub spare_bytes: u64,
     /// Nothing is left, but the server is freeing the space of overwritten or deleted data. Writers should wait.
     pub reclaiming: bool,
 }

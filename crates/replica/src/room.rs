@@ -17,8 +17,8 @@ use crate::sessions::Sessions;
 pub(crate) struct Room {
     /// Until then, data that clients have deleted may not have reached the store's reclaiming yet.
     expected_by: Instant,
-    /// What every open session was last told: whether the disk was full, and whether space was coming back.
-    announced: (bool, bool),
+    /// What every open session was last told: whether data had no room, whether names had none, and whether space was coming back.
+    announced: [bool; 3],
 }
 
 impl Room {
@@ -42,7 +42,7 @@ impl Room {
         now: Instant,
     ) {
         let space = self.space(store, now);
-        let news = (space.free_bytes == 0, space.reclaiming);
+        let news = [space.free_bytes == 0, space.spare_bytes == 0, space.reclaiming];
         if std::mem::replace(&mut self.announced, news) != news {
             sessions.open_links().into_iter().for_each(|link| outbox.reply(link, Reply::Space(space)));
         }

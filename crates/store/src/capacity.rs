@@ -9,8 +9,9 @@ const RESERVED_FILES: u64 = 32;
 
 /// The disk's room when it was last measured, less what the store has written since.
 ///
-/// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. The last quarter
-/// of the reserve, the floor, is kept from those too: a checkpoint must write before it can free anything.
+/// The reserve is kept from new data, so that recoveries and deletions still work on a full disk. Names and file locks
+/// may use its first quarter, so that old directories can take new files once a set has been added. The last quarter, the
+/// floor, is kept from everything: a checkpoint must write before it can free anything.
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
     space: Space,
@@ -45,6 +46,17 @@ impl Capacity {
     /// The room for new data, which leaves out the reserve.
     pub(crate) fn free_bytes(self) -> u64 {
         self.space.free_bytes.saturating_sub(self.reserve_bytes())
+    }
+
+    /// The room for names and file locks.
+    pub(crate) fn spare_bytes(self) -> u64 {
+        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4 * 3)
+    }
+
+    /// How long the WAL may grow before a checkpoint. Its files keep their length, so on a small disk they could otherwise
+    /// take the whole reserve.
+    pub(crate) fn wal_bytes(self) -> u64 {
+        self.free_bytes() / 4 + self.reserve_bytes() / 16
     }
 
     pub(crate) fn is_above_floor(self) -> bool {

@@ -387,7 +387,8 @@ impl Store {
     /// The room for new data, which leaves out the reserve.
     pub fn space(&self) -> Space {
         let (total_bytes, free_bytes) = (self.capacity.total_bytes(), self.unclaimed().free_bytes());
-        Space { total_bytes, free_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming() }
+        let spare_bytes = self.unclaimed().spare_bytes();
+        Space { total_bytes, free_bytes, spare_bytes, reclaiming: free_bytes == 0 && self.is_reclaiming() }
     }
 
     /// Whether anything at all may be logged: not if the reserve is nearly gone, or the disk lags far behind.
@@ -501,7 +502,7 @@ impl Store {
     /// Whether a limit on the WAL, on memory or on disk space calls for a checkpoint now.
     fn is_checkpoint_needed(&self) -> bool {
         let free_bytes = self.unclaimed().free_bytes();
-        self.wal.bytes() >= self.options.wal_bytes
+        self.wal.bytes() >= self.options.wal_bytes.min(self.unclaimed().wal_bytes().max(1))
             || self.memtables.active().deltas().len() >= self.options.changed_inodes
             || self.memtables.active().has_carried_holes()
             // Bulk fragments take next to no room in the WAL, but may replace as many that only a checkpoint frees.

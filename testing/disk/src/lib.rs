@@ -198,7 +198,7 @@ impl Drive {
     fn space(&self) -> Space {
         let total_bytes = self.capacity.unwrap_or(1 << 40);
         let free_bytes = total_bytes.saturating_sub(self.contents.file_bytes(|_| true));
-        Space { total_bytes, free_bytes, reclaiming: false }
+        Space { total_bytes, free_bytes, ..Space::default() }
     }
 
     fn sync(&mut self) -> io::Result<()> {

@@ -1,11 +1,14 @@
 //! What programs are told of a volume's room, and what they can do once it has none.
 
-use sixfold_fs::{Client, Error, LogError};
-use sixfold_protocol::{SET_SIZE, SetId};
+use bytes::Bytes;
+use sixfold_fs::inode::{FileLock, FileLockOwner, Kind};
+use sixfold_fs::ops::Allocate;
+use sixfold_fs::{Client, Error, LogError, Rename, Result};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
 
 use crate::plan::Plan;
-use crate::scene::{SECOND, Scene};
-use crate::world::Stop;
+use crate::scene::{ROOT, SECOND, Scene, new};
+use crate::world::{NodeId, Stop};
 
 #[test]
 fn the_volumes_size_rides_out_a_restart_and_is_not_given_while_a_set_is_out_of_reach() {
@@ -22,4 +25,79 @@ fn the_volumes_size_rides_out_a_restart_and_is_not_given_while_a_set_is_out_of_r
     scene.pass(SECOND);
     second_set.for_each(|server| scene.0.start(server));
     assert_eq!(scene.wait(across, 10 * SECOND), Some(before));
+}
+
+const FULL: Error = Error::Log(LogError::Full(SetId(0)));
+
+fn long_name(number: usize) -> Bytes {
+    format!("{number:0255}").into()
+}
+
+/// Repeats a call until it fails, which must be for want of room. Gives how often it succeeded.
+fn until_full<F: Future<Output = Result<()>> + Send + 'static>(
+    scene: &mut Scene,
+    mount: NodeId,
+    call: impl FnOnce(Client, usize) -> F + Copy,
+) -> usize {
+    let failure = |count| Some((count, scene.call(mount, |client| call(client, count)).err()?));
+    let (count, error) = (0..20_000).find_map(failure).expect("the room never runs out");
+    assert_eq!(error, FULL, "after {count} calls");
+    count
+}
+
+/// The first set has no room for data, because the file `large` has taken it.
+fn with_full_set(sets: usize) -> (Scene, NodeId, InodeId) {
+    let mut scene = Scene::with(0, |plan| Plan { sets, ..plan });
+    let mount = scene.mount();
+    let file = scene.create(mount, ROOT, "large", new(Kind::File));
+    (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(4 << 20));
+    until_full(&mut scene, mount, async move |client, _| {
+        client.append(file, vec![7; 64 << 10].into()).await.map(drop)
+    });
+    (scene, mount, file)
+}
+
+fn deleting_makes_room(mut scene: Scene, mount: NodeId, names: usize) {
+    for name in (0..names).map(long_name).chain(["large".into()]) {
+        scene.call(mount, async move |client| client.unlink(ROOT, name).await).unwrap();
+    }
+    scene.pass(10 * SECOND);
+    let file = scene.create(mount, ROOT, "next", new(Kind::File));
+    assert_eq!(file.set(), SetId(0));
+    scene.call(mount, async move |client| client.append(file, vec![7; 64 << 10].into()).await).unwrap();
+}
+
+#[test]
+fn on_a_full_volume_links_and_locks_run_out_of_room_and_deleting_works() {
+    let (mut scene, mount, file) = with_full_set(1);
+    let link = async move |client: Client, count| client.link(file, ROOT, long_name(count)).await.map(drop);
+    let names = until_full(&mut scene, mount, link);
+
+    // Another program takes some more, so that the room that a checkpoint gives back does not count.
+    (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(300 << 10));
+    scene.pass(SECOND);
+    let owner = FileLockOwner { client: scene.0.client(mount).unwrap().id(), token: 0, flock: true };
+    let lock = FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 };
+    assert_eq!(scene.call(mount, async move |client| client.try_file_lock(file, lock).await), Err(FULL));
+    let punch = Allocate { bytes: 1..2, zero: true, keep_size: true };
+    assert_eq!(scene.call(mount, async move |client| client.allocate(file, punch).await), Err(FULL));
+    let rename = |from: &'static str, to: &'static str| {
+        async move |client: Client| client.rename(ROOT, from.into(), ROOT, to.into(), Rename::Replace).await
+    };
+    assert_eq!(scene.call(mount, rename("large", "a longer name")), Err(FULL));
+    assert_eq!(
+        [rename("large", "other"), rename("other", "large")].map(|it| scene.call(mount, it)),
+        [Ok(()), Ok(())]
+    );
+    deleting_makes_room(scene, mount, names);
+}
+
+#[test]
+fn the_directories_of_a_full_set_take_some_new_files_and_can_always_be_emptied() {
+    let (mut scene, mount, _) = with_full_set(2);
+    let create =
+        async |client: Client, count| client.create(ROOT, long_name(count), new(Kind::File)).await.map(drop);
+    let names = until_full(&mut scene, mount, create);
+    assert!(names > 10, "the second set has taken only {names} files");
+    deleting_makes_room(scene, mount, names);
 }

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use serde::Deserialize;
+use sixfold_log::Growth;
 use sixfold_protocol::validate::{Checked, count};
 use sixfold_protocol::{FILE_BYTES_MAX, InodeId, wire};
 
@@ -38,6 +39,11 @@ pub(crate) trait Rules {
 
     /// What the edit adds to the link count. Removing a directory counts as one.
     fn added_links(&self) -> i64 {
+        0
+    }
+
+    /// What the edit adds to the length of a directory's names.
+    fn added_bytes(&self) -> i64 {
         0
     }
 
@@ -124,6 +130,10 @@ impl Rules for SetName {
         i64::from(subdirectories(self.to)) - i64::from(subdirectories(self.from))
     }
 
+    fn added_bytes(&self) -> i64 {
+        (i64::from(self.to.is_some()) - i64::from(self.from.is_some())) * self.name.len() as i64
+    }
+
     fn check(&self, inode: &mut View) -> Step<()> {
         linked(inode)?;
         if search(inode, &self.name)? == self.from { Ok(()) } else { refuse(Conflict::Outdated) }
@@ -176,7 +186,7 @@ impl Rules for Birth {
     }
 
     fn check(&self, inode: &mut View) -> Step<()> {
-        inode.check_room()?;
+        inode.check_room(Growth::Data)?;
         let is_new = inode.state().life == Life::Unborn && inode.state().intents.is_empty();
         if is_new { Ok(()) } else { Err(Error::Gone(inode.id()).into()) }
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{COPY_BYTES, Data, Properties, Reads, Snapshot, ragged_ends};
+use sixfold_log::{COPY_BYTES, Data, Growth, Properties, Reads, Snapshot, ragged_ends};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::runs::stripes_of;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure, range};
@@ -153,7 +153,7 @@ impl Operation for Write {
         let start = self.offset.unwrap_or(attrs.size);
         let end = checked_size(start.saturating_add(self.data.len() as u64))?;
         if !self.data.is_empty() {
-            inode.check_room()?;
+            inode.check_room(Growth::Data)?;
             let mode = if self.drop_set_id { inode.permission()?.mode_after_write()? } else { attrs.mode };
             let touched = stripes_of(start..end);
             // Both are asked for before either is awaited, so that they share a round trip.
@@ -356,7 +356,7 @@ impl Operation for Allocate {
         if self.zero {
             attrs = zero(inode, self.bytes.clone(), attrs)?;
         } else {
-            inode.check_room()?;
+            inode.check_room(Growth::Data)?;
         }
         store_contents(inode, attrs, if self.keep_size { attrs.size } else { attrs.size.max(end) });
         Ok(())
@@ -399,6 +399,10 @@ fn zero(inode: &mut View, bytes: Range<u64>, attrs: Attrs) -> Step<Attrs> {
     let freed = old_edges.and(freed)?;
     let counts = edges.clone().map(|edge| inode.count_allocated(stripes_of(edge)));
     let counts = counts.into_iter().collect::<Step<Vec<_>>>()?;
+    // An edge is written anew, and only repacking frees its old place.
+    if freed == 0 && counts.iter().any(|count| *count > 0) {
+        inode.check_room(Growth::Slight)?;
+    }
     // Zeroing part of a hole must not make it take space.
     for (edge, _) in edges.into_iter().zip(counts).filter(|(_, count)| *count > 0) {
         inode.overwrite(edge.start, vec![0; (edge.end - edge.start) as usize].into());

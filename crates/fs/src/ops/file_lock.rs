@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::Deserialize;
-use sixfold_log::{Properties, Reads};
+use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::AdvisoryLockId;
@@ -74,6 +74,9 @@ impl Operation for TakeFileLock {
     fn apply(&self, inode: &mut View) -> Step<Standing> {
         let Self { lock, token, queueing } = self;
         inode.attrs()?;
+        if !matches!(queueing, Queueing::Leave(_)) {
+            inode.check_room(Growth::Slight)?;
+        }
         let mut table = Table::load(inode)?;
         if let Queueing::Join(serial) = *queueing
             && let Some(standing) = table.obstacle(lock, u64::MAX)

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{Properties, Reads};
+use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::validate::{Checked, Sender, count, ensure};
@@ -191,12 +191,15 @@ impl Vote {
         if is_owner {
             inode.permission()?.ownership()?;
         }
-        match group {
-            Some(group) if group.0 != inherited_group(inode.permission()?.file) => {
-                refuse(Conflict::GroupChanged)
-            }
-            _ => Ok(()),
+        if let Some(group) = group
+            && group.0 != inherited_group(inode.permission()?.file)
+        {
+            return refuse(Conflict::GroupChanged);
         }
+        if edits.iter().map(|edit| edit.rules().added_bytes()).sum::<i64>() > 0 {
+            inode.check_room(Growth::Slight)?;
+        }
+        Ok(())
     }
 
     /// Holds a vote that has a place up until that place is the first. This comes before any refusal, or a call that passes

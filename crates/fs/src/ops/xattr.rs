@@ -3,7 +3,7 @@
 use crate::inode::InodeState;
 use bytes::Bytes;
 use serde::Deserialize;
-use sixfold_log::{Properties, Reads};
+use sixfold_log::{Growth, Properties, Reads};
 use sixfold_protocol::validate::{Checked, Sender, count};
 
 use super::{Operation, Step, View};
@@ -86,7 +86,7 @@ impl Operation for SetXattr {
             return Err(if found { Error::Exists } else { Error::NoXattr }.into());
         }
         if self.value.is_some() {
-            inode.check_room()?;
+            inode.check_room(Growth::Data)?;
             if !found && names.len() >= XATTRS_MAX {
                 return Err(Error::ValueTooLarge.into());
             }

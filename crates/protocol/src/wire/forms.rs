@@ -82,7 +82,7 @@ forms! {
         8 Renewal(0 lease: Lease), 9 Receiving,
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
-    struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool }
+    struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool, 3 spare_bytes: u64 }
     enum InodeReply for message::InodeReply {
         0 Granted(0 term: TermId, 1 grant: Box<Grant>), 1 Leased(0 lease: Box<ReadLease>),
         2 TicketTooOld(0 term: TermId, 1 ticket: Ticket), 3 Forwarded(0 serial: u64, 1 forwarded: Forwarded),

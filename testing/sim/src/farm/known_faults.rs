@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sixfold_fs::identity::{Identity, Privileges};
 use sixfold_fs::inode::Kind;
-use sixfold_fs::ops::SetAttrs;
 use sixfold_fs::{Client, Locking, Rename, Result};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
-use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases, outcome};
+use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases};
 use crate::Verdict;
 use crate::dice::Dice;
 use crate::world::{Bait, NodeId, Trap};

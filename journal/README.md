@@ -189,3 +189,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-refusal-moves-times](bug-refusal-moves-times.md) | A refused `rmdir` moved its parent's times |
 | [bug-links-use-the-reserve](bug-links-use-the-reserve.md) | Links used up a full volume's reserve, and then nothing could be deleted |
 | [bug-creates-use-the-reserve](bug-creates-use-the-reserve.md) | Creates in a full set's directories used up its reserve |
+| [bug-busy-directory](bug-busy-directory.md) | `rmdir`, `utimes` and `stat` of a busy directory starved |

@@ -93,7 +93,9 @@ impl Client {
     }
 
     pub(crate) fn request(&self, op: impl Into<Op>) -> Request {
-        Request::new(op, self.identity.clone())
+        let mut request = Request::new(op, self.identity.clone());
+        request.may_pause = !self.is_read_only();
+        request
     }
 
     /// Runs a request, clearing away any abandoned transaction that blocks it, and waiting for room that is on its

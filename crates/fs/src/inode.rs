@@ -78,6 +78,11 @@ impl InodeState {
         if let Life::Alive(attrs) = self.life { Some(attrs) } else { None }
     }
 
+    /// Whether new edits of names are being kept out.
+    pub(crate) fn is_paused(&self) -> bool {
+        self.edits().any(|edit| matches!(edit, Edit::PauseNames(_)))
+    }
+
     /// The edits of all the intents.
     pub(crate) fn edits(&self) -> impl Iterator<Item = &Edit> {
         self.intents.iter().flat_map(|intent| &intent.edits)

@@ -285,9 +285,7 @@ impl Operation for SetAttrs {
         // The check comes first, so that a stranger cannot pause a directory.
         let mode = inode.permission()?.set_attrs(self)?;
 
-        if self.changes_permissions() {
-            self.wait_for_users_of_permissions(inode)?;
-        }
+        self.wait_for_changes_of_names(inode)?;
         // The answer shows the link count, which an intent may be about to change.
         inode.wait_for_intents(Edit::changes_stat)?;
         let mut attrs = inode.attrs()?;
@@ -317,14 +315,15 @@ impl SetAttrs {
         self.mode.is_some() || self.uid.is_some() || self.gid.is_some()
     }
 
-    /// Holds a `chmod` or `chown` up while a client may still act on the old permissions.
+    /// Waits for the edits of names that could change the link count. A `chmod` or `chown` waits for all: a rename that this
+    /// directory has let through may not have committed yet, and must not do so after a `chmod` that forbids it.
     ///
-    /// A rename that this directory has let through may not have committed yet, and must not do so after a `chmod`
-    /// that forbids it. So the `chmod` waits for it, but only once no others can begin, or it might wait for ever.
-    fn wait_for_users_of_permissions(&self, inode: &View) -> Step<()> {
-        let is_paused = inode.state().edits().any(|edit| matches!(edit, Edit::PauseNames(_)));
-        match inode.wait_for_intents(|edit| edit.name().is_some()) {
-            Err(_) if !is_paused => refuse(Conflict::Busy),
+    /// It waits only once no others can begin, or it might wait for ever.
+    fn wait_for_changes_of_names(&self, inode: &View) -> Step<()> {
+        let matters =
+            |edit: &Edit| edit.name().is_some() && (self.changes_permissions() || edit.changes_stat());
+        match inode.wait_for_intents(matters) {
+            Err(_) if !inode.state().is_paused() => refuse(Conflict::Busy),
             waited => waited,
         }
     }

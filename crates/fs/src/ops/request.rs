@@ -23,6 +23,8 @@ use crate::validate::{self, NAMED_MAX};
 use crate::{Conflict, Error, Result, forms};
 
 const SET_ID_BITS: u16 = 0o6000;
+/// A pause holds up every change of a name, so a `stat` tries this often to do without one.
+const EXTRA_WAITS_MAX: u32 = 4;
 
 /// What the log queues, forwards and runs.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -35,18 +37,20 @@ pub struct Request {
     pub lock_tokens: Vec<AdvisoryLockId>,
     /// If there are any, a read runs as if these transactions' intents had been carried out (`true`) or dropped.
     pub verdicts: Vec<(OpId, bool)>,
+    /// The client can pause a directory, and so would rather hear [`Conflict::Busy`] than have a `stat` wait again and again.
+    pub may_pause: bool,
     /// For a read, the intents that it must wait for.
     #[serde(skip)]
     earlier: Option<Earlier>,
-    /// The transaction that the operation waits for, and since when.
+    /// How often a `stat` has had to wait for later intents too.
     #[serde(skip)]
-    blocker: Option<(OpId, Instant)>,
+    extra_waits: u32,
 }
 
 sixfold_format::forms! {
     struct RequestForm for Request {
         0 op: OpForm, 1 identity: forms::Identity, 2 lock_tokens: Vec<wire::forms::AdvisoryLockId>,
-        3 verdicts: Vec<(wire::forms::OpId, bool)>; without earlier, blocker
+        3 verdicts: Vec<(wire::forms::OpId, bool)>, 4 may_pause: bool; without earlier, extra_waits
     }
 }
 sixfold_protocol::encoded!(Request => RequestForm);
@@ -54,8 +58,8 @@ sixfold_protocol::encoded!(Request => RequestForm);
 impl Request {
     /// A request with no conditions.
     pub fn new(op: impl Into<Op>, identity: Identity) -> Self {
-        let (lock_tokens, verdicts) = Default::default();
-        Self { op: op.into(), identity, lock_tokens, verdicts, earlier: None, blocker: None }
+        let (lock_tokens, verdicts, may_pause) = Default::default();
+        Self { op: op.into(), identity, lock_tokens, verdicts, may_pause, earlier: None, extra_waits: 0 }
     }
 
     /// Encodes the request to be forwarded.
@@ -69,7 +73,7 @@ impl Request {
     }
 
     pub(crate) fn validate(&self, sender: Sender) -> Checked {
-        let Self { op, identity, lock_tokens, verdicts, earlier: _, blocker: _ } = self;
+        let Self { op, identity, lock_tokens, verdicts, may_pause: _, earlier: _, extra_waits: _ } = self;
         if op.properties().is_write {
             sender.needs(Role::Client)?;
         }
@@ -92,8 +96,14 @@ impl Request {
     fn run(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
         check_tokens(object, &self.lock_tokens)?;
         let state = object.state();
-        let must_wait_again = |earlier: &Earlier| self.op == Op::Stat(Stat) && earlier.may_miscount(state);
-        if self.earlier.as_ref().is_none_or(must_wait_again) && !self.op.properties().is_write {
+        let must_wait_again = self.op == Op::Stat(Stat)
+            && self.earlier.as_ref().is_some_and(|earlier| earlier.may_miscount(state));
+        self.extra_waits += u32::from(must_wait_again);
+        let is_starving = must_wait_again && self.extra_waits > EXTRA_WAITS_MAX;
+        if is_starving && self.may_pause && object.id().is_directory() && !state.is_paused() {
+            return Err(Error::Conflict(Conflict::Busy).into());
+        }
+        if (self.earlier.is_none() || must_wait_again) && !self.op.properties().is_write {
             self.earlier = Some(Earlier::of(state));
         }
         self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))

@@ -1,4 +1,4 @@
-//! Pausing the changes of names in a busy directory, so that a `chmod` gets its turn.
+//! Pausing the changes of names in a busy directory, so that a `chmod`, a `touch` or a `stat` gets its turn.
 //!
 //! The pause is an intent that has no decider, and so never commits. If its client dies, it is cleared away like any other.
 
@@ -8,7 +8,7 @@ use crate::inode::Intent;
 use crate::ops::{PauseNames, Resolve, Vote};
 use crate::{Client, Error, Result};
 
-/// Above that of any attempt. The `chmod` waits for the earlier intents, so no vote that holds one may wait for the pause.
+/// Above that of any attempt. The call waits for the earlier intents, so no vote that holds one may wait for the pause.
 const RANK: u64 = u64::MAX - 1;
 
 /// A call's pause of a directory, once it has tried to lay one.

@@ -69,36 +69,32 @@ fn crossing_directory_moves_make_no_loop_when_two_servers_restart() {
 }
 
 #[test]
-#[ignore = "known issue: names-4"]
 fn an_rmdir_of_a_busy_directory_is_refused_within_a_second() {
     let (mut scene, caller, _) = Scene::with_busy_directory(Kind::File);
     let rmdir = scene.start(caller, async |client| client.rmdir(ROOT, "busy".into()).await);
-    assert_eq!(scene.wait(rmdir, 10 * SECOND), Some(Err(Error::NotEmpty)), "even after ten");
+    assert_eq!(scene.wait(rmdir, SECOND), Some(Err(Error::NotEmpty)));
 }
 
 #[test]
-#[ignore = "known issue: names-4"]
 fn an_rmdir_of_a_busy_directory_does_not_keep_others_from_finding_it() {
     let (mut scene, caller, dir) = Scene::with_busy_directory(Kind::Directory);
     scene.start(caller, async |client| client.rmdir(ROOT, "busy".into()).await);
     scene.pass(SECOND / 2);
     let other = scene.mount();
     let lookup = scene.start(other, async |client| client.entry(ROOT, &"busy".into()).await);
-    let found = scene.wait(lookup, 10 * SECOND).map(|entry| entry.unwrap().unwrap().inode);
-    assert_eq!(found, Some(dir), "a lookup has had no answer for ten seconds");
+    let found = scene.wait(lookup, SECOND).map(|entry| entry.unwrap().unwrap().inode);
+    assert_eq!(found, Some(dir), "a lookup has had no answer for a second");
 }
 
 #[test]
-#[ignore = "known issue: names-4"]
 fn the_times_of_a_busy_directory_can_be_set() {
     let (mut scene, caller, dir) = Scene::with_busy_directory(Kind::Directory);
     let now = SetAttrs { atime: Some(SetTime::Now), mtime: Some(SetTime::Now), ..SetAttrs::default() };
     let touch = scene.start(caller, async move |client| client.set_attrs(dir, now).await.map(drop));
-    assert_eq!(scene.wait(touch, 10 * SECOND), Some(Ok(())), "there has been no answer for ten seconds");
+    assert_eq!(scene.wait(touch, SECOND), Some(Ok(())), "there has been no answer for a second");
 }
 
 #[test]
-#[ignore = "known issue: names-4"]
 fn a_stat_of_a_busy_directory_takes_under_a_second() {
     let (mut scene, caller, dir) = Scene::with_busy_directory(Kind::Directory);
     for count in 1..=20 {

@@ -190,3 +190,5 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-links-use-the-reserve](bug-links-use-the-reserve.md) | Links used up a full volume's reserve, and then nothing could be deleted |
 | [bug-creates-use-the-reserve](bug-creates-use-the-reserve.md) | Creates in a full set's directories used up its reserve |
 | [bug-busy-directory](bug-busy-directory.md) | `rmdir`, `utimes` and `stat` of a busy directory starved |
+| [bug-listing-beside-read-only-set](bug-listing-beside-read-only-set.md) | A busy directory could not be listed while another set was read-only |
+| [bug-patience-for-each-intent](bug-patience-for-each-intent.md) | After an outage, each abandoned intent cost a second |

@@ -2,13 +2,14 @@
 //!
 //! Every log entry and every grant carries the state whole, as the opaque part of the object's [`Metadata`].
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Deserialize;
 use sixfold_protocol::metadata::{self, AdvisoryLockId, Metadata};
 use sixfold_protocol::wire::{self, Malformed};
-use sixfold_protocol::{ClientId, InodeId, OpId, STRIPE, WallTime};
+use sixfold_protocol::{ClientId, InodeId, Instant, OpId, STRIPE, WallTime};
 
 use crate::ops::{DecodedLocks, Edit, Queued};
 
@@ -34,6 +35,9 @@ pub struct InodeState {
     /// The [`LockRecord`]s, if this leader has decoded them. It is not stored.
     #[serde(skip)]
     pub decoded_locks: DecodedLocks,
+    /// When this leader first saw each intent while an operation was held up. It is not stored.
+    #[serde(skip)]
+    pub intents_seen_at: BTreeMap<OpId, Instant>,
 }
 
 impl InodeState {
@@ -76,6 +80,22 @@ impl InodeState {
     /// The attributes, if the inode is alive.
     pub fn attrs(&self) -> Option<Attrs> {
         if let Life::Alive(attrs) = self.life { Some(attrs) } else { None }
+    }
+
+    /// Gives since when a transaction's intent has been known to stand. An operation is thus only as patient as the intent
+    /// is young, and does not wait afresh for each of several that were abandoned together.
+    ///
+    /// A place in a queue ages only from when it first holds something up, since until then it is waiting itself.
+    pub(crate) fn note_in_the_way(&mut self, tx: OpId, now: Instant) -> Instant {
+        if let Some(since) = self.intents_seen_at.get(&tx) {
+            return *since;
+        }
+        let seen_at = |intent: &Intent| {
+            let ages = intent.tx == tx || intent.place().is_none();
+            Some((intent.tx, self.intents_seen_at.get(&intent.tx).copied().or(ages.then_some(now))?))
+        };
+        self.intents_seen_at = self.intents.iter().filter_map(seen_at).collect();
+        now
     }
 
     /// Whether new edits of names are being kept out.

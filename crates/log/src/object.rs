@@ -157,6 +157,11 @@ impl<'a, S: StateMachine> Object<'a, S> {
         &mut self.cache.state
     }
 
+    /// Changes a part of the state that is not stored. A read may do that, since no log entry is needed.
+    pub fn with_notes<T>(&mut self, note: impl FnOnce(&mut S) -> T) -> T {
+        note(&mut self.cache.state)
+    }
+
     /// Deletes the object for good, with its items, its data and its reply cache.
     pub fn delete(&mut self) {
         self.cache.metadata = Metadata::deleted();

@@ -33,6 +33,8 @@ mod run;
 mod scene;
 #[cfg(test)]
 mod stuck_garbage;
+#[cfg(test)]
+mod stuck_intents;
 mod tally;
 mod trace;
 #[cfg(test)]

@@ -79,6 +79,7 @@ fn states() -> Vec<u8> {
         file_locks: 2,
         permissions_changed_after: Some(3),
         decoded_locks: Default::default(),
+        intents_seen_at: Default::default(),
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
 }

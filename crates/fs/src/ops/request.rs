@@ -11,7 +11,7 @@ use sixfold_protocol::metadata::{AdvisoryLockId, Metadata};
 use sixfold_protocol::read_lease::Part;
 use sixfold_protocol::timing::INTENT_PATIENCE;
 use sixfold_protocol::validate::{Checked, Invalid, Sender, count, ensure};
-use sixfold_protocol::{InodeId, Instant, OpId, WallTime, wire};
+use sixfold_protocol::{InodeId, OpId, WallTime, wire};
 
 use super::earlier::Earlier;
 use super::file_lock::check_tokens;
@@ -110,23 +110,24 @@ impl Request {
     }
 
     /// Resolves intents in a copy of the inode, and reads that copy.
-    fn run_supposing(&self, object: &mut Object<InodeState>) -> Step<Output> {
+    fn run_supposing(&mut self, object: &mut Object<InodeState>) -> Step<Output> {
         let laid = |(tx, _): &(OpId, bool)| object.state().intents.iter().find(|intent| intent.tx == *tx);
         let intents = self.verdicts.iter().map(laid).collect::<Option<Vec<_>>>();
-        // The caller asks until it gets one answer twice, so a ctime must not come from the present.
+        // The next `stat` must show the same ctime, so that must not come from the present.
         let ctime = object.state().attrs().map_or(WallTime(0), |attrs| attrs.ctime);
         let times = intents.ok_or(Error::Conflict(Conflict::Outdated))?.into_iter().map(|intent| intent.time);
         object.speculate(times.fold(ctime, WallTime::max), |copy| {
-            let copy = &mut View::new(copy, &self.identity, None);
-            self.verdicts
-                .iter()
-                .try_for_each(|&(tx, committed)| Resolve { tx, committed }.apply(copy).map(drop))?;
-            self.op.apply(copy)
+            for &(tx, committed) in &self.verdicts {
+                Resolve { tx, committed }.apply(&mut View::new(copy, &self.identity, None))?;
+            }
+            self.run(copy)
         })
     }
 
     /// Whether to go on waiting for an intent. If not, the caller is told of it, and clears it away.
-    fn is_worth_waiting(&self, object: &Object<InodeState>, intent: &Intent, since: Instant) -> bool {
+    fn is_worth_waiting(&self, object: &mut Object<InodeState>, intent: &Intent) -> bool {
+        let now = object.now();
+        let since = object.with_notes(|state| state.note_in_the_way(intent.tx, now));
         let sets = || intent.deciders.iter().map(|decider| decider.inode.set()).chain([object.id().set()]);
         let may_wait = !self.may_pass_intents() || sets().all(|set| object.is_writable(set));
         may_wait && !sets().all(|set| object.is_overdue(INTENT_PATIENCE, set, since))
@@ -194,18 +195,16 @@ impl StateMachine for InodeState {
     }
 
     fn apply(request: &mut Request, object: &mut Object<Self>) -> Step<Output> {
-        if !request.verdicts.is_empty() {
-            return request.run_supposing(object);
-        }
-        let (step, blocker) = (request.run(object), request.blocker.take());
-        if let Err(Stop::Failed(Error::Conflict(Conflict::Blocked(intent)))) = &step {
-            let since = blocker.filter(|(tx, _)| *tx == intent.tx).map_or(object.now(), |(_, since)| since);
-            if request.is_worth_waiting(object, intent, since) {
-                request.blocker = Some((intent.tx, since));
-                return Err(Stop::Blocked(intent.tx));
+        let step =
+            if request.verdicts.is_empty() { request.run(object) } else { request.run_supposing(object) };
+        match step {
+            Err(Stop::Failed(Error::Conflict(Conflict::Blocked(intent))))
+                if request.is_worth_waiting(object, &intent) =>
+            {
+                Err(Stop::Blocked(intent.tx))
             }
+            step => step,
         }
-        step
     }
 
     fn read_at_once(request: &Request, snapshot: &Snapshot<Self>) -> Option<Output> {

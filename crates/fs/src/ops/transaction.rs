@@ -401,6 +401,24 @@ impl Operation for Resolve {
     }
 }
 
+/// Like [`Resolve`], for a caller that waits for the answer, so the log entry is not deferred.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ResolveNow(pub Resolve);
+
+impl Operation for ResolveNow {
+    type Output = bool;
+    const PROPERTIES: Properties = Properties { may_defer: false, ..Resolve::PROPERTIES };
+    no_limits!(0);
+
+    fn reads(&self, state: &InodeState) -> Reads {
+        self.0.reads(state)
+    }
+
+    fn apply(&self, inode: &mut View) -> Step<bool> {
+        self.0.apply(inode)
+    }
+}
+
 /// Whether a decider's state shows by itself that it has voted (rule 6).
 fn is_implied(inode: &View, role: Role) -> bool {
     let state = inode.state();

@@ -1,10 +1,13 @@
 //! Getting past the intent of a transaction whose client seems to have died.
 
+use std::collections::BTreeSet;
+
 use futures::future::{join_all, try_join_all};
+use sixfold_protocol::timing::{RECONNECT_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, OpId};
 
 use crate::inode::{Intent, TxRecord};
-use crate::ops::{Decide, Forget, HasVoted, Operation, Output, Request, Resolve};
+use crate::ops::{Decide, Forget, HasVoted, Operation, Output, Request, Resolve, ResolveNow};
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
@@ -18,7 +21,7 @@ pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent)
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;
     client.count(|stats| stats.transactions_aborted += u64::from(!committed));
     client
-        .apply_once(inode, Resolve { tx: intent.tx, committed })
+        .apply_once(inode, ResolveNow(Resolve { tx: intent.tx, committed }))
         .await
         .map(drop)
         .map_err(Error::nothing_changed)
@@ -38,6 +41,24 @@ pub(super) async fn resolve(
 ) -> Result<()> {
     let resolves = inodes.into_iter().map(|inode| client.apply(inode, Resolve { tx, committed }));
     join_all(resolves).await.into_iter().try_for_each(|resolved| resolved.map(drop))
+}
+
+/// Resolves the intents of this client's own attempt, which an outage has left on `inodes`, as soon as their sets are back.
+/// Otherwise whoever met them next would wait for them.
+pub(super) async fn resolve_after_outage(client: &Client, intent: &Intent, inodes: &BTreeSet<InodeId>) {
+    let involved = || intent.deciders.iter().map(|decider| decider.inode).chain(inodes.iter().copied());
+    let began = client.now();
+    // After a longer outage, garbage collection sees to them.
+    while client.now() - began < WAIT_MAX {
+        client.sleep(RECONNECT_AFTER).await;
+        if involved().all(|inode| client.is_writable(inode.set())) {
+            let resolved =
+                join_all(inodes.iter().map(|inode| resolve_abandoned(client, *inode, intent))).await;
+            if resolved.iter().all(Result::is_ok) {
+                return;
+            }
+        }
+    }
 }
 
 /// Deals with an intent that has held `request` up for too long. If there is no output, send the request again.
@@ -62,7 +83,7 @@ pub(crate) async fn get_past(
 /// Reads without resolving any intent, because four servers are enough to read but not to resolve.
 ///
 /// A transaction that has not committed still may, and a transaction's vote slot is used again once its intents are
-/// resolved. So an answer stands only if a second round finds the same verdicts and the same answer.
+/// resolved. So an answer stands only if a second round finds the same verdicts, and the intents still there.
 async fn read_past(
     client: &Client,
     inode: InodeId,
@@ -82,8 +103,9 @@ async fn read_past(
         match client.send_once(inode, supposing).await {
             Err(Error::Conflict(Conflict::Outdated)) => return Ok(None),
             Err(Error::Conflict(Conflict::Blocked(another))) => intents.push(*another),
-            result => match last_round.replace((verdicts.clone(), result.clone())) {
-                Some(round) if round == (verdicts, result) => return round.1.map(Some),
+            Err(error @ Error::Log(_)) => return Err(error),
+            result => match last_round.replace((verdicts.clone(), result)) {
+                Some((earlier_verdicts, result)) if earlier_verdicts == verdicts => return result.map(Some),
                 _ => {}
             },
         }

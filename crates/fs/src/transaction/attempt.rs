@@ -7,7 +7,7 @@ use futures::future::{join, join_all, pending, select, try_join_all};
 use sixfold_protocol::timing::RECALL_AHEAD_AFTER;
 use sixfold_protocol::{InodeId, OpId, TermId};
 
-use super::abandoned::resolve;
+use super::abandoned::{resolve, resolve_after_outage};
 use super::{Lessons, Transaction, ancestry};
 use crate::inode::{Decider, Intent, Role};
 use crate::item::DirEntry;
@@ -59,10 +59,8 @@ impl<'a> Attempt<'a> {
         let vote = async {
             let outcome = self.collect_votes().await;
             client.coordinator().under_way.lock().remove(&self.tx);
-            // If the commit itself is in doubt, the intents stay for those who can reach the deciders (rule 4).
-            if !outcome.as_ref().is_err_and(Error::is_unknown) {
-                self.resolve_later(outcome.is_ok());
-            }
+            let is_in_doubt = outcome.as_ref().is_err_and(Error::is_unknown);
+            self.resolve_later((!is_in_doubt).then_some(outcome.is_ok()));
             outcome
         };
         let ctimes = join_all(renamed.into_iter().map(|inode| client.apply(inode, Touch)));
@@ -76,7 +74,7 @@ impl<'a> Attempt<'a> {
         self.find_parts();
         let refusal = self.find_refusal().await.err();
         self.client.coordinator().under_way.lock().remove(&self.tx);
-        self.resolve_later(false);
+        self.resolve_later(Some(false));
         refusal.unwrap_or(Error::Conflict(Conflict::Aborted))
     }
 
@@ -288,10 +286,9 @@ impl<'a> Attempt<'a> {
         let (is_directory, edits) = (inode == self.directory(), self.parts[&inode].clone());
         let (is_victim, is_new) =
             (matches!(edits[..], [Edit::Unlink(_)]), matches!(edits[..], [Edit::Birth(_)]));
-        let (&Self { tx, slot, rank, .. }, time) = (self, self.client.wall());
         let others = self.laid.iter().copied().filter(|other| is_directory && *other != inode);
         let vote = Vote {
-            intent: Intent { tx, slot, rank, deciders: self.deciders.clone(), edits, time },
+            intent: self.intent(edits),
             waits_below: self.waits_below(inode),
             decides: self.deciders.iter().any(|decider| decider.inode == inode).then(|| others.collect()),
             conditions: Conditions {
@@ -345,14 +342,27 @@ impl<'a> Attempt<'a> {
         client.apply(dir, Outcome(question(self.deciders[0]))).await
     }
 
-    /// Resolves the intents in the background, and then frees the vote slot unless a record may still be needed.
-    fn resolve_later(&self, committed: bool) {
-        let (client, tx, slot, laid) = (self.client.clone(), self.tx, self.slot, self.laid.clone());
+    /// Resolves the intents in the background, and then frees the vote slot unless a record may still be needed. If it is not
+    /// known whether the attempt has `committed`, only the deciders can say (rule 4).
+    fn resolve_later(&self, committed: Option<bool>) {
+        let (client, laid, intent) = (self.client.clone(), self.laid.clone(), self.intent(Vec::new()));
         self.client.spawn(async move {
-            if resolve(&client, tx, laid, committed).await.is_ok() || !committed {
-                client.coordinator().vote_slots.lock().remove(&slot);
+            let is_resolved = match committed {
+                Some(committed) => resolve(&client, intent.tx, laid.iter().copied(), committed).await.is_ok(),
+                None => false,
+            };
+            if is_resolved || committed == Some(false) {
+                client.coordinator().vote_slots.lock().remove(&intent.slot);
+            }
+            if !is_resolved {
+                Box::pin(resolve_after_outage(&client, &intent, &laid)).await;
             }
         });
+    }
+
+    fn intent(&self, edits: Vec<Edit>) -> Intent {
+        let &Self { tx, slot, rank, .. } = self;
+        Intent { tx, slot, rank, deciders: self.deciders.clone(), edits, time: self.client.wall() }
     }
 }
 

@@ -174,8 +174,10 @@ impl Names {
             self.step(next, format_args!("the reader finds the intents of {blockers:?}"), |state| {
                 state.reader = Reader::UnderWay(progress.with_new_round(blockers, None));
             });
-        } else if last_round == Some(round) || self.has(Flaw::ReadsPastOnce) {
+        } else if self.has(Flaw::ReadsPastOnce) {
             self.return_answer(next, progress, round.2);
+        } else if let Some((.., answer)) = last_round.filter(|last| (last.0, last.1) == (met, refused)) {
+            self.return_answer(next, progress, answer);
         } else {
             self.step(next, format_args!("the reader's round gives {}", round.2), |state| {
                 state.reader = Reader::UnderWay(progress.with_new_round(met, Some(round)));

@@ -1,0 +1,94 @@
+//! Intents that an outage or a death has left behind, and the calls that meet them.
+
+use bytes::Bytes;
+use sixfold_fs::Rename;
+use sixfold_fs::inode::{Decider, Intent, Kind, Role};
+use sixfold_fs::item::DirEntry;
+use sixfold_fs::ops::{SetName, Vote};
+use sixfold_protocol::{InodeId, SET_SIZE, SetId};
+
+use crate::plan::Plan;
+use crate::scene::{ROOT, SECOND, Scene, new};
+use crate::world::{NodeId, Stop};
+
+/// Has the top directory vote for a new name, in a transaction whose `decider` is never asked.
+fn leave_intent(scene: &mut Scene, mount: NodeId, name: &'static str, decider: InodeId) {
+    let vote = scene.call(mount, async move |client| {
+        let to = Some(DirEntry { inode: InodeId::new(1 << 30, SetId(0), false), kind: Kind::File });
+        let edits = vec![SetName { name: name.into(), from: None, to }.into()];
+        let deciders = vec![Decider { inode: decider, role: Role::Directory, seen: 0 }];
+        let intent = Intent { tx: client.new_id(), slot: 0, rank: 0, deciders, edits, time: client.wall() };
+        client.apply(ROOT, Vote::new(intent)).await
+    });
+    vote.unwrap();
+}
+
+fn directory_in(scene: &mut Scene, mount: NodeId, set: SetId) -> InodeId {
+    let mkdir = |count: usize| {
+        let name = Bytes::from(format!("dir-{count}"));
+        scene
+            .call(mount, async move |client| client.create(ROOT, name, new(Kind::Directory)).await)
+            .unwrap()
+            .0
+    };
+    (0..).map(mkdir).find(|dir| dir.set() == set).unwrap()
+}
+
+#[test]
+fn a_busy_directory_can_be_listed_past_an_intent_whose_decider_is_read_only() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let lister = scene.mount();
+    let decider = directory_in(&mut scene, lister, SetId(1));
+    for _ in 0..8 {
+        let node = scene.mount();
+        scene.start(node, async move |client| {
+            for count in 0u64.. {
+                let name = Bytes::from(format!("{node}-{count}"));
+                client.create(ROOT, name.clone(), new(Kind::File)).await.unwrap();
+                client.unlink(ROOT, name).await.unwrap();
+            }
+        });
+    }
+    scene.pass(SECOND / 2);
+    [SET_SIZE, SET_SIZE + 1].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
+    leave_intent(&mut scene, lister, "stuck", decider);
+    // Only the first listing waits for that intent.
+    for patience in [2 * SECOND, SECOND / 2] {
+        let listing = scene.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
+        assert_eq!(scene.wait(listing, patience), Some(Ok(())));
+    }
+}
+
+#[test]
+fn a_call_waits_once_for_all_the_intents_that_were_abandoned_together() {
+    let mut scene = Scene::new(0);
+    let (mount, lister) = (scene.mount(), scene.mount());
+    let decider = directory_in(&mut scene, mount, SetId(0));
+    ["a", "b", "c"].into_iter().for_each(|name| leave_intent(&mut scene, mount, name, decider));
+    let listing = scene.start(lister, async |client| client.list(ROOT, 0).await.map(|lines| lines.len()));
+    assert_eq!(scene.wait(listing, 3 * SECOND / 2), Some(Ok(1)));
+}
+
+/// The directory in the first set votes, and the other's set stops before it can answer.
+#[test]
+fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let (mount, reader, second_set) = (scene.mount(), scene.mount(), SET_SIZE..2 * SET_SIZE);
+    let dir = directory_in(&mut scene, mount, SetId(1));
+    scene.create(mount, ROOT, "file", new(Kind::File));
+    scene.pass(3 * SECOND);
+    scene.call(mount, async move |client| {
+        client.lookup(ROOT, "file".into()).await.unwrap();
+        client.lookup(dir, "file".into()).await.unwrap_err();
+    });
+    second_set.clone().for_each(|server| scene.0.pause(server));
+    let renamed = scene.call(mount, async move |client| {
+        client.rename(ROOT, "file".into(), dir, "file".into(), Rename::Replace).await
+    });
+    assert!(renamed.is_err_and(|error| error.is_unknown()));
+    second_set.for_each(|server| scene.0.resume(server));
+    scene.pass(3 * SECOND);
+    assert!(scene.0.client(mount).unwrap().stats().transactions_aborted > 0);
+    let lookup = scene.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
+    assert_eq!(scene.wait(lookup, SECOND / 10), Some(Ok(())));
+}

@@ -68,6 +68,11 @@ impl Capacity {
         self.free_bytes() < self.space.total_bytes / 16 && self.space.free_bytes > self.reserve_bytes() / 2
     }
 
+    /// How much one step of repacking may move. The fragments go through the WAL, so they take room twice before any is freed.
+    pub(crate) fn repacked_bytes(self) -> u64 {
+        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4) / 4
+    }
+
     fn reserve_bytes(self) -> u64 {
         self.reserve_bytes_max.min(self.space.total_bytes / 8)
     }

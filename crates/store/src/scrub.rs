@@ -139,13 +139,20 @@ impl Repacker {
         self.is_outdated = true;
     }
 
-    pub(crate) fn begin_step(&mut self, guard: ReadGuard) -> Step {
+    /// The step moves about `bytes_max` at most.
+    pub(crate) fn begin_step(&mut self, guard: ReadGuard, bytes_max: u64) -> Step {
         (self.running, self.overtaken) = (true, false);
         if self.cursor.is_none() {
             (self.moved_bytes, self.is_outdated) = (0, false);
         }
         let cursor = self.cursor.get_or_insert(row::all(row::Kind::Span).start).clone();
-        Step { repacks: true, cursor, budget_bytes: REPACK_STEP_BYTES, to_move: Vec::new(), _guard: guard }
+        Step {
+            repacks: true,
+            cursor,
+            budget_bytes: REPACK_STEP_BYTES.min(bytes_max),
+            to_move: Vec::new(),
+            _guard: guard,
+        }
     }
 
     pub(crate) fn handle_checkpoint(&mut self, stranded_bytes: u64) {

@@ -563,7 +563,9 @@ impl Store {
     /// A checkpoint that finishes during a step of repacking wastes the step, so the two take turns.
     fn poll_repack(&mut self) -> Option<Work> {
         let is_due = self.wants_repacking() && !self.repacker.is_running() && !self.memtables.has_frozen();
-        is_due.then(|| Work::Repack(self.repacker.begin_step(self.reclaimer.guard())))
+        is_due.then(|| {
+            Work::Repack(self.repacker.begin_step(self.reclaimer.guard(), self.unclaimed().repacked_bytes()))
+        })
     }
 
     fn wants_repacking(&self) -> bool {

@@ -33,15 +33,20 @@ fn long_name(number: usize) -> Bytes {
     format!("{number:0255}").into()
 }
 
-/// Repeats a call until it fails, which must be for want of room. Gives how often it succeeded.
-fn until_full<F: Future<Output = Result<()>> + Send + 'static>(
+/// Makes names until that fails, which must be for want of room. Gives how many it has made.
+///
+/// The simulator's index takes no room, so the first set's disks lose a KiB with each name. They begin within their reserve.
+fn make_names_until_full<F: Future<Output = Result<()>> + Send + 'static>(
     scene: &mut Scene,
     mount: NodeId,
-    call: impl FnOnce(Client, usize) -> F + Copy,
+    make: impl FnOnce(Client, Bytes) -> F + Copy,
 ) -> usize {
-    let failure = |count| Some((count, scene.call(mount, |client| call(client, count)).err()?));
-    let (count, error) = (0..20_000).find_map(failure).expect("the room never runs out");
-    assert_eq!(error, FULL, "after {count} calls");
+    let failure = |count: usize| {
+        (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only((480 - count as u64) << 10));
+        Some((count, scene.call(mount, |client| make(client, long_name(count))).err()?))
+    };
+    let (count, error) = (0..480).find_map(failure).expect("the room never runs out");
+    assert_eq!(error, FULL, "after {count} names");
     count
 }
 
@@ -51,9 +56,8 @@ fn with_full_set(sets: usize) -> (Scene, NodeId, InodeId) {
     let mount = scene.mount();
     let file = scene.create(mount, ROOT, "large", new(Kind::File));
     (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(4 << 20));
-    until_full(&mut scene, mount, async move |client, _| {
-        client.append(file, vec![7; 64 << 10].into()).await.map(drop)
-    });
+    let append = async move |client: Client| client.append(file, vec![7; 64 << 10].into()).await;
+    assert_eq!((0..1000).find_map(|_| scene.call(mount, append).err()), Some(FULL));
     (scene, mount, file)
 }
 
@@ -70,12 +74,8 @@ fn deleting_makes_room(mut scene: Scene, mount: NodeId, names: usize) {
 #[test]
 fn on_a_full_volume_links_and_locks_run_out_of_room_and_deleting_works() {
     let (mut scene, mount, file) = with_full_set(1);
-    let link = async move |client: Client, count| client.link(file, ROOT, long_name(count)).await.map(drop);
-    let names = until_full(&mut scene, mount, link);
-
-    // Another program takes some more, so that the room that a checkpoint gives back does not count.
-    (0..SET_SIZE).for_each(|server| scene.0.drive(server).leave_only(300 << 10));
-    scene.pass(SECOND);
+    let link = async move |client: Client, name| client.link(file, ROOT, name).await.map(drop);
+    let names = make_names_until_full(&mut scene, mount, link);
     let owner = FileLockOwner { client: scene.0.client(mount).unwrap().id(), token: 0, flock: true };
     let lock = FileLock { owner, bytes: 0..u64::MAX, exclusive: true, pid: 0, serial: 0 };
     assert_eq!(scene.call(mount, async move |client| client.try_file_lock(file, lock).await), Err(FULL));
@@ -95,9 +95,8 @@ fn on_a_full_volume_links_and_locks_run_out_of_room_and_deleting_works() {
 #[test]
 fn the_directories_of_a_full_set_take_some_new_files_and_can_always_be_emptied() {
     let (mut scene, mount, _) = with_full_set(2);
-    let create =
-        async |client: Client, count| client.create(ROOT, long_name(count), new(Kind::File)).await.map(drop);
-    let names = until_full(&mut scene, mount, create);
+    let create = async |client: Client, name| client.create(ROOT, name, new(Kind::File)).await.map(drop);
+    let names = make_names_until_full(&mut scene, mount, create);
     assert!(names > 10, "the second set has taken only {names} files");
     deleting_makes_room(scene, mount, names);
 }

@@ -129,9 +129,9 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
     let tie_break = xxhash_rust::xxh3::xxh3_64_with_seed(&counter.to_le_bytes(), seed.0) as u32;
     let mut lessons = Lessons { tie_break, ..Lessons::default() };
     let (mut retries, mut dir) = (Retries::default(), names.first().map_or(InodeId::ROOT, |(dir, _)| *dir));
-    let (mut is_first, mut is_in_doubt) = (true, false);
+    let (mut is_first, mut must_rehearse) = (true, false);
     loop {
-        let (mut is_planned, mut is_rehearsal) = (false, std::mem::take(&mut is_in_doubt));
+        let (mut is_planned, mut is_rehearsal) = (false, std::mem::take(&mut must_rehearse));
         let attempt = async {
             let transaction = plan(entries.clone()).await?;
             (is_planned, dir) = (true, transaction.target.0);
@@ -161,7 +161,7 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         let before = std::mem::replace(&mut entries, look_up().await?);
         // The plan's refusal stands if the names led to what it was about both before and after it. An inode's needs more.
         match refusal.filter(|_| before == entries) {
-            Some(_) if is_planned => is_in_doubt = true,
+            Some(_) if is_planned => must_rehearse = true,
             Some(error) if !are_hints => return Err(error),
             _ => {}
         }

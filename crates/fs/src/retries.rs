@@ -3,7 +3,7 @@
 //! Honest clients give way to each other, so such a loop soon ends by itself. But a faulty writer can leave an inode in a
 //! state that refuses every try, and the kernel may be holding a lock for the call that other programs need.
 
-use sixfold_protocol::timing::{WAIT_MAX, rest_after};
+use sixfold_protocol::timing::{BACK_OFF, WAIT_MAX, rest_after};
 use sixfold_protocol::{InodeId, Instant};
 
 use crate::{Client, Error, Result};
@@ -27,7 +27,7 @@ impl Retries {
         if self.count < FREE_RETRIES {
             self.count += 1;
         } else if failing_for < WAIT_MAX {
-            client.sleep(rest_after(failing_for)).await;
+            client.sleep(rest_after(failing_for).max(BACK_OFF.start)).await;
         } else {
             return Err(Error::TooManyRetries(inode));
         }

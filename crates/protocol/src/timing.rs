@@ -308,6 +308,8 @@ pub const UNLOCK_WITHIN: Timeout = Timeout::new(2000, 4);
 pub const LOCK_SERIAL_USED_FOR: Duration = secs(4);
 /// How long an intent may hold an operation up before its transaction is taken for dead.
 pub const INTENT_PATIENCE: Timeout = Timeout::new(1000, 10);
+/// How often a call looks whether a slow transaction of its own client, which is in its way, has ended.
+pub const OWN_ATTEMPT_POLL: Duration = millis(10);
 /// A transaction whose intent has taken this long may be waiting for a lost reader. It has the leases on its later inodes
 /// recalled meanwhile.
 pub const RECALL_AHEAD_AFTER: Timeout = Timeout::new(100, 3);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
-use sixfold_protocol::timing::{RECONNECT_AFTER, WAIT_MAX};
+use sixfold_protocol::timing::{INTENT_PATIENCE, OWN_ATTEMPT_POLL, RECONNECT_AFTER, WAIT_MAX};
 use sixfold_protocol::{InodeId, OpId};
 
 use crate::inode::{Intent, TxRecord};
@@ -11,11 +11,17 @@ use crate::ops::{Decide, Forget, HasVoted, Operation, Output, Request, Resolve, 
 use crate::retries::Retries;
 use crate::{Client, Conflict, Error, Result};
 
-/// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction. It leaves
-/// alone an attempt that this client is still making.
+/// Carries out an intent on `inode` if its transaction has committed, and otherwise aborts that transaction. For an
+/// attempt that this client is still making, it only waits a while.
 pub async fn resolve_abandoned(client: &Client, inode: InodeId, intent: &Intent) -> Result<()> {
     // A client's question would not end its own lock term on a new inode, and so would not bar the birth (rule 3).
-    if client.coordinator().under_way.lock().contains(&intent.tx) {
+    let is_under_way = || client.coordinator().under_way.lock().contains(&intent.tx);
+    if is_under_way() {
+        // The leader has run out of patience with this intent, so the wait must go on here.
+        let until = client.now() + INTENT_PATIENCE.least();
+        while is_under_way() && client.now() < until {
+            client.sleep(OWN_ATTEMPT_POLL).await;
+        }
         return Ok(());
     }
     let committed = verdict(client, inode, intent, Decide).await.map_err(Error::nothing_changed)?;

@@ -407,7 +407,7 @@ impl Sessions {
     pub(crate) fn is_limping(&self, server: ServerId) -> bool {
         let others = server.set().servers().filter(|&other| other != server);
         let slowest = others.map(|other| self[other].delay).max().unwrap_or_default();
-        !self[server].has_room() || self[server].delay > LIMPS_FROM.under(slowest)
+        !self[server].has_room(Growth::Data) || self[server].delay > LIMPS_FROM.under(slowest)
     }
 
     /// How long a timeout lasts for work that may need a set's disks, by the worst latency `since` the work began.

@@ -12,7 +12,7 @@ use sixfold_protocol::{InodeId, SET_SIZE};
 use super::{Farm, LINE, MILLISECOND, Program, SECOND, both_ways, create, home_of, on_cases};
 use crate::Verdict;
 use crate::dice::Dice;
-use crate::world::{Bait, NodeId, Trap};
+use crate::world::NodeId;
 
 static MEGABYTE: [u8; 1_000_000] = [7; _];
 
@@ -257,4 +257,3 @@ fn twenty_exchangers_among_twenty_eager_replacers_wait_under_a_second() {
 fn forty_replacers_that_lock_for_each_operation_wait_under_a_second() {
     contend((39, Locking::PerOp), (1, Locking::PerOp));
 }
-

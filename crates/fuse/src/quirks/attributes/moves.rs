@@ -96,10 +96,10 @@ impl KernelAttrs {
         {
             return Ok(name);
         }
-        let mut after = 0;
+        let mut list = List::AfterPosition(0);
         loop {
-            let page = self.client.apply(parent, List(after)).await?;
-            after = page.last().ok_or(Error::NotFound)?.position;
+            let page = self.client.apply(parent, list).await?;
+            list = List::AfterName(page.last().ok_or(Error::NotFound)?.name.clone());
             if let Some(listed) = page.into_iter().find(|listed| listed.entry.inode == dir) {
                 return Ok(listed.name);
             }

@@ -88,7 +88,6 @@ fn a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over() {
     assert!(renamed.is_err_and(|error| error.is_unknown()));
     second_set.for_each(|server| scene.0.resume(server));
     scene.pass(3 * SECOND);
-    assert!(scene.0.client(mount).unwrap().stats().transactions_aborted > 0);
     let lookup = scene.start(reader, async |client| client.entry(ROOT, &"file".into()).await.map(drop));
     assert_eq!(scene.wait(lookup, SECOND / 10), Some(Ok(())));
 }

@@ -16,10 +16,10 @@ After growth elsewhere an append left the size too small. The mount now raises i
 A refusal cannot work. `shutil` falls back only if the first call fails, and a page that is cached causes no request that could be refused.
 
 **What is left.** A thread that found the old last page in the cache sent no request, so the mount cannot wait for it. If it loses its processor within the few instructions before it reads the size, for over 1 ms, it still sends zeroes. Only a kernel that
-splices a direct-I/O file without its cache closes that. The mount also leaves the last page to the kernel when a `truncate` or `chmod` brings news of another machine's growth to a file that is open here for reading and writing, since a write-back could not proceed then.
+splices a direct-I/O file without its cache closes that. The second race is with a `truncate` or `chmod` here whose reply brings news of another machine's growth. The kernel then zeroes the new bytes in a cached page, and drops that page a moment later.
 As on a local disk, a truncation zeroes the part of a page that a pipe still refers to.
 
-**Cost.** A `stat`, lookup or write that extends a file whose last page has just been read through the cache takes a millisecond or two longer. An append behind another machine's costs a notification if the file is open for reading here.
+**Cost.** A `stat`, lookup or write that extends a file whose last page has just been read through the cache takes a millisecond or two longer, and up to 0.4 s if the reader is starved of processor time. An append behind another machine's costs a notification if the file is open for reading here.
 
 **Tests.** In `posix/stale_copies.rs`: `the_last_page_of_a_growing_file_shows_no_zeroes_below_the_kernels_size`, `sendfile_sends_no_zeroes_for_what_another_machine_has_cut_off` and `sendfile_sends_what_the_file_holds_after_a_resize_elsewhere_and_an_append_here`.
 The histories' model is strict again about the length.

@@ -8,6 +8,8 @@
 that writes under a mask and never changes the size. The kernel also changes pages by itself, and the twins must not take that for stores:
 
 - It zeroes a page beyond a smaller size. The twin notes from where, and zeroes there do not count.
+- A page can be read with bytes beyond the kernel's own size. The kernel zeroes those when a write-back begins, and Linux 7.3 also when a call extends the file, even a `chmod` whose reply has a larger size.
+  The random histories caught the first version of this fix committing such zeroes over appends. So the twin of such a page is marked in the same way, and the page is dropped when the size rises.
 - It zeroes part of a page when a hole is punched. The mount has it drop that page first.
 
 Twins take at most 256 MiB on a mount. Beyond that the kernel is made to drop the oldest pages.
@@ -16,4 +18,4 @@ Twins take at most 256 MiB on a mount. Beyond that the kernel is made to drop th
 
 **Cost.** The memory, and a read of the old stripes for each write-back. A working set above 256 MiB in files that are open for writing is read again and again. The wire has one more operation.
 
-**Tests.** In `posix/mappings.rs`: `a_write_back_leaves_*`, `stores_leave_this_machines_writes_to_the_same_page` and `a_store_puts_back_what_a_hole_or_a_truncation_has_removed`. `twins.rs` tests the bound.
+**Tests.** In `posix/mappings.rs`: `a_write_back_leaves_*`, the two with `chmod`, `stores_leave_this_machines_writes_to_the_same_page` and `a_store_puts_back_what_a_hole_or_a_truncation_has_removed`. `twins.rs` tests the bound.

@@ -31,6 +31,8 @@ pub(crate) struct Handle {
     outlived_a_lock: bool,
     /// When the kernel was last given the size on this handle's behalf: as it was opened, or as it took a file lock.
     caught_up_at: Instant,
+    /// Whether `sendfile` or `splice` has read through this handle, once it has had a read for the page cache.
+    splices: Option<bool>,
     _open: Open,
 }
 
@@ -47,6 +49,7 @@ impl Handles {
             path: table.paths.of(inode),
             outlived_a_lock: false,
             caught_up_at: Instant::now(),
+            splices: None,
             _open,
         };
         table.open.insert(FileHandle(table.opened), handle);
@@ -79,6 +82,16 @@ impl Handles {
 
     pub(crate) fn caught_up_at(&self, id: FileHandle) -> Option<Instant> {
         self.table.lock().open.get(&id).map(|handle| handle.caught_up_at)
+    }
+
+    pub(crate) fn splices(&self, id: FileHandle) -> Option<bool> {
+        self.table.lock().open.get(&id)?.splices
+    }
+
+    pub(crate) fn note_page_read(&self, id: FileHandle, is_splice: bool) {
+        if let Some(handle) = self.table.lock().open.get_mut(&id) {
+            *handle.splices.get_or_insert_default() |= is_splice;
+        }
     }
 
     pub(crate) fn note_name(&self, place: &Place, inode: InodeId) {

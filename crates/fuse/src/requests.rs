@@ -215,7 +215,7 @@ impl Filesystem for Mount {
     }
 
     fn read(
-        &self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        &self, request: &Request, ino: INodeNo, handle: FileHandle, offset: u64, length: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
         let (files, from) = (self.files.clone(), |inode| Position { inode, node: ino, offset });
@@ -223,7 +223,7 @@ impl Filesystem for Mount {
         match owner {
             Some(_) => self.serve.on_inode("read", request, ino, DirectRead(reply), |it| files.read(from(it), length)),
             None => self.serve.on_inode("read", request, ino, reply, |inode| {
-                files.read_pages(from(inode), length, request.pid())
+                files.read_pages(from(inode), length, (handle, request.pid()))
             }),
         }
     }

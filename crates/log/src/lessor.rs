@@ -182,8 +182,11 @@ impl Lessor {
         inode: InodeId,
         (part, serial): (Part, u64),
     ) {
-        if let Some(lessee) = self.lessees.get_mut(&link) {
-            lessee.unanswered.pop_front_if(|(oldest, _)| *oldest == serial);
+        // A client may answer one recall after later ones.
+        if let Some(lessee) = self.lessees.get_mut(&link)
+            && let Ok(place) = lessee.unanswered.binary_search_by_key(&serial, |(recall, _)| *recall)
+        {
+            lessee.unanswered.remove(place);
         }
         if self.record(inode, &part, link).is_some_and(|record| record.serial <= serial) {
             self.record_bytes -= bytes_of(&part);

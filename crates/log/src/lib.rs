@@ -16,6 +16,7 @@ mod cache;
 mod call;
 mod client;
 mod config;
+mod delayed_recalls;
 mod engine;
 mod follow_ups;
 mod held_locks;

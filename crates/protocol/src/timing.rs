@@ -341,6 +341,8 @@ pub const THREAD_POLL: Duration = millis(1);
 /// How long the kernel's size is kept from rising after its last page has been dropped. A `splice` that has that page in
 /// hand needs less than a microsecond to read the size.
 pub const SPLICE_GRACE: Duration = millis(1);
+/// How long the kernel keeps the pages that a `splice` has read under a lease, and so how long they delay a writer.
+pub const SPLICED_PAGES_KEPT_FOR: Duration = millis(20);
 /// How long stores to a mapping wait for servers that are away, before they are reported as lost.
 pub const WRITE_BACK_RETRY_FOR: Duration = secs(60);
 /// The pause between two tries to commit them.

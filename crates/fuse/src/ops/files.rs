@@ -130,14 +130,14 @@ impl Files {
         Ok(data)
     }
 
-    /// Reads for the page cache.
+    /// Reads for the page cache, on behalf of an open file and a thread.
     pub(crate) async fn read_pages(
         self: Arc<Self>,
         from: Position,
         length: u32,
-        thread: u32,
+        reader: (FileHandle, u32),
     ) -> Result<Bytes> {
-        self.attrs.read_pages(from, length, thread, || self.fetch(from, length)).await
+        self.attrs.read_pages(from, length, reader, || self.fetch(from, length)).await
     }
 
     /// Copies as many of `length` bytes as one read gives.

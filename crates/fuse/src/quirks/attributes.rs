@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{FileAttr, INodeNo, Notifier};
+use fuser::{FileAttr, FileHandle, INodeNo, Notifier};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_cluster::Connection;
@@ -345,16 +345,20 @@ impl KernelAttrs {
         self: &Arc<Self>,
         from: Position,
         length: u32,
-        thread: u32,
+        (handle, thread): (FileHandle, u32),
         read: impl Fn() -> F,
     ) -> Result<Bytes> {
         let Position { inode, node, offset } = from;
         let page_read = self.pages.begin_read(node, offset..offset + u64::from(length), thread);
+        // A call that raises the size from here on finds these pages locked, and deals with them after the reply.
+        let size_at_start = self.sizes.likely_after_read(node, None);
+        let is_for_splice = self.is_for_splice(handle, thread).await;
         let mut tries = 0..LOWERING_TRIES_MAX;
         loop {
             let data = read().await?;
-            if data.len() < length as usize {
-                let end = offset + data.len() as u64;
+            let extended_from = self.sizes.extended_from(node, offset, &data).await;
+            let end = (data.len() < length as usize).then_some(offset + data.len() as u64);
+            if let Some(end) = end {
                 self.sizes.note_end(node, end);
                 self.sizes.wait_for_truncation(node).await;
                 if self.has_size_above(inode, node, end).await && tries.next().is_some() {
@@ -367,9 +371,33 @@ impl KernelAttrs {
                     continue;
                 }
             }
-            self.pages.end_read(page_read, &data);
+            if is_for_splice {
+                self.pages.drop_after_use(inode, &page_read);
+            }
+            let size = self
+                .sizes
+                .likely_after_read(node, end)
+                .into_iter()
+                .chain(size_at_start)
+                .chain(extended_from)
+                .min();
+            self.pages.end_read(page_read, &data, size);
             return Ok(data);
         }
+    }
+
+    /// Whether a read for the page cache comes through a handle that `sendfile` or `splice` uses. A wrong answer costs only
+    /// time, or leaves the pages as stale as a mapping's.
+    async fn is_for_splice(&self, handle: FileHandle, thread: u32) -> bool {
+        // The thread waits for its first read, but may have gone on by the time that a read ahead arrives.
+        let call = match self.handles.splices(handle) {
+            Some(true) => return true,
+            Some(false) => Syscall::at_once(thread),
+            None => Syscall::of(thread, &self.client).await,
+        };
+        let is_splice = call.is_some_and(|call| call.splices());
+        self.handles.note_page_read(handle, is_splice);
+        is_splice
     }
 
     /// Whether the kernel is seen to have a size above `end`.
@@ -390,7 +418,13 @@ impl KernelAttrs {
     /// Notes a finished write, copy or allocation, after which the kernel extends its size to `end`.
     pub(crate) async fn note_growth(&self, node: INodeNo, end: u64) {
         self.sizes.note_written(node, end, end);
+        if self.pages.are_used(node) && self.sizes.may_be_below(node, end) && self.pages.may_have_stores(node)
+        {
+            // Otherwise the kernel would zero a page from its old size on, and that page may be read after the reply.
+            self.sizes.raise(node, end).await;
+        }
         self.pages.drop_tail(node, end).await;
+        self.sizes.note_rise(node, end);
     }
 
     /// Like `note_growth`, for a write that did not come from the page cache, and whose bytes stop at `end`.
@@ -413,6 +447,7 @@ impl KernelAttrs {
         } else {
             self.pages.drop_tail(node, kernel_end).await;
         }
+        self.sizes.note_rise(node, kernel_end);
     }
 
     async fn node_attr(&self, node: INodeNo, inode: InodeId, attrs: Attrs, began: Instant) -> FileAttr {

@@ -1,9 +1,10 @@
 //! Tracks what the kernel's page cache may hold, and drops pages before they can mislead.
 //!
-//! Mappings, `sendfile` and `splice` go through the page cache, which asks nothing about a page that it has. Two kinds
+//! Mappings, `sendfile` and `splice` go through the page cache, which asks nothing about a page that it has. Three kinds
 //! of page need care:
 //!
 //! - A page that a program may store into. It has a [twin](super::twins) for as long as the kernel may have it.
+//! - A page that `sendfile` or `splice` has read. It is dropped again at once, since those calls promise fresh bytes.
 //! - A **tail**: the page in which a read met the end of the file, and which the kernel has filled up with zeroes.
 //!   Those would pass for data once the kernel's size had risen, so every rise must wait for [`Pages::drop_tail`].
 
@@ -18,8 +19,9 @@ use fuser::{INodeNo, OpenAccMode, OpenFlags};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_fs::Client;
+use sixfold_protocol::InodeId;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::{SPLICE_GRACE, THREAD_POLL, THREAD_WAIT_MAX};
+use sixfold_protocol::timing::{SPLICE_GRACE, SPLICED_PAGES_KEPT_FOR, THREAD_POLL, THREAD_WAIT_MAX};
 
 use super::notifications::Notifications;
 use super::twins::Twins;
@@ -145,19 +147,38 @@ impl Pages {
     }
 
     /// Must come just before the read is answered with `data`.
-    pub(super) fn end_read(
-        self: &Arc<Self>,
-        PageRead { node, pages, thread, began, .. }: PageRead,
-        data: &[u8],
-    ) {
+    ///
+    /// `data` can reach beyond the kernel's `size`. The kernel zeroes those bytes in place when it writes the page back, and
+    /// when a call extends the file. So that page counts as a tail too.
+    pub(super) fn end_read(self: &Arc<Self>, read: PageRead, data: &[u8], size: Option<u64>) {
+        let PageRead { node, pages, thread, began, .. } = read;
         let end = pages.start + data.len() as u64;
         if end < pages.end {
             self.note_tail(node, end, thread);
         }
         if self.may_have_stores(node) {
-            self.twins.lock().insert(node, pages, data, began);
+            self.twins.lock().insert(node, pages.clone(), data, began);
             self.evict();
         }
+        if let Some(size) = size.filter(|size| (pages.start..end).contains(size)) {
+            self.note_tail(node, size, thread);
+            self.note_size(node, size, began);
+        }
+    }
+
+    /// Drops the pages of a read once the `splice` that wanted them has had its time, so that the next must ask again.
+    /// Under a lease, other machines' writes wait for that. A file that keeps changing has no lease, so its pages go sooner.
+    pub(super) fn drop_after_use(self: &Arc<Self>, inode: InodeId, read: &PageRead) {
+        let (this, node, pages, thread) = (self.clone(), read.node, read.pages.clone(), read.thread);
+        let is_leased = self.client.delay_recall(inode);
+        self.client.spawn(async move {
+            this.client.sleep(if is_leased { SPLICED_PAGES_KEPT_FOR } else { SPLICE_GRACE }).await;
+            this.wait_for_reader(thread, Instant::now()).await;
+            this.drop_range(node, pages).await;
+            if is_leased {
+                this.client.allow_recall(inode);
+            }
+        });
     }
 
     /// For each byte of pages that are written back, whether a program has stored it.
@@ -231,16 +252,16 @@ impl Pages {
         }
         self.client.sleep(SPLICE_GRACE).await;
         for (_, tail) in tails {
-            self.wait_for_reader(tail).await;
+            self.wait_for_reader(tail.reader, tail.noted_at).await;
         }
         self.with(node, |file| file.tails.retain(|end, tail| !is_due(&(end, tail))));
     }
 
-    /// The thread that has read a tail may still be waiting for a processor, with that page in hand.
-    async fn wait_for_reader(&self, tail: Tail) {
+    /// The thread whose read was answered `at` that time may still be waiting for a processor.
+    async fn wait_for_reader(&self, thread: u32, at: Instant) {
         let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return };
-        while tail.noted_at.elapsed() < THREAD_WAIT_MAX
-            && watchers.progress(tail.reader, &mut waking).await == Progress::Runnable
+        while at.elapsed() < THREAD_WAIT_MAX
+            && watchers.progress(thread, &mut waking).await == Progress::Runnable
         {
             self.client.sleep(THREAD_POLL).await;
         }

@@ -26,6 +26,7 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 use super::Pages;
 use super::ends::Ends;
 use super::notifications::Notifications;
+use super::syscall::Syscall;
 use super::waking::{Progress, Waking, Watchers};
 
 /// Only callers that `/proc` hides, which all count as one thread, or a flood of `getxattr` can have this many.
@@ -50,6 +51,12 @@ struct Told {
     most: u64,
     /// The size that was last given to the kernel, or a write's end if larger. It is never more than the file has had.
     latest: u64,
+    /// The kernel's size, if it has taken every reply and finished every raise. A rise counts only once it is about to happen.
+    likely: u64,
+    /// When `likely` last rose.
+    risen_at: Option<Instant>,
+    /// A thread whose `SETATTR` has enlarged the kernel's size, and the size before that, until it has surely finished.
+    extender: Option<(u32, u64)>,
     /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
     reader: Option<u32>,
     /// When the kernel last got a reply that it cannot discard. It discards the replies to all earlier requests.
@@ -115,6 +122,10 @@ impl Sizes {
         let mut files = self.files.lock();
         let told = files.entry(node).or_insert_with(|| Told::new(size));
         told.note(size);
+        // For a file with cached pages, a larger size comes by a raise.
+        if told.risen_at.is_none_or(|at| at <= began) && (size < told.likely || !self.pages.are_used(node)) {
+            told.likely = size;
+        }
         if told.exact_at.is_none_or(|at| at <= began) {
             told.most = told.most.max(size);
         }
@@ -125,6 +136,7 @@ impl Sizes {
         self.with(node, |told| {
             (told.most, told.exact_at, told.ends) = (size, Some(Instant::now()), Ends::default());
             told.ends.note_told(size);
+            told.likely = size;
         });
     }
 
@@ -134,6 +146,32 @@ impl Sizes {
     /// file stops at its own offset, and a slow read may have been overtaken by a reply with a newer size.
     pub(super) fn note_end(&self, node: INodeNo, end: u64) {
         self.with(node, |told| told.lower_bounds(end));
+    }
+
+    /// Notes that the kernel has, or is about to have, at least this size.
+    pub(super) fn note_rise(&self, node: INodeNo, size: u64) {
+        self.with(node, |told| (told.likely, told.risen_at) = (told.likely.max(size), Some(Instant::now())));
+    }
+
+    /// The offset from which a `SETATTR` that has been answered may yet zero `data`, which is being read into the page cache
+    /// at `offset`. Linux 7.3 zeroes what lies between the old size and the new, as soon as it can lock that page.
+    pub(super) async fn extended_from(&self, node: INodeNo, offset: u64, data: &[u8]) -> Option<u64> {
+        let (thread, old_size) = self.with(node, |told| told.extender)??;
+        data.get(old_size.checked_sub(offset)? as usize..)?.iter().find(|&&byte| byte != 0)?;
+        self.wait_for_setter(node).await;
+        if Syscall::at_once(thread).is_some_and(|call| call.sets_attrs()) {
+            return Some(old_size);
+        }
+        self.with(node, |told| told.extender.take_if(|extender| *extender == (thread, old_size)));
+        None
+    }
+
+    /// The kernel's size once it has the reply to a read for the page cache, which may stop short at some `end`.
+    pub(super) fn likely_after_read(&self, node: INodeNo, end: Option<u64>) -> Option<u64> {
+        self.with(node, |told| {
+            told.likely = told.likely.min(end.unwrap_or(u64::MAX));
+            told.likely
+        })
     }
 
     /// Notes a size that the kernel takes if its own is smaller.
@@ -192,12 +230,15 @@ impl Sizes {
     /// Must come just before a `SETATTR` is answered with `size`, under the exclusive lock.
     pub(super) fn note_setter(&self, node: INodeNo, thread: u32, size: u64) {
         let setter = Some(Setter { thread, size, answered_at: Instant::now() });
-        self.with(node, |told| (told.setter, told.setter_lowers) = (setter, told.most > size));
+        self.with(node, |told| {
+            (told.setter, told.setter_lowers) = (setter, told.most > size);
+            told.extender = (size > told.likely).then_some((thread, told.likely));
+        });
     }
 
     /// Notes a write or an `lseek`. The kernel sends those only once the last setter has finished.
     pub(super) fn note_next_request(&self, node: INodeNo) {
-        self.with(node, |told| told.setter = None);
+        self.with(node, |told| (told.setter, told.extender) = (None, None));
     }
 
     pub(super) fn forget(&self, node: INodeNo) {
@@ -247,6 +288,9 @@ impl Sizes {
         let mut raising = pin!(async {
             self.pages.drop_tail(node, size).await;
             notifications.raise(node, size).await;
+            self.note_rise(node, size);
+            // A page that was read meanwhile has a twin that allows for the old size.
+            self.pages.drop_tail(node, size).await;
         });
         while let Either::Right(_) = select(&mut raising, pin!(self.client.sleep(THREAD_WAIT_MAX))).await {
             // The raise may be waiting for a page, the page for a setter, and the setter for our lock.
@@ -291,7 +335,7 @@ impl Sizes {
 
 impl Told {
     fn new(size: u64) -> Self {
-        Self { least: size, least_written: size, latest: size, ..Self::default() }
+        Self { least: size, least_written: size, latest: size, likely: size, ..Self::default() }
     }
 
     fn grow(&mut self, end: u64) {

@@ -246,6 +246,10 @@ impl<S: StateMachine> Inode<S> {
 
     /// Whether a read of the state would cost no request, if the leases are renewed.
     pub(crate) fn is_cached(&self) -> bool {
-        self.is_ours() || self.leases.as_ref().is_some_and(|leases| leases.is_whole)
+        self.is_ours() || self.is_leased_whole()
+    }
+
+    pub(crate) fn is_leased_whole(&self) -> bool {
+        self.leases.as_ref().is_some_and(|leases| leases.is_whole)
     }
 }

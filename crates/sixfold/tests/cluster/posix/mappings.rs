@@ -1,11 +1,11 @@
 //! Shared mappings: what they show under a file lock, and what their write-back commits.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread;
 use std::time::Duration;
 
-use memmap2::MmapMut;
+use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 use rustix::process::Signal;
 
@@ -89,6 +89,17 @@ fn a_write_back_leaves_another_machines_truncation() {
 }
 
 #[test]
+#[ignore = "known issue: mount-4"]
+fn a_store_of_the_value_that_an_old_page_shows_overwrites_another_machines_write() {
+    let (cluster, here, there) = shared_file(b"a");
+    let mut map = map(&here);
+    there.write_all_at(b"B", 0).unwrap();
+    map[0] = b'a';
+    map.flush().unwrap();
+    assert_eq!(contents(&cluster), b"a");
+}
+
+#[test]
 fn a_stat_beside_a_store_leaves_another_machines_append() {
     let (cluster, here, there) = shared_file(b"....");
     let mut map = map(&here);
@@ -97,6 +108,59 @@ fn a_stat_beside_a_store_leaves_another_machines_append() {
     here.metadata().unwrap();
     map.flush().unwrap();
     assert_eq!(contents(&cluster), b"AA..BBBB");
+}
+
+/// The kernel zeroes a page beyond its old size when the reply to one of these calls has a larger one.
+#[test]
+fn a_chmod_or_an_extension_beside_a_store_leaves_another_machines_append() {
+    let (cluster, here, there) = shared_file(b"");
+    for is_chmod in [true, false] {
+        here.set_len(0).and_then(|()| here.write_all_at(b".", 0)).unwrap();
+        there.write_all_at(b"BBBB", 1).unwrap();
+        // SAFETY: as in `map`. With a length, this calls no `fstat`, and so leaves the kernel its old size.
+        let mut map = unsafe { MmapOptions::new().len(1).map_mut(&here) }.unwrap();
+        map[0] = b'A';
+        if is_chmod { here.set_permissions(Permissions::from_mode(0o600)) } else { here.set_len(5) }.unwrap();
+        map.flush().unwrap();
+        assert_eq!(contents(&cluster), b"ABBBB");
+    }
+}
+
+#[test]
+fn stores_and_chmods_at_once_leave_another_machines_appends() {
+    let (cluster, here, there) = shared_file(b".");
+    let mut header = map(&here);
+    let count = || {
+        header[0] = header[0].wrapping_add(1);
+        thread::sleep(Duration::from_micros(50));
+    };
+    beside(count, || {
+        for offset in 1..200 {
+            there.write_all_at(b"x", offset).unwrap();
+            here.set_permissions(Permissions::from_mode(0o600)).unwrap();
+        }
+    });
+    assert_eq!(contents(&cluster)[1..], [b'x'; 199]);
+}
+
+#[test]
+fn a_store_of_zeroes_counts_however_the_file_has_got_its_size() {
+    let (cluster, here, there) = shared_file(b"x");
+    // SAFETY: as in `map`.
+    let mut map = unsafe { MmapOptions::new().len(100).map_mut(&here) }.unwrap();
+    for size in 2..40 {
+        [&here, &there][size % 2].write_all_at(&vec![b'x'; size], 0).unwrap();
+        std::hint::black_box(map[0]);
+        match size % 6 {
+            1 => _ = here.metadata().unwrap(),
+            3 => here.set_len(size as u64).unwrap(),
+            5 => here.lock().and_then(|()| here.unlock()).unwrap(),
+            _ => {}
+        }
+        map[..size].fill(0);
+        map.flush().unwrap();
+        assert_eq!(contents(&cluster), vec![0; size]);
+    }
 }
 
 #[test]

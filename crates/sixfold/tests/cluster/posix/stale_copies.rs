@@ -13,6 +13,7 @@ use memmap2::MmapOptions;
 use rustix::fs::{
     AtFlags, MemfdFlags, Mode, OFlags, StatxFlags, copy_file_range, memfd_create, sendfile, statx,
 };
+use sixfold_protocol::timing::LEASE_AFTER;
 
 use super::{open, together};
 use crate::support::{Cluster, eventually};
@@ -109,7 +110,7 @@ fn the_last_page_of_a_growing_file_shows_no_zeroes_below_the_kernels_size() {
     let page = unsafe { MmapOptions::new().len(4096).map(&here) }.unwrap();
     let (size_seen, zeroes) = (AtomicU64::new(0), AtomicU64::new(0));
     together(2, |role| {
-        while let size @ ..ROUNDS = size_seen.load(Ordering::Relaxed) {
+        while let size @ ..40 = size_seen.load(Ordering::Relaxed) {
             if role == 0 {
                 let size = kernel_size(&here);
                 zeroes.fetch_add((black_box(&page)[size as usize - 1] == 0).into(), Ordering::Relaxed);
@@ -196,6 +197,34 @@ fn sendfile_sends_no_zeroes_for_what_another_machine_has_cut_off() {
         !sent_from(&here).contains(&0)
     };
     assert_eq!(wrong_rounds(&cluster, write, is_right), 0);
+}
+
+#[test]
+fn sendfile_through_a_kept_descriptor_sees_another_machines_write() {
+    let cluster = Cluster::up("--sets 1");
+    let there = open(&cluster, 1);
+    there.write_all_at(b"old", 0).unwrap();
+    thread::sleep(2 * LEASE_AFTER);
+    let mut here = open(&cluster, 0);
+    let mut send = || here.rewind().map(|()| sent_from(&here)).unwrap();
+    assert_eq!(send(), b"old");
+    there.write_all_at(b"NEW", 0).unwrap();
+    assert_eq!(send(), b"NEW");
+    // The file now counts as changing, and has no lease.
+    there.write_all_at(b"HOT", 0).unwrap();
+    eventually("the pages are dropped", || send() == b"HOT");
+}
+
+#[test]
+#[ignore = "known issue: mount-16"]
+fn sendfile_through_a_kept_descriptor_follows_a_file_that_another_machine_keeps_growing() {
+    let cluster = Cluster::up("--sets 1");
+    let [mut here, there] = [0, 1].map(|mount| open(&cluster, mount));
+    for size in 1..=ROUNDS as usize {
+        there.write_all_at(&vec![size as u8; size], 0).unwrap();
+        here.rewind().unwrap();
+        assert_eq!(sent_from(&here), vec![size as u8; size]);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 **How it showed.** Programs mapped and `fstat`ed a file that another machine was growing, and their mount got SIGKILL or SIGTERM. One time in four
 the process stayed, and neither it nor its callers could be killed.
 
-**Cause.** A notification to the kernel waits, uninterruptibly, for any page that is being read. With the rest of the mount dead, nobody answered that read.
+**Cause.** The notification that raises the kernel's size waits, uninterruptibly, if the file's last page is being read. With the rest of the mount dead, nobody answered that read.
 The waiting thread kept `/dev/fuse` open, so the kernel never failed the read. It kept the fd keeper's pipe open too.
 
 **Fix.** A descriptor table of its own would not help that thread, because the call that it is in holds the device. So the connection has to be aborted from

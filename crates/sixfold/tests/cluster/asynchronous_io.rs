@@ -102,7 +102,8 @@ fn enter(request: [u64; 8]) -> Result<usize> {
     const REQUESTS_AT: u64 = 0x1000_0000;
     const WAIT: u32 = 1;
     let (ring, parameters) = new_ring()?;
-    let [submitted_at, first_completion_at] = [parameters[11], parameters[25]].map(|at| at as usize);
+    let [submitted_at, completed_at, first_completion_at] =
+        [11, 21, 25].map(|word| parameters[word] as usize);
     let map = |offset| MmapOptions::new().offset(offset).len(4096).map_raw(&ring).unwrap();
     let (queues, requests) = (map(0), map(REQUESTS_AT));
     // SAFETY: the kernel has given these offsets, and the buffer outlives the wait.
@@ -111,6 +112,11 @@ fn enter(request: [u64; 8]) -> Result<usize> {
         queues.as_mut_ptr().add(submitted_at).cast::<u32>().write_volatile(1);
         fence(Ordering::SeqCst);
         checked(syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 1, 1, WAIT, 0_u64, 0_u64))?;
+        // A signal ends the wait, and the call still reports its submission.
+        while queues.as_ptr().add(completed_at).cast::<u32>().read_volatile() == 0 {
+            syscall(libc::SYS_io_uring_enter, ring.as_raw_fd(), 0, 1, WAIT, 0_u64, 0_u64);
+        }
+        fence(Ordering::SeqCst);
         completed(queues.as_ptr().add(first_completion_at + 8).cast::<i32>().read_volatile().into())
     }
 }

@@ -58,7 +58,7 @@ fn stopping_a_mount_spares_another_that_covers_it() {
     unmount(cluster.path(0, ""), UnmountFlags::DETACH).unwrap();
 }
 
-/// Whether the mount stays in a notification to the kernel, in a wait that no signal ends.
+/// Whether the mount stays in a notification to the kernel.
 fn is_stuck(cluster: &Cluster) -> bool {
     let threads = format!("/proc/{}/task", cluster.pid(Node::Client(0)).unwrap().as_raw_nonzero());
     let waits = |thread: DirEntry| {
@@ -70,8 +70,8 @@ fn is_stuck(cluster: &Cluster) -> bool {
     })
 }
 
-/// A `stat` after a write has the mount notify the kernel, which waits for any page that is being read. With the
-/// servers paused, the mount can answer that `stat` for as long as it holds the file's lock, but cannot read the page.
+/// A `stat` after a write has the mount notify the kernel, which waits if the file's last page is being read. With
+/// the servers paused, the mount can answer that `stat` for as long as it holds the file's lock, but cannot read the page.
 #[test]
 fn a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read() {
     if !may_switch_user() {
@@ -88,7 +88,7 @@ fn a_mount_ends_even_while_it_waits_for_a_page_that_it_has_yet_to_read() {
             let mut file = File::options().read(true).append(true).open(cluster.path(0, &name)).unwrap();
             file.write_all(b"line").unwrap();
             signal_servers(Signal::STOP);
-            fadvise(&file, 0, None, Advice::WillNeed).unwrap();
+            fadvise(&file, 15 << 16, None, Advice::WillNeed).unwrap();
             stats.push(thread::spawn(move || drop(file.metadata())));
             is_stuck(&cluster)
         });

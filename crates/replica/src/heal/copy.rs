@@ -87,9 +87,10 @@ impl<'a> Copier<'a> {
     pub(super) async fn repair_fragments(mut self, stripes: Range<u64>) -> Result<()> {
         let inode = self.inode;
         let ours = self.own_versions(stripes).await?;
+        let wanted = ours.iter().map(|(stripes, _)| stripes.clone()).collect();
         let mut is_whole = true;
-        for step in steps(&ours.iter().map(|(stripes, _)| stripes.clone()).collect()) {
-            let mut fragment_range = self.rebuild(step.clone()).await?.fragment_range;
+        for step in steps(&wanted) {
+            let mut fragment_range = self.rebuild(step.clone(), &wanted).await?.fragment_range;
             is_whole &= lost_stripes(&fragment_range).is_empty();
             self.healer.with_local(|local| {
                 let ours = versions(local, inode, step.clone())?;
@@ -137,7 +138,7 @@ impl<'a> Copier<'a> {
         let (wanted, end) = self.copy_holes(from).await?;
         for step in steps(&wanted) {
             self.follow_writers()?;
-            let patch = self.rebuild(step).await?;
+            let patch = self.rebuild(step, &wanted).await?;
             let lost = lost_stripes(&patch.fragment_range);
             self.apply(patch).await?;
             lost.into_iter().for_each(|lost| self.healer.local().backlog().note_damage(self.inode, lost));
@@ -192,7 +193,9 @@ impl<'a> Copier<'a> {
     /// Works this server's fragments out from the others'. A stripe of which too few fragments are left gets its
     /// version and no fragment, so that reading it is an error, and the rest of the file and of the store can
     /// still be repaired.
-    async fn rebuild(&mut self, stripes: Range<u64>) -> Result<Patch> {
+    ///
+    /// The patch has only the stripes that are `wanted`. The others are good here, even if the sources cannot decode them.
+    async fn rebuild(&mut self, stripes: Range<u64>, wanted: &RangeSet<u64>) -> Result<Patch> {
         let fragment_ranges = self.gather(stripes.clone()).await;
         let (mut whole, mut patch, mut versions) = (Stripes::default(), Patch::default(), RangeMap::new());
         let has_heard_all = self.is_salvage || fragment_ranges.iter().flatten().count() == SET_SIZE - 1;
@@ -207,6 +210,7 @@ impl<'a> Copier<'a> {
             let votes = |version: Option<u64>| seen.iter().filter(|other| **other == version).count();
             let agreed = seen.iter().copied().find(|version| votes(*version) >= DATA_FRAGMENTS);
             match agreed {
+                _ if !wanted.contains(&stripe) => {}
                 Some(Some(version))
                     if code::decode(fragments_of(&fragment_ranges, stripe, version), &mut run) =>
                 {

@@ -21,6 +21,8 @@ mod lease_faults;
 mod lock_queue;
 mod overtaken_rename;
 mod recovery;
+#[cfg(test)]
+mod salvage;
 mod wrong_folders;
 
 use std::collections::BTreeSet;

@@ -376,7 +376,7 @@ impl Run {
         some_of_set(self.rng.usize(..SET_SIZE), count, &mut self.rng)
     }
 
-    fn stop_clients(&mut self) {
+    pub(super) fn stop_clients(&mut self) {
         (SET_SIZE..self.world.nodes()).for_each(|node| self.world.stop(node, Stop::Crash));
     }
 

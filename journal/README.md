@@ -194,3 +194,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-patience-for-each-intent](bug-patience-for-each-intent.md) | After an outage, each abandoned intent cost a second |
 | [`sendfile` sent old bytes through a descriptor that stayed open](bug-sendfile-sends-old-bytes.md) | Partly fixed: a recall waits until the pages are dropped |
 | [bug-salvage-destroys-intact-stripes](bug-salvage-destroys-intact-stripes.md) | A repair overwrote good fragments that lay between two lost stripes |
+| [bug-status-on-old-evidence](bug-status-on-old-evidence.md) | An old volume file hid a dead set, and a server that was cut off passed for in sync |

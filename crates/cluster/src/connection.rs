@@ -10,7 +10,7 @@ use sixfold_protocol::timing::GOODBYE_PATIENCE;
 use sixfold_protocol::{InodeId, ServerId};
 use sixfold_transport::{SystemClock, random};
 
-use crate::{Access, Runtime};
+use crate::{Access, Runtime, Volume};
 
 /// How a client behaves.
 #[derive(Clone, Debug, Default)]
@@ -97,6 +97,11 @@ impl Connection {
     /// Why the connection to a server failed, if that server has not answered since.
     pub fn fault(&self, server: ServerId) -> Option<String> {
         self.runtime.fault(server)
+    }
+
+    /// The newest description of the volume that any server has shown, or else the one that the client was started with.
+    pub fn volume(&self) -> Volume {
+        self.runtime.policy().volume().clone()
     }
 
     /// Gives up every lock, so that nobody has to wait for a lease to run out. A connection that is

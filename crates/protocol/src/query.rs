@@ -142,7 +142,7 @@ pub struct Health {
     /// Why its store lacks data, until it has caught up.
     pub loss: Option<Loss>,
     /// The number of the last anti-entropy pass that the server has finished since it started, or 0. The server then
-    /// held everything that was acknowledged before that pass began.
+    /// held everything that was acknowledged before that pass began. It is 0 again once a pass has failed for lack of peers.
     pub finished_pass: u64,
     /// Inodes of which the server knows its copy to be behind or damaged.
     pub behind: u64,
@@ -164,7 +164,7 @@ pub struct Health {
     pub repaired_bytes: u64,
     /// Inodes that it stores.
     pub inodes: u64,
-    /// The live inodes among those, without the two that exist from the start. Tombstones are not counted.
+    /// The live inodes among those, without the ones that exist from the start. Tombstones are not counted.
     pub files: u64,
     /// Clients connected to it.
     pub sessions: u64,

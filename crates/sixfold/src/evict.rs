@@ -35,11 +35,11 @@ struct Report {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let access = args.inquiry.access.as_admin()?;
-    let (survey, servers) = (Survey::start(&access)?, access.volume().servers().collect::<Vec<_>>());
+    let survey = Survey::start(&args.inquiry.access.as_admin()?)?;
     let Caller { client, name, .. } = choose(&Callers::new(&survey.activity()), &args.client)?;
     // Check before changing anything. A client that only some servers evict gets errors, yet may keep all its locks.
     let healths = survey.health_within(2 * LEASE_MAX);
+    let servers = survey.servers();
     check_enough_answer(&servers, &healths).context("nothing has been changed")?;
     let told = survey
         .ask_patiently(&servers, &Query::Evict(client), |answer| (answer == Answer::Done).then_some(()));

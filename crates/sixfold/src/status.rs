@@ -1,8 +1,8 @@
 //! `sixfold status`: whether the data is safe, what is degraded, and what to do next.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
-use std::{fmt, thread};
+use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
@@ -15,29 +15,18 @@ use sixfold_protocol::{DATA_FRAGMENTS, FORGETFUL_MAX, READ_QUORUM, SET_SIZE, Ser
 
 use crate::access::Inquiry;
 use crate::process;
-use crate::survey::{Absence, AntiEntropyPasses, Heard, POLL_EVERY, Survey};
+use crate::survey::{Absence, Heard, Survey};
 use crate::words::{name_servers, size};
 
 /// How long servers get to show that they are in sync.
 const PATIENCE: Duration = LEASE_MAX.saturating_mul(2);
 
 pub(crate) fn run(args: &Inquiry) -> Result<()> {
-    let access = args.access.as_admin()?;
-    let (volume, survey) = (access.volume(), Survey::start(&access)?);
-    let mut report = Report::new(volume, survey.health_within(PATIENCE));
-    // A server that has been paused or cut off believes that it is in sync until its next anti-entropy pass.
-    if report.condition == Condition::Healthy {
-        let mut passes = AntiEntropyPasses::request(&survey);
-        let (started, mut health) = (Instant::now(), passes.poll());
-        while !passes.unfinished().is_empty() && started.elapsed() < PATIENCE {
-            thread::sleep(POLL_EVERY);
-            health = passes.poll();
-        }
-        for server in passes.unfinished() {
-            health[usize::from(server.0)].iter_mut().for_each(|health| health.finished_pass = 0);
-        }
-        report = Report::new(volume, health);
-    }
+    let survey = Survey::start(&args.access.as_admin()?)?;
+    // A server that has just started is silent at first.
+    survey.health_within(PATIENCE);
+    let health = survey.proven_health(PATIENCE);
+    let report = Report::new(&survey.volume(), health);
     process::report(&report, args.json)?;
     ensure!(
         report.sets.iter().all(|set| set.condition == Condition::Healthy),

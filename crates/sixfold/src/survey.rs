@@ -6,14 +6,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use sixfold_cluster::{Access, Connection, Options};
+use sixfold_cluster::{Access, Connection, Options, Volume};
 use sixfold_fs::Client;
 use sixfold_fs::LogError;
 use sixfold_protocol::activity::Activity;
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::query::{Answer, Health, Query};
 use sixfold_protocol::timing::LEASE_MAX;
-use sixfold_protocol::{SET_SIZE, ServerId, SetId};
+use sixfold_protocol::{ServerId, SetId};
 
 /// How often to ask again while waiting for servers to change.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -30,20 +30,57 @@ pub(crate) enum Absence {
     Refused(String),
 }
 
+/// The volume file may be older than the volume. So a survey goes by the description that the servers show it.
 pub(crate) struct Survey {
     connection: Connection,
-    servers: Vec<ServerId>,
 }
 
 impl Survey {
     pub(crate) fn start(access: &Access) -> Result<Self> {
         let connection = Connection::start(access, Options { name: "survey".into(), ..Options::default() })?;
-        Ok(Self { connection, servers: access.volume().servers().collect() })
+        let survey = Self { connection };
+        // A server shows its description before its first answer.
+        survey.health();
+        Ok(survey)
+    }
+
+    /// The newest description that is known. It can gain servers, and never loses any.
+    pub(crate) fn volume(&self) -> Volume {
+        self.connection.volume()
+    }
+
+    pub(crate) fn servers(&self) -> Vec<ServerId> {
+        self.volume().servers().collect()
     }
 
     /// The health of every server, in order.
     pub(crate) fn health(&self) -> Vec<Heard<Health>> {
-        self.health_of(&self.servers)
+        loop {
+            let volume = self.volume();
+            let health = self.health_of(&Vec::from_iter(volume.servers()));
+            if self.volume() == volume {
+                return health;
+            }
+        }
+    }
+
+    /// Like [`health`](Self::health), but a server is in sync only if it shows so by a fresh anti-entropy pass, within
+    /// `patience`. One that has been paused or cut off believes that it is in sync until its next pass.
+    pub(crate) fn proven_health(&self, patience: Duration) -> Vec<Heard<Health>> {
+        let (mut passes, started) = (AntiEntropyPasses::request(self), Instant::now());
+        loop {
+            let mut health = passes.poll();
+            let mut is_any_awaited = false;
+            for server in passes.unfinished() {
+                let Ok(unproven) = &mut health[usize::from(server.0)] else { continue };
+                is_any_awaited |= unproven.participation == Participation::Voting && unproven.loss.is_none();
+                unproven.finished_pass = 0;
+            }
+            if !is_any_awaited || started.elapsed() >= patience {
+                return health;
+            }
+            thread::sleep(POLL_EVERY);
+        }
     }
 
     pub(crate) fn health_of(&self, servers: &[ServerId]) -> Vec<Heard<Health>> {
@@ -60,14 +97,15 @@ impl Survey {
 
     /// What every server is doing, in order.
     pub(crate) fn activity(&self) -> Vec<Heard<Activity>> {
-        self.ask(&self.servers, &Query::Activity, |answer| match answer {
+        self.ask(&self.servers(), &Query::Activity, |answer| match answer {
             Answer::Activity(activity) => Some(*activity),
             _ => None,
         })
     }
 
     pub(crate) fn sets(&self) -> impl Iterator<Item = SetId> {
-        self.servers.iter().step_by(SET_SIZE).map(|server| server.set())
+        // A server that answers only after the survey has started may reveal more sets.
+        (0..).take_while(|&set| usize::from(set) < self.volume().sets()).map(SetId)
     }
 
     /// Runs a task that uses the volume as any client would, and waits for its result.
@@ -120,34 +158,36 @@ pub(crate) struct AntiEntropyPasses<'a> {
     survey: &'a Survey,
     /// By server, the number of the anti-entropy pass to wait for.
     goals: BTreeMap<ServerId, u64>,
-    unasked: BTreeSet<ServerId>,
+    /// The servers that have been asked, and have not been silent since.
+    asked: BTreeSet<ServerId>,
     unfinished: Vec<ServerId>,
 }
 
 impl<'a> AntiEntropyPasses<'a> {
     pub(crate) fn request(survey: &'a Survey) -> Self {
-        let unasked = survey.servers.iter().copied().collect();
-        Self { survey, goals: BTreeMap::new(), unasked, unfinished: survey.servers.clone() }
+        Self { survey, goals: BTreeMap::new(), asked: BTreeSet::new(), unfinished: survey.servers() }
     }
 
     /// Finds out how far the passes have got, and returns the health of every server.
     pub(crate) fn poll(&mut self) -> Vec<Heard<Health>> {
-        let asked = Vec::from_iter(self.unasked.iter().copied());
-        let numbers = self.survey.ask(&asked, &Query::AntiEntropy, |answer| match answer {
+        let unasked = Vec::from_iter(self.survey.servers().into_iter().filter(|it| !self.asked.contains(it)));
+        let numbers = self.survey.ask(&unasked, &Query::AntiEntropy, |answer| match answer {
             Answer::AntiEntropy(number) => Some(number),
             _ => None,
         });
-        for (server, number) in asked.into_iter().zip(numbers) {
+        for (server, number) in unasked.into_iter().zip(numbers) {
             // Any pass that began after the request will do, so the lower number stands.
             let Ok(number) = number else { continue };
             self.goals.entry(server).and_modify(|goal| *goal = number.min(*goal)).or_insert(number);
-            self.unasked.remove(&server);
+            self.asked.insert(server);
         }
         let health = self.survey.health();
         self.unfinished.clear();
-        for (&server, health) in self.survey.servers.iter().zip(&health) {
+        for (server, health) in (0..).map(ServerId).zip(&health) {
             // A silent server may be restarting, and will then count its passes afresh.
-            self.unasked.extend(health.is_err().then_some(server));
+            if health.is_err() {
+                self.asked.remove(&server);
+            }
             let has_ended = |(health, &goal): (&Health, &u64)| {
                 health.finished_pass >= goal
                     && health.loss.is_none()

@@ -68,6 +68,9 @@ impl Healer {
     fn end_pass(&self, occasion: Occasion, result: &Result<Vec<ServerId>>) {
         let local = &mut self.local();
         local.backlog().end_pass(result.is_ok());
+        if matches!(result, Err(RetryReason::TooFewSources)) {
+            local.backlog().forget_passes();
+        }
         match result {
             Ok(_) if occasion.is_salvage => local.note_salvaged(),
             Ok(_) if local.backlog().count_disputed() > 0 && !may_catch_up_in_dispute(local.peering()) => {}

@@ -238,6 +238,11 @@ impl Backlog {
         self.unrepairable.clone().into_iter().for_each(|inode| self.want(inode, false));
     }
 
+    /// A server that cannot compare its store with enough peers does not know what it has missed since its last pass.
+    pub(super) fn forget_passes(&mut self) {
+        self.finished = 0;
+    }
+
     pub(super) fn note_disputed(&mut self, disputed: Vec<InodeId>) {
         let inodes = disputed.len();
         if inodes > std::mem::replace(&mut self.disputed, disputed).len() {

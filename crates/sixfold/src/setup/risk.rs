@@ -63,7 +63,7 @@ pub(super) fn of_losing(admin_dir: &AdminDir, leaving: ServerId) -> Result<Optio
         return Ok(None);
     }
     let unfit = loop {
-        let healths = survey.health();
+        let healths = survey.proven_health(IN_SYNC_PATIENCE);
         let health = |server: &ServerId| &healths[usize::from(server.0)];
         let others = set.servers().filter(|&server| server != leaving);
         let unfit: Vec<_> =

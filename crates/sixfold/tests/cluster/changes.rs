@@ -140,9 +140,13 @@ fn a_start_that_fails_stops_what_it_started_and_nothing_else() {
 /// A cluster of one set, to which a second has been added but not started.
 fn cluster_with_an_added_set() -> Cluster {
     let cluster = Cluster::up("--sets 1 --mounts 1");
+    add_a_set(&cluster);
+    cluster
+}
+
+fn add_a_set(cluster: &Cluster) {
     let added: Vec<_> = (6..12).map(|server| format!("{}:{}", cluster.host, BASE_PORT + server)).collect();
     cluster.tool(&format!("volume add-set {}", added.join(" "))).succeeded();
-    cluster
 }
 
 #[test]
@@ -153,6 +157,36 @@ fn a_set_that_has_been_added_can_be_started_and_opened() {
     cluster.tool("heal --wait 20").succeeded();
     (0..50).for_each(|name| fs::write(cluster.path(0, &name.to_string()), "text").unwrap());
     cluster.tool("fsck").succeeded();
+}
+
+#[test]
+fn a_volume_file_from_before_a_set_was_added_does_not_hide_that_set() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    let old = fs::read(cluster.volume_file()).unwrap();
+    add_a_set(&cluster);
+    cluster.dev("start --servers").succeeded();
+    cluster.tool("volume open").succeeded();
+    cluster.kill((6..12).map(Node::Server));
+    let new = fs::read(cluster.volume_file()).unwrap();
+    fs::write(cluster.volume_file(), old).unwrap();
+    let [status, heal, fsck] = ["status", "heal --wait 1", "fsck"].map(|line| cluster.tool(line));
+    fs::write(cluster.volume_file(), new).unwrap();
+    status.failed_with(&["is unavailable", "set 1"]);
+    heal.failed_with(&["no answer from servers 6, 7"]);
+    fsck.failed_with(&["needs every server", "server 6"]);
+}
+
+/// Server 0 goes on answering, and its last pass, made while its peers were there, is only a moment old.
+#[test]
+fn a_server_that_reaches_too_few_peers_is_not_called_in_sync() {
+    let cluster = Cluster::up("--sets 1 --mounts 0");
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.kill((3..6).map(Node::Server));
+    let address = cluster.access(Role::Admin).volume().addresses()[5].clone();
+    cluster
+        .tool(&format!("volume replace 5 {address}"))
+        .failed_with(&["has 0 servers that are up and in sync"]);
+    cluster.tool("status").failed_with(&["server 0 at", "comparing its disk"]);
 }
 
 #[test]

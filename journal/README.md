@@ -195,3 +195,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [`sendfile` sent old bytes through a descriptor that stayed open](bug-sendfile-sends-old-bytes.md) | Partly fixed: a recall waits until the pages are dropped |
 | [bug-salvage-destroys-intact-stripes](bug-salvage-destroys-intact-stripes.md) | A repair overwrote good fragments that lay between two lost stripes |
 | [bug-status-on-old-evidence](bug-status-on-old-evidence.md) | An old volume file hid a dead set, and a server that was cut off passed for in sync |
+| [bug-inode-numbers-used-twice](bug-inode-numbers-used-twice.md) | A restore or an interrupted salvage gave ids out again, and a first create needed set 0 |

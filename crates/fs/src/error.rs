@@ -51,7 +51,7 @@ pub enum Error {
     FileLockLost(InodeId),
     #[error("the file or this client would have too many file locks")]
     TooManyFileLocks,
-    #[error("the volume has no inode numbers left, because some client has written a false count to inode 0")]
+    #[error("the counter of inode numbers has given a false answer")]
     NoInodeNumbers,
     #[error("another operation was in the way: {0:?}")]
     Conflict(Conflict),

@@ -46,7 +46,7 @@ impl InodeState {
         if !metadata.state.is_empty() {
             return wire::decode(&metadata.state);
         }
-        // The top directory and the volume's inode are alive before any log entry has given them a state.
+        // The top directory and the counters of inode numbers are alive before any log entry has given them a state.
         let life = match metadata.life {
             metadata::Life::Unborn => Life::Unborn,
             metadata::Life::Alive if id.is_directory() => {

@@ -14,6 +14,8 @@ sixfold_log::counts! {
     transactions_aborted,
     /// Reads that went by what the deciders said, because an intent could not be resolved.
     reads_past_intents,
+    /// Requests for a block of inode numbers.
+    number_requests,
 }
 
 impl std::ops::Deref for Stats {

@@ -61,7 +61,7 @@ number!(
 number!(
     /// Names an object for ever. The log uses only its group, and the other parts are for the file system. From the
     /// top, its bits are: one that is clear in every inode's id (the mount's aliases set it), 48
-    /// of a number that is never reused, 14 of its group, and one for a directory.
+    /// of a number that its set never reuses, 14 of its group, and one for a directory.
     InodeId(u64), "{}"
 );
 
@@ -143,7 +143,7 @@ impl ServerId {
 }
 
 impl InodeId {
-    /// Has no name. It hands out inode numbers.
+    /// The [counter](Self::counter) of set 0.
     pub const VOLUME: Self = Self(0);
     /// The top directory.
     pub const ROOT: Self = Self(1);
@@ -153,6 +153,21 @@ impl InodeId {
 
     /// No inode has this id or a higher one. A mount uses those for its own ends.
     pub const END: Self = Self(1 << 63);
+
+    /// The inode that hands out the numbers of a set's new inodes. It exists from the start, and has no name.
+    ///
+    /// An id includes its set, so each set can count by itself. Number 0 is never handed out.
+    pub fn counter(set: SetId) -> Self {
+        match set {
+            SetId(0) => Self::VOLUME,
+            _ => Self::in_group(0, GroupId::new(set, GroupId::PER_SET - 1), false),
+        }
+    }
+
+    /// Whether this is the [counter](Self::counter) of its set.
+    pub fn is_counter(self) -> bool {
+        self == Self::counter(self.set())
+    }
 
     /// The id of inode `number`, in one of the groups of `set`. Consecutive numbers take those groups in turn.
     pub fn new(number: u64, set: SetId, directory: bool) -> Self {

@@ -33,13 +33,11 @@ pub struct Metadata {
 }
 
 impl Metadata {
-    /// The metadata of an object that has no log entries. Two objects exist from the start.
+    /// The metadata of an object that has no log entries. The top directory and each set's counter exist from the start.
     pub fn initial(inode: InodeId) -> Self {
-        match inode {
-            InodeId::ROOT | InodeId::VOLUME => {
-                Self { life: Life::Alive, is_settled: true, ..Self::default() }
-            }
-            _ => Self::default(),
+        match inode == InodeId::ROOT || inode.is_counter() {
+            true => Self { life: Life::Alive, is_settled: true, ..Self::default() },
+            false => Self::default(),
         }
     }
 

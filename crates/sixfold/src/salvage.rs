@@ -55,22 +55,20 @@ pub(crate) struct Args {
 pub(crate) struct Begun {
     /// How long the operator took to answer.
     pub(crate) waited: Duration,
-    /// The most blocks of inode numbers that any of the set's stores, kept or not, showed as given out.
-    blocks_taken: u64,
+    /// The set's counter of inode numbers, and the most blocks that any of its stores, kept or not, showed as given out.
+    blocks_taken: Option<(InodeId, u64)>,
 }
 
 impl Begun {
-    /// Call this once the set has healed. The count of inode numbers has gone back to that of the kept stores, so the next
-    /// mount would take the ids of the files in quarantine, and its creates would erase those files.
+    /// Call this once the set has healed. The count of inode numbers has gone back to that of the kept stores. The wall
+    /// clock keeps new files from taking the ids of those in quarantine, and this does so even if that clock is wrong.
     pub(crate) fn finish(&self, survey: &Survey) -> Result<()> {
-        if self.blocks_taken == 0 {
-            return Ok(());
-        }
-        // The count is the size of the volume's inode. Unlike a truncate, this cannot lower it.
-        let raise = Allocate { bytes: 0..self.blocks_taken, zero: false, keep_size: false };
+        let Some((counter, blocks @ 1..)) = self.blocks_taken else { return Ok(()) };
+        // The count is the size of the counter's inode. Unlike a truncate, this cannot lower it.
+        let raise = Allocate { bytes: 0..blocks, zero: false, keep_size: false };
         survey
-            .run(async move |client| client.allocate(InodeId::VOLUME, raise).await)
-            .context("the set is salvaged, but new files may take the inode numbers of those in quarantine")
+            .run(async move |client| client.allocate(counter, raise).await)
+            .context("the set is salvaged, but its count of inode numbers could not be raised")
     }
 }
 
@@ -97,7 +95,7 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     let waited = asked.elapsed();
     set.take(Step::Prepare, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.quarantined == 0)?;
-    let blocks_taken = set.blocks_taken()?;
+    let blocks_taken = Some((InodeId::counter(id), set.blocks_taken()?));
     set.take(Step::Settle, forecast.plan)?;
     set.await_all(deadline + waited, |health| health.salvage == Some(Step::Settled))?;
     set.take(Step::Run, forecast.plan).map(|()| Begun { waited, blocks_taken })
@@ -134,8 +132,7 @@ impl Set<'_> {
                 Copies(std::array::from_fn(|slot| (plan.roles[slot], copy(slot))))
             };
             let mut inodes = BTreeSet::from_iter(held.iter().flat_map(|page| page.inodes.keys().copied()));
-            // The volume's own inode only counts inode numbers.
-            inodes.remove(&InodeId::VOLUME);
+            inodes.remove(&InodeId::counter(self.id));
             let mut short = Vec::from_iter(inodes);
             short.retain(|&inode| forecast.add_unless_short(inode, &copies(inode)));
             for piece in short.chunks(INSPECT_MAX) {
@@ -155,16 +152,14 @@ impl Set<'_> {
         })
     }
 
-    /// The highest count of blocks of inode numbers on any store. It is 0 if another set keeps that count.
+    /// The highest count of blocks of inode numbers on any store.
     fn blocks_taken(&self) -> Result<u64> {
-        if InodeId::VOLUME.set() != self.id {
-            return Ok(0);
-        }
-        let count = |view: &Inspected| match InodeState::decode(InodeId::VOLUME, &view.metadata).ok()?.life {
+        let counter = InodeId::counter(self.id);
+        let count = |view: &Inspected| match InodeState::decode(counter, &view.metadata).ok()?.life {
             inode::Life::Alive(attrs) => Some(attrs.size),
             _ => None,
         };
-        Ok(self.inspect(&[InodeId::VOLUME])?.iter().flatten().filter_map(count).max().unwrap_or(0))
+        Ok(self.inspect(&[counter])?.iter().flatten().filter_map(count).max().unwrap_or(0))
     }
 
     /// The slots of the stores to keep: those that the operator has named, or else the set's only side.

@@ -74,7 +74,8 @@ impl Counts {
         let is_quarantined = state.replica().quarantined.is_some();
         let is_file = state.replica().metadata.life == Life::Alive
             && !is_quarantined
-            && ![InodeId::ROOT, InodeId::VOLUME].contains(&inode);
+            && inode != InodeId::ROOT
+            && !inode.is_counter();
         Self {
             inodes: state.exists().into(),
             files: is_file.into(),

@@ -293,7 +293,24 @@ fn a_client_with_hundreds_of_forwarded_requests_gets_past_a_paused_home_within_a
 
 #[test]
 fn an_overload_ends_no_healthy_lease() {
+    assert_overload_ends_no_lease([4, 3]);
+}
+
+#[test]
+#[ignore = "known issue: known-B4"]
+fn an_overload_ends_no_healthy_lease_if_one_home_has_the_log_and_a_directory() {
+    assert_overload_ends_no_lease([0, 1]);
+}
+
+/// The two shared directories have these `homes`, and the log has server 0.
+fn assert_overload_ends_no_lease(homes: [usize; 2]) {
     let mut crowd = Crowd::new(60, &ROUTINES);
+    let mut dirs = (0..).map(|name| {
+        let name = format!("{name}").into();
+        crowd.call(async |client| create(&client, InodeId::ROOT, name, Kind::Directory).await).unwrap()
+    });
+    let dirs = homes.map(|home| dirs.find(|dir| dir.group().homes()[0] == home).unwrap());
+    crowd.dirs = dirs;
     crowd.slow_down_servers(MILLISECOND);
     crowd.work(40 * SECOND);
     crowd.finish();

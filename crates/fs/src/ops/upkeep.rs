@@ -2,14 +2,14 @@
 
 use serde::Deserialize;
 use sixfold_log::{ExpiredReplies, Properties};
-use sixfold_protocol::FILE_BYTES_MAX;
 use sixfold_protocol::read_lease::Part;
 
 use super::transaction::clear_vote_slots;
 use super::{Operation, Step, View};
 use crate::inode::{Attrs, Life};
+use crate::numbers::next_block;
 
-/// Gives the number of a block of inode numbers that nobody else will use. The volume's inode counts them in its size.
+/// Gives the number of a block of inode numbers that nobody else will use. A set's counter has the last as its size.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ReserveNumbers;
 
@@ -20,7 +20,7 @@ impl Operation for ReserveNumbers {
 
     fn apply(&self, inode: &mut View) -> Step<u64> {
         let attrs = inode.attrs()?;
-        Ok(inode.store_attrs(Attrs { size: FILE_BYTES_MAX.min(attrs.size + 1), ..attrs }).size)
+        Ok(inode.store_attrs(Attrs { size: next_block(attrs.size, inode.wall()), ..attrs }).size)
     }
 }
 

@@ -93,7 +93,7 @@ impl Census {
     pub(super) fn totals(&self) -> Totals {
         let mut totals = Totals { changing: self.changed.len(), ..Totals::default() };
         for (&inode, stored) in &self.inodes {
-            match stored.attrs().filter(|_| inode != InodeId::VOLUME) {
+            match stored.attrs().filter(|_| !inode.is_counter()) {
                 None => {}
                 Some(Attrs { links: 0, .. }) => totals.open_without_name += u64::from(stored.open),
                 Some(_) if inode.is_directory() => totals.directories += 1,

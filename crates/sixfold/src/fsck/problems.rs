@@ -75,7 +75,7 @@ pub(super) fn find(census: &Census) -> Vec<Problem> {
     let mut problems = Vec::new();
     for (&inode, stored) in census.inodes() {
         let mut found = leftovers(inode, stored);
-        if let Some(attrs) = stored.attrs().filter(|_| inode != InodeId::VOLUME) {
+        if let Some(attrs) = stored.attrs().filter(|_| !inode.is_counter()) {
             found.extend(tree.check_place(inode, attrs));
             found.extend(tree.check_counts(inode, stored, attrs));
         }

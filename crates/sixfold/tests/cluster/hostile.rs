@@ -1,7 +1,6 @@
 //! Real servers and mounts outlive a peer that sends what no client of ours would.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -172,16 +171,15 @@ where
 }
 
 #[test]
-fn a_false_count_of_inode_numbers_fails_creates_and_says_why() {
+fn a_false_count_of_inode_numbers_does_not_stop_creates() {
     let cluster = Cluster::up("--sets 1 --mounts 2");
     fs::write(cluster.path(0, "file"), "before").unwrap();
     as_writer(&cluster, async |client| {
-        let size = SetAttrs { size: Some(1 << 28), ..SetAttrs::default() };
+        let size = SetAttrs { size: Some(1 << 60), ..SetAttrs::default() };
         client.set_attrs(InodeId::VOLUME, size).await.map(drop)
     });
-    assert_eq!(fs::write(cluster.path(1, "new"), "").unwrap_err().kind(), ErrorKind::StorageFull);
-    assert!(cluster.log(Node::Client(1)).contains("no inode numbers left"));
-    fs::write(cluster.path(1, "file"), "after").unwrap();
+    fs::write(cluster.path(1, "new"), "after").unwrap();
+    assert_eq!(fs::read_to_string(cluster.path(1, "file")).unwrap(), "before");
 }
 
 /// Makes an edit of one inode, with none of the other parts of its transaction.

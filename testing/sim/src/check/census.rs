@@ -77,7 +77,8 @@ impl Census {
     /// Finds any orphan, loop, dangling name or wrong count. Only the `revivable` inodes may be orphans.
     pub(crate) fn check(&self, revivable: &BTreeSet<InodeId>) -> Result<(), String> {
         let alive = self.alive()?;
-        let mut links = BTreeMap::from([(InodeId::ROOT, 2), (InodeId::VOLUME, 1)]);
+        let mut links = BTreeMap::from([(InodeId::ROOT, 2)]);
+        links.extend(alive.keys().filter(|inode| inode.is_counter()).map(|&counter| (counter, 1)));
         let mut dirs = vec![InodeId::ROOT];
         while let Some(dir) = dirs.pop() {
             for child in self.children.get(&dir).into_iter().flatten() {

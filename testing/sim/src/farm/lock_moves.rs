@@ -55,13 +55,16 @@ fn a_mount_that_keeps_changing_an_inode_alone_keeps_its_lock_until_another_wants
         let threads = Vec::from_iter((0..threads).map(|_| keep_changing(&mut farm, writer, pause, inode)));
         let taken = wait_for_lock(&mut farm, writer, inode, PROMPT + 15 * pause);
         farm.pass(PROMPT);
-        let before = farm.of_mounts(&[writer]);
+        let before = farm.client(writer).stats();
         for _ in 0..100 {
             farm.pass((SECOND + 4 * pause) / 100);
             assert!(farm.client(writer).is_ours(inode));
         }
         // A file that was made before the lock moved may still be at the home when it is removed.
-        let forwarded = farm.of_mounts(&[writer]).forwarded - before.forwarded;
+        // Requests for inode numbers go to the home of another inode, the counter.
+        let after = farm.client(writer).stats();
+        let requests = after.number_requests - before.number_requests;
+        let forwarded = (after.forwarded - before.forwarded).saturating_sub(requests);
         assert!(forwarded == 0 || kind == Kind::Directory && forwarded <= 2, "{forwarded} went to a home");
         let (_, given_up) = farm.call(other, async move |client| match (other_writes, kind) {
             (false, _) => client.stat(inode).await.map(drop),

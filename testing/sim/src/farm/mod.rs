@@ -3,6 +3,7 @@
 //! Each test prints its figures, which `journal/lease-timing.md` records.
 
 mod failover;
+mod inode_numbers;
 mod known_faults;
 mod lock_moves;
 mod pauses;
@@ -82,8 +83,12 @@ async fn create(client: &Client, dir: InodeId, name: impl Into<Bytes>, kind: Kin
 
 impl Farm {
     fn new(seed: u64) -> Self {
+        Self::of_sets(seed, 1)
+    }
+
+    fn of_sets(seed: u64, sets: usize) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let (scenario, sets, cache_bytes, drawn) = (Scenario::Calm, 1, 64 << 20, Plan::draw(&mut rng));
+        let (scenario, cache_bytes, drawn) = (Scenario::Calm, 64 << 20, Plan::draw(&mut rng));
         let (network_micros, disk_micros) = (400, 1000);
         let plan = Plan { scenario, sets, cache_bytes, network_micros, disk_micros, ..drawn };
         let mut farm = Self { world: World::new(&plan, rng.fork(), Trace::new(Detail::Silent)), rng };

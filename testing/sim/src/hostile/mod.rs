@@ -28,8 +28,9 @@ use sixfold_server::Limits;
 
 pub use self::forge::{Choose, Forge};
 
-/// No honest client gets to inode numbers from here on.
+/// No honest client gets inode numbers from here up to `END_NUMBER`: theirs follow the wall clock, and are higher.
 const FIRST_NUMBER: u64 = 1 << 40;
+const END_NUMBER: u64 = 1 << 44;
 /// A flood asks for this many times a limit.
 const FLOOD_TIMES: usize = 4;
 
@@ -78,7 +79,7 @@ impl Attacker {
 
     /// Whether an inode is one that no honest client uses.
     pub fn owns(inode: InodeId) -> bool {
-        inode >= InodeId::new(FIRST_NUMBER, SetId(0), false)
+        inode >= InodeId::END || (FIRST_NUMBER..END_NUMBER).contains(&inode.number())
     }
 
     /// Shows it an honest request. A real attacker would have to guess, but ids and grants are no secrets.

@@ -131,7 +131,9 @@ fn assert_free_again<F: Future + Send + 'static>(world: &mut Lockstep, work: imp
 /// that begins `length` bytes long.
 fn bytes_for_each_write(length: usize, offsets: impl ExactSizeIterator<Item = usize>) -> usize {
     let mut world = Lockstep::new(Locking::Home);
-    world.file = world.create("other".into());
+    // The home sends nothing to its own server, so the count depends on which fragment that server holds.
+    let mut files = (0..).map(|name| world.create(format!("{name}").into()));
+    world.file = files.find(|file| file.slots()[0] == 1).unwrap();
     world.write(0, 0, length);
     world.write(1, 0, 1);
     let (before, count) = (world.wire_bytes, offsets.len());

@@ -6,6 +6,7 @@
 mod credits;
 mod latency;
 mod liveness;
+mod rollbacks;
 mod window;
 mod write_credit;
 
@@ -25,13 +26,15 @@ use sixfold_protocol::timing::{
 };
 use sixfold_protocol::validate::Invalid;
 use sixfold_protocol::{
-    DATA_FRAGMENTS, InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket, WRITE_QUORUM,
+    BootId, DATA_FRAGMENTS, InodeId, Instant, LogError, READ_QUORUM, SET_SIZE, ServerId, SetId, Ticket,
+    WRITE_QUORUM,
 };
 
 pub(crate) use self::credits::Class;
 use self::credits::{Credit, Turns};
 use self::latency::{Latency, SetLatency};
 use self::liveness::Liveness;
+use self::rollbacks::Rollbacks;
 use self::window::Window;
 use self::write_credit::WriteCredit;
 pub(crate) use self::write_credit::{FREE_WRITE_BYTES, Spent};
@@ -79,6 +82,10 @@ pub(crate) struct Session {
     credit: Credit,
     window: Window,
     participation: Participation,
+    /// The run of the server, once it has told this connection.
+    boot: Option<BootId>,
+    /// Too many stores of its set lack what this client has seen.
+    is_rolled_back: bool,
     disk_hangs: bool,
     /// What a sync at this server takes with its round trip, as the last pong showed.
     delay: Duration,
@@ -100,7 +107,7 @@ impl Session {
 
     /// Whether the server can be counted on for a quorum.
     pub(crate) fn is_answering(&self) -> bool {
-        self.is_reachable() && self.participation == Participation::Voting
+        self.is_reachable() && self.participation == Participation::Voting && !self.is_rolled_back
     }
 
     /// When the oldest ping went out that no message has followed.
@@ -156,6 +163,8 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     /// By set, and for reading then writing: since when too few servers have been answering.
     short_since: Vec<[Option<Instant>; 2]>,
+    /// By set.
+    rollbacks: Vec<Rollbacks>,
     /// From the first message since this client was last cut off, to the latest.
     in_touch: Range<Instant>,
     /// A server or a lease has come or gone since the last [`run`](Self::run).
@@ -180,6 +189,7 @@ impl Sessions {
         Self {
             sessions: (0..config.sets * SET_SIZE).map(|_| Session::default()).collect(),
             short_since: vec![[None; 2]; config.sets],
+            rollbacks: (0..config.sets).map(|_| Rollbacks::default()).collect(),
             config,
             in_touch: Range::default(),
             changed: false,
@@ -198,6 +208,7 @@ impl Sessions {
         if sets > self.short_since.len() {
             self.sessions.resize_with(sets * SET_SIZE, Session::default);
             self.short_since.resize(sets, [None; 2]);
+            self.rollbacks.resize_with(sets, Rollbacks::default);
         }
     }
 
@@ -381,6 +392,7 @@ impl Sessions {
             };
             match Vec::from_iter(set.servers().filter(has_lost_data)) {
                 servers if !servers.is_empty() => LogError::LostData { set, servers, is_readable },
+                _ if self[set.server(0)].is_rolled_back => self.rollback(set),
                 _ if is_readable => LogError::ReadOnly { set, down },
                 _ => LogError::Unreachable { set, down },
             }
@@ -543,9 +555,11 @@ impl Sessions {
         if reply != Reply::Receiving || !self.is_slow_alone(server, now) {
             self.handle_heard(server, now);
         }
+        self.note_synced(server, &reply);
         let session = self.get(server);
         match reply {
             Reply::Receiving => session.receiving_at = Some(now),
+            Reply::Lineage(lineage) => self.handle_lineage(server, &lineage, now),
             Reply::Inode(_, InodeReply::Leased(ref lease)) => {
                 self.handle_renewal(server, lease.renewal, now);
                 return Some(reply);
@@ -557,7 +571,7 @@ impl Sessions {
                 self.note_change(server.set(), now);
                 return Some(reply);
             }
-            Reply::Pong { lease, clock, ticket, disk_time, sync_age } => {
+            Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches: _ } => {
                 let was_leased = session.is_leased(now);
                 session.arrived_through = lease.from.min(now);
                 session.lease_until = session.lease_until.max(lease.from.min(now) + lease.lasts);
@@ -752,7 +766,8 @@ impl Sessions {
     }
 
     fn connect(&mut self, server: ServerId, now: Instant) {
-        let Session { serial, rejected, space, window, .. } = std::mem::take(self.get(server));
+        let Session { serial, rejected, space, window, is_rolled_back, .. } =
+            std::mem::take(self.get(server));
         let serial = serial + 1;
         *self.get(server) = Session {
             state: State::Opening,
@@ -760,6 +775,7 @@ impl Sessions {
             connected_at: now,
             rejected,
             space,
+            is_rolled_back,
             window: window.for_next_session(),
             ..Session::default()
         };

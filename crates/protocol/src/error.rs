@@ -21,6 +21,11 @@ pub enum LogError {
     Unreachable { set: SetId, down: Vec<ServerId> },
     #[error("set {set} has stopped, because {servers:?} have lost data; see `sixfold status`")]
     LostData { set: SetId, servers: Vec<ServerId>, is_readable: bool },
+    #[error(
+        "the disks of {servers:?} have gone back in time, and set {set} may lack what this client has seen; put \
+         their newest folders back, or mount the volume again to use it as it is"
+    )]
+    RolledBack { set: SetId, servers: Vec<ServerId> },
     #[error("too few servers agree on inode {inode} ({}); see `sixfold status`", silent(.down))]
     Undecided { inode: InodeId, down: Vec<ServerId> },
     #[error(

@@ -141,6 +141,42 @@ pub struct Greeting {
     pub superblock: Superblock,
 }
 
+/// What a server tells its clients, so that they can notice if its store, or a peer's, has gone back in time.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Lineage {
+    /// The run of the server that is speaking.
+    pub boot: BootId,
+    /// The number of that run's first WAL batch.
+    pub batches_at_start: u64,
+    /// Set once the store is intact, and has finished an anti-entropy pass in that run: by slot, the run of each peer that
+    /// it had heard by then.
+    pub caught_up_beside: Option<[Option<BootId>; SET_SIZE]>,
+    /// As in a [`Greeting`].
+    pub superblock: Superblock,
+}
+
+impl Lineage {
+    /// Whether a client that was told `earlier` needs to be told this. A run's later generations are no news, because
+    /// [`Synced`] is more exact.
+    pub fn is_news_after(&self, earlier: &Self) -> bool {
+        let last_run = |history: &History| history.latest().map(|run| Generation { number: 0, ..run });
+        let outline = |lineage: &Self| {
+            let Superblock { loss, history, peers, .. } = &lineage.superblock;
+            (lineage.caught_up_beside, *loss, last_run(history), peers.each_ref().map(last_run))
+        };
+        outline(self) != outline(earlier)
+    }
+}
+
+/// How far one server's write-ahead log has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Synced {
+    /// The run of the server.
+    pub boot: BootId,
+    /// Batches are numbered across runs. The next run begins at this number or above, unless the store has lost one.
+    pub batches: u64,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

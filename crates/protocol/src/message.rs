@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Extent, FragmentRange, LogEntry, ReplicaState};
+use crate::generation::{Lineage, Synced};
 use crate::item::{Key, Page};
 use crate::metadata::Metadata;
 use crate::query::{Answer, Query};
@@ -241,6 +242,8 @@ pub enum Forwarded {
         take_lock: bool,
         /// The `seq` of a committed entry, for the client's next [`Forward::seen`].
         seen: Option<u64>,
+        /// By slot, how far the home knows each server to have come. The answer rests on nothing later.
+        synced: Box<[Option<Synced>; crate::SET_SIZE]>,
     },
     /// The read has not run, because the client has been sent a lease on the whole inode. This version was the latest
     /// during the request, so the read may be answered from it even if the lease has ended since.
@@ -324,6 +327,8 @@ pub enum Reply {
         disk_time: Duration,
         /// How long the oldest sync that writers wait for has been under way.
         sync_age: Duration,
+        /// How far its store has come, as in [`Synced`].
+        batches: u64,
     },
     /// How full the disk is. Sent after the welcome, and again when it has changed enough to matter.
     Space(Space),
@@ -337,6 +342,8 @@ pub enum Reply {
     Renewal(Lease),
     /// A request is arriving slowly, and any pings are behind it.
     Receiving,
+    /// Where the store comes from. Sent before the welcome, and again when there is news.
+    Lineage(Box<Lineage>),
 }
 
 /// Whether a server grants locks and accepts log entries. One that does not still answers queries.
@@ -395,7 +402,9 @@ pub enum InodeReply {
     /// The server cannot give that promise, because its copy is under repair.
     CannotPromise(GrantId),
     /// This log entry, and all before it, are synced here.
-    Accepted(Version),
+    ///
+    /// The number says how far the store had come by then, as in [`Synced`].
+    Accepted(Version, u64),
     /// Answers the fetch with this number; `None` if the server does not have that version.
     Fetched(u64, Option<Data>),
 }

@@ -220,7 +220,8 @@ impl Acceptor {
         if frees_space(&entry) {
             cx.room.expect(cx.now);
         }
-        let reply = InodeReply::Accepted(entry.version);
+        // The count of batches is filled in once the entry is synced.
+        let reply = InodeReply::Accepted(entry.version, 0);
         self.log_before_reply(cx, inode, WalRecord::Accept(entry), Some((link, reply)))?;
         Ok(())
     }
@@ -305,7 +306,11 @@ impl Acceptor {
             let Some(unsynced) = self.unsynced.get_mut(&inode) else { continue };
             while let Some(synced) = unsynced.pop_front_if(|first| cx.store.is_synced(inode, first.position))
             {
-                synced.reply.into_iter().for_each(|(link, reply)| cx.outbox.reply_about(link, inode, reply));
+                let Some((link, mut reply)) = synced.reply else { continue };
+                if let InodeReply::Accepted(_, batches) = &mut reply {
+                    *batches = cx.store.synced_batches();
+                }
+                cx.outbox.reply_about(link, inode, reply);
             }
             if unsynced.is_empty() {
                 self.unsynced.remove(&inode);
@@ -451,7 +456,7 @@ impl Acceptor {
                 && let Some(since) = since.take_if(|since| is_slow(now - *since))
             {
                 let what = match reply {
-                    InodeReply::Accepted(version) => format!("log entry {version:?}"),
+                    InodeReply::Accepted(version, _) => format!("log entry {version:?}"),
                     _ => "promise".into(),
                 };
                 stalls.report(Wait::Entry, now, || {

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use sixfold_protocol::access::CredentialPrefix;
-use sixfold_protocol::generation::Greeting;
+use sixfold_protocol::generation::{Greeting, Lineage};
 use sixfold_protocol::inventory::Scope;
 use sixfold_protocol::machine::{Action, LinkId};
 use sixfold_protocol::message::{Hello, InodeReply, InodeRequest, Lease, Reply, Request};
@@ -57,6 +57,8 @@ pub(crate) struct Node {
     ticked_at: Instant,
     store: Store,
     peering: Peering,
+    /// What clients were last told.
+    lineage: Lineage,
     sessions: Sessions,
     quotas: Quotas,
     locks: LockTable,
@@ -76,11 +78,13 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn new(config: Config, store: Store, clock: Arc<dyn Clock>) -> Self {
         let (Config { volume, id, boot, limits }, now) = (config, clock.now());
+        let (superblock, batches_at_start) = (store.superblock().clone(), store.next_batch());
         Self {
             clock,
             now,
             ticked_at: now,
-            peering: Peering::new(id, boot, store.superblock().clone()),
+            peering: Peering::new(id, boot, superblock.clone()),
+            lineage: Lineage { boot, batches_at_start, caught_up_beside: None, superblock },
             store,
             sessions: Sessions::new(volume, id, limits.evictions, now),
             quotas: Quotas::new(limits),
@@ -287,6 +291,7 @@ impl Node {
         }
         self.review_voting();
         self.peering.tick(&mut self.store, self.now);
+        self.announce_lineage();
         for link in self.sessions.waiting() {
             self.welcome_if_ready(link);
         }
@@ -354,6 +359,7 @@ impl Node {
         if self.sessions.open_if_ready(link, self.now) {
             self.outbox.reply(link, Reply::Space(self.room.space(&self.store, self.now)));
             self.outbox.reply(link, Reply::Participation(self.peering.participation()));
+            self.outbox.reply(link, Reply::Lineage(Box::new(self.lineage.clone())));
             self.outbox.reply(link, Reply::Welcome);
         }
     }
@@ -364,7 +370,8 @@ impl Node {
         }
         let (clock, ticket) = (self.now, self.locks.ticket_clock(self.now));
         let (disk_time, sync_age) = (self.jobs.disk_time(clock), self.jobs.sync_age(clock));
-        self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age });
+        let batches = self.store.synced_batches();
+        self.outbox.reply(link, Reply::Pong { lease, clock, ticket, disk_time, sync_age, batches });
     }
 
     /// Ends the session instead, and returns false, if its credential would pass a limit.
@@ -427,6 +434,23 @@ impl Node {
             self.void_grants();
         }
         self.review_voting();
+        self.announce_lineage();
+    }
+
+    /// A server's own clients only pass on how far each store has come, and need no news.
+    fn announce_lineage(&mut self) {
+        let superblock = self.peering.greeting().superblock;
+        let just_now = || (self.backlog.finished_pass() > 0).then(|| self.peering.boots_of_peers());
+        let caught_up_beside =
+            self.lineage.caught_up_beside.or_else(just_now).filter(|_| superblock.loss.is_none());
+        let lineage = Lineage { caught_up_beside, superblock, ..self.lineage };
+        if lineage.is_news_after(&self.lineage) {
+            for link in self.sessions.open_links().into_iter().filter(|&it| self.sessions.host(it).is_none())
+            {
+                self.outbox.reply(link, Reply::Lineage(Box::new(lineage.clone())));
+            }
+        }
+        self.lineage = lineage;
     }
 
     fn review_voting(&mut self) {

@@ -113,6 +113,11 @@ impl Peering {
         self.boot
     }
 
+    /// By slot, the run in which each peer last greeted this server.
+    pub(crate) fn boots_of_peers(&self) -> [Option<BootId>; SET_SIZE] {
+        self.peers.each_ref().map(|peer| Some(peer.greeting.as_ref()?.boot))
+    }
+
     pub(crate) fn is_peer(&self, server: ServerId) -> bool {
         server.set() == self.id.set() && server != self.id
     }

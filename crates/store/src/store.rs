@@ -195,6 +195,17 @@ impl Store {
         self.wal.is_synced(inode, position)
     }
 
+    /// The number that the next WAL batch will get.
+    pub fn next_batch(&self) -> u64 {
+        self.wal.next_batch()
+    }
+
+    /// The least that [`next_batch`](Self::next_batch) can be when the store is next opened, unless it has lost a batch that
+    /// is synced by now.
+    pub fn synced_batches(&self) -> u64 {
+        self.wal.synced_below().saturating_add(crate::wal_batch::SKIPPED_AT_START)
+    }
+
     /// An inode of which more has been synced since it was last returned.
     pub fn poll_synced(&mut self) -> Option<InodeId> {
         self.wal.poll_synced()

@@ -18,6 +18,9 @@ use crate::format;
 use crate::record::LoggedRecord;
 use crate::storage::Storage;
 
+/// How many numbers a run leaves out before its first batch.
+pub(crate) const SKIPPED_AT_START: u64 = 2;
+
 /// Four words: the store's seal, a checksum of all that follows it, the batch's number, and its records' length.
 const HEADER: usize = 32;
 const CHECKED_FROM: usize = 16;
@@ -158,7 +161,7 @@ impl WalFiles {
         let later = ends.into_iter().filter_map(|(file, end)| self.latest_beyond(file, end, next)).max();
         let lacks_synced = synced_below.is_some_and(|synced| next < synced || self.lengths().contains(&0));
         let highest = later.max(synced_below).unwrap_or(next).max(next);
-        let next = Start { file: start.file, number: highest.saturating_add(2) };
+        let next = Start { file: start.file, number: highest.saturating_add(SKIPPED_AT_START) };
         Ok(Replay { records, cut_short: later.is_some() || lacks_synced, next })
     }
 

@@ -375,6 +375,7 @@ impl From<Result<Output>> for Ending {
                 Error::Log(LogError::Full(_))
                 | Error::Log(LogError::ReadOnly { .. })
                 | Error::Log(LogError::Unreachable { .. })
+                | Error::Log(LogError::RolledBack { .. })
                 | Error::Log(LogError::LostData { .. }) => Self::Failed(error),
                 Error::Log(LogError::Undecided { .. })
                 | Error::Log(LogError::Stalled(_))

@@ -123,7 +123,7 @@ impl Grants {
     pub(super) fn handle_reply(&mut self, slot: usize, reply: &InodeReply) {
         let follower = &mut self.followers[slot];
         match (reply, &mut follower.held) {
-            (InodeReply::Accepted(version), Some(held)) if version.term == self.request.term => {
+            (InodeReply::Accepted(version, _), Some(held)) if version.term == self.request.term => {
                 held.state.last = *version
             }
             (InodeReply::Recall(id, waiter), Some(held)) if held.id == *id => held.waiter = Some(*waiter),

@@ -5,7 +5,7 @@
 //! and counts may have any value, and the arithmetic on them saturates.
 
 use super::entry::{entry, extents, fragment_range, item_key, key, metadata, runs, stripes};
-use super::request::{buckets, greeting, lease, part, usage};
+use super::request::{buckets, greeting, histories, lease, part, usage};
 use super::{Checked, Payloads, TEXT_BYTES_MAX, count, ensure, in_set};
 use crate::SetId;
 use crate::activity::{Activity, Caller, Claim};
@@ -25,7 +25,10 @@ pub fn reply<P: Payloads>(set: SetId, reply: &Reply) -> Checked {
         | Reply::Participation(_)
         | Reply::Space(Space { total_bytes: _, free_bytes: _, spare_bytes: _, reclaiming: _ }) => Ok(()),
         Reply::Rejected(reason) => text(reason),
-        Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _ } => lease(given),
+        Reply::Pong { lease: given, clock: _, disk_time: _, sync_age: _, ticket: _, batches: _ } => {
+            lease(given)
+        }
+        Reply::Lineage(given) => histories(&given.superblock),
         Reply::Renewal(given) => lease(given),
         Reply::Inode(inode, about) => in_set(set, *inode).and_then(|()| inode_reply::<P>(about)),
         Reply::Answer(_, given) => answer::<P>(set, given),
@@ -45,7 +48,7 @@ fn inode_reply<P: Payloads>(reply: &InodeReply) -> Checked {
         InodeReply::TicketTooOld(_, _)
         | InodeReply::Released
         | InodeReply::CannotPromise(_)
-        | InodeReply::Accepted(_) => Ok(()),
+        | InodeReply::Accepted(_, _) => Ok(()),
         InodeReply::Forwarded(_, given) => forwarded(given),
         InodeReply::Promised(_, given) => promise::<P>(given),
         InodeReply::Fetched(_, given) => given.iter().try_for_each(data),
@@ -71,7 +74,7 @@ fn promise<P: Payloads>(
 /// The leader checks an answer as it decodes it.
 fn forwarded(forwarded: &Forwarded) -> Checked {
     match forwarded {
-        Forwarded::Done { result: _, take_lock: _, seen: _ } | Forwarded::Leased(_) => Ok(()),
+        Forwarded::Done { result: _, take_lock: _, seen: _, synced: _ } | Forwarded::Leased(_) => Ok(()),
         Forwarded::BelowLowWaterMark(_)
         | Forwarded::Late { in_doubt: _ }
         | Forwarded::Declined { in_doubt: _ } => Ok(()),

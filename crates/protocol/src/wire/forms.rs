@@ -55,7 +55,8 @@ forms! {
         6 start_by: Instant, 7 lease_from: Option<Instant>, 8 reaches_five: bool, 9 is_clean: bool, 10 park_for: Duration,
     }
     enum Forwarded for message::Forwarded {
-        0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64> }, 1 BelowLowWaterMark(0 mark: u64),
+        0 Done { 0 result: Blob, 1 take_lock: bool, 2 seen: Option<u64>, 3 synced: Box<[Option<Synced>; 6]> },
+        1 BelowLowWaterMark(0 mark: u64),
         2 Late { 0 in_doubt: bool }, 3 Declined { 0 in_doubt: bool }, 4 Leased(0 version: Version),
     }
     enum Part for read_lease::Part { 0 Whole, 1 Stable, 2 Item(0 key: Key) }
@@ -76,10 +77,12 @@ forms! {
     }
     enum Reply for message::Reply {
         0 Welcome, 1 Rejected(0 reason: String), 2 Evicted,
-        3 Pong { 0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration },
+        3 Pong {
+            0 lease: Lease, 1 clock: Instant, 2 ticket: Ticket, 3 disk_time: Duration, 4 sync_age: Duration, 5 batches: u64,
+        },
         4 Space(0 space: Space), 5 Participation(0 participation: Participation),
         6 Inode(0 inode: InodeId, 1 reply: InodeReply), 7 Answer(0 serial: u64, 1 answer: Answer),
-        8 Renewal(0 lease: Lease), 9 Receiving,
+        8 Renewal(0 lease: Lease), 9 Receiving, 10 Lineage(0 lineage: Box<Lineage>),
     }
     enum Participation for message::Participation { 0 Voting, 1 Starting, 2 LostData }
     struct Space for message::Space { 0 total_bytes: u64, 1 free_bytes: u64, 2 reclaiming: bool, 3 spare_bytes: u64 }
@@ -87,7 +90,8 @@ forms! {
         0 Granted(0 term: TermId, 1 grant: Box<Grant>), 1 Leased(0 lease: Box<ReadLease>),
         2 TicketTooOld(0 term: TermId, 1 ticket: Ticket), 3 Forwarded(0 serial: u64, 1 forwarded: Forwarded),
         4 CaughtUp(0 grant: Box<Grant>), 5 Recall(0 grant: GrantId, 1 waiter: Waiter), 6 Revoked(0 grant: GrantId),
-        7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>), 9 Accepted(0 version: Version),
+        7 Released, 8 Promised(0 grant: GrantId, 1 promise: Box<Promise>),
+        9 Accepted(0 version: Version, 1 batches: u64),
         10 Fetched(0 serial: u64, 1 data: Option<Data>), 11 RecallLease(0 part: Part, 1 serial: u64),
         12 WritersFirst(0 term: TermId),
         13 CannotPromise(0 grant: GrantId),
@@ -166,6 +170,11 @@ forms! {
     struct FragmentRange for entry::FragmentRange { 0 extents: Vec<Extent>, 1 fragments: Runs<FRAGMENT> }
 
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }
+    struct Lineage for generation::Lineage {
+        0 boot: BootId, 1 batches_at_start: u64, 2 caught_up_beside: Option<[Option<BootId>; 6]>,
+        3 superblock: Superblock,
+    }
+    struct Synced for generation::Synced { 0 boot: BootId, 1 batches: u64 }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct Superblock for generation::Superblock {
@@ -208,6 +217,7 @@ forms! {
         8 Unknown { 0 inode: InodeId, 1 down: Vec<ServerId> },
         9 Interrupted { 0 inode: InodeId, 1 down: Vec<ServerId> }, 10 Damaged(0 inode: InodeId),
         11 Silent(0 server: ServerId), 12 Rejected { 0 server: ServerId, 1 reason: String },
+        13 RolledBack { 0 set: SetId, 1 servers: Vec<ServerId> },
     }
 }
 

@@ -78,12 +78,15 @@ fn a_release_does_not_overtake_the_entries_that_wait_for_their_inodes_row() {
         let (mut rig, first) = cold_rig(Limits { parked_bytes, ..Limits::default() });
         let mut second = entry(first.version, first.members[0]);
         second.change.runs.insert(0, vec![7; 8 * FRAGMENT].into());
-        let accepted = [&first, &second]
-            .map(|entry| (LinkId(WRITER), Reply::Inode(INODE, InodeReply::Accepted(entry.version))));
+        let versions = [first.version, second.version];
         let mut replies = rig.send(WRITER, append(first.clone(), first.prev));
         replies.extend(rig.send(WRITER, append(second, first.prev)));
         replies.extend(rig.send(WRITER, Request::Inode(INODE, InodeRequest::Release { confirm: false })));
         replies.extend(settle(&mut rig));
-        assert_eq!(replies, accepted);
+        let accepted = replies.iter().map(|reply| match reply {
+            (LinkId(WRITER), Reply::Inode(INODE, InodeReply::Accepted(version, _))) => *version,
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(Vec::from_iter(accepted), versions);
     }
 }

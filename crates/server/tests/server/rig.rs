@@ -105,7 +105,7 @@ impl Rig {
             Request::Hello(_) if self.starting != Some(peer) => Reply::Welcome,
             Request::Ping(lease) => {
                 let (disk_time, sync_age) = Default::default();
-                Reply::Pong { lease, clock: lease.from, ticket: Ticket(0), disk_time, sync_age }
+                Reply::Pong { lease, clock: lease.from, ticket: Ticket(0), disk_time, sync_age, batches: 0 }
             }
             Request::Query(serial, Query::Greet(_)) => {
                 let greeting = Greeting { boot: PEERS_BOOT, votes: true, superblock: Superblock::default() };

@@ -11,6 +11,7 @@ mod rebuilds;
 mod recalls;
 mod recoveries;
 mod refusals;
+mod rollbacks;
 mod streams;
 
 use std::sync::mpsc::{self, Receiver};

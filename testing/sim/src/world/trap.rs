@@ -67,7 +67,7 @@ impl Bait {
                 _ => return None,
             },
             Action::Send(_, Request::Query(_, Query::Copy(..))) => Self::Copy,
-            Action::Reply(_, Reply::Inode(_, InodeReply::Accepted(_))) => Self::Acceptance,
+            Action::Reply(_, Reply::Inode(_, InodeReply::Accepted(..))) => Self::Acceptance,
             Action::Reply(_, Reply::Inode(_, InodeReply::Promised(..))) => Self::Promise,
             Action::Reply(_, Reply::Inode(_, InodeReply::Forwarded(..))) => Self::Forwarded,
             _ => return None,

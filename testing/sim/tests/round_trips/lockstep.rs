@@ -290,7 +290,7 @@ impl Lockstep {
                         Reply::Inode(
                             _,
                             InodeReply::Forwarded(..)
-                                | InodeReply::Accepted(_)
+                                | InodeReply::Accepted(..)
                                 | InodeReply::Granted(..)
                                 | InodeReply::Fetched(..)
                         )

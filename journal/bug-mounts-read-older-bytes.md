@@ -1,0 +1,31 @@
+# A running mount read older bytes than it had been acknowledged
+
+**How it showed.** A write returned, some disks went back to before it, and the mount that had written read the older bytes with no error. That took three disks that went back by a moment; or two, if a third server had missed the write; or four that went back by
+ten seconds in which their peers had not heard them; or four old disks with the other two servers down. We had stated some of these as limits that nothing which is running can see. The mount could have.
+
+**The cause.** Only the servers remembered how far each store had come, and their memory lags, and is of no use while they are down.
+
+**The fix.** [Clients remember too](../docs/PROTOCOL.md#what-clients-remember), to the WAL batch. The choices that took thought:
+
+- The mount refuses the whole set, and not just the stores that went back. A recovery may already have dropped the write from the others.
+- Two stores are enough. Each entry can be decoded from three servers, but a recovery that hears only two of those allows for one forgetful server, and drops it.
+- Each server also shows what it remembers of its peers. Otherwise a mount that could not reach the two stores would be served by a home that could.
+- A store is forgiven only after a pass, which is where the fault budget says that its loss ends, and once five servers have been heard. Our first version forgave each of three old stores as it met them, since they had caught up with each other.
+- A store says which runs of its peers it caught up beside. Seed 322 had a client that was cut off while one disk was replaced, and heard of that only together with the next loss. It took the two for one fault, and refused a sound set.
+
+**The cost.** A `Done` is about 50 bytes longer, and a session begins with up to 4 kB of histories. After a deliberate restore, or a salvage that keeps fewer than two of the stores that a mount knew, that mount must be mounted again. It also refuses
+when two disks go back by a moment and the write has in fact survived on the other four. Within the budget, it refuses wrongly if two disks go back unnoticed in turn, and it hears nothing from the first until that server has restarted once more.
+
+**What a mount still misses.** It knows nothing of a run of a server that it has never reached. It accepts rebuilds that it did not see begin, since those may have been repairs. And a copy of a disk that was taken between the sync of a bulk entry's record and that of
+its fragments has the same count of batches as the disk that acknowledged the entry.
+
+**The tests** are in the simulator's `farm::rollbacks`.
+
+## What no rule can see
+
+Once every client that saw the newer state has gone, only the disks are left to go by.
+
+*Disks that go back by a moment.* Let one run acknowledge an entry and crash, and let some of the five disks go back to just before they synced it. In another run, the power fails just before those same disks sync the entry. The six disks are
+the same in both. The second run is an ordinary power cut, after which the set must go on, and must drop an entry that is on fewer than three servers. So it does the same in the first. A second round of syncs before each acknowledgement would only move the moment.
+
+*Old disks that serve alone.* Four old disks and a new mount are exactly the set as it was when the copies were taken, with two servers down. That set must be readable.

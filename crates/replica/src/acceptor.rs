@@ -366,6 +366,7 @@ impl Acceptor {
         let buffered = self.buffer(inode).into_iter().flat_map(Buffer::uncommitted);
         let promise = Promise {
             boot: cx.peering.boot(),
+            has_had_loss: cx.peering.has_had_loss(),
             committed: state.committed,
             metadata: metadata.clone(),
             prepared: prepared.clone(),

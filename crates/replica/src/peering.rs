@@ -46,6 +46,8 @@ pub(crate) struct Peering {
     /// then. Otherwise an operator who was told that server 0 is healed could replace the disk of server 1, and a crash
     /// would bring the loss of server 0 back as a second one.
     ending_loss: Option<Loss>,
+    /// A loss has ended in this run.
+    has_ended_loss: bool,
     /// The history must count this many rebuilds to supersede all that peers remember of earlier stores.
     rebuilds: u64,
     /// When the superblock was last handed to the store.
@@ -95,6 +97,7 @@ impl Peering {
             rebuilds: superblock.history.rebuilds(),
             superblock,
             ending_loss: None,
+            has_ended_loss: false,
             written_at: Instant(0),
             records: 0,
             is_vouched_for: false,
@@ -143,6 +146,10 @@ impl Peering {
 
     pub(crate) fn loss(&self) -> Option<Loss> {
         self.superblock.loss.or(self.ending_loss)
+    }
+
+    pub(crate) fn has_had_loss(&self) -> bool {
+        self.has_ended_loss || self.loss().is_some()
     }
 
     /// Whether three intact peers have seen this store's history, since the server started or was found to be old.
@@ -369,7 +376,7 @@ impl Peering {
         let has_ended = self.ending_loss.is_some() && loss.is_none() && history.rebuilds() >= self.rebuilds;
         if has_ended {
             tracing::info!("this store has caught up with its peers");
-            (self.ending_loss, self.synced) = (None, history.clone());
+            (self.ending_loss, self.has_ended_loss, self.synced) = (None, true, history.clone());
             self.confirmed.clear();
             self.greet_all();
         }

@@ -100,6 +100,7 @@ fn promise(state: &State, slot: usize) -> message::Promise {
     let server = &state.servers[slot];
     message::Promise {
         buffered: Vec::new(),
+        has_had_loss: false,
         boot: BootId(server.restarted.into()),
         committed: version(&state.log, server.disk.committed),
         metadata: Metadata::default(),

@@ -155,18 +155,23 @@ impl<'a> Copies<'a> {
     }
 
     /// Whether five members may have synced the log entry. A member that lacks it but has restarted
-    /// since cannot tell "never had it" from "lost it".
+    /// since cannot tell "never had it" from "lost it". One such member is always allowed for, and two if both are
+    /// known to have lost data. An entry that more have lost is committed by their salvage.
     fn may_be_committed(&self, promises: &Promises) -> bool {
         let members = self.holders().next().map_or([None; SET_SIZE], |entry| entry.members);
-        let (mut silent, mut restarted) = (0, 0);
+        let (mut silent, mut restarted, mut with_loss) = (0, 0, 0);
         for slot in (0..SET_SIZE).filter(|&slot| self.0[slot].is_none()) {
             match (members[slot], &promises[slot]) {
                 (Some(_), None) => silent += 1,
-                (Some(grant), Some(promise)) if grant.boot != promise.boot => restarted += 1,
+                (Some(grant), Some(promise)) if grant.boot != promise.boot => {
+                    restarted += 1;
+                    with_loss += usize::from(promise.has_had_loss);
+                }
                 _ => {}
             }
         }
-        self.holders().count() + silent + FORGETFUL_MAX.min(restarted) >= WRITE_QUORUM
+        let forgetful = FORGETFUL_MAX.min(restarted).max(with_loss.min(WRITE_QUORUM - KEEP_QUORUM));
+        self.holders().count() + silent + forgetful >= WRITE_QUORUM
     }
 }
 
@@ -194,6 +199,7 @@ mod tests {
                 let prepared = Vec::from_iter((holders >> slot & 1 == 1).then_some(share));
                 Some(Promise {
                     boot,
+                    has_had_loss: false,
                     committed: prev,
                     metadata: Metadata::default(),
                     prepared,
@@ -221,7 +227,14 @@ mod tests {
         let promises: Promises = std::array::from_fn(|slot| {
             let (committed, metadata, buffered) = Default::default();
             let prepared = Vec::from_iter((slot == 0).then(|| birth.clone()));
-            (slot <= blank).then_some(Promise { boot: BootId(1), committed, metadata, prepared, buffered })
+            (slot <= blank).then_some(Promise {
+                boot: BootId(1),
+                has_had_loss: false,
+                committed,
+                metadata,
+                prepared,
+                buffered,
+            })
         });
         decide(InodeId(1 << 20), &promises).map(|verdict| verdict.batch.metadata.life)
     }
@@ -247,13 +260,47 @@ mod tests {
             })];
             let (prepared, buffered) =
                 if members[slot].is_some() { (share, vec![]) } else { (vec![], share) };
-            let promise =
-                Promise { boot, committed: Version::ZERO, metadata: Metadata::default(), prepared, buffered };
+            let promise = Promise {
+                boot,
+                has_had_loss: false,
+                committed: Version::ZERO,
+                metadata: Metadata::default(),
+                prepared,
+                buffered,
+            };
             (slot < READ_QUORUM).then_some(promise)
         });
         assert_eq!(decide(inode, &promises).map(|verdict| verdict.batch), Some(batch));
 
         promises.iter_mut().flatten().for_each(|promise| promise.buffered.clear());
         assert_eq!(decide(inode, &promises), None);
+    }
+
+    /// Server 0 had missed the entry, servers 1 and 2 have new disks, and server 5 is the third that has the entry.
+    #[test]
+    fn an_entry_that_two_stores_may_have_lost_is_not_dropped_while_a_third_holder_is_silent() {
+        let members =
+            std::array::from_fn(|slot| (slot > 0).then_some(GrantId { boot: BootId(1), serial: 0 }));
+        let (version, prev) = (Version { seq: 2, ..Version::ZERO }, Version { seq: 1, ..Version::ZERO });
+        let entry = Arc::new(LogEntry {
+            version,
+            prev,
+            members,
+            change: Default::default(),
+            redundancy: Redundancy::None,
+        });
+        let verdict = |has_had_loss: bool| {
+            let promise = |slot| Promise {
+                boot: BootId(2),
+                has_had_loss: has_had_loss && [1, 2].contains(&slot),
+                committed: prev,
+                metadata: Metadata { life: sixfold_protocol::metadata::Life::Alive, ..Metadata::default() },
+                prepared: Vec::from_iter((slot > 2).then(|| entry.clone())),
+                buffered: Vec::new(),
+            };
+            decide(InodeId(1), &std::array::from_fn(|slot| (slot < 5).then(|| promise(slot))))
+        };
+        assert_eq!(verdict(true), None);
+        assert!(verdict(false).is_some_and(|verdict| verdict.drops));
     }
 }

@@ -65,7 +65,7 @@ fn grant<P: Payloads>(
 }
 
 fn promise<P: Payloads>(
-    Promise { boot: _, committed: _, metadata: committed, prepared, buffered }: &Promise,
+    Promise { boot: _, has_had_loss: _, committed: _, metadata: committed, prepared, buffered }: &Promise,
 ) -> Checked {
     metadata::<P>(committed)?;
     prepared.iter().chain(buffered).try_for_each(|share| entry::<P>(share).map(drop))

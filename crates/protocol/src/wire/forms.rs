@@ -103,7 +103,7 @@ forms! {
     }
     struct Promise for message::Promise {
         0 boot: BootId, 1 committed: Version, 2 metadata: Metadata, 3 prepared: Vec<Shared<LogEntry>>,
-        4 buffered: Vec<Shared<LogEntry>>,
+        4 buffered: Vec<Shared<LogEntry>>, 5 has_had_loss: bool,
     }
 
     enum Query for query::Query {

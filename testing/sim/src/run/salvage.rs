@@ -1,15 +1,18 @@
 //! What a salvage may lose: only stripes that are on too few stores, and never in silence.
 
+use std::time::Duration;
+
+use sixfold_disk::Snapshot;
 use sixfold_fs::Locking;
-use sixfold_protocol::STRIPE;
+use sixfold_protocol::{SET_SIZE, STRIPE};
 
 use super::wrong_folders::{NEWS, SETTLING};
 use super::{Run, check_calm_runs};
 use crate::Verdict;
-use crate::call::{Call, Ending};
+use crate::call::Call;
 use crate::check::Service;
 use crate::ink::Ink;
-use crate::world::NodeId;
+use crate::world::{NodeId, Stop};
 
 const STRIPES: u64 = 24;
 
@@ -22,11 +25,11 @@ impl Run {
         self.probe(writer, call, Service::DELAYED).map(drop)
     }
 
-    /// The history checks any bytes that come back.
-    fn read_stripes(&mut self, first: u64, count: u64) -> Result<Ending, String> {
+    /// The read must succeed, and the history checks its bytes.
+    fn read_stripes(&mut self, first: u64, count: u64) -> Verdict {
         let (reader, stripe) = (self.world.add_node(None, Locking::Eager), STRIPE as u64);
         let call = Call::Read(self.workload.shared[0], first * stripe..(first + count) * stripe);
-        self.probe(reader, call, Service::BOUNDED)
+        self.probe(reader, call, Service::DELAYED).map(drop)
     }
 
     /// Returns the writer, once all six servers have applied its write.
@@ -49,9 +52,26 @@ fn a_salvage_keeps_the_stripes_between_two_that_it_loses() {
         run.stop_clients();
         run.swap(old);
         run.salvage_if_needed()?;
-        match run.read_stripes(1, STRIPES - 2)? {
-            Ending::Ok(_) => Ok(()),
-            other => Err(format!("stripes that were on all six stores give {other:?}")),
-        }
+        run.read_stripes(1, STRIPES - 2)
     });
+}
+
+/// A write misses one server, and two of the five that have it lose their disks before they hear that it is committed.
+fn lose_two_of_five_holders(run: &mut Run, stripes: u64) -> Verdict {
+    let (writer, servers) = (run.fill_file()?, run.some_servers(3));
+    run.world.stop(servers[0], Stop::PowerCut);
+    run.pass(Duration::from_secs(1))?;
+    run.write_stripes(writer, 1, 0, stripes)?;
+    (0..run.world.nodes()).for_each(|node| run.world.stop(node, Stop::PowerCut));
+    run.swap(servers[1..].iter().map(|&server| (server, Snapshot::default())).collect());
+    (0..SET_SIZE).for_each(|server| run.world.start(server));
+    run.salvage_if_needed()?;
+    run.read_stripes(0, stripes)
+}
+
+#[test]
+fn a_write_that_two_lost_disks_leave_on_three_servers_reads_back() {
+    for stripes in [1, STRIPES] {
+        check_calm_runs(6, |run| lose_two_of_five_holders(run, stripes));
+    }
 }

@@ -45,4 +45,3 @@ These are within the fault budget, and still stop for an operator, because they 
 
 - One store is restored to a diverged copy that is older than the rebuilds of three of its peers.
 - Three disks go back one after another, each unnoticed and each repaired, while their only witness is away.
-- The script above, if the diverged store or its witnesses have restarted since its last pass, and an entry in flight cannot be settled.

@@ -128,6 +128,18 @@ pub struct Superblock {
     pub history: History,
     /// By slot, the newest history with which each peer is known to have voted.
     pub peers: [History; SET_SIZE],
+    /// The last anti-entropy pass that the store finished while it was intact, unless it may have lost data since.
+    /// Peers are not told.
+    pub last_pass: Option<Pass>,
+}
+
+/// An anti-entropy pass that has finished. The store then had all that its peers had, whatever it had lost before.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Pass {
+    /// The store's own generation at the time.
+    pub own: Generation,
+    /// By slot, the generation of each peer that the pass relied on.
+    pub witnesses: [Option<Generation>; SET_SIZE],
 }
 
 /// What the servers of a set tell each other when they start, and whenever any of it changes.

@@ -196,7 +196,7 @@ mod tests {
             Greeting {
                 boot: BootId(9),
                 votes: false,
-                superblock: Superblock { loss, history: right.clone(), peers },
+                superblock: Superblock { loss, history: right.clone(), peers, last_pass: None },
             }
         })
     }

@@ -10,11 +10,12 @@
 //! - Two such stores abstain until they have caught up, and three do not even catch up. The right data
 //!   folders can then be put back, and will have missed nothing.
 //! - A store that has **diverged** from the folder that served in its place may be the right folder, and its peers the
-//!   wrong ones. It is treated like an old store once its peers rule out such a fork. Otherwise an operator decides.
+//!   wrong ones. It is treated like an old store once its peers rule out such a fork, or if a pass has repaired it
+//!   already. Otherwise an operator decides.
 
 use std::collections::BTreeSet;
 
-use sixfold_protocol::generation::{Greeting, History, Loss, Superblock};
+use sixfold_protocol::generation::{Generation, Greeting, History, Loss, Pass, Superblock};
 use sixfold_protocol::message::Participation;
 use sixfold_protocol::salvage::{Plan, Role, Step};
 use sixfold_protocol::timing::{ADVANCE_EVERY, GREET_AGAIN_AFTER, GREET_EVERY};
@@ -247,6 +248,9 @@ impl Peering {
             known => known.unwrap_or(Loss::Old),
         };
         let is_news = self.superblock.loss != Some(loss);
+        // The folder may be a copy from after its last pass, unless what it lacks branched off before that pass.
+        let may_be_later = |pass: &mut Pass| remembered.includes(pass.own);
+        self.superblock.last_pass.take_if(may_be_later);
         if is_news {
             // A virtual machine that is reverted with its memory loses data within a run, and so after its last pass.
             if remembered.rebuilds() > own.rebuilds()
@@ -261,6 +265,7 @@ impl Peering {
     }
 
     fn note_loss(&mut self, loss: Loss) {
+        self.superblock.last_pass.take_if(|_| loss != Loss::Diverged);
         (self.superblock.loss, self.ending_loss, self.is_vouched_for) = (Some(loss), None, false);
         self.greet_all();
     }
@@ -275,6 +280,11 @@ impl Peering {
         for slot in 0..SET_SIZE {
             self.peers[slot].is_current = self.is_current(slot);
             self.peers[slot].is_witness &= self.peers[slot].is_intact();
+            // A peer passes for intact again when its accuser is out of reach, so its fall must be remembered.
+            let has_fallen = self.peers[slot].greeting.is_some() && !self.peers[slot].is_intact();
+            if let Some(pass) = self.superblock.last_pass.as_mut().filter(|_| has_fallen) {
+                pass.witnesses[slot] = None;
+            }
         }
     }
 
@@ -307,10 +317,11 @@ impl Peering {
     /// Decides anew whether the server votes. `has_waited` says that the leases of its last run have ended,
     /// which has also given every running peer the time to greet it.
     pub(crate) fn review(&mut self, has_waited: bool) {
-        let has_diverged = self.loss() == Some(Loss::Diverged) && !self.is_fork_ruled_out();
+        let is_repaired = (0..SET_SIZE).filter(|&slot| self.is_witness(slot)).count() >= WITNESSES_MIN;
+        let has_diverged = self.loss() == Some(Loss::Diverged) && !is_repaired && !self.is_fork_ruled_out();
         let needs_salvage = has_diverged || self.loss() == Some(Loss::Rejected);
         self.is_vouched_for |= has_waited && !needs_salvage && self.count_intact_in_reach() >= WITNESSES_MIN;
-        if self.may_catch_up() && self.peers.iter().filter(|peer| peer.is_witness).count() >= WITNESSES_MIN {
+        if self.may_catch_up() && is_repaired {
             self.note_caught_up();
         }
         let votes = self.is_vouched_for && (self.loss().is_none() || self.losses() <= FORGETFUL_MAX);
@@ -359,6 +370,28 @@ impl Peering {
         for (slot, peer) in self.peers.iter_mut().enumerate() {
             peer.is_witness = witnesses.iter().any(|witness| witness.slot() == slot);
         }
+        let generation =
+            |peer: &Peer| peer.greeting.as_ref()?.superblock.history.latest().filter(|_| peer.is_witness);
+        let (own, witnesses) =
+            (self.synced.latest().filter(|_| self.loss().is_none()), self.peers.each_ref().map(generation));
+        self.superblock.last_pass = own.map(|own| Pass { own, witnesses });
+    }
+
+    /// Whether a pass that has repaired the store's loss relied on this peer, and was right to.
+    ///
+    /// Restarts may have hidden a change of folders since a pass on record. So the peer must still have what it had
+    /// then, must not have been rebuilt, and must remember nothing of this store that this folder lacks.
+    fn is_witness(&self, slot: usize) -> bool {
+        let peer = &self.peers[slot];
+        let on_record = self.superblock.last_pass.as_ref().and_then(|pass| pass.witnesses[slot]);
+        let still_vouches = |(then, greeting): (Generation, &Greeting)| {
+            let Superblock { history, peers, .. } = &greeting.superblock;
+            history.rebuilds() == then.rebuilds
+                && history.includes(then)
+                && self.superblock.history.is_current(&peers[self.id.slot()])
+        };
+        peer.is_witness
+            || peer.is_intact() && on_record.zip(peer.greeting.as_ref()).is_some_and(still_vouches)
     }
 
     /// Notes that the store has synced all that was acknowledged before it lost data.
@@ -471,7 +504,7 @@ mod tests {
         Peering::new(
             ServerId(0),
             BootId(11),
-            Superblock { loss: None, history: first_generation(10, 0), peers },
+            Superblock { loss: None, history: first_generation(10, 0), peers, last_pass: None },
         )
     }
 
@@ -532,6 +565,41 @@ mod tests {
         assert!(is_caught_up_by_an_earlier_pass(10, |_| {}));
         assert!(!is_caught_up_by_an_earlier_pass(10, |greeting| greeting.boot = BootId(99)));
         assert!(!is_caught_up_by_an_earlier_pass(10, |greeting| greeting.superblock.loss = Some(Loss::Old)));
+    }
+
+    /// Server 0 changes in run 11, finishes a pass with servers 1 to 3, and restarts. Server 4 stays down. Server 5 then
+    /// remembers another history of server 0, which branches off before that change, unless it `is_after`.
+    fn is_caught_up_by_a_pass_on_record(is_after: bool, change: impl Fn(&mut Greeting)) -> bool {
+        let mut peering = put_back(|peer| peer);
+        let greeting = |peer: u16| greeting_of(peer, first_generation(peer.into(), 0), History::default());
+        (1..=3).for_each(|peer| _ = peering.handle_greeting(ServerId(peer), &greeting(peer)));
+        let before = peering.synced.clone();
+        peering.superblock.history.advance(BootId(11), 0);
+        peering.synced = peering.superblock.history.clone();
+        peering.note_pass(&[1, 2, 3].map(ServerId));
+
+        let (mut changed, mut accusing) = (greeting(1), greeting(5));
+        change(&mut changed);
+        accusing.superblock.peers[0] = if is_after { peering.synced.clone() } else { before };
+        accusing.superblock.peers[0].advance(BootId(20), 0);
+        let mut peering = Peering::new(ServerId(0), BootId(12), peering.superblock);
+        peering.superblock.history.advance(BootId(12), 0);
+        for (peer, greeting) in [(1, changed), (2, greeting(2)), (3, greeting(3)), (5, accusing)] {
+            peering.handle_greeting(ServerId(peer), &greeting);
+        }
+        assert_eq!(peering.loss(), Some(Loss::Diverged));
+        peering.review(true);
+        peering.ending_loss.is_some()
+    }
+
+    #[test]
+    fn a_pass_on_record_repairs_only_an_earlier_loss_and_only_while_its_witnesses_vouch() {
+        assert!(is_caught_up_by_a_pass_on_record(false, |greeting| greeting.boot = BootId(99)));
+        assert!(!is_caught_up_by_a_pass_on_record(true, |_| {}));
+        assert!(!is_caught_up_by_a_pass_on_record(false, |it| it.superblock.history = first_generation(1, 1)));
+        assert!(
+            !is_caught_up_by_a_pass_on_record(false, |it| it.superblock.peers[0] = first_generation(20, 0))
+        );
     }
 
     #[test]

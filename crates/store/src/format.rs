@@ -95,8 +95,9 @@ forms! {
     }
     struct Notes for superblock::Notes { 0 wal_synced_below: u64, 1 is_unverified: bool }
     pub(crate) struct Superblock for generation::Superblock {
-        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6],
+        0 loss: Option<Loss>, 1 history: History, 2 peers: [History; 6], 3 last_pass: Option<Pass>,
     }
+    struct Pass for generation::Pass { 0 own: Generation, 1 witnesses: [Option<Generation>; 6] }
     enum Loss for generation::Loss { 0 Empty, 1 Old, 2 Damaged, 3 Diverged, 4 Rejected }
     struct History for generation::History { 0 runs: Vec<Generation>, 1 unlisted_through: u64 }
     struct Generation for generation::Generation { 0 rebuilds: u64, 1 boot: BootId, 2 number: u64, 3 ended_at: Option<u64> }

@@ -94,7 +94,8 @@ impl SuperblockFile {
     pub(crate) fn write_damaged(&mut self, storage: &Storage) -> Result<()> {
         // The other kinds of loss ask more of the store before it counts again, so they stand.
         let loss = self.synced().loss.filter(|loss| matches!(loss, Loss::Diverged | Loss::Rejected));
-        let superblock = Superblock { loss: loss.or(Some(Loss::Damaged)), ..self.synced().clone() };
+        let superblock =
+            Superblock { loss: loss.or(Some(Loss::Damaged)), last_pass: None, ..self.synced().clone() };
         self.write_now(superblock, self.notes(), storage)
     }
 }
@@ -114,7 +115,7 @@ impl NumberedSuperblock {
 #[cfg(test)]
 mod tests {
     use sixfold_protocol::BootId;
-    use sixfold_protocol::generation::{Generation, History};
+    use sixfold_protocol::generation::{Generation, History, Pass};
 
     use super::*;
 
@@ -127,8 +128,9 @@ mod tests {
             ended_at: Some(u64::MAX),
         };
         let history = History { runs: vec![largest; History::RUNS_MAX], unlisted_through: u64::MAX };
-        let superblock =
-            Superblock { loss: Some(Loss::Old), peers: std::array::from_fn(|_| history.clone()), history };
+        let last_pass = Some(Pass { own: largest, witnesses: [Some(largest); 6] });
+        let peers = std::array::from_fn(|_| history.clone());
+        let superblock = Superblock { loss: Some(Loss::Old), history, peers, last_pass };
         let notes = Some(Notes { wal_synced_below: u64::MAX, is_unverified: true });
         let numbered = NumberedSuperblock { number: u64::MAX, superblock, notes };
         assert!(CHECKSUM + size_of::<u16>() + format::NumberedSuperblock::size(&numbered) <= BLOCK as usize);

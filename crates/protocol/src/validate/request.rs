@@ -202,7 +202,7 @@ pub(super) fn greeting(Greeting { boot: _, votes: _, superblock }: &Greeting) ->
     histories(superblock)
 }
 
-pub(super) fn histories(Superblock { loss: _, history, peers }: &Superblock) -> Checked {
+pub(super) fn histories(Superblock { loss: _, history, peers, last_pass: _ }: &Superblock) -> Checked {
     peers.iter().chain([history]).try_for_each(|History { runs, unlisted_through: _ }| {
         count("the number of runs in a history", runs.len(), History::RUNS_MAX)
     })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sixfold_format::Form;
 use sixfold_protocol::entry::{Change, Extent, FragmentRange, LogEntry, Redundancy, ReplicaState};
-use sixfold_protocol::generation::{Generation, History, Loss, Superblock};
+use sixfold_protocol::generation::{Generation, History, Loss, Pass, Superblock};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::metadata::{Life, Metadata};
 use sixfold_protocol::runs::Runs;
@@ -166,7 +166,12 @@ fn list_superblocks_and_checksums(listing: &mut Listing) {
         let history = History { runs: vec![generation(3)], unlisted_through: 4 };
         let mut peers: [History; 6] = Default::default();
         peers[1].runs.push(generation(5));
-        listing.value::<format::Superblock>("superblock", &Superblock { loss: Some(loss), history, peers });
+        let pass = Pass { own: generation(3), witnesses: peers.each_ref().map(History::latest) };
+        let last_pass = (loss == Loss::Diverged).then_some(pass);
+        listing.value::<format::Superblock>(
+            "superblock",
+            &Superblock { loss: Some(loss), history, peers, last_pass },
+        );
     }
     let notes = Some(Notes { wal_synced_below: 2, is_unverified: true });
     let numbered = NumberedSuperblock { number: 1, superblock: Superblock::default(), notes };

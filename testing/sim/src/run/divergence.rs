@@ -13,7 +13,7 @@ use crate::call::Call;
 use crate::check::Service;
 use crate::dice::Dice;
 use crate::workload::WHOLE_FILE;
-use crate::world::Stop;
+use crate::world::{NodeId, Stop};
 
 impl Run {
     pub(super) fn play_divergence(&mut self) -> Verdict {
@@ -45,9 +45,9 @@ impl Run {
         self.check_durability()
     }
 
-    /// One folder goes back while the only peer that could tell is down. It repairs what it lacks, and takes writes.
-    /// Then a second folder goes back under load, and the witness returns. Both have to copy from the first.
-    fn play_late_witness(&mut self) -> Verdict {
+    /// One folder goes back while the only peer that could tell is down, and repairs what it lacks. Returns that witness,
+    /// that server, another, and the client whose write was lost.
+    fn go_back_unwitnessed(&mut self) -> Result<[NodeId; 4], String> {
         self.make_history()?;
         let servers = self.some_servers(SET_SIZE);
         let (witness, first, second) = (servers[0], servers[1], servers[2]);
@@ -63,8 +63,13 @@ impl Run {
         // The greetings that the cuts have held back must not arrive after all.
         self.pass(SILENCE_MAX + NEWS)?;
         self.world.network.unblock(&cuts);
-        self.pass(SETTLING)?;
+        self.pass(SETTLING).map(|()| [witness, first, second, writer])
+    }
 
+    /// The store that has gone back takes writes. Then a second folder goes back under load, and the witness returns. Both
+    /// have to copy from the first.
+    fn play_late_witness(&mut self) -> Verdict {
+        let [witness, _, second, _] = self.go_back_unwitnessed()?;
         let earlier = self.world.drive(second).disk.snapshot();
         self.run_bursts()?;
         self.pass(NEWS)?;
@@ -108,7 +113,25 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
-    use crate::run::{Run, check_calm_runs};
+    use sixfold_disk::Snapshot;
+    use sixfold_protocol::generation::Loss;
+
+    use super::*;
+    use crate::fault::Fault;
+    use crate::run::check_calm_runs;
+    use crate::world::{Bait, Trap};
+
+    impl Run {
+        fn check_nobody_has_lost_data(&mut self) -> Verdict {
+            self.pass(8 * SETTLING)?;
+            let losses = Vec::from_iter((0..SET_SIZE).map(|server| self.world.server(server).health().loss));
+            if losses.iter().all(Option::is_none) {
+                Ok(())
+            } else {
+                Err(format!("two minutes on, the losses are {losses:?}"))
+            }
+        }
+    }
 
     #[test]
     fn a_store_that_alone_has_diverged_catches_up_unasked() {
@@ -128,5 +151,82 @@ mod tests {
     #[test]
     fn a_right_folder_that_returns_first_after_a_fork_waits_for_the_rest() {
         check_calm_runs(20, Run::play_early_return);
+    }
+
+    /// This is `play_late_witness` with one more restart of the store that had gone back and been repaired.
+    #[test]
+    fn a_store_that_is_found_late_to_have_diverged_does_not_block_the_next_repair_after_a_restart() {
+        check_calm_runs(20, |run| {
+            let [witness, first, second, writer] = run.go_back_unwitnessed()?;
+            let earlier = run.world.drive(second).disk.snapshot();
+            run.run_bursts()?;
+            run.pass(NEWS)?;
+            // A writer dies when its entry has reached three servers.
+            let (append, client) =
+                (run.workload.append(run.workload.shared[0]), run.world.client(writer).unwrap());
+            run.probe(writer, append, Service::DELAYED)?;
+            (run.world.trap, run.trap_fault) = (Some(Trap { bait: Bait::LogEntry, spared: 3 }), Fault::Crash);
+            let file = run.workload.shared[0].inode;
+            run.world.client(writer);
+            client
+                .clone()
+                .spawn(async move { _ = client.set_xattr(file, "user.b".into(), "b".into(), None).await });
+            run.pass(NEWS / 50)?;
+            run.world.stop(first, Stop::Crash);
+            run.swap(vec![(second, earlier)]);
+            run.world.start(first);
+            run.world.start(witness);
+            run.run_bursts()?;
+            run.check_nobody_has_lost_data()
+        });
+    }
+
+    #[test]
+    fn a_store_that_is_found_late_to_have_diverged_goes_on_voting_while_another_server_is_down() {
+        for restarts in [false, true] {
+            check_calm_runs(5, |run| {
+                let [_, first, second, writer] = run.go_back_unwitnessed()?;
+                let append = run.workload.append(run.workload.shared[0]);
+                run.probe(writer, append, Service::DELAYED)?;
+                run.pass(SETTLING)?;
+                run.world.stop(second, Stop::PowerCut);
+                if restarts {
+                    (0..SET_SIZE).for_each(|server| run.world.stop(server, Stop::PowerCut));
+                }
+                (0..SET_SIZE).filter(|&server| server != second).for_each(|server| run.world.start(server));
+                run.pass(SETTLING)?;
+                let loss = run.world.server(first).health().loss;
+                loss.map_or(Ok(()), |loss| Err(format!("the repaired store stays out, because {loss}")))
+            });
+        }
+    }
+
+    /// A copy of a folder is taken, and the folder then goes back and heals. Over time three other disks are replaced, and each heals.
+    /// At last the copy is restored. It might as well be the one right folder among peers that were rebuilt from wrong ones.
+    #[test]
+    fn a_snapshot_that_is_older_than_three_replaced_disks_stays_out_until_it_is_emptied() {
+        check_calm_runs(5, |run| {
+            run.make_history()?;
+            let servers = run.some_servers(4);
+            let earlier = run.world.drive(servers[0]).disk.snapshot();
+            let append = run.workload.append(run.workload.shared[0]);
+            run.probe(run.tasks[0].node, append, Service::DELAYED)?;
+            let copy = run.swap(vec![(servers[0], earlier)]);
+            run.pass(SETTLING)?;
+            run.run_bursts()?;
+            for &server in &servers[1..] {
+                run.swap(vec![(server, Snapshot::default())]);
+                run.check_nobody_has_lost_data().map_err(|why| format!("the test is wrong: {why}"))?;
+            }
+            run.swap(copy);
+            run.pass(SETTLING)?;
+            if run.world.server(servers[0]).health().loss != Some(Loss::Diverged) {
+                return Err("a folder that may be the right one has been overwritten".into());
+            }
+            let append = run.workload.append(run.workload.shared[0]);
+            run.probe(run.tasks[0].node, append, Service::DELAYED)?;
+            run.swap(vec![(servers[0], Snapshot::default())]);
+            run.check_nobody_has_lost_data()
+        });
     }
 }

@@ -14,8 +14,6 @@ mod divergence;
 mod first_readers;
 #[cfg(test)]
 mod flood;
-#[cfg(test)]
-mod known_faults;
 mod lease_costs;
 mod lease_faults;
 mod lock_queue;

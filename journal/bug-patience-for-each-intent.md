@@ -7,6 +7,9 @@
 **The fix.** The client finishes such an attempt as anybody may, once the sets that it involves can be written. It does the same if its resolves have failed. And the leader notes when it first saw each
 intent while an operation was held up, so that patience runs once for all of them and for all callers. The note is not stored, and no wall clock has a say. The resolve of an abandoned intent is no longer deferred, which cost 0.2 s for each.
 
+A first version spun: a call that met a slow attempt of its own client, which it may not abort, was refused at once again and again. It now waits for that attempt in the client.
+
 **The cost.** A live transaction that stands for over a second is aborted by the next call that meets it, where that call would first have waited a second of its own.
 
-**The tests.** `a_call_waits_once_for_all_the_intents_that_were_abandoned_together` and `a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over`.
+**The tests.** `a_call_waits_once_for_all_the_intents_that_were_abandoned_together`. `a_client_finishes_its_own_attempt_as_soon_as_the_outage_is_over` runs the client's part,
+but also passes without it, since garbage collection is as quick in that scene.

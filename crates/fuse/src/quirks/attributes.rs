@@ -238,7 +238,7 @@ impl KernelAttrs {
         self.sizes.note_reader(node, thread);
         let must_lower = is_for_open_file && size_max > attrs.size;
         // A raise makes the kernel discard the reply, and a permission check would then use an older one.
-        let is_worth_a_raise = || self.pages.are_used(node) || !must_lower && !is_permission_check();
+        let is_worth_a_raise = || self.pages.need_raises(node) || !must_lower && !is_permission_check();
         if self.sizes.may_be_below(node, attrs.size) && is_worth_a_raise() {
             self.sizes.raise(node, attrs.size).await;
         }
@@ -454,9 +454,7 @@ impl KernelAttrs {
         let attr = if self.sizes.would_lower(node, attrs.size, began) {
             let _guard = self.sizes.lock_exclusive(node).await;
             self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began)
-        } else if self.pages.are_used(node) && self.sizes.may_be_below(node, attrs.size) {
-            // If the kernel took a larger size from the reply, it would zero the rest of that page in place, at a moment
-            // when the page may be newer than the reply.
+        } else if self.pages.need_raises(node) && self.sizes.may_be_below(node, attrs.size) {
             let _guard = self.sizes.lock_shared(node).await;
             let attr = self.note_reply(node, inode, &self.client.stat(inode).await.unwrap_or(attrs), began);
             self.sizes.raise(node, attr.size).await;

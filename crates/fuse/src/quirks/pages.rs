@@ -130,6 +130,12 @@ impl Pages {
         self.with(node, |file| file.mappers > 0) == Some(true)
     }
 
+    /// Whether the kernel must get a larger size by a raise. From a reply it would zero the rest of that page in place, and
+    /// by then the page may have been read, for the first time or again, with newer bytes.
+    pub(super) fn need_raises(&self, node: INodeNo) -> bool {
+        self.are_used(node) || self.may_have_stores(node)
+    }
+
     /// Whether the kernel has ever read the node through its page cache.
     pub(super) fn are_used(&self, node: INodeNo) -> bool {
         self.with(node, |file| file.read_at.is_some()) == Some(true)

@@ -122,8 +122,7 @@ impl Sizes {
         let mut files = self.files.lock();
         let told = files.entry(node).or_insert_with(|| Told::new(size));
         told.note(size);
-        // For a file that has cached pages, or could be mapped at any moment, a larger size counts only once it has been raised.
-        let needs_raise = self.pages.are_used(node) || self.pages.may_have_stores(node);
+        let needs_raise = self.pages.need_raises(node);
         if told.risen_at.is_none_or(|at| at <= began) && (size < told.likely || !needs_raise) {
             told.likely = size;
         }

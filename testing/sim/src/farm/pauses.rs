@@ -44,7 +44,7 @@ fn a_file_that_is_opened_behind_a_slow_write_outlives_its_name() {
     farm.world.network.limit_uplink(mounts[0], 125_000);
     let _write =
         farm.begin(mounts[0], async move |client| client.write(large, 0, vec![1; 1_000_000].into()).await);
-    farm.pass(SECOND);
+    farm.pass(PROMPT);
     let _open = farm.client(mounts[0]).open(file);
     farm.unlink_file(mounts[1]);
     farm.pass(30 * SECOND);
@@ -63,8 +63,13 @@ fn keeps_file_and_lock(seed: u64, nodes: Option<Range<NodeId>>, pause: Duration)
     farm.pass_some_of(10 * SECOND);
     let nodes = nodes.unwrap_or(mounts[0]..mounts[0] + 1);
     nodes.clone().for_each(|node| farm.world.pause(node));
+    // What the mount has sent to paused servers meanwhile reaches them only at its next retransmission.
+    let to_servers = Vec::from_iter(nodes.clone().map(|node| (mounts[0], node)));
+    farm.world.network.block(&to_servers);
     farm.pass(pause);
     nodes.for_each(|node| farm.world.resume(node));
+    farm.pass(SECOND);
+    farm.world.network.unblock(&to_servers);
     farm.pass(10 * SECOND);
     assert_eq!(farm.read_line(mounts[0], file), LINE, "seed {seed}");
     assert!(!farm.try_lock(mounts[1], file), "seed {seed}");
@@ -84,7 +89,7 @@ fn a_mount_that_waits_out_a_pause_of_all_servers_keeps_its_open_file_and_its_loc
 /// Such a file never leaves the queue of garbage collection, whose grace period must not add to the lease.
 #[test]
 fn a_dead_mount_soon_loses_its_lock_on_a_file_that_keeps_changing() {
-    for seed in 0..10 {
+    for seed in 0..30 {
         let mut farm = Farm::new(seed);
         let (file, mounts) = (farm.make_file(), farm.mounts(2));
         let _open = farm.client(mounts[0]).open(file);

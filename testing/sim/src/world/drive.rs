@@ -36,6 +36,8 @@ pub(crate) struct Drive {
     /// A job usually takes less than this.
     micros: u64,
     slowness: Duration,
+    /// What a sync takes on top of that.
+    sync_slowness: Duration,
     jobs: Agenda<Stage>,
     backup: Snapshot,
     /// What it has really synced, if it is one that lies.
@@ -55,6 +57,7 @@ impl Drive {
             rng,
             micros,
             slowness: Duration::ZERO,
+            sync_slowness: Duration::ZERO,
             jobs: Agenda::new(),
             backup: Snapshot::default(),
             truth: lies.then(Snapshot::default),
@@ -66,6 +69,12 @@ impl Drive {
 
     pub(crate) fn slow_down(&mut self, by: Duration) {
         self.slowness = by;
+    }
+
+    /// Reads stay quick, as they do when the page cache answers them.
+    #[cfg(test)]
+    pub(crate) fn slow_down_syncs(&mut self, by: Duration) {
+        self.sync_slowness = by;
     }
 
     pub(crate) fn fail_syncs(&mut self) {
@@ -97,7 +106,8 @@ impl Drive {
 
     pub(super) fn submit(&mut self, job: Job, now: Duration) {
         let time = self.rng.micros(self.micros / 8..self.micros) + self.slowness;
-        self.jobs.book(now + time, Stage::Queued(job));
+        let sync = if job.queue() == JobQueue::Syncs { self.sync_slowness } else { Duration::ZERO };
+        self.jobs.book(now + time + sync, Stage::Queued(job));
     }
 
     pub(super) fn next_time(&self) -> Duration {

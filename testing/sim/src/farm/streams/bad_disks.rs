@@ -95,7 +95,7 @@ fn one_full_disk_holds_no_create_up() {
 #[test]
 fn one_slow_or_hung_disk_holds_no_create_up() {
     for (server, sync) in (0..SET_SIZE).zip([2 * SECOND, 1000 * SECOND].into_iter().cycle()) {
-        no_create_is_held_up(|farm| farm.world.drive(server).slow_down(sync));
+        no_create_is_held_up(|farm| farm.world.drive(server).slow_down_syncs(sync));
     }
 }
 

@@ -60,33 +60,33 @@ fn the_rest_of_a_write_does_not_keep_its_whole_buffer() {
     }
 }
 
-/// Each file always has a write waiting, and has less than one inode may cache.
+/// Each file has two writers, so one of them is always waiting. It has less than one inode may cache.
 #[test]
 fn files_that_are_always_busy_share_the_cache() {
     let (mut farm, buffers) = (Farm::new(1), Buffers::default());
-    let (files, mount) = (farm.make_large_files(16, 0), farm.mounts(1)[0]);
+    let (files, mount) = (farm.make_large_files(20, 0), farm.mounts(1)[0]);
     let write = |file| {
         let buffers = buffers.clone();
         farm.begin(mount, async move |client| {
-            for _ in 0..10 {
+            for _ in 0..5 {
                 client.append(file, buffers.make(MIB)).await?;
             }
             Ok(())
         })
     };
-    let (mut writers, mut most) = (Vec::from_iter(files.into_iter().map(write)), 0);
+    let (mut writers, mut most) = (Vec::from_iter(files.repeat(2).into_iter().map(write)), 0);
     while !writers.is_empty() {
         farm.pass(MILLISECOND);
         writers.retain(|writer| writer.times().next().is_none());
         most = most.max(buffers.held());
     }
-    assert!(most < 112 * MIB, "{most} bytes were held, with a cache of 64 MiB and 16 MiB being written");
+    assert!(most < 128 * MIB, "{most} bytes were held, with a cache of 64 MiB and 40 MiB being written");
 }
 
-/// The truncation needs ten fetches to count the file's stripes, and the readers fill the cache sooner than that.
+/// The truncation needs forty fetches to count the file's stripes, and the readers fill the cache sooner than that.
 #[test]
 fn readers_do_not_starve_the_truncation_of_a_sparse_file() {
-    const EXTENTS: usize = 20_000;
+    const EXTENTS: usize = 80_000;
     let mut farm = Farm::new(1);
     let (file, mount) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
     farm.call(mount, async move |client| {
@@ -104,8 +104,8 @@ fn readers_do_not_starve_the_truncation_of_a_sparse_file() {
         async move { client.read(file, offset as u64, MIB).await }
     };
     let _readers = Vec::from_iter((0..12).map(|_| farm.repeat(mount, MILLISECOND / 10, read.clone())));
-    let truncate = farm.begin(mount, async move |client| client.set_attrs(file, truncation(0)).await);
-    let limit = farm.world.now() + SECOND / 5;
+    let truncate = farm.begin(mount, async move |client| client.set_attrs(file, truncation(MIB)).await);
+    let limit = farm.world.now() + SECOND / 2;
     while truncate.times().next().is_none() {
         assert!(farm.world.step(limit), "the truncation is still waiting");
     }

@@ -6,7 +6,7 @@
 filled only a gap, and shedding all cut runs in that way. Keys, metadata and the map of a sparse file's holes were not counted at all. And busy inodes, which cannot be forgotten, had 16 MiB each however many they were.
 
 **Fix.** What is cut off a run stays counted as slack. Once there is more slack than data, each run is copied to a buffer of its own. A fetch that fills only a gap is copied at once. The rest is
-counted, and busy inodes that fill the cache by themselves share it equally.
+counted, and busy inodes that fill the cache by themselves share it equally. Shedding had also kept the first 8 MiB of a file that nobody read, as if it were read-ahead.
 
 **Cost.** At most one more copy of each byte that is overwritten.
 

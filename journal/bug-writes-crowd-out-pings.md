@@ -13,7 +13,10 @@ unsent the transport dropped the connection, and the recoveries that followed fi
 - A server counts every request as a sign of life.
 - No limit helps if one entry alone takes longer than the timeouts. So the transport tells the server of a request that is arriving slowly, and the server tells the client.
 
-**Cost.** One new reply. A mount has at most 16 MiB of large writes under way to a set, and only one until the first has been timed. The effect on throughput was not measured.
+**Cost.** One new reply. A mount has at most 16 MiB of large writes under way to a set, and only one until the first has been timed. The effect on a fast link was not measured.
 A home spends no credit on the writes that it runs for others. Those are limited by their own mounts' credit and windows.
+
+With the [ring](bug-large-entry-on-three-servers.md), 600 writers on 1 Gbit/s wrote 47 MB/s with no error and no lost session. On a real link of 1 Mbit/s the open file and the lock held, but one of two writes of 1020 KiB
+still got `EIO`. That was not traced.
 
 **Tests.** `farm/streams/writers.rs` in the simulator, which has gained slow uplinks.

@@ -155,7 +155,7 @@ impl Fetches {
         *streak = if goes_on { streak.start } else { bytes.start }..bytes.end;
         if (streak.start < bytes.start || bytes.start == 0) && !source.grants.is_some_and(Grants::is_recalled)
         {
-            let reach = (streak.end.saturating_sub(streak.start).saturating_mul(8)).min(READ_AHEAD_MAX);
+            let reach = reach_of(streak);
             // The end is rounded down to a whole step, so that small reads do not make small fetches.
             let step = (reach / 2).next_power_of_two().min(FETCH_STRIPES * STRIPE as u64);
             let end = (bytes.end.saturating_add(reach) / step * step).min(cache.metadata.length);
@@ -309,7 +309,7 @@ impl Fetches {
             Awaits::Write => for_calls + cache.allocation_bytes(),
         };
         if cache.bytes() > limit + allowance {
-            let ahead = stripes_of(self.streak.end..self.streak.end.saturating_add(READ_AHEAD_MAX));
+            let ahead = stripes_of(self.streak.end..self.streak.end.saturating_add(reach_of(&self.streak)));
             cache.shed(ahead, awaits == Awaits::Write);
             // A fetch of an older version would now fill gaps that this client's own writes used to cover.
             self.under_way.retain(|fetch| fetch.at == cache.version);
@@ -425,6 +425,11 @@ impl Fetch {
             }),
         }
     }
+}
+
+/// How far to read ahead of a reader that has read `streak` in sequence.
+fn reach_of(streak: &Range<u64>) -> u64 {
+    streak.end.saturating_sub(streak.start).saturating_mul(8).min(READ_AHEAD_MAX)
 }
 
 /// Whether a read of an object that is `length` long is large, or likely to be the first of many.

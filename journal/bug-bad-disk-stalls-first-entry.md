@@ -7,6 +7,8 @@
 **Fix.** A writer with five grants waits up to `GRANTS_GRACE` for the sixth. It does not wait for a server that is down, full, or over twice as slow as each of the others. That server is the one to do without, and a lock
 that goes round forty writers would otherwise wait for it forty times.
 
+At first a writer also waited while the lock was contended. A rival often has the sixth grant then, and readers with false tickets got about three times as many calls in between the writes (seeds 378 and 683). Now such a writer waits only if one of its five is known to limp.
+
 **Cost.** A write lock takes as long as the slowest of six healthy servers, instead of the second slowest. That is at most 50 ms more on a set that is not overloaded.
 
 **Tests.** `one_full_disk_holds_no_create_up` and `one_slow_or_hung_disk_holds_no_create_up`, in the simulator.

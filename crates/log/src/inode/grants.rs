@@ -187,14 +187,18 @@ impl Grants {
 
     /// Whether a writer with five grants should wait a moment for the last. A log entry can commit only on servers that had
     /// granted when it was sent, and one of the five may have a disk that is slow, hung or full.
+    ///
+    /// If others wait for the lock, one of them may have the sixth grant. It is then awaited only if one of the five is
+    /// known to limp.
     pub(super) fn expects_sixth(&self, cx: &Context) -> bool {
+        if self.mode() != Mode::Exclusive || self.held().count() != WRITE_QUORUM {
+            return false;
+        }
+        let is_limping = |slot| cx.sessions.is_limping(self.inode.set().server(slot));
         let is_expected = |slot| {
-            let server = self.inode.set().server(slot);
-            self.get(slot).is_none() && cx.sessions[server].is_answering() && !cx.sessions.is_limping(server)
+            self.get(slot).is_none() && cx.session(self.inode, slot).is_answering() && !is_limping(slot)
         };
-        self.mode() == Mode::Exclusive
-            && self.held().count() == WRITE_QUORUM
-            && (0..SET_SIZE).any(is_expected)
+        (0..SET_SIZE).any(is_expected) && (!self.is_recalled() || (0..SET_SIZE).any(is_limping))
     }
 
     pub(super) fn is_recalled(&self) -> bool {

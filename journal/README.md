@@ -199,3 +199,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-salvage-undoes-a-saved-write](bug-salvage-undoes-a-saved-write.md) | A write that two lost disks left on three servers was dropped by the next recovery |
 | [bug-repaired-store-called-diverged](bug-repaired-store-called-diverged.md) | A late witness left a set read-only, with one other server down or after a restart |
 | [bug-mounts-read-older-bytes](bug-mounts-read-older-bytes.md) | Mounts now notice disks that have gone back; and the proof of what nobody can notice |
+| [bug-recovery-while-connecting](bug-recovery-while-connecting.md) | A new client began a recovery before all its connections were up |

@@ -414,7 +414,10 @@ impl Asking {
             let offers = std::mem::take(&mut self.offers);
             return Some(Progress::Agreed { version, metadata, offers, is_committed, servers_know });
         }
-        let all_in = grants.answering(cx).count() == SET_SIZE - cx.sessions.down(inode.set()).len();
+        // A server that this client has only just called counts as down, but is about to grant.
+        let down = cx.sessions.down(inode.set());
+        let all_in = grants.answering(cx).count() == SET_SIZE - down.len()
+            && !down.iter().any(|&server| cx.sessions.is_expected(server, cx.now));
         (all_in || !may_wait).then_some(Progress::Disagreed(grants.mode()))
     }
 

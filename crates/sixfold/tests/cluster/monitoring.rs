@@ -73,8 +73,10 @@ fn every_dashboard_query_has_data_and_lost_servers_raise_alerts() {
     let prometheus = Prometheus::start(&cluster);
     let await_data = |query: &str| {
         eventually(&format!("{query} has data"), || {
-            // A new file each time, for the lock of a hot one would stay with its home.
-            let name = fastrand::u64(..).to_string();
+            // The maker of a directory takes its lock at any pace, and must hand it off. A file's only if creates are frequent.
+            let dir = fastrand::u64(..).to_string();
+            let name = format!("{dir}/file");
+            fs::create_dir(cluster.path(0, &dir)).unwrap();
             fs::write(cluster.path(0, &name), "work").unwrap();
             fs::read(cluster.path(1, &name)).unwrap();
             prometheus.has_data(query)

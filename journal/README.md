@@ -200,3 +200,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-repaired-store-called-diverged](bug-repaired-store-called-diverged.md) | A late witness left a set read-only, with one other server down or after a restart |
 | [bug-mounts-read-older-bytes](bug-mounts-read-older-bytes.md) | Mounts now notice disks that have gone back; and the proof of what nobody can notice |
 | [bug-recovery-while-connecting](bug-recovery-while-connecting.md) | A new client began a recovery before all its connections were up |
+| [bug-sound-inode-called-ruined](bug-sound-inode-called-ruined.md) | Full disks or broken links made a rebuild give up on a sound file |

@@ -10,3 +10,6 @@ overwrites an entry that has been applied with something older. The buffer now h
 **The cost.** None. The same entries are applied, only sooner.
 
 **The test.** `a_file_heals_under_steady_scattered_writes`.
+
+**Tried against the fix.** `a_copy_that_is_repaired_under_writes_and_faults_equals_the_others` repairs a file under writes, holes, truncations and changes of attributes, while writers die and the repairing
+server loses power. It then compares the items, and reads the data through the repaired fragments. 300 seeds found no difference.

@@ -15,3 +15,5 @@ old store may not finish healing until one returns.
 
 **The tests.** `a_directory_stays_removed_while_all_six_disks_go_back_in_turn`, `backups_from_any_moment_leave_the_tree_sound_when_restored_in_turn`, and the flaws `QuarantineAsPartial` and
 `TrustOnePeer` of the model `lives`.
+
+**Tried against the fix.** 400 seeds of restores amid other faults, with living files in the tree, wrote no living inode off and brought no deleted one back.

@@ -9,7 +9,8 @@ file of the set refused writes.
 partial, so that it never votes with it. `status` calls the set damaged, and names the inode. Repair keeps trying, so the inode heals if it ever can.
 
 **What is left.** A rebuild beside a ruined inode needs all five peers for those 20 s, because a missing one may have the fourth fragment. A server that has a commit which three intact peers lack still
-disputes it, as it must if those peers have gone back unnoticed. That no longer keeps it from catching up with the rest, but `heal` waits for it. `status` names that inode too, and its advice, to give the server an empty folder, ends the dispute. No command removes a ruined inode.
+disputes it, as it must if those peers have gone back unnoticed. That no longer keeps it from catching up with the rest, but `heal` waits for it. `status` names that inode too, and its advice, to give the server an empty folder, ends the dispute. So does a salvage. Nothing ends it unasked, because no server can tell the two cases apart;
+`a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself` shows the wait. The first form of this fix [took sound inodes for ruined](bug-sound-inode-called-ruined.md).
 
 **The cost.** Two more fields in a server's health.
 

@@ -14,3 +14,6 @@ because that needs a way to tell lives apart on stores that have forgotten the f
 **The cost.** None. A recovery is saved.
 
 **The tests.** `a_file_that_was_created_and_written_is_not_deleted_by_an_older_tombstone`, and the flaws `RecoverBlankLogs` and `RetryBirth` of the model `lives`.
+
+**Tried against the fix.** `no_acknowledged_create_is_undone_while_disks_go_back_amid_other_faults` creates files while four disks go back or are replaced in turn, with crashes, pauses and partitions during each
+catch-up. In 400 seeds no recovery deleted a file whose create had been acknowledged.

@@ -125,6 +125,8 @@ pub struct Inspected {
     pub absent: Vec<ClientId>,
     /// The advisory locks whose clients have told the server that they no longer hold them.
     pub given_up: Vec<AdvisoryLockId>,
+    /// The server has no room for a log entry, or cannot reach a peer. A recovery may fail for that alone.
+    pub is_impaired: bool,
 }
 
 impl Inspected {
@@ -183,6 +185,11 @@ impl Health {
             && self.loss.is_none()
             && self.finished_pass > 0
             && self.behind == 0
+    }
+
+    /// Whether it has any trouble that a salvage could end.
+    pub fn may_need_salvage(&self) -> bool {
+        self.loss.is_some() || self.disputed + self.ruined > 0
     }
 }
 

@@ -272,8 +272,9 @@ pub const ANTI_ENTROPY_POLL: Duration = millis(100);
 pub const SYNC_POLL: Duration = millis(1);
 /// How often quarantined copies are checked.
 pub const QUARANTINE_POLL: Duration = secs(1);
-/// An inode counts as ruined once its repair has failed for this long, although all six servers are there.
-pub const RUINED_AFTER: Duration = secs(20);
+/// An inode counts as ruined once its repair has failed for this many of garbage collection's grace periods, although no
+/// server is missing or impaired. That is 20 s in an idle set.
+pub const RUINED_AFTER_GRACE_PERIODS: u32 = 8;
 /// The pause after a repair that failed.
 pub const REPAIR_RETRY_AFTER: Duration = millis(100);
 /// The pause after each batch of tombstones, which leaves the servers time for their clients.

@@ -191,6 +191,10 @@ impl Peering {
         self.count_intact_in_reach() == SET_SIZE - 1
     }
 
+    pub(crate) fn are_all_peers_in_reach(&self) -> bool {
+        self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
+    }
+
     /// Whether a full disk may be rid of what is kept aside. With one server down, the set cannot write without this one.
     /// So four intact peers are enough, if no store at all is known to have lost data.
     pub(crate) fn may_free_what_is_aside(&self) -> bool {
@@ -434,7 +438,7 @@ impl Peering {
             let rebuilds = peer.greeting.as_ref().map(|greeting| greeting.superblock.history.rebuilds());
             peer.is_intact() && rebuilds == Some(remembered.rebuilds())
         };
-        self.peers.iter().filter(|peer| peer.is_reachable).count() == SET_SIZE - 1
+        self.are_all_peers_in_reach()
             && self.losses() <= SET_SIZE - READ_QUORUM
             && self.peers.iter().zip(&self.superblock.peers).filter(is_as_remembered).count() >= WITNESSES_MIN
     }

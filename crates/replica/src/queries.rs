@@ -82,6 +82,7 @@ pub(crate) fn inspect(cx: &mut Context, inode: InodeId) -> Result<Inspected> {
             .collect(),
         given_up: locks.iter().copied().filter(|&lock| cx.sessions.has_given_up(lock)).collect(),
         locks,
+        is_impaired: !(cx.store.has_room() && cx.peering.are_all_peers_in_reach()),
     })
 }
 

@@ -78,7 +78,7 @@ pub(crate) fn begin(args: &Args, survey: &Survey, deadline: Instant) -> Result<B
     let Some(id) = args.salvage.map(SetId) else { return Ok(Begun::default()) };
     ensure!(survey.sets().any(|set| set == id), "the volume has no set {id}");
     let set = Set { survey, id };
-    if !set.health()?.iter().any(|health| health.loss.is_some() || health.disputed > 0) {
+    if !set.health()?.iter().any(Health::may_need_salvage) {
         eprintln!("No server of set {id} has lost data, so there is nothing to salvage.");
         return Ok(Begun::default());
     }

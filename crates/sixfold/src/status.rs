@@ -195,7 +195,8 @@ impl Set {
         if !self.servers_that(|health| health.ruined > 0).is_empty() {
             advice.push(format!(
                 "restore the files of set {id} that are beyond repair under new names. Their copies disagree, which a \
-                 faulty client can cause. No other file is affected."
+                 faulty client can cause. No other file is affected. `sixfold heal --salvage {id}` says what it could \
+                 keep of them, and asks."
             ));
         }
         advice

@@ -18,6 +18,7 @@ use sixfold_fs::{Client, Locking, NewInode, Rename};
 use sixfold_protocol::access::Role;
 
 use crate::Verdict;
+use crate::farm::on_cases;
 use crate::fault::some_of_set;
 use crate::hostile::{Attacker, Forge};
 use crate::plan::{Plan, Scenario};
@@ -118,7 +119,5 @@ fn replace_disks(seed: u64) -> Verdict {
 
 #[test]
 fn replaced_disks_catch_up_beside_whatever_a_hostile_writer_has_stored() {
-    let failure = |seed| Some((seed, replace_disks(seed).err()?));
-    let failures: Vec<_> = (0..30).into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{failures:#?}");
+    on_cases(30, replace_disks);
 }

@@ -143,6 +143,7 @@ fn inspected<P: Payloads>(
         locks: _,
         absent: _,
         given_up: _,
+        is_impaired: _,
     }: &Inspected,
 ) -> Checked {
     recovery_entry_metadata.iter().chain([committed]).try_for_each(|shown| metadata::<P>(shown).map(drop))

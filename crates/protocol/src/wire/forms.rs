@@ -128,7 +128,7 @@ forms! {
     struct Inspected for query::Inspected {
         0 replica_state: ReplicaState, 1 voter: Option<BootId>, 2 metadata: Metadata,
         3 recovery_entry_metadata: Option<Metadata>, 4 referenced: bool, 5 absent: Vec<ClientId>,
-        6 given_up: Vec<AdvisoryLockId>, 7 locks: Vec<AdvisoryLockId>, 8 report_lag: Duration,
+        6 given_up: Vec<AdvisoryLockId>, 7 locks: Vec<AdvisoryLockId>, 8 report_lag: Duration, 9 is_impaired: bool,
     }
     struct Health for query::Health {
         0 participation: Participation, 1 loss: Option<Loss>, 2 finished_pass: u64, 3 behind: u64,

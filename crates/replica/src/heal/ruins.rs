@@ -3,12 +3,14 @@
 //! A faulty writer can **ruin** an inode, for instance by telling three servers that an entry is committed. If a pass waited
 //! for such an inode, a replaced disk would never catch up, and the next replacement would stop the whole set. But a pass
 //! that gave up too soon would call a store healed that still lacks a saved write. So an inode counts as ruined only if it
-//! has kept failing while all five peers were intact, answered, and committed nothing new.
+//! has kept failing while nothing else could explain that: all five peers were intact and answered, all six servers had
+//! room and reached each other, and no writer or garbage collection was still within its time.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sixfold_protocol::entry::ReplicaState;
-use sixfold_protocol::timing::RUINED_AFTER;
+use sixfold_protocol::timing::{RUINED_AFTER_GRACE_PERIODS, SLOW_ENTRY_MAX};
 use sixfold_protocol::{DATA_FRAGMENTS, InodeId, Instant, SET_SIZE, Version};
 use sixfold_store::WalRecord;
 
@@ -43,13 +45,13 @@ impl Ruins {
     }
 
     /// Returns whether the inode counts as ruined now.
-    fn note_failure(&mut self, inode: InodeId, committed: Version, now: Instant) -> bool {
+    fn note_failure(&mut self, inode: InodeId, committed: Version, now: Instant, patience: Duration) -> bool {
         let new = || Suspect { committed, since: now, is_ruined: false, has_failed_again: true };
         let suspect = self.0.entry(inode).or_insert_with(new);
         if suspect.committed != committed {
             *suspect = new();
         }
-        let is_ruined = now - suspect.since >= RUINED_AFTER;
+        let is_ruined = suspect.is_ruined || now - suspect.since >= patience;
         if is_ruined && !suspect.is_ruined {
             tracing::error!(%inode, "the copies of this inode cannot be made to agree; healing goes on without it");
         }
@@ -57,7 +59,7 @@ impl Ruins {
         is_ruined
     }
 
-    /// A failure that a missing peer may explain starts a suspect's time again. Returns whether the inode is known to be ruined.
+    /// A failure that a missing or impaired server may explain starts a suspect's time again. Returns whether the inode is known to be ruined.
     fn note_excuse(&mut self, inode: InodeId) -> bool {
         let Some(suspect) = self.0.remove(&inode).filter(|suspect| suspect.is_ruined) else { return false };
         self.0.insert(inode, Suspect { has_failed_again: true, ..suspect });
@@ -73,15 +75,20 @@ impl Healer {
             if are_all_intact { self.inspect(&[inode], |_| false).await.concat() } else { Vec::new() };
         let committed = whole(&views).map(|(_, view)| view.replica_state.committed).max().unwrap_or_default();
         let is_unsettled = matches!(reason, RetryReason::Unsettled);
+        // Garbage collection leaves a prepared entry to a slow writer at first.
+        let patience = self.peers.grace_period() * RUINED_AFTER_GRACE_PERIODS
+            + if is_unsettled { SLOW_ENTRY_MAX } else { Duration::ZERO };
+        let are_peers_sound = views.iter().filter(|(_, view)| !view.is_impaired).count() == SET_SIZE - 1;
         let is_ruined = self.with_local(|local| {
-            let (now, are_all_heard) = (local.now(), views.len() == SET_SIZE - 1);
-            let is_ruined = if !(are_all_heard && local.peering().are_all_peers_intact()) {
-                local.backlog().ruins().note_excuse(inode)
-            } else if is_unsettled || !can_supply(&views, committed) {
-                local.backlog().ruins().note_failure(inode, committed, now)
-            } else {
-                false
-            };
+            let now = local.now();
+            let is_ruined =
+                if !(are_peers_sound && local.peering().are_all_peers_intact() && local.store().has_room()) {
+                    local.backlog().ruins().note_excuse(inode)
+                } else if is_unsettled || !can_supply(&views, committed) {
+                    local.backlog().ruins().note_failure(inode, committed, now, patience)
+                } else {
+                    false
+                };
             // Once the store is intact again, its copy or its lack of one would count.
             let may_lack_commit = is_ruined && !is_unsettled && local.peering().loss().is_some();
             if may_lack_commit && !local.copy(inode)?.replica_state.partial {

@@ -161,6 +161,7 @@ impl Rig {
             locks: Vec::new(),
             absent: Vec::new(),
             given_up: Vec::new(),
+            is_impaired: false,
         };
         self.answer(peer, |query| {
             (*query == Query::Inspect(vec![inode])).then(|| Answer::Inspected(vec![copy.clone()]))

@@ -176,6 +176,7 @@ mod tests {
                 locks: vec![],
                 absent: vec![],
                 given_up: vec![],
+                is_impaired: false,
             };
             census.copies.insert(inode, vec![copy; SET_SIZE]);
         }

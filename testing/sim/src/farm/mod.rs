@@ -11,6 +11,7 @@ mod rebuilds;
 mod recalls;
 mod recoveries;
 mod refusals;
+mod repairs;
 mod rollbacks;
 mod streams;
 
@@ -58,7 +59,7 @@ fn slowest<'a>(programs: impl IntoIterator<Item = &'a Program>) -> Duration {
 }
 
 /// Runs so many cases, which are mostly seeds, and panics if any fails.
-fn on_cases(count: u64, run: impl Fn(u64) -> Verdict + Sync) {
+pub(crate) fn on_cases(count: u64, run: impl Fn(u64) -> Verdict + Sync) {
     let failure = |case| Some(format!("case {case}: {}", run(case).err()?));
     let failures: Vec<_> = (0..count).into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} of {count} failed: {failures:#?}", failures.len());
@@ -102,6 +103,11 @@ impl Farm {
         let node = self.world.add_node(None, Locking::Home);
         self.client(node).connect(InodeId::ROOT.set());
         node
+    }
+
+    /// A new client that may look into the servers. Those that come after the plan's own clients may.
+    fn admin(&mut self) -> NodeId {
+        self.mounts(self.world.workers() + 1).pop().expect("there is at least one")
     }
 
     fn mounts(&mut self, count: usize) -> Vec<NodeId> {

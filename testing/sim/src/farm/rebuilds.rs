@@ -7,13 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use sixfold_fs::inode::{Attrs, InodeState, Kind, Life};
 use sixfold_fs::ops::SetAttrs;
-use sixfold_fs::{Client, Locking};
+use sixfold_fs::{Client, Error, Locking};
 use sixfold_protocol::access::Role;
 use sixfold_protocol::message::Participation;
+use sixfold_protocol::query::{Answer, Query};
+use sixfold_protocol::salvage::{Plan, Step};
 use sixfold_protocol::{InodeId, SET_SIZE, SetId, WallTime};
 
 use super::{Farm, LINE, MILLISECOND, SECOND, both_ways, create, on_cases, outcome};
-use crate::world::{Damage, Stop};
+use crate::world::{Damage, NodeId, Stop, World};
 
 /// A mount that fills a directory locks its next inode id ahead. If the first grants include that of a store which is being rebuilt, it
 /// must not recover that blank inode. The servers would delete it, and erase their tombstones one by one. The mount's next create would
@@ -86,6 +88,32 @@ impl Farm {
         let state = InodeState { life: Life::Alive(attrs), ..InodeState::default() };
         self.world.attack_with(Role::Client, |attacker, _| attacker.plant(ruined(), term, slots, &state));
     }
+
+    /// A store's reserve is a share of its disk's size, so a disk must hold some data before it can be made full.
+    fn write_16_mib(&mut self, writer: NodeId, file: InodeId) {
+        for offset in (0..16).map(|mib| mib << 20) {
+            self.call(writer, async move |client| client.write(file, offset, vec![1; 1 << 20].into()).await);
+        }
+        self.pass(10 * SECOND);
+    }
+
+    /// What `sixfold heal --salvage` asks of the servers if all their folders are right.
+    fn salvage(&mut self) {
+        let admin = self.admin();
+        let ask = |farm: &mut Self, slot: usize, query| {
+            farm.call(admin, async move |client| Ok(client.ask(SetId(0).server(slot), query).await)).0
+        };
+        let greetings = std::array::from_fn(|slot| match ask(self, slot, Query::Superblock) {
+            Ok(Answer::Greeting(greeting)) => *greeting,
+            other => panic!("{other:?}"),
+        });
+        let plan = Plan::for_right_folders(&greetings);
+        for step in [Step::Prepare, Step::Settle, Step::Run] {
+            (0..SET_SIZE)
+                .for_each(|slot| assert_eq!(ask(self, slot, Query::Salvage(step, plan)), Ok(Answer::Done)));
+            self.pass(20 * SECOND);
+        }
+    }
 }
 
 /// While a disk is being replaced, a writer tells three servers that an entry of an inode of its own is committed. Long afterwards
@@ -133,6 +161,46 @@ fn an_old_disk_catches_up_although_it_disputes_a_ruined_inode() {
     );
 }
 
+/// In the first case server 5 disputes the inode, and in the second it cannot copy it.
+#[test]
+fn a_salvage_mends_or_removes_an_inode_whose_commit_too_few_servers_have() {
+    for is_replaced in [false, true] {
+        let mut farm = Farm::new(0);
+        if is_replaced {
+            farm.world.stop(5, Stop::PowerCut);
+            farm.world.drive(5).disk.restore(&Default::default());
+            farm.plant(1, 0..3);
+            farm.pass(SECOND);
+            farm.world.start(5);
+        } else {
+            farm.plant(2, 5..SET_SIZE);
+            farm.plant(1, 0..5);
+        }
+        farm.pass(90 * SECOND);
+        let health = farm.world.server(5).health();
+        assert!(health.beyond_repair == [ruined()] && health.may_need_salvage(), "{health:?}");
+        farm.salvage();
+        farm.pass(60 * SECOND);
+        for health in (0..SET_SIZE).map(|server| farm.world.server(server).health()) {
+            assert!(health.is_in_sync() && health.beyond_repair.is_empty(), "{health:?}");
+        }
+        let writer = farm.mounts(1)[0];
+        let appended = farm.call(writer, async |client| Ok(client.append(ruined(), LINE).await)).0;
+        assert_eq!(appended, if is_replaced { Err(Error::Gone(ruined())) } else { Ok(0) });
+    }
+}
+
+#[test]
+#[ignore = "known issue: known-B7"]
+fn a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself() {
+    let mut farm = Farm::new(0);
+    farm.plant(2, 5..SET_SIZE);
+    farm.plant(1, 0..5);
+    farm.pass(300 * SECOND);
+    let health = farm.world.server(5).health();
+    assert!(health.is_in_sync(), "`sixfold heal` waits for server 5 until an operator acts: {health:?}");
+}
+
 /// With two peers down, a sound file is on too few of the others too.
 #[test]
 fn a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down() {
@@ -150,10 +218,7 @@ fn a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down() {
 fn a_server_that_was_too_full_for_a_truncation_catches_up() {
     let mut farm = Farm::new(0);
     let (file, writer) = (farm.make_file(), farm.mount());
-    for offset in (0..16).map(|mib| mib << 20) {
-        farm.call(writer, async move |client| client.write(file, offset, vec![1; 1 << 20].into()).await);
-    }
-    farm.pass(10 * SECOND);
+    farm.write_16_mib(writer, file);
     farm.world.drive(5).leave_only(100 << 10);
     farm.pass(SECOND);
     let truncation = SetAttrs { size: Some(100), ..SetAttrs::default() };
@@ -195,4 +260,46 @@ fn a_file_heals_under_steady_scattered_writes() {
         let read = farm.call(reader, async move |client| client.read(file, offset(count), 8000).await).0;
         assert!(read == data(count), "write {count} of {end} is lost");
     }
+}
+
+/// Five servers have an acknowledged write, and have not heard that it is committed. One of them gets a new disk, while
+/// an `obstacle` keeps every recovery from settling the write. If the rebuild ended, the write would be on four.
+fn rebuild_waits_for_a_sound_entry(obstacle: fn(&mut World)) {
+    let mut farm = Farm::new(0);
+    let (file, writer) = (farm.make_file(), farm.world.add_node(None, Locking::Eager));
+    farm.write_16_mib(writer, file);
+    farm.world.stop(4, Stop::Crash);
+    farm.pass(SECOND);
+    farm.call(writer, async move |client| client.write(file, 0, LINE).await);
+    [writer, 5].into_iter().for_each(|node| farm.world.stop(node, Stop::PowerCut));
+    farm.world.drive(5).disk.restore(&Default::default());
+    obstacle(&mut farm.world);
+    [4, 5].into_iter().for_each(|server| farm.world.start(server));
+    farm.pass(200 * SECOND);
+    let health = farm.world.server(5).health();
+    assert!(health.ruined == 0 && !health.is_in_sync(), "{health:?}");
+
+    (0..SET_SIZE).for_each(|server| farm.world.drive(server).fix());
+    farm.world.network.unblock(&links_among_five());
+    farm.pass(60 * SECOND);
+    assert!(farm.world.server(5).health().is_in_sync());
+    [0, 1].into_iter().for_each(|server| farm.world.stop(server, Stop::Crash));
+    let reader = farm.mount();
+    assert_eq!(farm.call(reader, async move |client| client.read(file, 0, LINE.len()).await).0, LINE);
+}
+
+fn links_among_five() -> Vec<(NodeId, NodeId)> {
+    both_ways((0..5).flat_map(|one| (0..one).map(move |other| (one, other))))
+}
+
+#[test]
+fn a_rebuild_does_not_take_a_file_for_ruined_while_disks_are_full() {
+    rebuild_waits_for_a_sound_entry(|world| {
+        (0..3).for_each(|server| world.drive(server).leave_only(20 << 10))
+    });
+}
+
+#[test]
+fn a_rebuild_does_not_take_a_file_for_ruined_while_its_peers_are_cut_off_from_each_other() {
+    rebuild_waits_for_a_sound_entry(|world| world.network.block(&links_among_five()));
 }

@@ -418,10 +418,7 @@ impl Run {
 
     fn salvage_if_needed_by(&mut self, choose: impl Fn(&Greetings) -> Plan) -> Verdict {
         self.pass(SETTLING)?;
-        let needs_it = |server| {
-            let health = self.world.server(server).health();
-            health.loss.is_some() || health.disputed > 0
-        };
+        let needs_it = |server| self.world.server(server).health().may_need_salvage();
         if !(0..SET_SIZE).any(needs_it) {
             return Ok(());
         }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rayon::prelude::*;
 use sixfold_fs::inode::Kind;
 use sixfold_fs::{Client, Error, Locking, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
@@ -14,8 +13,9 @@ use super::degraded::{ROOT, SECOND, Scene, new};
 use crate::Verdict;
 use crate::check::Census;
 use crate::dice::Dice;
+use crate::farm::on_cases;
 use crate::fault::{Fault, some_of_set};
-use crate::world::{NodeId, Stop};
+use crate::world::{Damage, NodeId, Stop};
 
 const FAULTS: [Fault; 8] = [
     Fault::TwoDown,
@@ -125,9 +125,58 @@ fn restore_random_backups(seed: u64) -> Verdict {
 
 #[test]
 fn backups_from_any_moment_leave_the_tree_sound_when_restored_in_turn() {
-    let failure = |seed| Some((seed, restore_random_backups(seed).err()?));
-    let failures: Vec<_> = (0..40).into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{failures:#?}");
+    on_cases(40, restore_random_backups);
+}
+
+/// Creates files one after another, and removes some. Returns the rest of those whose creates were acknowledged.
+async fn create_many(client: Client, dir: InodeId, mut rng: Rng) -> Vec<InodeId> {
+    let mut kept = Vec::new();
+    for _ in 0..30 {
+        let name = Bytes::from(rng.u64(..).to_string());
+        match client.create(dir, name.clone(), new(Kind::File)).await {
+            Ok(_) if rng.bool() => _ = client.unlink(dir, name).await,
+            created => kept.extend(created.ok().map(|(file, _)| file)),
+        }
+        client.sleep(rng.millis(1..1500)).await;
+    }
+    kept
+}
+
+/// Disks go back in turn while files are being created, and other faults strike each store as it catches up.
+fn create_amid_restores(seed: u64) -> Verdict {
+    let (mut scene, mut rng) = (Scene::new(seed), Rng::with_seed(!seed).fork());
+    let admin = scene.mount();
+    let dirs = ["p", "q", "r"].map(|name| scene.create(admin, ROOT, name, Kind::Directory));
+    let mut creators = Vec::new();
+    for (dir, locking) in dirs.into_iter().zip([Locking::Home, Locking::Eager, Locking::Eager]) {
+        let (node, rng) = (scene.0.add_node(None, locking), rng.fork());
+        creators.push(scene.start(node, move |client| create_many(client, dir, rng)));
+    }
+    let workers = [Locking::Home, Locking::Eager].map(|locking| scene.0.add_node(None, locking));
+    for server in some_of_set(0, 4, &mut rng) {
+        scene.back_up_amid_faults(&workers, dirs, &mut rng);
+        scene.0.damage(server, rng.pick(&[Damage::Rollback, Damage::Rollback, Damage::Empty]));
+        scene.0.stop(server, Stop::PowerCut);
+        scene.0.start(server);
+        scene.pass(rng.millis(1500..2500));
+        let remedies = rng.pick(&FAULTS).strike(rng.usize(..SET_SIZE), &mut scene.0, &mut rng);
+        scene.pass(rng.millis(1..4000));
+        remedies.into_iter().for_each(|remedy| remedy.apply(&mut scene.0));
+        if !scene.heals(server) {
+            return Err(format!("server {server} has not healed: {:?}", scene.0.server(server).health()));
+        }
+    }
+    scene.pass(30 * SECOND);
+    for file in creators.into_iter().flat_map(|files| scene.wait(files)).collect::<Vec<_>>() {
+        let stat = scene.call(admin, async move |client| client.stat(file).await);
+        stat.map_err(|error| format!("the create of {file} was acknowledged: {error}"))?;
+    }
+    scene.check_tree()
+}
+
+#[test]
+fn no_acknowledged_create_is_undone_while_disks_go_back_amid_other_faults() {
+    on_cases(10, create_amid_restores);
 }
 
 #[test]

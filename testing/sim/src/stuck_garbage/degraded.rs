@@ -52,7 +52,7 @@ impl Scene {
         answered
     }
 
-    fn wait<T>(&mut self, answered: Receiver<T>) -> T {
+    pub(super) fn wait<T>(&mut self, answered: Receiver<T>) -> T {
         let end = self.0.now() + 200 * SECOND;
         loop {
             match answered.try_recv() {
@@ -111,6 +111,10 @@ impl Scene {
         self.0.damage(server, Damage::Rollback);
         self.0.stop(server, Stop::Crash);
         self.0.start(server);
+        self.heals(server)
+    }
+
+    pub(super) fn heals(&mut self, server: NodeId) -> bool {
         (0..600).any(|_| {
             self.pass(SECOND / 10);
             self.0.server(server).health().is_in_sync()

@@ -111,7 +111,7 @@ impl World {
         let lies =
             self.plan.scenario.has(Fault::Ambush) || self.plan.scenario.has(Fault::Forget(Damage::LostSyncs));
         // The clients that come after the workload's also look into the servers.
-        let works = self.nodes() < self.servers() + self.plan.lockings.len();
+        let works = self.nodes() < self.servers() + self.workers();
         let role = host.map_or(if works { Role::Client } else { Role::Admin }, Role::Server);
         self.nodes.push(Node::new(config, role, clock, Drive::new(self.rng.fork(), disk_micros, lies)));
         if let (Scenario::Attack(_), Some(node)) = (&self.plan.scenario, self.nodes.last_mut()) {
@@ -127,6 +127,11 @@ impl World {
 
     pub(crate) fn servers(&self) -> usize {
         self.plan.sets * SET_SIZE
+    }
+
+    /// How many clients the plan's workload has.
+    pub(crate) fn workers(&self) -> usize {
+        self.plan.lockings.len()
     }
 
     pub(crate) fn nodes(&self) -> usize {

@@ -201,3 +201,4 @@ One entry for each bug that a review of 4a7cdd4 found, or that came to light whi
 | [bug-mounts-read-older-bytes](bug-mounts-read-older-bytes.md) | Mounts now notice disks that have gone back; and the proof of what nobody can notice |
 | [bug-recovery-while-connecting](bug-recovery-while-connecting.md) | A new client began a recovery before all its connections were up |
 | [bug-sound-inode-called-ruined](bug-sound-inode-called-ruined.md) | Full disks or broken links made a rebuild give up on a sound file |
+| [bug-late-stat-sees-a-false-size](bug-late-stat-sees-a-false-size.md) | On Linux 7.3, a `stat` that woke late could show a size that the file never had |

@@ -337,6 +337,9 @@ pub const ESTALE_REPEAT_MAX: Duration = secs(5);
 /// How long we wait for a thread that should need only microseconds: a caller of `SETATTR` that `/proc` does not show,
 /// or a raise that such a caller may be holding up.
 pub const THREAD_WAIT_MAX: Duration = millis(400);
+/// For how long after its answer a caller of `stat` is taken to be waiting for a processor. A higher value only makes more
+/// writes read the size.
+pub const CALLER_DELAY_MAX: Duration = secs(60);
 /// How often to check on a thread that is only waiting for a processor.
 pub const THREAD_POLL: Duration = millis(1);
 /// How long the kernel's size is kept from rising after its last page has been dropped. A `splice` that has that page in

@@ -164,7 +164,7 @@ impl Files {
         }
         let write = Write { offset: Some(to.offset), data, drop_set_id: true };
         self.commit(Landing::AtOffset, to.inode, write, caller).await?;
-        self.attrs.note_growth(to.node, end).await;
+        self.attrs.note_growth(to, end, caller.thread).await;
         // A program may have opened and mapped the file meanwhile.
         pages.drop_edges(to.node, to.offset..end).await;
         Ok(length)
@@ -188,7 +188,7 @@ impl Files {
         };
         self.callers.act(caller, async |client| client.allocate(from.inode, allocate.clone()).await).await?;
         if !allocate.keep_size {
-            self.attrs.note_growth(from.node, allocate.bytes.end).await;
+            self.attrs.note_growth(from, allocate.bytes.end, caller.thread).await;
         }
         if allocate.zero {
             self.attrs.pages().drop_edges(from.node, allocate.bytes).await;

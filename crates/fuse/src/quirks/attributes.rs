@@ -415,33 +415,48 @@ impl KernelAttrs {
         self.sizes.note_next_request(node);
     }
 
-    /// Notes a finished write, copy or allocation, after which the kernel extends its size to `end`.
-    pub(crate) async fn note_growth(&self, node: INodeNo, end: u64) {
-        self.sizes.note_written(node, end, end);
+    /// Like `note_written`, for a copy or an allocation.
+    pub(crate) async fn note_growth(self: &Arc<Self>, to: Position, end: u64, thread: u32) {
+        let node = to.node;
+        self.note_written(to, end, end, thread).await;
         if self.pages.are_used(node) && self.sizes.may_be_below(node, end) && self.pages.may_have_stores(node)
         {
             // Otherwise the kernel would zero a page from its old size on, and that page may be read after the reply.
             self.sizes.raise(node, end).await;
+            self.pages.drop_tail(node, end).await;
+            self.sizes.note_rise(node, end);
         }
-        self.pages.drop_tail(node, end).await;
-        self.sizes.note_rise(node, end);
     }
 
-    /// Like `note_growth`, for a write that did not come from the page cache, and whose bytes stop at `end`.
+    /// Notes a finished write that did not come from the page cache, and whose bytes stop at `end`.
     ///
     /// The kernel extends its size to `kernel_end`, which it reckons from the offset that it sent. If another machine has
-    /// resized the file, that is a size which the file never had, and `sendfile` would end there.
+    /// resized the file, that is a size which the file never had. `sendfile` would end there, and a caller of `stat` that
+    /// wakes late may be shown it.
     pub(crate) async fn note_written(self: &Arc<Self>, to: Position, end: u64, kernel_end: u64, thread: u32) {
         let Position { inode, node, .. } = to;
+        let shown = self.sizes.shown_above(node, kernel_end);
+        let (_guard, end) = match shown {
+            Some(_) => (
+                self.sizes.lock_shared(node).await,
+                self.client.stat(inode).await.map_or(end, |attrs| attrs.size),
+            ),
+            None => (None, end),
+        };
         self.sizes.note_written(node, end, kernel_end);
         if end < kernel_end {
             // No reply can prevent this. As after a truncation, reads of the end wait for the thread to set its size.
             let _under_way = self.sizes.begin_setattr(node);
             self.pages.drop_tail(node, u64::MAX).await;
+            if let Some(shown) = shown {
+                // The size will be false in any case, and this one hides nothing from a `stat`.
+                self.sizes.note_excess(node, shown);
+                self.sizes.raise(node, shown).await;
+            }
             self.sizes.note_setter(node, thread, end);
             // The appender holds the inode's lock until it has the reply, so this correction follows the reply.
             self.refresh_later(inode, node, Goal::Size);
-        } else if end > kernel_end && self.pages.may_be_read(node) {
+        } else if end > kernel_end && (shown.is_some() || self.pages.may_be_read(node)) {
             self.sizes.note_growth(node, end);
             self.sizes.raise(node, end).await;
         } else {

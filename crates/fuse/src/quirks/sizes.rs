@@ -2,11 +2,13 @@
 //!
 //! `lseek`, `sendfile` and others use the kernel's copy, even after the kernel has discarded a reply. And while a thread
 //! is extending a file with `truncate` or `fallocate`, Linux 7.3 shows `stat` the smaller of our reply and that copy.
-//! Such a call can begin after we have replied, and before the caller of `stat` wakes. Two rules keep the copy large
+//! Such a call can begin after we have replied, and before the caller of `stat` wakes. Three rules keep the copy large
 //! enough:
 //!
 //! 1. If the kernel may have less than a `stat`, an `lseek` or an `open` has found, we raise its size before we reply.
 //! 2. A reply may lower the size again only to a size that was read after that call began.
+//! 3. Once it has been lowered, a write must not leave it at a size that the file does not have, and that is below what
+//!    such a call was told. The kernel takes the write's end for the size, whatever other machines have done.
 //!
 //! For the second rule each node has a read-write lock. A `stat` holds the lock shared, from before it reads the size
 //! until it replies. A reply that can lower the size holds the lock exclusively, and reads the size again if it must.
@@ -20,7 +22,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use sixfold_fs::Client;
 use sixfold_protocol::hash::HashMap;
-use sixfold_protocol::timing::{THREAD_POLL, THREAD_WAIT_MAX};
+use sixfold_protocol::timing::{CALLER_DELAY_MAX, THREAD_POLL, THREAD_WAIT_MAX};
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Pages;
@@ -59,6 +61,10 @@ struct Told {
     extender: Option<(u32, u64)>,
     /// The thread whose `GETATTR` found `latest`, unless anything has been noted since.
     reader: Option<u32>,
+    /// The most that a `GETATTR` has found since the kernel was last told of less.
+    shown: u64,
+    /// The most that an earlier `GETATTR` has found, and when the kernel was last told of less.
+    undercut: Option<(u64, Instant)>,
     /// When the kernel last got a reply that it cannot discard. It discards the replies to all earlier requests.
     exact_at: Option<Instant>,
     /// When a reply last told of less than `least` or `goal`.
@@ -189,6 +195,11 @@ impl Sizes {
         });
     }
 
+    /// Notes a size that the file may never have had, and that the kernel is about to be raised to.
+    pub(super) fn note_excess(&self, node: INodeNo, size: u64) {
+        self.with(node, |told| told.most = told.most.max(size));
+    }
+
     pub(super) fn with_ends<R>(&self, node: INodeNo, work: impl FnOnce(&mut Ends) -> R) -> Option<R> {
         self.with(node, |told| work(&mut told.ends))
     }
@@ -210,7 +221,16 @@ impl Sizes {
 
     /// Notes that the size last told came from a thread's `GETATTR`.
     pub(super) fn note_reader(&self, node: INodeNo, thread: u32) {
-        self.with(node, |told| told.reader = Some(thread));
+        self.with(node, |told| (told.reader, told.shown) = (Some(thread), told.shown.max(told.latest)));
+    }
+
+    /// If a write that stops at `kernel_end` may set the kernel's size, and a caller of `stat` that may not have woken yet
+    /// was told of more: the most that such a caller was told.
+    pub(super) fn shown_above(&self, node: INodeNo, kernel_end: u64) -> Option<u64> {
+        self.with(node, |told| {
+            let may_grow = told.least.max(told.least_written) < kernel_end;
+            told.undercut().filter(|&shown| may_grow && kernel_end < shown)
+        })?
     }
 
     /// The size from a thread's last `GETATTR`, if this machine has learned nothing newer. It is given only once.
@@ -351,9 +371,17 @@ impl Told {
         self.reader = None;
         self.ends.note_told(size);
         self.least_written = self.least_written.min(size);
+        if size < self.shown {
+            self.undercut = Some((self.shown.max(self.undercut().unwrap_or(0)), Instant::now()));
+            self.shown = size;
+        }
         if size < self.least.max(self.goal) {
             (self.least, self.goal, self.lowered_at) = (self.least.min(size), 0, Some(Instant::now()));
         }
+    }
+
+    fn undercut(&self) -> Option<u64> {
+        self.undercut.filter(|(_, at)| at.elapsed() < CALLER_DELAY_MAX).map(|(shown, _)| shown)
     }
 
     /// Returns what `end_raise` will need.

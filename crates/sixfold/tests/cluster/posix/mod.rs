@@ -7,6 +7,7 @@ mod directories;
 mod file_locks;
 mod hot;
 mod in_use;
+mod late_stats;
 mod lost_creates;
 mod mappings;
 mod moves;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use sixfold_fs::inode::{FileLock, LockRecord};
-use sixfold_protocol::activity::Claim;
+use sixfold_protocol::activity::{Claim, Usage};
 use sixfold_protocol::item::Key;
 use sixfold_protocol::message::{Data, Mode, Want};
 use sixfold_protocol::query::{Answer, Query};
@@ -36,6 +36,8 @@ struct Report {
     claims: Vec<Of<Claimed>>,
     file_locks: Vec<Of<Locked>>,
     file_lock_waits: Vec<Of<Waited>>,
+    /// The mounts whose reports have no room for more waits, and which may therefore have further ones for this file.
+    may_have_more_waits: Vec<Of<()>>,
     /// The mounts that used the file in the last second. A mount that forwards its operations holds no lock.
     users: Vec<Of<Used>>,
 }
@@ -110,12 +112,16 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         claims: merge(&callers, claims.into_iter().flatten().flatten().collect()),
         file_locks: held.iter().flatten().map(|lock| locked(&callers, lock)).collect(),
         file_lock_waits: Vec::new(),
+        may_have_more_waits: Vec::new(),
         users: Vec::new(),
     };
     for (caller, usage) in callers.usages() {
         for wait in usage.waits.iter().filter(|wait| wait.inode == inode) {
             let waited = Waited { pid: wait.pid, seconds: wait.time.as_secs_f64() };
             report.file_lock_waits.push(Of::new(&callers, caller.client, waited));
+        }
+        if usage.waits.len() >= Usage::LISTED_MAX {
+            report.may_have_more_waits.push(Of::new(&callers, caller.client, ()));
         }
         for file in usage.files.iter().filter(|file| file.inode == inode) {
             let requests_per_second = file.requests as f64 / usage.span.as_secs_f64();
@@ -206,6 +212,9 @@ impl fmt::Display for Report {
         })?;
         section(f, "Waiting for a file lock", &self.file_lock_waits, |wait| {
             format!("process {} has waited for {}", wait.pid, seconds(wait.seconds))
+        })?;
+        section(f, "May have more waiters", &self.may_have_more_waits, |()| {
+            format!("reports only its {} longest waits, for all files together", Usage::LISTED_MAX)
         })?;
         section(f, "In use", &self.users, |used| {
             format!(

@@ -81,6 +81,21 @@ fn locks_shows_the_holder_without_disturbing_it() {
 }
 
 #[test]
+fn locks_says_so_if_a_mount_has_too_many_waiters_to_report() {
+    let cluster = Cluster::up("--sets 1");
+    let holder = File::create(cluster.path(0, "queue")).unwrap();
+    holder.lock().unwrap();
+    let crowded = || json(cluster.tool("locks --json /queue"))["may_have_more_waits"][0].clone();
+    assert!(crowded().is_null());
+    let wait = |path| thread::spawn(move || File::open(path)?.lock());
+    let waiters: Vec<_> = (0..20).map(|_| wait(cluster.path(1, "queue"))).collect();
+    eventually("the mount is named", || is_mount(&crowded(), 1));
+    assert!(cluster.tool("locks /queue").succeeded().contains("only its 16 longest waits"));
+    drop(holder);
+    waiters.into_iter().for_each(|waiter| waiter.join().unwrap().unwrap());
+}
+
+#[test]
 fn evicting_a_client_frees_its_file_lock_and_it_stays_out_even_after_the_servers_restart() {
     let cluster = Cluster::up("--sets 1");
     let stuck = File::create(cluster.path(0, "queue")).unwrap();

@@ -1,12 +1,15 @@
 //! A disk that goes bad under a running server costs that server's copy, and nothing more.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::thread;
 
 use rustix::process::Signal;
 
+use crate::posix::may_switch_user;
 use crate::support::{Cluster, Node, eventually, noise};
 
 const FILES: u64 = 50;
@@ -92,4 +95,31 @@ fn a_server_that_cannot_write_stops_and_says_why() {
 
     cluster.dev("start --servers").succeeded();
     assert_server_0_has_its_share(&cluster, &[""]);
+}
+
+/// With another server down, every write needs server 0. Only one sync fails, so a second try would seem to succeed.
+#[test]
+fn a_write_whose_sync_fails_is_not_acknowledged_and_the_store_is_kept() {
+    if !may_switch_user() {
+        return;
+    }
+    let cluster = Cluster::up("--sets 1 --mounts 1");
+    cluster.tool("heal --wait 120").succeeded();
+    cluster.kill([Node::Server(5)]);
+    write_files(&cluster, "");
+    let file = File::create(cluster.path(0, "file")).unwrap();
+
+    let pid = cluster.pid(Node::Server(0)).unwrap().as_raw_nonzero().to_string();
+    let failing_sync = ["-f", "--inject=fsync,fdatasync:error=EIO:when=1", "--output=/dev/null", "-p", &pid];
+    let mut strace = Command::new("strace").args(failing_sync).stderr(Stdio::piped()).spawn().unwrap();
+    let mut messages = BufReader::new(strace.stderr.take().unwrap()).lines();
+    assert!(messages.next().unwrap().unwrap().contains("attached"));
+    file.write_all_at(b"text", 0).unwrap_err();
+    eventually("the server stops", || strace.try_wait().unwrap().is_some());
+    assert!(cluster.log(Node::Server(0)).contains("Input/output error"));
+
+    drop(file);
+    cluster.dev("start --servers").succeeded();
+    assert_server_0_has_its_share(&cluster, &[""]);
+    assert_eq!(cluster.data(0).read_dir().unwrap().count(), 1, "the store has been set aside");
 }

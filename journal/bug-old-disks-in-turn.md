@@ -17,3 +17,6 @@ old store may not finish healing until one returns.
 `TrustOnePeer` of the model `lives`.
 
 **Tried against the fix.** 400 seeds of restores amid other faults, with living files in the tree, wrote no living inode off and brought no deleted one back.
+
+**What is left.** A salvage begins by restoring all copies that have been written off, because an earlier salvage may have kept the wrong side. If five stores have written the same deleted inode off within the last day,
+it comes back without a name. `a_salvage_soon_after_five_restores_brings_no_deleted_file_back` shows that. A fix needs a record of why each copy was written off.

@@ -201,6 +201,30 @@ fn a_server_that_alone_was_told_of_a_false_commit_gets_in_sync_by_itself() {
     assert!(health.is_in_sync(), "`sixfold heal` waits for server 5 until an operator acts: {health:?}");
 }
 
+/// A salvage begins by restoring every copy that has been written off, and here five stores have one.
+#[test]
+#[ignore = "known issue: salvage-revives-written-off-inodes"]
+fn a_salvage_soon_after_five_restores_brings_no_deleted_file_back() {
+    let mut farm = Farm::new(0);
+    let file = farm.make_file();
+    (0..SET_SIZE).for_each(|server| farm.world.drive(server).back_up());
+    farm.make(async |client| client.unlink(InodeId::ROOT, "file".into()).await);
+    farm.pass(30 * SECOND);
+    for server in 0..5 {
+        farm.world.damage(server, Damage::Rollback);
+        farm.world.stop(server, Stop::Crash);
+        farm.world.start(server);
+        while !farm.world.server(server).health().is_in_sync() {
+            farm.pass(10 * MILLISECOND);
+        }
+    }
+    assert!((0..5).all(|server| farm.world.server(server).health().quarantined == 1));
+    farm.salvage();
+    let reader = farm.mounts(1)[0];
+    let stat = farm.attempt(reader, async move |client| client.stat(file).await);
+    assert!(stat.is_err(), "the deleted file is back, without a name: {stat:?}");
+}
+
 /// With two peers down, a sound file is on too few of the others too.
 #[test]
 fn a_rebuild_does_not_take_a_file_for_ruined_while_peers_are_down() {

@@ -11,9 +11,15 @@ rewrites the index. An index that opens estimates this from its markers, so exis
 
 The freeze itself came from scanning a file's locks under the server's mutex. Their keys are now listed in one row, which a checkpoint rebuilds when it changes a lock, so the server makes a point read.
 
-**What is left.** A purge needs room for the rows that stay. On a full disk whose index is larger than half the reserve, room comes back only once most rows, or some file data, have been deleted. The library lets no caller
-choose which files to merge, and its own choice can move markers to the last level without dropping them. `deleted_rows_give_their_room_back_on_a_disk_that_has_none_for_a_copy_of_the_rest` shows this, and is expected to fail.
+A purge needs room for the rows that stay: the library lets no caller choose which files to merge. So a store keeps as much room as its index takes from all new data, names and attributes. Without that, a disk full
+of attributes got nothing back until most were deleted. The estimate of the deleted bytes can be far too high, so a purge that has filled the disk is not repeated until there is more room.
+
+**What is left.** Until a purge, a scan can pass markers for a sixteenth of the index's rows. Three rare scans do so under the server's mutex: of the unsettled inodes after a restart, of the quarantined ones, and an inventory
+that a checkpoint has overtaken. `listing_the_unsettled_inodes_passes_few_that_have_settled` shows this, and is expected to fail. A disk that was filled before format 8, or by another program, may still lack the room for a purge.
 
 **The cost.** A kind of row in format 8. A point read for each deleted row, and a rewrite of the index for each sixteenth that is deleted, both in the background. Reads search more runs during a long purge.
+The index counts twice against the disk, beyond a quarter of the reserve. That is next to nothing for large files, a third fewer files of 100 bytes, and half as many attributes.
 
 **The tests.** `listing_a_files_locks_passes_none_that_are_gone`, `deleting_a_row_that_was_never_committed_leaves_no_marker`, `markers_that_an_earlier_program_has_left_are_purged` and `the_room_of_deleted_rows_comes_back_with_no_further_commit`.
+For a full disk, `a_disk_that_is_full_of_items_gets_the_room_of_deleted_ones_back` and `a_purge_that_fills_the_disk_leaves_nothing_behind_and_waits_for_more_room`.
+`purges_beside_commits_neither_drop_a_row_nor_bring_one_back` compares the index with a map while it is purged and reopened.

@@ -7,8 +7,9 @@
 **The fix.** A checkpoint removes at most 100,000 such rows. It notes the rest of each hole in its mark, and the store puts that back into the memtable, below anything newer. So reads see the hole as
 before, the next checkpoint begins at once, and a restart finds it in the mark.
 
-An inode's items are still removed in one batch. Only a directory has many, and it is empty when it is deleted, unless the copy was out of date.
+A copy that was out of date can also have any number of items when it is erased, as a directory's does. They count towards the same limit, and the mark lists such an inode until all are gone.
+Only if the inode is made again meanwhile does the rest go in one batch.
 
-**The cost.** A field in format 8, and more checkpoints for a large deletion.
+**The cost.** Two fields in format 8, and more checkpoints for a large deletion.
 
-**The tests.** `a_file_of_many_spans_is_deleted_a_few_at_a_time`. The store's random tests and the simulator run with a limit of three rows.
+**The tests.** `a_file_of_many_spans_is_deleted_a_few_at_a_time` and `the_items_of_an_erased_copy_are_deleted_a_few_at_a_time`. The store's random tests and the simulator run with a limit of three rows.

@@ -13,3 +13,7 @@ fragment is never served, so the store may vote, and on a large disk the set wou
 **The cost.** A kind of row in format 8, which the migration fills by reading every span's row. Opening looks at each segment's file. Healing an old or damaged store takes at least as long as reading it.
 
 **The tests.** `a_segment_that_is_missing_or_emptied_is_a_loss_and_counts_once`, `a_store_stays_unverified_across_restarts_until_it_has_read_every_fragment` and, on real processes, `heal_waits_until_a_lost_extent_store_has_been_rebuilt`.
+
+**Tried against it.** A sound store must never fail this check. Six real servers on ext4 and XFS were upgraded from format 7 and then killed, cut from power under load and while starting, and copied with `cp -a`. None called itself damaged.
+One route was found by reading: a migration that was cut short just before it raised the version kept its rows of segments, which the old program could then leave out of date. A migration now begins by removing them
+(`a_migration_that_runs_again_expects_no_segment_that_the_old_program_has_emptied_since`).

@@ -10,3 +10,5 @@ before that note, marks the store as damaged.
 **The cost.** A field in format 8, and at most one more write of the superblock after a burst. A file that keeps its length and loses only batches newer than the note still looks like a torn write.
 
 **The tests.** `a_wal_file_that_is_missing_or_empty_is_a_loss` and `a_wal_that_ends_sooner_than_the_superblock_says_is_a_loss`.
+
+**Tried against it.** No kill or power cut of six real servers, under load or while they start, made the note run ahead of the WAL.

@@ -14,3 +14,5 @@ a folder that had to be formatted by hand.
 
 **The tests.** Two use a real ext4 on a loop device, and drop all that is not synced. `no_power_cut_on_ext4_is_taken_for_damage_or_loses_a_row` stops the index at each of its syncs, and
 `what_was_synced_survives_power_cuts_on_ext4` stops a whole store at random. The rest of `power_cuts` has the relatives, and `a_torn_edit_of_the_index_is_dropped` has format 7.
+
+**Tried against it.** Volumes of format 7 were stopped, killed and cut from power under load, and the power was cut again while the new program started. All opened, with every acknowledged write.

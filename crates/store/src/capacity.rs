@@ -2,7 +2,7 @@
 
 use sixfold_protocol::message::Space;
 
-use crate::disk::Disk;
+use crate::storage::Storage;
 
 /// A disk that can hold fewer more files than this is down to its reserve, since the index needs some to free any.
 const RESERVED_FILES: u64 = 32;
@@ -16,14 +16,21 @@ const RESERVED_FILES: u64 = 32;
 pub(crate) struct Capacity {
     space: Space,
     reserve_bytes_max: u64,
+    /// What a purge of the index needs beyond a quarter of the reserve. This too is kept from all that is new, or the room
+    /// of deleted names and attributes could never come back to a full disk.
+    purge_bytes: u64,
+    was_purging: bool,
 }
 
 impl Capacity {
     pub(crate) fn new(space: Space, reserve_bytes_max: u64) -> Self {
-        Self { space, reserve_bytes_max }
+        Self { space, reserve_bytes_max, purge_bytes: 0, was_purging: false }
     }
 
-    pub(crate) fn measure(&mut self, disk: &dyn Disk) {
+    pub(crate) fn measure(&mut self, storage: &Storage) {
+        let disk = storage.disk();
+        self.was_purging = storage.is_purging();
+        self.purge_bytes = storage.purge_bytes().saturating_sub(self.reserve_bytes() / 4);
         match disk.space().and_then(|space| Ok((space, disk.free_files()?))) {
             Ok((space, RESERVED_FILES..)) => self.space = space,
             Ok((space, _)) => {
@@ -45,18 +52,23 @@ impl Capacity {
 
     /// The room for new data, which leaves out the reserve.
     pub(crate) fn free_bytes(self) -> u64 {
-        self.space.free_bytes.saturating_sub(self.reserve_bytes())
+        self.space.free_bytes.saturating_sub(self.reserve_bytes() + self.purge_bytes)
     }
 
     /// The room for names and file locks.
     pub(crate) fn spare_bytes(self) -> u64 {
-        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4 * 3)
+        self.space.free_bytes.saturating_sub(self.reserve_bytes() / 4 * 3 + self.purge_bytes)
     }
 
     /// How long the WAL may grow before a checkpoint. Its files keep their length, so on a small disk they could otherwise
     /// take the whole reserve.
     pub(crate) fn wal_bytes(self) -> u64 {
         self.free_bytes() / 4 + self.reserve_bytes() / 16
+    }
+
+    /// Whether a purge had yet to end at the last measurement, which therefore does not show what that purge frees.
+    pub(crate) fn was_purging(self) -> bool {
+        self.was_purging
     }
 
     pub(crate) fn is_above_floor(self) -> bool {

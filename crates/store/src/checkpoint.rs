@@ -59,6 +59,8 @@ pub(crate) struct Mark {
     pub wal_secret: Option<u64>,
     /// The holes under which the index still has spans. They go back into the memtable, below all that is newer.
     pub carried_holes: Vec<Hole>,
+    /// Likewise, the inodes that have been deleted or erased, and of which the index still has items.
+    pub carried_inodes: Vec<InodeId>,
 }
 
 /// Stripes of an inode that have been deleted.
@@ -87,6 +89,7 @@ pub(crate) struct Outcome {
     pub freed: Vec<Range<u64>>,
     pub stranded_bytes: u64,
     pub carried_holes: Vec<Hole>,
+    pub carried_inodes: Vec<InodeId>,
 }
 
 impl Checkpoint {
@@ -117,8 +120,9 @@ impl Checkpoint {
             pack,
             dead,
             segments: SegmentChanges::default(),
-            deletable_spans: self.options.deleted_spans,
+            deletable_rows: self.options.deleted_rows,
             carried_holes: Vec::new(),
+            carried_inodes: Vec::new(),
         };
         for ((inode, delta), changed) in self.memtable.deltas().zip(&self.changed) {
             writes.add_inode(inode, changed);
@@ -129,7 +133,11 @@ impl Checkpoint {
         writes.change_queue(&self.tombstones);
         assert!(writes.pack.end() <= self.room.end, "the addresses beyond the room belong to later writes");
         writes.dead.extend(not_empty(Some(writes.pack.end()..self.room.end)));
-        let mut mark = Mark { carried_holes: std::mem::take(&mut writes.carried_holes), ..self.mark.clone() };
+        let mut mark = Mark {
+            carried_holes: std::mem::take(&mut writes.carried_holes),
+            carried_inodes: std::mem::take(&mut writes.carried_inodes),
+            ..self.mark.clone()
+        };
         let freed = writes.count_dead(&mut mark.stranded_bytes)?;
         mark.freed.extend(freed.iter().cloned());
         mark.freed.truncate(FREED_NOTED_MAX);
@@ -145,8 +153,9 @@ impl Checkpoint {
             tracing::warn!(%error, "cannot shorten the WAL");
         }
         let (inodes, written_bytes) = (self.changed.len() as u64, writes.pack.bytes());
-        let Mark { stranded_bytes, carried_holes, .. } = mark;
-        self.outcome = Some(Outcome { inodes, written_bytes, freed, stranded_bytes, carried_holes });
+        let Mark { stranded_bytes, carried_holes, carried_inodes, .. } = mark;
+        self.outcome =
+            Some(Outcome { inodes, written_bytes, freed, stranded_bytes, carried_holes, carried_inodes });
         Ok(())
     }
 
@@ -168,9 +177,10 @@ struct Writes<'a> {
     pack: Pack,
     dead: Dead,
     segments: SegmentChanges,
-    /// How many more spans holes may remove.
-    deletable_spans: usize,
+    /// How many more rows may be removed that the memtable does not name one by one.
+    deletable_rows: usize,
     carried_holes: Vec<Hole>,
+    carried_inodes: Vec<InodeId>,
 }
 
 impl Writes<'_> {
@@ -209,11 +219,24 @@ impl Writes<'_> {
 
     fn add_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
         if delta.older() == Older::Cleared {
-            for old in self.storage.scan(row::items(inode, &Key::all())) {
-                self.batch.insert(old?.0.to_vec(), None);
-            }
+            self.clear_items(inode, delta)?;
         }
         self.batch.extend(delta.items().iter().map(|(key, value)| (row::item(inode, key), value.clone())));
+        Ok(())
+    }
+
+    /// Removes this checkpoint's share of an inode's items, and carries the inode over if more are left. That makes the
+    /// next checkpoint clear it again, so it cannot be done once the delta has put anything in their place.
+    fn clear_items(&mut self, inode: InodeId, delta: &Delta) -> Result<()> {
+        let can_be_carried = delta.items().is_empty() && delta.spans().is_empty();
+        for old in self.storage.scan(row::items(inode, &Key::all())) {
+            if can_be_carried && self.deletable_rows == 0 {
+                self.carried_inodes.push(inode);
+                break;
+            }
+            self.batch.insert(old?.0.to_vec(), None);
+            self.deletable_rows = self.deletable_rows.saturating_sub(1);
+        }
         Ok(())
     }
 
@@ -251,12 +274,12 @@ impl Writes<'_> {
             Older::Shown => (stripes_of(false), stripes_of(true)),
             Older::Cleared => (stripes_of(false), stripes_of(false).gaps(&(0..u64::MAX)).collect()),
         };
-        let mut spans = self.storage.spans_in(inode, &holes, self.deletable_spans + 1)?;
-        if let Some(first_left) = spans.split_off(self.deletable_spans.min(spans.len())).pop() {
+        let mut spans = self.storage.spans_in(inode, &holes, self.deletable_rows + 1)?;
+        if let Some(first_left) = spans.split_off(self.deletable_rows.min(spans.len())).pop() {
             not_empty(Some(0..first_left.stripes.start)).for_each(|done| holes.remove(done));
             self.carried_holes.extend(holes.into_iter().map(|stripes| (inode, stripes)));
         }
-        self.deletable_spans -= spans.len();
+        self.deletable_rows -= spans.len();
         spans.extend(self.storage.spans_in(inode, &written, usize::MAX)?);
         Ok(spans)
     }

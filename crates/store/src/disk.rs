@@ -106,6 +106,8 @@ pub trait Index: Send + Sync {
     fn compact(&self) -> Result<()>;
     /// Whether a compaction that is due or under way will free the room of deleted rows.
     fn is_purging(&self) -> bool;
+    /// The most room that such a compaction would take before it frees any, less what one has taken already.
+    fn purge_bytes(&self) -> u64;
 }
 
 /// A buffer of whole blocks that is aligned as direct I/O needs.

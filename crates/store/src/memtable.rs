@@ -41,7 +41,8 @@ pub(crate) struct Memtable {
     deleted_stripes: u64,
     /// Some change hides fragments, if the index has any there. Only the checkpoint finds out whether it has.
     may_free: bool,
-    has_carried_holes: bool,
+    /// The last checkpoint has left some deleting to the next.
+    has_carried: bool,
 }
 
 /// The changes to one inode. A fragment that is written again replaces the last, so a hot file stays small.
@@ -101,7 +102,7 @@ impl Memtables {
 
     /// Puts a hole that the last checkpoint has not finished with below an inode's delta in the active memtable.
     pub(crate) fn carry_hole(&mut self, inode: InodeId, stripes: Range<u64>) {
-        self.active.has_carried_holes = true;
+        self.active.has_carried = true;
         self.edit(inode, 0, |delta, _| {
             if delta.older == Older::Shown {
                 delta
@@ -113,6 +114,15 @@ impl Memtables {
                 // Even if the inode is new, the index has spans of the one that was erased before it.
                 delta.older = Older::Cleared;
             }
+            0
+        });
+    }
+
+    /// Goes on hiding all that the index has of an inode which the last checkpoint has not finished clearing.
+    pub(crate) fn carry_inode(&mut self, inode: InodeId) {
+        self.active.has_carried = true;
+        self.edit(inode, 0, |delta, _| {
+            delta.older = Older::Cleared;
             0
         });
     }
@@ -185,8 +195,8 @@ impl Memtable {
         self.may_free
     }
 
-    pub(crate) fn has_carried_holes(&self) -> bool {
-        self.has_carried_holes
+    pub(crate) fn has_carried(&self) -> bool {
+        self.has_carried
     }
 }
 

@@ -20,10 +20,7 @@ const BATCH_ROWS: usize = 100_000;
 /// The WAL needs nothing: the store's first checkpoint seals it.
 pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()> {
     let storage = Storage::open(disk.clone(), identity.seed())?;
-    // The segments' rows are the last commit, and must not be counted twice.
-    if storage.scan(row::all(row::Kind::Segment)).next().transpose()?.is_some() {
-        return Ok(());
-    }
+    forget_earlier_attempt(&storage)?;
     let (mut batch, mut segments, mut keys) =
         (Batch::new(), SegmentChanges::default(), row::all(row::Kind::Span));
     loop {
@@ -50,4 +47,39 @@ pub(crate) fn to_format_8(disk: &Arc<dyn Disk>, identity: Identity) -> Result<()
     }
     segments.write(&storage, &mut batch)?;
     if batch.is_empty() { Ok(()) } else { storage.commit(batch) }
+}
+
+/// Removes the rows that a migration has made before it was cut short. The folder was still of format 7 then, so the old
+/// program may have served it since, and left those rows out of date.
+fn forget_earlier_attempt(storage: &Storage) -> Result<()> {
+    let kinds = [row::Kind::Segment, row::Kind::LockKeys];
+    let rows = kinds.into_iter().flat_map(|kind| storage.scan(row::all(kind)));
+    let batch = rows.map(|row| Ok((row?.0.to_vec(), None))).collect::<Result<Batch>>()?;
+    if batch.is_empty() { Ok(()) } else { storage.commit(batch) }
+}
+
+#[cfg(test)]
+mod tests {
+    use sixfold_protocol::{ServerId, VolumeId};
+
+    use super::*;
+    use crate::FolderDisk;
+    use crate::extent_store::SEGMENT;
+    use crate::span::{Place, Span};
+
+    #[test]
+    fn a_migration_that_runs_again_expects_no_segment_that_the_old_program_has_emptied_since() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&folder).unwrap());
+        let open = || Storage::open(disk.clone(), 0).unwrap();
+        for number in 0..2 {
+            let place = Place::ExtentStore { address: number * SEGMENT, tail: 0 };
+            let span = Span { stripes: 0..1, version: number, place };
+            open().commit(span_rows(InodeId::ROOT, &span).collect()).unwrap();
+            to_format_8(&disk, Identity { volume: VolumeId(1), server: ServerId(2) }).unwrap();
+            let storage = open();
+            let segments = storage.values::<format::SegmentRow>(row::all(row::Kind::Segment));
+            assert!(segments.map(|segment| segment.unwrap().number).eq([number]));
+        }
+    }
 }

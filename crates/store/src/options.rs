@@ -19,8 +19,8 @@ pub struct Options {
     pub idle: Duration,
     /// A checkpoint also begins when the oldest change is this old, since only a checkpoint frees space.
     pub age: Duration,
-    /// A checkpoint removes at most this many spans of deleted data, and leaves the rest to the next.
-    pub deleted_spans: usize,
+    /// A checkpoint removes at most this many spans of deleted data and items of deleted inodes, and leaves the rest to the next.
+    pub deleted_rows: usize,
     /// A run of this many fragments is bulk: it goes straight to the extent store, not through the WAL.
     pub bulk_fragments: u64,
     /// About this many replicas are kept in memory; more if the index lacks their changes.
@@ -43,7 +43,7 @@ impl Default for Options {
             changed_inodes: 16_384,
             idle: Duration::from_secs(2),
             age: Duration::from_secs(30),
-            deleted_spans: 100_000,
+            deleted_rows: 100_000,
             bulk_fragments: 32,
             cached_replicas: 131_072,
             reserve_bytes: 1 << 30,
@@ -88,7 +88,7 @@ impl Options {
             changed_inodes: 16,
             idle: Duration::from_millis(500),
             age: Duration::from_secs(2),
-            deleted_spans: 3,
+            deleted_rows: 3,
             bulk_fragments: 4,
             cached_replicas: 4,
             reserve_bytes: 1 << 20,

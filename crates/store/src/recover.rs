@@ -136,7 +136,8 @@ impl Recovered {
             superblock,
             mark,
         };
-        recovered.replicas.carry_holes(recovered.mark.carried_holes.clone(), &mut recovered.memtables)?;
+        let Mark { carried_inodes, carried_holes, .. } = &recovered.mark;
+        recovered.replicas.carry(carried_inodes, carried_holes, &mut recovered.memtables)?;
         recovered.replay(&replay.records, &files)?;
         recovered.load_bulk_fragments(&files)?;
         Ok(recovered)

@@ -229,10 +229,17 @@ impl Replicas {
         Ok(())
     }
 
-    /// Leaves the holes that a checkpoint has carried over to the next one.
-    pub(crate) fn carry_holes(&mut self, holes: Vec<Hole>, memtables: &mut Memtables) -> Result<()> {
+    /// Leaves the deletions that a checkpoint has carried over to the next one.
+    pub(crate) fn carry(
+        &mut self,
+        inodes: &[InodeId],
+        holes: &[Hole],
+        memtables: &mut Memtables,
+    ) -> Result<()> {
+        inodes.iter().try_for_each(|&inode| self.update(inode, |_| memtables.carry_inode(inode)))?;
         holes
-            .into_iter()
+            .iter()
+            .cloned()
             .try_for_each(|(inode, stripes)| self.update(inode, |_| memtables.carry_hole(inode, stripes)))
     }
 

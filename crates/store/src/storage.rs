@@ -120,6 +120,10 @@ impl Storage {
         self.index.is_purging()
     }
 
+    pub(crate) fn purge_bytes(&self) -> u64 {
+        self.index.purge_bytes()
+    }
+
     pub(crate) fn decode<F: Form>(&self, bytes: &[u8]) -> Result<F::Live> {
         F::parse(bytes).map_err(|error| StoreError::Bug(format!("a stored value cannot be decoded: {error}")))
     }

@@ -425,7 +425,7 @@ impl Store {
 
     /// Lets time pass. Call it about every 100 ms.
     pub fn tick(&mut self, now: Instant) {
-        self.capacity.measure(self.storage.disk());
+        self.capacity.measure(&self.storage);
         let has_changes =
             self.memtables.active().deltas().len() > 0 || self.replicas.tombstones().has_fresh();
         // Whoever deletes a large file expects its space soon, also on a server that is never idle.
@@ -493,7 +493,7 @@ impl Store {
             }
             Work::Punch(_) => {
                 self.reclaimer.handle_punched();
-                self.capacity.measure(self.storage.disk());
+                self.capacity.measure(&self.storage);
             }
             Work::Scrub(step) => {
                 let spans = self.scrubber.handle_step(step, &self.options);
@@ -515,7 +515,7 @@ impl Store {
         let free_bytes = self.unclaimed().free_bytes();
         self.wal.bytes() >= self.options.wal_bytes.min(self.unclaimed().wal_bytes().max(1))
             || self.memtables.active().deltas().len() >= self.options.changed_inodes
-            || self.memtables.active().has_carried_holes()
+            || self.memtables.active().has_carried()
             // Bulk fragments take next to no room in the WAL, but may replace as many that only a checkpoint frees.
             || self.memtables.active().bulk_bytes() > free_bytes / 4
             || free_bytes == 0 && self.memtables.active().may_free() && !self.repacker.is_running()
@@ -545,6 +545,7 @@ impl Store {
             scrub_cursor: self.scrubber.cursor().to_vec(),
             wal_secret: Some(self.wal.secret()),
             carried_holes: Vec::new(),
+            carried_inodes: Vec::new(),
         };
         self.timer.handle_checkpoint_begun();
         Checkpoint::new(
@@ -568,7 +569,7 @@ impl Store {
         self.stats.checkpoints += 1;
         self.stats.index_writes += outcome.inodes;
         self.count_extent_store_bytes(outcome.written_bytes);
-        self.replicas.carry_holes(outcome.carried_holes, &mut self.memtables)
+        self.replicas.carry(&outcome.carried_inodes, &outcome.carried_holes, &mut self.memtables)
     }
 
     /// A checkpoint that finishes during a step of repacking wastes the step, so the two take turns.
@@ -587,6 +588,7 @@ impl Store {
     fn is_reclaiming(&self) -> bool {
         let may_free = self.memtables.may_free()
             || self.storage.is_purging()
+            || self.capacity.was_purging()
             || self.repacker.is_running()
             || self.wants_repacking();
         self.reclaimer.has_backlog() || may_free && !self.jobs.is_stalled()

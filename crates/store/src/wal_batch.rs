@@ -215,4 +215,25 @@ mod tests {
         assert!(files.replay(Start { file: true, number: 1 }, None).unwrap().next.number > 500);
         assert!(matches!(files.replay(Start { file: true, number: 2 }, None), Err(StoreError::Damaged(_))));
     }
+
+    #[test]
+    #[ignore = "known issue: the last WAL of format 7 can be forged"]
+    fn a_forged_batch_just_beyond_the_end_of_a_format_7_wal_is_no_sign_of_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let storage = Storage::open(Arc::new(FolderDisk::open(&folder).unwrap()), 7).unwrap();
+        let seal = Seal::Public(storage.seed());
+        let batch = |offset, number| WalBatch {
+            seal,
+            file: true,
+            offset,
+            number,
+            records: Vec::new(),
+            length: BLOCK,
+        };
+        let (real, left_by_an_old_item) = (batch(0, 5), batch(2 * BLOCK, 7));
+        real.write(&storage).and_then(|()| left_by_an_old_item.write(&storage)).unwrap();
+        let files = WalFiles::read(&storage, None).unwrap();
+        let replay = files.replay(Start { file: true, number: 5 }, None).unwrap();
+        assert!(!replay.cut_short, "a user's bytes have made an upgraded store call its WAL damaged");
+    }
 }

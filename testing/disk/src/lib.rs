@@ -338,4 +338,8 @@ impl Index for MemoryDisk {
     fn is_purging(&self) -> bool {
         false
     }
+
+    fn purge_bytes(&self) -> u64 {
+        0
+    }
 }

@@ -5,6 +5,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::fs::FallocateFlags;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tempfile::TempDir;
 
@@ -45,6 +46,13 @@ impl LoopDisk {
     /// Where it is mounted.
     pub fn top(&self) -> PathBuf {
         self.0.path().join("top")
+    }
+
+    /// Makes a file that takes all the room but `left_bytes`.
+    pub fn fill(&self, file: &Path, left_bytes: u64) {
+        let disk = rustix::fs::statvfs(self.top()).unwrap();
+        let bytes = disk.f_bavail * disk.f_frsize - left_bytes;
+        rustix::fs::fallocate(File::create(file).unwrap(), FallocateFlags::empty(), 0, bytes).unwrap();
     }
 
     /// Commits the journal, as any program's sync would. That makes names and lengths durable, but not the data of

@@ -49,6 +49,8 @@ pub(super) struct LsmIndex {
     /// About this many bytes of rows have been deleted since the last purge.
     deleted_bytes: AtomicU64,
     is_purging: AtomicBool,
+    /// The free and the deleted bytes together when a purge began that then filled the disk, or 0.
+    too_little_room: AtomicU64,
 }
 
 impl LsmIndex {
@@ -90,7 +92,8 @@ impl LsmIndex {
         // All that is known of earlier deletions is their markers. Each is taken to hide one row of average size.
         let row_bytes = tree.disk_space() / (tree.approximate_len() as u64).max(1);
         let deleted_bytes = (2 * tree.tombstone_count() * row_bytes).into();
-        Ok(Self { tree, sequence, compacting: Mutex::new(()), deleted_bytes, is_purging: false.into() })
+        let (compacting, is_purging, too_little_room) = Default::default();
+        Ok(Self { tree, sequence, compacting, deleted_bytes, is_purging, too_little_room })
     }
 
     /// Drops the deletions of rows that the index does not have, and returns the bytes of those that it has.
@@ -106,28 +109,45 @@ impl LsmIndex {
         Ok(deleted_bytes)
     }
 
-    /// Whether enough has been deleted, and the disk has ample room for a copy of the rest.
     fn is_purge_due(&self) -> bool {
         let (markers, deleted_bytes) = (self.tree.tombstone_count(), self.deleted_bytes.load(Relaxed));
         let (rows, bytes) = (self.tree.approximate_len() as u64, self.tree.disk_space());
-        let has_room = |disk: rustix::fs::StatVfs| {
-            bytes.saturating_sub(deleted_bytes) <= disk.f_bavail * disk.f_frsize / 2
-        };
         (markers >= PURGED_MARKERS_MIN.max(rows / PURGE_SHARE)
             || markers > 0 && deleted_bytes >= PURGED_BYTES_MIN.max(bytes / PURGE_SHARE))
-            && rustix::fs::statvfs(&self.tree.tree_config().path).is_ok_and(has_room)
+            && self.has_room_to_purge(bytes, deleted_bytes)
+    }
+
+    /// Whether a copy of the rows that stay would fit. `deleted_bytes` is an estimate, and one that has proved too high
+    /// must not fill the disk again after every commit.
+    fn has_room_to_purge(&self, bytes: u64, deleted_bytes: u64) -> bool {
+        let free_bytes = self.free_bytes();
+        let needed = bytes.max(self.too_little_room.load(Relaxed)) + bytes / (2 * PURGE_SHARE);
+        free_bytes >= bytes || free_bytes + deleted_bytes >= needed
+    }
+
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.tree.tree_config().path).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 
     fn purge(&self) -> Result<()> {
         let _compacting = self.compacting.lock();
-        let deleted_bytes = self.deleted_bytes.load(Relaxed);
-        let purged =
-            self.tree.major_compact(FILE_BYTES, self.sequence.get()).map_err(|error| self.diagnose(error));
-        if purged.is_ok() {
-            self.deleted_bytes.fetch_sub(deleted_bytes, Relaxed);
+        let (free_bytes, deleted_bytes) = (self.free_bytes(), self.deleted_bytes.load(Relaxed));
+        match self.tree.major_compact(FILE_BYTES, self.sequence.get()).map_err(|error| self.diagnose(error)) {
+            Ok(_) => {
+                self.deleted_bytes.fetch_sub(deleted_bytes, Relaxed);
+                self.too_little_room.store(0, Relaxed);
+            }
+            // Nobody waits for a purge, and a later commit asks for another.
+            Err(error) if error.is_full() => self.too_little_room.store(free_bytes + deleted_bytes, Relaxed),
+            Err(error) => return Err(error),
         }
-        // Nobody waits for a purge. If the rest was larger than it seemed, a later commit asks for another.
-        purged.map(drop).or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
+        Ok(())
+    }
+
+    /// The bytes of the files in the index's folder, including those that a compaction has not finished with.
+    fn bytes_in_folder(&self) -> io::Result<u64> {
+        let files = std::fs::read_dir(self.tree.tree_config().path.join("tables"))?;
+        Ok(files.filter_map(|file| file.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum())
     }
 
     /// Returns whether there was anything to do. Nobody reads old versions of a row, so all may be dropped.
@@ -199,6 +219,12 @@ impl Index for LsmIndex {
 
     fn is_purging(&self) -> bool {
         self.is_purging.load(Relaxed)
+    }
+
+    fn purge_bytes(&self) -> u64 {
+        let bytes = self.tree.disk_space();
+        let in_folder = if self.is_purging() { self.bytes_in_folder().unwrap_or(bytes) } else { bytes };
+        bytes.saturating_sub(in_folder.saturating_sub(bytes))
     }
 }
 
@@ -309,14 +335,55 @@ mod tests {
         }
     }
 
+    /// An index that has just opened takes each marker to hide a row of average size, which here is far too much.
     #[test]
-    #[ignore = "known issue: a purge needs room for the rows that stay"]
-    fn deleted_rows_give_their_room_back_on_a_disk_that_has_none_for_a_copy_of_the_rest() {
-        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&[]) else { return };
-        let index = LsmIndex::open(&ext4.top().join("index")).unwrap();
-        index.commit(numbered(0..4000, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
-        index.commit(numbered(0..2000, None)).and_then(|()| index.compact()).unwrap();
-        assert!(index.tree.disk_space() < 3000 * 60_000);
+    fn a_purge_that_fills_the_disk_leaves_nothing_behind_and_waits_for_more_room() {
+        let Some(ext4) = sixfold_disk::LoopDisk::ext4(&["-m", "0"]) else { return };
+        let (folder, ballast) = (ext4.top().join("index"), ext4.top().join("ballast"));
+        let index = LsmIndex::open(&folder).unwrap();
+        index.commit(numbered(0..300, Some(&[7; 60_000]))).and_then(|()| index.compact()).unwrap();
+        index.ingest(numbered(300..20_000, None)).unwrap();
+        drop(index);
+        let index = LsmIndex::open(&folder).unwrap();
+        ext4.fill(&ballast, 10 << 20);
+        index.commit(numbered(0..1, None)).unwrap();
+        assert!(index.is_purging());
+        index.compact().unwrap();
+        assert!(index.free_bytes() > 9 << 20);
+
+        index.commit(numbered(1..2, None)).unwrap();
+        assert!(!index.is_purging());
+        fs::File::create(ballast).and_then(|emptied| emptied.sync_all()).unwrap();
+        index.commit(numbered(2..3, None)).and_then(|()| index.compact()).unwrap();
+        assert_eq!((index.tree.tombstone_count(), index.scan(vec![0]..vec![1]).count()), (0, 297));
+    }
+
+    /// The threads interleave differently on each run, and every way must do.
+    #[test]
+    fn purges_beside_commits_neither_drop_a_row_nor_bring_one_back() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (mut rng, mut expected) = (fastrand::Rng::with_seed(1), std::collections::BTreeMap::new());
+        for _ in 0..std::env::var("STORE_SEEDS").map_or(5, |count| count.parse().unwrap()) {
+            let index = LsmIndex::open(folder.path()).unwrap();
+            std::thread::scope(|scope| {
+                let writer = scope.spawn(|| {
+                    for _ in 0..20 {
+                        let first = rng.u32(..3000);
+                        let value = rng.bool().then(|| vec![rng.u8(..); rng.usize(..2000)]);
+                        let batch = numbered(first..first + rng.u32(1..1500), value.as_deref());
+                        index.commit(batch.clone()).unwrap();
+                        expected.extend(batch);
+                        let rows = index.scan(vec![0]..vec![1]).map(Result::unwrap);
+                        let rows = rows.map(|(key, value)| (key.to_vec(), Some(value)));
+                        assert!(rows.eq(expected.clone().into_iter().filter(|(_, value)| value.is_some())));
+                    }
+                });
+                while !writer.is_finished() {
+                    index.compact().unwrap();
+                    std::thread::yield_now();
+                }
+            });
+        }
     }
 
     #[test]

@@ -135,6 +135,7 @@ fn list_rows(listing: &mut Listing) {
         scrub_cursor: vec![16],
         wal_secret: Some(17),
         carried_holes: vec![(INODE, 18..19)],
+        carried_inodes: vec![INODE],
     };
     listing.value::<format::Mark>("mark", &mark);
     listing.value::<format::InodeRow>("inode", &inode_row());

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use sixfold_disk::MemoryDisk;
-use sixfold_protocol::Instant;
 use sixfold_protocol::entry::Change;
 use sixfold_protocol::item::Key;
+use sixfold_protocol::{InodeId, Instant};
 use sixfold_store::{BLOCK, Index, Job, Options, Store, WalRecord};
 
 use crate::support::*;
@@ -71,20 +71,13 @@ fn a_store_takes_no_more_while_many_bulk_fragments_wait_for_a_slow_disk() {
 /// Whichever checkpoint the power fails after, what has been deleted stays so, and its space comes back.
 #[test]
 fn a_file_of_many_spans_is_deleted_a_few_at_a_time() {
-    let options = Options { deleted_spans: 100, ..Options::default() };
+    let options = Options { deleted_rows: 100, ..Options::default() };
     for checkpoints in 1..5 {
         let (disk, mut now) = (MemoryDisk::new(), Instant(0));
         let mut store = open_with(disk.clone(), options);
         sync(&mut store, FILE, sparse(1, 1000));
         rest(&mut store, &mut now);
-        sync(&mut store, FILE, WalRecord::Erase);
-        let (rows, finished) = (disk.scan(vec![0]..vec![u8::MAX]).count(), store.stats().checkpoints);
-        while store.stats().checkpoints < finished + checkpoints {
-            now = now + options.age;
-            store.tick(now);
-            store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
-        }
-        assert!(rows - disk.scan(vec![0]..vec![u8::MAX]).count() < 110 * checkpoints as usize);
+        erase_in_part(&mut store, &disk, &mut now, checkpoints);
 
         sync_wal(&mut store, WalRecord::Learn(write(1, 1500..1501)));
         let mut store = open_with(disk.clone(), options);
@@ -94,6 +87,66 @@ fn a_file_of_many_spans_is_deleted_a_few_at_a_time() {
         }
         assert_eq!(disk.used_bytes(is_extent_store), BLOCK);
     }
+}
+
+/// As when a server that has missed the emptying of a directory hears that it is gone.
+#[test]
+fn the_items_of_an_erased_copy_are_deleted_a_few_at_a_time() {
+    let options = Options { deleted_rows: 100, ..Options::default() };
+    let item = |number: u64| (Key(number.to_be_bytes().to_vec().into()), Some("name".into()));
+    for checkpoints in 1..4 {
+        let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+        let mut store = open_with(disk.clone(), options);
+        sync(&mut store, FILE, set_items(1, (0..1000).map(item)));
+        rest(&mut store, &mut now);
+        erase_in_part(&mut store, &disk, &mut now, checkpoints);
+
+        sync_wal(&mut store, set_items(1, [item(900)]));
+        let mut store = open_with(disk.clone(), options);
+        let page = store.items(FILE, version(1), Key::all()).unwrap().unwrap().load().unwrap();
+        assert_eq!(page.items, [(item(900).0, "name".into())]);
+    }
+}
+
+#[test]
+fn an_inode_that_is_erased_and_made_again_has_none_of_its_old_locks() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let mut store = open_with(disk.clone(), Options::tiny());
+    let key = |number: u64| Key::new(Key::ADVISORY_LOCKS, &number.to_be_bytes());
+    let take = |numbers: Range<u64>| set_items(1, numbers.map(|number| (key(number), Some("lock".into()))));
+    sync(&mut store, FILE, take(0..100));
+    rest(&mut store, &mut now);
+    erase_in_part(&mut store, &disk, &mut now, 1);
+    sync(&mut store, FILE, take(100..101));
+    rest(&mut store, &mut now);
+    assert_eq!(store.lock_keys(FILE, version(1)).unwrap(), [key(100)].into());
+}
+
+/// Erases the file, and checks that so many checkpoints remove only their share of its rows.
+fn erase_in_part(store: &mut Store, disk: &MemoryDisk, now: &mut Instant, checkpoints: u64) {
+    sync(store, FILE, WalRecord::Erase);
+    let (rows, finished) = (disk.scan(vec![0]..vec![u8::MAX]).count(), store.stats().checkpoints);
+    while store.stats().checkpoints < finished + checkpoints {
+        *now = *now + store.options().age;
+        store.tick(*now);
+        store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()).unwrap());
+    }
+    assert!(rows - disk.scan(vec![0]..vec![u8::MAX]).count() < 110 * checkpoints as usize);
+}
+
+#[test]
+#[ignore = "known issue: a scan passes deleted rows until they are purged"]
+fn listing_the_unsettled_inodes_passes_few_that_have_settled() {
+    let (disk, mut now) = (MemoryDisk::new(), Instant(0));
+    let mut store = open_with(disk.clone(), Options::default());
+    for record in [WalRecord::Promise(1), WalRecord::Erase] {
+        (2..10_000).for_each(|number| store.log(InodeId(number << 12), record.clone()).unwrap());
+        rest(&mut store, &mut now);
+    }
+    let before = disk.deleted_rows_passed();
+    store.unsettled_in_index(InodeId(0), 100).unwrap();
+    let passed = disk.deleted_rows_passed() - before;
+    assert!(passed < 1000, "a step under the server's mutex has passed {passed} deleted rows");
 }
 
 /// Syncs a record, and runs no job in the background.

@@ -65,6 +65,7 @@ fn what_was_synced_survives_power_cuts_and_all_space_comes_back() {
         }
         run.erase_all();
         assert_eq!(disk.used_bytes(is_extent_store), 0);
+        assert_eq!(open(&disk).superblock().loss, None);
     }
 }
 

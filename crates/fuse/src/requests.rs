@@ -237,9 +237,9 @@ impl Filesystem for Mount {
         let mode = if how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             WriteMode::WriteBack(handle)
         } else {
+            self.attrs.note_write_request(ino);
             WriteMode::Direct { handle, has_o_append: flags.0 & libc::O_APPEND != 0 }
         };
-        self.attrs.note_write_request(ino);
         self.serve.on_inode("write", request, ino, reply, |inode| {
             self.files.clone().write(Position { inode, node: ino, offset }, mode, write, Caller::of(request))
         });

@@ -410,7 +410,7 @@ impl KernelAttrs {
                 .is_some()
     }
 
-    /// Notes that a write has arrived. This must be called in the order of the kernel's requests.
+    /// Notes that a program's write has arrived. This must be called in the order of the kernel's requests.
     pub(crate) fn note_write_request(&self, node: INodeNo) {
         self.sizes.note_next_request(node);
     }

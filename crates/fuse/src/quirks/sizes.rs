@@ -165,11 +165,20 @@ impl Sizes {
         let (thread, old_size) = self.with(node, |told| told.extender)??;
         data.get(old_size.checked_sub(offset)? as usize..)?.iter().find(|&&byte| byte != 0)?;
         self.wait_for_setter(node).await;
-        if Syscall::at_once(thread).is_some_and(|call| call.sets_attrs()) {
+        if self.is_still_setting(thread).await {
             return Some(old_size);
         }
         self.with(node, |told| told.extender.take_if(|extender| *extender == (thread, old_size)));
         None
+    }
+
+    /// A setter that has been seen asleep may have woken since, and `/proc` shows no call while it waits for a processor.
+    async fn is_still_setting(&self, thread: u32) -> bool {
+        let (Some(watchers), mut waking) = (self.watchers.get(), Waking::default()) else { return false };
+        while watchers.progress(thread, &mut waking).await == Progress::Runnable {
+            self.client.sleep(THREAD_POLL).await;
+        }
+        Syscall::at_once(thread).is_some_and(|call| call.sets_attrs())
     }
 
     /// The kernel's size once it has the reply to a read for the page cache, which may stop short at some `end`.
@@ -256,7 +265,8 @@ impl Sizes {
         });
     }
 
-    /// Notes a write or an `lseek`. The kernel sends those only once the last setter has finished.
+    /// Notes a program's write or an `lseek`. Those need the inode's lock, so the last setter has finished. A write-back
+    /// needs no such lock, and proves nothing.
     pub(super) fn note_next_request(&self, node: INodeNo) {
         self.with(node, |told| (told.setter, told.extender) = (None, None));
     }

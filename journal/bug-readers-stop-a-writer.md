@@ -13,3 +13,5 @@ Letting the writer keep its places where it waits is not enough: the reader take
 **Cost.** The hello has a field and the replies a variant. A read-only mount that no home will serve cannot read an inode while a writer holds its lock.
 
 **Tests.** `a_reader_that_ignores_recalls_holds_a_writer_up_for_ten_seconds_at_most`, and the two about a read-only client in `crates/server/tests/server/locks.rs`.
+
+**Tried against it.** A read-only mount kept reading a file that another mount kept overwriting, while one server was killed. No read was stale, and no call took a second.

@@ -23,3 +23,6 @@ every revocation, every set, and one credential for each server.
 
 **Tests.** `tests/security/revoking.rs`, `crates/cluster/tests/descriptions.rs` and `volume/merge.rs`. The first test used to race the thief against the peers twenty times.
 It now pauses the peers, so that the thief always comes first.
+
+**Tried against it.** A volume was made, and an administrator revoked, with the program from before signatures. It was then upgraded with one disk replaced and every server started from its first
+volume file. All six refused the revoked credential, before and after the description was signed.

@@ -129,4 +129,4 @@ What the run at 5cfefa9 reached:
 
 **With the one transaction protocol,** seeds 0 to 99,999 ran at 4b8e2bb, and 99,992 passed. Seed 94038 has [a call of just over 1 s](holding-names.md#what-is-still-slow) among 38 clients that lock for each operation.
 Seven runs ended, but the search for an order of their calls did not within 280 s, so they are neither passed nor failed: 39818, 44390, 75294, 88010, 90574, 90798 and 96706. All seven are storms of faults
-among many clients. The search has no limit of its own, so give each seed a timeout in a long run.
+among many clients. The checker has [since been mended](bug-undecided-histories.md), and passes all seven.

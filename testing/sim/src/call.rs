@@ -188,6 +188,17 @@ impl Call {
         }
     }
 
+    /// The names that the call looks up or changes.
+    pub(crate) fn places(&self) -> impl Iterator<Item = Place> {
+        let places = match self.bare() {
+            Self::Lookup(at) | Self::Create(at, ..) | Self::Link(_, at) => [Some(at), None],
+            Self::Unlink(at) | Self::Rmdir(at) => [Some(at), None],
+            Self::Rename(from, to, _) => [Some(from), Some(to)],
+            _ => [None; 2],
+        };
+        places.into_iter().flatten().copied()
+    }
+
     pub(crate) fn is_read(&self) -> bool {
         matches!(
             self.bare(),

@@ -90,6 +90,26 @@ impl Reference {
         self.takes_last_name(call, later) || self.wipes_bytes(call, later)
     }
 
+    /// Whether `observed` cannot have ended as it did while the name `at` leads where it does now.
+    pub(super) fn belies(&self, observed: &Observed, at: &Place) -> bool {
+        let is_taken = || self.find(at).is_some();
+        match (observed.call.bare(), &observed.ending) {
+            (Call::Lookup(it), Ending::Ok(Output::Found(seen))) if it == at => {
+                self.find(at) != Some(seen.tag)
+            }
+            (Call::List(dir), Ending::Ok(Output::Letters(letters))) if *dir == at.dir => {
+                is_taken() != letters.contains(&at.letter)
+            }
+            (Call::Lookup(it), Ending::Refused(Error::NotFound))
+            | (Call::Create(it, ..) | Call::Link(_, it), Ending::Ok(_)) => it == at && is_taken(),
+            (Call::Create(it, ..) | Call::Link(_, it), Ending::Refused(Error::Exists))
+            | (Call::Unlink(it) | Call::Rmdir(it) | Call::Rename(it, ..), Ending::Ok(_)) => {
+                it == at && !is_taken()
+            }
+            _ => false,
+        }
+    }
+
     fn takes_last_name(&self, call: &Call, later: &Observed) -> bool {
         let ((Call::Lookup(_), Ending::Ok(Output::Found(seen)))
         | (Call::Link(seen, _), Ending::Ok(_))
@@ -241,7 +261,7 @@ impl Reference {
         };
     }
 
-    fn find(&self, at: &Place) -> Option<Tag> {
+    pub(super) fn find(&self, at: &Place) -> Option<Tag> {
         self.names.get(&(at.dir.tag, at.letter)).copied()
     }
 

@@ -10,6 +10,8 @@ a `stat` that has waited five times without finding a link count that was surely
 
 **The cost.** A pause is two log entries, and holds up that directory's changes of names for about as long as one of them takes. A request has one more field on the wire.
 
-**What is left.** A read-only mount cannot lay a pause, so its `stat` of such a directory waits as before.
+**Tried against the fix.** Mixes of up to fifty mounts that make, move and remove directories while others touch, `stat` and remove the directory, also when it is nearly empty. No call took half a second.
+But a read-only mount cannot lay a pause, and its `stat` waited for as long as the load lasted. For such a `stat` the leader now notes, in memory, the intents that change the link count, and has
+new votes of that kind wait for them. That costs the writers one turn. It needs the `stat` and the votes to run at one leader, as they do unless the writers use `--locking eager` or `per-op`.
 
-**The tests.** The four with `busy_directory` in their names.
+**The tests.** Those with `busy_directory` in their names.

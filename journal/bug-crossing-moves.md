@@ -14,3 +14,5 @@ its directory and a link's `stat`. The votes check all of those again.
 
 **The tests.** `crossing_directory_moves_make_no_loop_when_two_servers_restart` in the simulator. The model of names had four-server reads, but no walk among them. It now has
 `moves_make_no_loop_although_their_walks_reach_only_four_servers`, and the old behaviour is its flaw `WalkReadsPast`.
+
+**Tried against the fix.** 1,500 simulated rings of two to four moves and exchanges, on one or two sets, with movers paused and pairs of servers down for up to 8 s. None made a loop, and every result matched what had happened.

@@ -13,3 +13,5 @@ rests, and `EIO` after 100 s. The count is there because time alone would fail a
 
 **The tests.** `a_move_into_a_directory_with_a_false_parent_fails_at_once` and `a_call_whose_every_attempt_is_aborted_ends_at_its_deadline` in the simulator, and
 `a_directory_with_a_false_parent_stops_no_other_rename` on real processes.
+
+**Tried against the fix.** A long overload of two names, in which [the deadline failed honest calls](bug-deadline-fails-an-overload.md). In 1,500 runs of directory moves under faults, no call that reported a clean failure had landed.

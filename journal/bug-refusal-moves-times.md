@@ -12,4 +12,4 @@ change of a name in it. It would wait a second for a dead client, and fail while
 
 **The cost.** Removing or replacing a directory takes one more read, which is a request unless the mount has the directory cached.
 
-**The test.** `a_call_that_is_refused_for_a_directory_that_is_not_empty_moves_no_time`.
+**The test.** `a_call_that_is_refused_for_a_directory_that_is_not_empty_moves_no_time`. `a_rename_that_loses_a_race_moves_no_time` shows what is left, and is expected to fail.

@@ -101,10 +101,13 @@ impl Client {
     /// Runs a request, clearing away any abandoned transaction that blocks it, and waiting for room that is on its
     /// way. That wait is here and not in the inode's queue, so that it holds no lock and outlasts a forwarded request.
     pub(crate) async fn send(&self, inode: InodeId, request: Request) -> Result<Output> {
-        let (mut waited, mut retries) = (Duration::ZERO, Retries::default());
+        let (mut waited, mut retries, mut last_blocker) = (Duration::ZERO, Retries::default(), None);
         loop {
             match self.send_once(inode, request.clone()).await {
                 Err(Error::Conflict(Conflict::Blocked(intent))) => {
+                    if last_blocker.replace(intent.tx) != Some(intent.tx) {
+                        retries.note_progress();
+                    }
                     if let Some(output) =
                         Box::pin(transaction::get_past(self, inode, *intent, &request)).await?
                     {

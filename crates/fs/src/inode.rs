@@ -38,6 +38,9 @@ pub struct InodeState {
     /// When this leader first saw each intent while an operation was held up. It is not stored.
     #[serde(skip)]
     pub intents_seen_at: BTreeMap<OpId, Instant>,
+    /// The intents for which a `stat` that cannot pause the directory has long been waiting. It is not stored.
+    #[serde(skip)]
+    pub awaited_by_stat: Vec<OpId>,
 }
 
 impl InodeState {
@@ -96,6 +99,17 @@ impl InodeState {
         };
         self.intents_seen_at = self.intents.iter().filter_map(seen_at).collect();
         now
+    }
+
+    /// Keeps new changes of the link count back until those that are under way have been resolved.
+    pub(crate) fn note_starving_stat(&mut self) {
+        let awaited = self.intents.iter().filter(|intent| intent.edits.iter().any(Edit::changes_links));
+        self.awaited_by_stat = awaited.map(|intent| intent.tx).collect();
+    }
+
+    /// Whether new changes of the link count are being kept back.
+    pub(crate) fn has_starving_stat(&self) -> bool {
+        self.awaited_by_stat.iter().any(|tx| self.intents.iter().any(|intent| intent.tx == *tx))
     }
 
     /// Whether new edits of names are being kept out.

@@ -154,11 +154,15 @@ async fn attempt_until_done<F: Future<Output = Result<Transaction>>>(
         };
         retries.next(client, dir).await?;
         let was_outdated = conflict == Conflict::Outdated;
+        let was_outranked = matches!(conflict, Conflict::Outranked { .. });
         lessons.learn(client, conflict).await?;
         if was_outdated && lessons.outdated >= HOLD_AFTER {
             holds.lay(client, names, lessons.rank()).await?;
         }
         let before = std::mem::replace(&mut entries, look_up().await?);
+        if was_outranked || before != entries {
+            retries.note_progress();
+        }
         // The plan's refusal stands if the names led to what it was about both before and after it. An inode's needs more.
         match refusal.filter(|_| before == entries) {
             Some(_) if is_planned => must_rehearse = true,

@@ -12,10 +12,11 @@ use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{NodeId, Stop};
 
 /// Has the top directory vote for a new name, in a transaction whose `decider` is never asked.
-fn leave_intent(scene: &mut Scene, mount: NodeId, name: &'static str, decider: InodeId) {
+fn leave_intent(scene: &mut Scene, mount: NodeId, name: impl Into<Bytes>, decider: InodeId) {
+    let name = name.into();
     let vote = scene.call(mount, async move |client| {
         let to = Some(DirEntry { inode: InodeId::new(1 << 30, SetId(0), false), kind: Kind::File });
-        let edits = vec![SetName { name: name.into(), from: None, to }.into()];
+        let edits = vec![SetName { name, from: None, to }.into()];
         let deciders = vec![Decider { inode: decider, role: Role::Directory, seen: 0 }];
         let intent = Intent { tx: client.new_id(), slot: 0, rank: 0, deciders, edits, time: client.wall() };
         client.apply(ROOT, Vote::new(intent)).await
@@ -57,6 +58,18 @@ fn a_busy_directory_can_be_listed_past_an_intent_whose_decider_is_read_only() {
         let listing = scene.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
         assert_eq!(scene.wait(listing, patience), Some(Ok(())));
     }
+}
+
+/// Each intent costs the listing one more try.
+#[test]
+fn a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only() {
+    let mut scene = Scene::with(0, |plan| Plan { sets: 2, ..plan });
+    let lister = scene.mount();
+    let decider = directory_in(&mut scene, lister, SetId(1));
+    [SET_SIZE, SET_SIZE + 1].into_iter().for_each(|server| scene.0.stop(server, Stop::Crash));
+    (0..120).for_each(|number| leave_intent(&mut scene, lister, number.to_string(), decider));
+    let listing = scene.start(lister, async |client| client.list(ROOT, 0).await.map(drop));
+    assert_eq!(scene.wait(listing, 200 * SECOND), Some(Ok(())));
 }
 
 #[test]

@@ -80,6 +80,7 @@ fn states() -> Vec<u8> {
         permissions_changed_after: Some(3),
         decoded_locks: Default::default(),
         intents_seen_at: Default::default(),
+        awaited_by_stat: Default::default(),
     };
     alive.into_iter().chain([Life::Unborn, Life::Gone]).flat_map(|life| wire::encode(&state(life))).collect()
 }

@@ -88,6 +88,10 @@ impl Edit {
         self.rules().changes_stat()
     }
 
+    pub(crate) fn changes_links(&self) -> bool {
+        self.rules().added_links() != 0
+    }
+
     /// The name that the edit sets, if any.
     pub(crate) fn name(&self) -> Option<&Name> {
         if let Self::SetName(edit) = self { Some(&edit.name) } else { None }

@@ -99,12 +99,15 @@ impl Request {
         let must_wait_again = self.op == Op::Stat(Stat)
             && self.earlier.as_ref().is_some_and(|earlier| earlier.may_miscount(state));
         self.extra_waits += u32::from(must_wait_again);
-        let is_starving = must_wait_again && self.extra_waits > EXTRA_WAITS_MAX;
-        if is_starving && self.may_pause && object.id().is_directory() && !state.is_paused() {
-            return Err(Error::Conflict(Conflict::Busy).into());
-        }
         if (self.earlier.is_none() || must_wait_again) && !self.op.properties().is_write {
             self.earlier = Some(Earlier::of(state));
+        }
+        let is_starving = must_wait_again && self.extra_waits > EXTRA_WAITS_MAX;
+        if is_starving && object.id().is_directory() && !state.is_paused() {
+            if self.may_pause {
+                return Err(Error::Conflict(Conflict::Busy).into());
+            }
+            object.with_notes(InodeState::note_starving_stat);
         }
         self.op.apply(&mut View::new(object, &self.identity, self.earlier.as_ref()))
     }

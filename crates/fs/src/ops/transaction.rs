@@ -136,6 +136,9 @@ impl Operation for Vote {
         }
         let in_the_way = |laid: &Edit| edits.iter().any(|edit| edit.rules().waits_for(laid, inode.id()));
         wait_by_rank(inode, self.waits_below, in_the_way)?;
+        if edits.iter().any(Edit::changes_links) && inode.state().has_starving_stat() {
+            wait_by_rank(inode, self.waits_below, Edit::changes_links)?;
+        }
         if inode.state().intents.len() >= INTENTS_MAX && self.turn != Turn::Take {
             wait_by_rank(inode, self.waits_below, |laid| laid.held_name().is_none())?;
         }

@@ -108,7 +108,10 @@ async fn read_past(
         supposing.verdicts.clone_from(&verdicts);
         match client.send_once(inode, supposing).await {
             Err(Error::Conflict(Conflict::Outdated)) => return Ok(None),
-            Err(Error::Conflict(Conflict::Blocked(another))) => intents.push(*another),
+            Err(Error::Conflict(Conflict::Blocked(another))) => {
+                intents.push(*another);
+                retries.note_progress();
+            }
             Err(error @ Error::Log(_)) => return Err(error),
             result => match last_round.replace((verdicts.clone(), result)) {
                 Some((earlier_verdicts, result)) if earlier_verdicts == verdicts => return result.map(Some),

@@ -119,3 +119,33 @@ fn a_call_that_is_refused_for_a_directory_that_is_not_empty_moves_no_time() {
     farm.pass(SECOND);
     assert_eq!(farm.call(mount, stat_all).0, before);
 }
+
+/// Another machine takes the new name between the mover's lookup and its votes.
+#[test]
+#[ignore = "known issue: names-9"]
+fn a_rename_that_loses_a_race_moves_no_time() {
+    let mut farm = Farm::new(0);
+    let (from, to) = farm.make(async |client| {
+        let from = create(&client, InodeId::ROOT, "from", Kind::Directory).await?;
+        create(&client, from, "file", Kind::File).await?;
+        Ok((from, create(&client, InodeId::ROOT, "to", Kind::Directory).await?))
+    });
+    let [mover, other] = farm.mounts(2)[..] else { unreachable!() };
+    let stat = async move |client: Client| client.stat(from).await;
+    let before = farm.call(other, stat).0;
+    farm.call(mover, async move |client| {
+        client.lookup(from, "file".into()).await?;
+        Ok(client.lookup(to, "file".into()).await.unwrap_err())
+    });
+    farm.call(other, async move |client| create(&client, to, "file", Kind::File).await);
+    farm.call(mover, async move |client| {
+        let renamed = client.rename(from, "file".into(), to, "file".into(), Rename::NoReplace).await;
+        assert_eq!(renamed, Err(Error::Exists));
+        Ok(())
+    });
+    assert_eq!(
+        farm.call(other, stat).0,
+        before,
+        "a rename that failed has moved its source directory's times"
+    );
+}

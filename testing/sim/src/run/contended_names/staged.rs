@@ -6,11 +6,12 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sixfold_fs::identity::{Identity, KnownPrivileges, Privileges};
 use sixfold_fs::inode::Kind;
-use sixfold_fs::ops::{SetAttrs, SetTime};
-use sixfold_fs::{Error, NewInode, Rename};
+use sixfold_fs::ops::{Request, SetAttrs, SetTime, Stat};
+use sixfold_fs::{Client, Error, NewInode, Rename};
 use sixfold_protocol::{InodeId, SET_SIZE};
 
 use crate::fault::some_of_set;
+use crate::plan::Plan;
 use crate::scene::{ROOT, SECOND, Scene, new};
 use crate::world::{NodeId, Stop};
 
@@ -100,6 +101,38 @@ fn a_stat_of_a_busy_directory_takes_under_a_second() {
     for count in 1..=20 {
         let stat = scene.start(caller, async move |client| client.stat(dir).await.unwrap());
         assert!(scene.wait(stat, SECOND).is_some(), "stat number {count} has had no answer");
+    }
+}
+
+/// The request is a read-only mount's, which cannot lay a pause.
+#[test]
+fn a_stat_that_cannot_pause_a_busy_directory_takes_under_a_second() {
+    let (mut scene, caller, dir) = Scene::with_busy_directory(Kind::Directory);
+    for count in 1..=20 {
+        let request = Request::new(Stat, Identity::default());
+        let stat = scene.start(caller, async move |client| client.call(dir, request).await.unwrap());
+        assert!(scene.wait(stat, SECOND).is_some(), "stat number {count} has had no answer");
+    }
+}
+
+/// Each exchange takes the slow disks most of a second, so some calls lose one race after another for minutes.
+#[test]
+fn no_exchange_fails_in_a_long_overload_of_two_names() {
+    let mut scene = Scene::with(0, |plan| Plan { disk_micros: 200_000, ..plan });
+    let maker = scene.mount();
+    let dir = scene.create(maker, ROOT, "dir", new(Kind::Directory));
+    scene.create(maker, dir, "a", new(Kind::Directory));
+    scene.create(maker, ROOT, "b", new(Kind::Directory));
+    let exchange_for_minutes = async move |client: Client| {
+        let until = client.now() + 150 * SECOND;
+        while client.now() < until {
+            client.rename(dir, "a".into(), ROOT, "b".into(), Rename::Exchange).await?;
+        }
+        Ok::<_, Error>(())
+    };
+    let mounts = [(); 20].map(|()| scene.mount());
+    for ended in mounts.map(|mount| scene.start(mount, exchange_for_minutes)) {
+        assert_eq!(scene.wait(ended, 300 * SECOND), Some(Ok(())));
     }
 }
 

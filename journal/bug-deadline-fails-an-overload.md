@@ -1,0 +1,12 @@
+# The deadline of retries failed calls in an overload
+
+**How it showed.** In an attempt to break [the deadline of retries](bug-false-parent.md), sixty simulated mounts exchanged the same two names on disks whose syncs took up to 0.2 s.
+Of 247 calls, 76 gave `EIO` after 100 s. An overload must only make calls wait.
+
+**The cause.** The deadline counted every retry alike, although it is meant for a state that refuses every try. A listing likewise spent one retry on each intent that it had to read past.
+
+**The fix.** The count and the time begin anew when a try has shown progress: a name has changed, a transaction of a higher rank has gone, or another intent is in the way than before.
+
+**The cost.** A hostile writer that keeps staging races can hold a call up for 4,096 of them before the deadline runs.
+
+**The tests.** `no_exchange_fails_in_a_long_overload_of_two_names` and `a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only`.

@@ -136,6 +136,30 @@ fn no_exchange_fails_in_a_long_overload_of_two_names() {
     }
 }
 
+/// A link waits for the one before. The home hands back a call that has waited for a few, and it then joins the queue at its end.
+#[test]
+#[ignore = "known issue: links-in-an-overload"]
+fn no_link_fails_in_a_long_overload_of_one_file() {
+    let mut scene = Scene::with(1, |plan| Plan { disk_micros: 300_000, ..plan });
+    let maker = scene.mount();
+    let dir = scene.create(maker, ROOT, "dir", new(Kind::Directory));
+    let file = scene.create(maker, ROOT, "file", new(Kind::File));
+    let mounts = [(); 60].map(|()| scene.mount());
+    let link_for_minutes = |mount: NodeId| {
+        scene.start(mount, async move |client| {
+            let (until, name) = (client.now() + 200 * SECOND, Bytes::from(mount.to_string()));
+            while client.now() < until {
+                client.link(file, dir, name.clone()).await?;
+                client.unlink(dir, name.clone()).await?;
+            }
+            Ok::<_, Error>(())
+        })
+    };
+    for ended in mounts.map(link_for_minutes) {
+        assert_eq!(scene.wait(ended, 400 * SECOND), Some(Ok(())), "a link has failed for waiting its turn");
+    }
+}
+
 /// The machine is never silent. It is the servers that do not listen, as when their host is suspended.
 #[test]
 fn an_open_file_without_a_name_outlives_a_pause_of_all_servers() {

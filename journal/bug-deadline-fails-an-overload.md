@@ -10,3 +10,7 @@ Of 247 calls, 76 gave `EIO` after 100 s. An overload must only make calls wait.
 **The cost.** A hostile writer that keeps staging races can hold a call up for 4,096 of them before the deadline runs.
 
 **The tests.** `no_exchange_fails_in_a_long_overload_of_two_names` and `a_directory_can_be_listed_past_many_intents_whose_decider_is_read_only`.
+
+**What is left.** The log has a deadline of its own, which begins anew only while a server's pings are slow. Links to one file wait for each other at its home, and one that is handed back as late
+goes to the end of the queue. With sixty mounts and syncs of up to 0.3 s, some give `EIO` after 100 s, and have changed nothing. The home would have to say that a late call was waiting behind
+live transactions. That is not built. `no_link_fails_in_a_long_overload_of_one_file` shows it, and is expected to fail.

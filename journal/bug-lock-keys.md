@@ -10,5 +10,6 @@ order can name such a serial yet. If a slow unlock has had its serial given up, 
 Keying the record by its fencing token would have been simpler, but then every unlock that takes 2 s would cost the owner all its locks.
 
 **The cost.** One more log entry after such an unlock. The format is as it was. An owner that frees its last lock, as in a loop of `flock`, still takes a new key for its next.
+That leaves a deletion only if the lock was held across a checkpoint, since [the store writes none](bug-deleted-rows.md) for a key that its index never had.
 
 **The tests.** `an_owner_that_keeps_locking_and_unlocking_seldom_gets_a_new_key`, and `the_rest_of_an_owners_locks_outlive_an_unlock_that_waits_for_paused_servers` for the second entry.
